@@ -42,6 +42,8 @@ Read these five first:
 | The solver | |
 |---|---|
 | [scheduler](scheduler.md) | Effort follows measured progress, and no choice of method is final |
+| [solver-layers](solver-layers.md) | A solver that calls itself, with imports that go one way |
+| [stopping](stopping.md) | Finding the loops that ignored a time limit, by sampling the gaps between polls |
 | [presolve-ablation](presolve-ablation.md) | What each reduction buys |
 | [first-tree](first-tree.md) | A good tree in the first tenth of the time |
 | [root-threads](root-threads.md) | How the cut LP and the program over subsets use a machine's threads |

@@ -61,13 +61,10 @@ What is left to gain was measured later, with the optimum given by `--start` and
 
 So it is insurance against a bad early dive more than a gain in the mean: the searches find good trees themselves.
 
-## Rounding and dives
+## Rounding
 
-The flow and star bounds also round their LP at the search's nodes, and an explorer dives from the root. They are best on sparse graphs.
-Dives start from a pool of 20 different trees: they keep part of one, or what two share, or only what a few use. On cc6-3p,
-cc9-2p, cc3-10p and i640-314 the mix of all three had about a fifth less excess over the first 6 s than keeping part of one
-tree alone, though seeds differed by as much. cc6-3p took 50,000 nodes before the pool and 15,000 with it, and needs 9,700
-with the optimum given.
+The flow and star bounds also round their LP at the search's nodes. Without that, the 2R files take three times as long, and the mean of 232 files
+is the same. It earns its work by the weighting's rule (`allowance.rs`).
 
-They get 40% of the bound's work at first, which falls to 6% over a minute or so. Between about half and twice those shares the
-total hardly changed. In a fleet the explorer's share shrinks with the depth of a thread's task.
+Until 8b1f3ce an explorer also dived from the root, starting from a pool of 20 different trees. It had cut cc6-3p from 50,000 nodes to 15,000.
+Once the weighting search existed, it [bought nothing](search-ablation.md#restarts-exploring-and-sides).

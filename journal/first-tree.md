@@ -4,7 +4,7 @@
 the proof. A shortest-path tree and three passes of local search, after the degree tests, met it for 3 to 7 of the 49
 files. A tenth is the time of only about five such passes, and reading, renumbering and reporting took two of them.
 
-**Decision.** `reduce/first_tree.rs` works on the instance as given, beside the reductions, and reports every round.
+**Decision.** `presolve/first_tree.rs` works on the instance as given, beside the reductions, and reports every round.
 The aim is now met for 37 to 40 files, and the mean time of the proof fell from 0.70 to 0.64 s. All figures are from
 a loaded machine, with the two builds run back to back on one thread. `steiner/examples/first_tree.rs` times a file.
 

@@ -36,6 +36,25 @@ The last two bought nothing and were removed; 2fb61b3 still has them. `root-boun
 comes straight after it. It stays because dense graphs get no LP, and it is what finds a good tree and a first bound
 for a run that is stopped early.
 
+## After full components
+
+Does [listing them](full-components.md) make any reduction needless? Just after 14f5ecf, real, one thread, verified, one run each, with limits of 15 to 60 s. Shifted means of CPU seconds:
+
+| Switched off | `country`, 14 | `fibre`, 49 | `tariffs`, 30 | `frontier`, 23 | All 148 |
+|---|---|---|---|---|---|
+| Nothing | 3.06 | 1.09 | 1.73 | 3.52 | 1.57 |
+| `components` and `virtual-edges` | 4.96 | 1.04 | 1.46 | 4.41 | 1.68 |
+| `extension` | 3.32 | 1.53 | 2.03 | 3.90 | 1.95 |
+| `replacement` | 3.30 | 1.67 | 1.88 | 3.42 | 1.87 |
+| `profits` | 3.24 | 1.18 | 2.29 | 3.60 | 1.75 |
+| `extension-bounds` | 3.18 | 1.10 | 1.73 | 3.55 | 1.59 |
+| `sides` | 3.00 | 1.10 | 1.75 | 3.53 | 1.58 |
+| `root-bounds` | 3.08 | 1.10 | 1.61 | 3.10 | 1.53 |
+| `short-links` | 2.71 | 1.08 | 1.70 | 3.13 | 1.53 |
+
+No. The extended tests now do little on `country`, but the other suites need them. Without `short-links`, two of seven `cities` files were unproved. `sides`,
+`root-bounds` and `extension-bounds` look idle. They have not been deleted, because this run had no dense graph and no prize-collecting benchmark.
+
 ## The passes
 
 [The scheduler](scheduler.md) chooses which pass comes next. What each pass does was settled here.

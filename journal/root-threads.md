@@ -14,7 +14,7 @@ there is any search to share. Only the LP's cuts used more than one thread.
 | Subsets | Sets of one size, in batches: first their labels, then their unions |
 | The checker's subsets | Sets of one size, by code of its own (`proof/argument/crew.rs`) |
 | Regions | A case for each thread |
-| The race | Methods are compared by the time that their work takes (`race/pace.rs`). Otherwise the serial ones, a tenth of the work, would take half the time |
+| The race | Methods are compared by the time that their work takes (`schedule/pace.rs`). Otherwise the serial ones, a tenth of the work, would take half the time |
 
 The target was six times faster on 16 threads. **It is not shown: 8 threads gain 2.8 to 5.2 times, and 3.5 as a geometric mean.**
 These are real seconds of one binary on an 8-core AMD EPYC, verified, with three seeds, one thread and eight in turn. Nothing else

@@ -12,7 +12,8 @@ More thresholds would only have moved the cliffs.
 
 ## The design
 
-Every method can be stopped and continued, and counts its work in one unit, about a nanosecond (`effort.rs`). One thread reads
+One function, `schedule/choice.rs`, picks every task of a piece. The race only runs the prover that it is told to, and reports what it has measured.
+Every method can be stopped and continued, and counts its work in one unit, about a nanosecond (`effort/`). One thread reads
 no clock, so it repeats itself. [Several do](root-threads.md). Each method forecasts the work that it needs to *finish the piece*, and the least forecast gets the next turn.
 
 | Method | Its forecast |
@@ -29,14 +30,59 @@ forecast counts for less than half the work already done, so a method that is al
 A change to the graph ends the race, so a reduction is also charged with the roots that would have to be solved again.
 The next race remembers the last one's forecasts, by less the more the graph has shrunk.
 
+Heuristics cannot forecast. Weighting and rounding share one rule, by which they earn work with their finds (`allowance.rs`). The LP's search of its support still keeps its own pace.
+
 **Below the root** the leading bound is doubted each time its work has grown fourfold (`branch/cursor/`). The other bounds get a
-subtree that the leader has searched, and must finish it in half the work. Presolve gets an open subtree, since the decisions may have
-opened a separator. A winner climbs one level, then two, then four.
+subtree that the leader has searched, and must finish it in half the work. The race also goes on beside the search, and a bound whose gap is a quarter less may replace the plan.
+
+## A weak bound that got there first
+
+On PUC's `cc3` files the parent bound starts first, since it is cheap, and its search was handed over before the flow had had a turn. On cc3-11p their gaps are 936 and 109.
+The flow's guess is several times too high there, and a trial waited until the search had done 16 times that guess.
+
+Real, one thread, verified, single runs, in seconds or as the gap at the limit. The two halves are from different machines and seeds.
+
+| | cc3-10u | cc3-11p, 90 s | i640-215 | cc9-2u | noisy-360 |
+|---|---|---|---|---|---|
+| As it was | 6.6 | 0.88% | 5.1 | 119 | 7.9 |
+| No trials at all | 29 | 6.0% | 5.6 | 96 | 17 |
+| Every untried bound gets its root before a hand-over | 1.5 | 0.48% | 15.6 | over 150 | 8.0 |
+| That, and the challenger in place of trials | 1.8 | 0.44% | 21.8 | over 150 | 17 |
+
+| | cc3-10u | cc3-11p, 100 s | `tariffs` | `branching` |
+|---|---|---|---|---|
+| As it was | 6.2 | 0.79% | 1.33 | 1.06 |
+| Earlier trials, and a challenger that may change the bound | 2.7 | 0.78% | 1.34 | 1.08 |
+| That, and the better estimate below | 2.9 | 0.72% | 1.37 | 1.10 |
+| That, and every untried bound's root | 1.9 | 0.44% | 1.44 | 1.10 |
+
+We had hoped to delete the trials, and they earn their place. More roots made things *worse* at first, which showed a bias. A cheap bound is the first to end a dive, and a first estimate
+of a tree is far too low. A low estimate favours cheap nodes, so the parents led on i640-215, where the flow is three times faster. The estimate is now at least what a stronger
+bound's unfinished dive shows, and it survives a return to the root. A bound that was stronger in the last race finishes its root before a hand-over.
+
+Every bound's root cost `tariffs` 5%, in the cut LP on small districts. So only the flow gets that favour, and only against the parents, which are its cheap form.
+With the wider rule cc3-10p took 35 to 47 s on three seeds, where 9f46713 took 121. cc3-11p took 320 to 338 s, and had been unproved in 520. Neither bip52u nor cc9-2p is proved in 520 s, and both
+still hold a tree above the optimum then.
+
+## Waiting longer for the reductions
+
+A search's guess is of its root alone, and the first race locks the reductions out, since they are charged with its work. So we tried to favour them before it.
+
+| | `towers-600` | `fibre` | `frontier` | `tariffs` |
+|---|---|---|---|---|
+| A search waits three times as long, against as it was | 3.9 against 10.5 | 1.20 against 1.12 | 3.88 against 3.82 | 1.29 against 1.45 |
+| All reductions count a quarter | 2.8 against 10.8 | 1.19 against 1.12 | 3.01 against 2.65 | 1.25 against 1.44 |
+| Only those that have been measured do | 22 against 40 | 1.19 against 1.09 | 3.02 against 3.52 | 1.57 against 1.73 |
+
+Each wins on lattices, whose ties give every pass something new, and loses 7 to 9% on real fibre networks. None was kept.
+
+Virtual edges made that lock worse, since they start before most reductions. On `towers` they ran on, and the cut LP then got a graph that one more pass would have shrunk by a third:
+towers-600 was unproved in 45 s. Their forecast now grows fast beyond their guess, and once they fall behind, their work no longer counts against a reduction. It takes 14 to 22 s, against 9 to 12 for 9f46713 on a quieter machine.
 
 ## The schedulers that lost
 
 Comparing two bounds is the hard part, since a tree's size is known only to within several orders of magnitude. We let **one estimate serve all**
-(`race/prospect.rs`). The logarithm of a tree's size goes by the gap at its root, at one rate, so only the gaps and the work of a node differ, and
+(`schedule/leader.rs`). The logarithm of a tree's size goes by the gap at its root, at one rate, so only the gaps and the work of a node differ, and
 both are soon known. A dual ascent is always run, so that a bound that does not suit the graph has something to lose to.
 
 The others are in c8592b3. Real, one thread, unverified, 60 s, one run each, with all of a file's runs on one machine. Files proved, and the shifted mean:

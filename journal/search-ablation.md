@@ -24,6 +24,25 @@ still rough.
 
 At 85771e6 the whole suite, with nothing off, gave 31 proved, a mean of 1.51 s and a slowest run of 24 s.
 
+## Restarts, exploring and sides
+
+Restarts gave open subtrees to presolve, and exploring dived from the root's relaxation. Both were off in an ablation of short runs without loss, so it was
+repeated with long searches. Commit 9f46713, real, one thread, verified, one run each, all of a file's runs on one machine. Files proved, and the shifted mean of CPU seconds:
+
+| Off | `long`, 12 files, up to 240 s | `open`, 15 | `frontier`, 29 | `districts.py`, 43 | `cities`, 5 | All 250 |
+|---|---|---|---|---|---|---|
+| Nothing | 9, 27.6 | 12, 3.52 | 28, 5.35 | 35, 2.13 | 5, 14.7 | 231, 2.40 |
+| Restarts, and the challenger with them | 9, 27.1 | 12, 3.57 | 28, 5.49 | 35, 2.10 | 5, 14.9 | 231, 2.37 |
+| Exploring | 9, 25.2 | 12, 3.20 | 28, 5.40 | 35, 2.21 | 5, 14.4 | 231, 2.39 |
+| Sides | 9, 29.2 | 12, 3.63 | 28, 5.59 | 35, 2.14 | 5, 19.4 | 232, 2.42 |
+| All three | 9, 24.2 | 12, 3.16 | 28, 5.35 | 35, 2.15 | 5, 20.6 | 232, 2.33 |
+
+Restarts and exploring were deleted in 8b1f3ce. Exploring had about halved three files and slowed two by as much or more. The checker still accepts a solve below
+the root, since certificates of 0.2 have them.
+
+Sides stayed. They made `andorra-exchange` four times faster on each of five seeds, and track2-198 a quarter faster over four. The first gain has since gone, now that prizes
+have methods of their own, so sides are the next thing to try without ([presolve-ablation](presolve-ablation.md#after-full-components)).
+
 ## The `long` suite on one thread
 
 Under the same conditions, at 2ad292e. The two marked with a star are from 3b80ef1.

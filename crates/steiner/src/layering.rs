@@ -4,7 +4,7 @@
 #[rustfmt::skip]
 const LAYERS: &[&str] = &[
     // Tools
-    "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside",
+    "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside", "allowance",
     // Graphs, trees and files
     "graph", "hub", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
     // Bounds, and their witnesses

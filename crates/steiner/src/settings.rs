@@ -182,6 +182,12 @@ impl FromStr for Technique {
     type Err = UnknownTechnique;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
+        // Scripts may still use the names that these places had in 0.2.
+        let name = match name {
+            "restarts" => "challenger",
+            "exploring" => "rounding",
+            name => name,
+        };
         let known = Self::ALL.iter().copied().find(|technique| technique.name() == name);
         known.ok_or_else(|| UnknownTechnique(name.to_owned()))
     }
@@ -204,6 +210,7 @@ mod tests {
             let off: Vec<_> = Technique::ALL.iter().filter(|&&other| !settings.uses(other)).collect();
             assert_eq!(off, [&technique]);
         }
+        assert!(Settings::default().without_named(&["restarts", "exploring"]).is_ok());
         assert!(Settings::default().without_named(&["magic"]).is_err());
     }
 }

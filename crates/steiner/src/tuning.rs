@@ -39,7 +39,7 @@ pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
 /// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
 /// they take a few percent.
 pub(crate) const WORK_BETWEEN_WHOLE_SOLUTIONS: u64 = 2_000;
-/// A new plan must be smaller by this factor at least, so that a job changes plans only a few times.
+/// A new plan must be smaller, or have a stronger bound's gap, by this factor at least, so that a job changes plans only a few times.
 pub(crate) const CHALLENGER_SHRINKING: f64 = 0.75;
 /// Each part costs every peer a ledger.
 pub(crate) const MOST_PARTS: usize = 256;
@@ -183,8 +183,8 @@ pub(crate) const VIRTUAL_LP_MOST_ROUNDS: u32 = 30;
 pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.003;
 /// The margin of one that an optimum has used is doubled, and gains this.
 pub(crate) const VIRTUAL_LEAST_RAISE: f64 = 0.05;
-/// The most work of one of its listings, in searches for shortest paths.
-pub(crate) const VIRTUAL_MOST_PASSES: u64 = 300;
+/// The most work of one of its listings, in searches for shortest paths: at first, and once one has ended.
+pub(crate) const VIRTUAL_MOST_PASSES: [u64; 2] = [300, 1200];
 
 // ---- the scheduler: the race between methods
 
@@ -285,6 +285,8 @@ pub(crate) const TRIAL_GROWTH: u64 = 4;
 pub(crate) const TRIAL_SAMPLE: u64 = 16;
 /// A challenger must be this many times faster there, since one subtree is a noisy measure.
 pub(crate) const TRIAL_MARGIN: u64 = 2;
+/// A bound is tried once the guess at its root is within this many allowances. An unfinished root is kept, so that is cheap.
+pub(crate) const TRIAL_ROOT_GUESSES: f64 = 16.0;
 /// While a round lasts, it gets this many times the leader's work.
 pub(crate) const TRIAL_PACE: u64 = 8;
 /// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
@@ -572,11 +574,12 @@ pub(crate) const KEY_VERTICES_PER_POLL: usize = 256;
 
 // ---- finding trees: beside a search
 
-/// The first share of rounding at the nodes, against the bound's work.
-pub(crate) const ROUNDING_SHARE: f64 = 0.15;
-/// Beyond this much work, the shares fall with its square root, down to this part of the first.
-pub(crate) const HEURISTIC_PATIENCE: f64 = 1e9;
-pub(crate) const HEURISTIC_LEAST_EAGERNESS: f64 = 0.15;
+/// After a find, a heuristic goes on until it has done this many times the work that the find took.
+pub(crate) const HEURISTIC_PATIENCE: f64 = 1.5;
+/// The least and the most that it does beside a proof, as shares of the proof's work.
+pub(crate) const HEURISTIC_SHARES: [f64; 2] = [0.04, 0.3];
+/// Before the proof has begun, its finds earn it at most this many times its first work again.
+pub(crate) const HEURISTIC_HEAD_START: f64 = 3.0;
 /// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
 pub(crate) const PROMISING_TREE_MARGIN: u64 = 300;
 /// The least value of an edge in the LP's support, and the least difference from the tree that counts.
@@ -614,12 +617,6 @@ pub(crate) const WEIGHTING_CANDIDATES: usize = 16;
 pub(crate) const WEIGHTING_STEP_WORK: u64 = 4;
 /// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
 pub(crate) const WEIGHTING_TRIAL_WORK: f64 = 12_000.0;
-/// After a find, it goes on until it has done this many times the work that the find took.
-pub(crate) const WEIGHTING_PATIENCE: f64 = 1.5;
-/// The least and the most that it does beside a proof, as shares of the proof's work.
-pub(crate) const WEIGHTING_SHARES: [f64; 2] = [0.04, 0.3];
-/// Before the proof has begun, its finds earn it at most this many further trials.
-pub(crate) const WEIGHTING_HEAD_START: f64 = 3.0;
 /// A shorter turn would do little but fill the cache.
 pub(crate) const WEIGHTING_SHORTEST_TURN: u64 = 200_000;
 

@@ -1,13 +1,12 @@
 //! Runs the weighting search beside a proof, for as much work as its finds have earned.
 
 use crate::Technique;
+use crate::allowance::Allowance;
 use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
 use crate::hub::Hub;
 use crate::part::{Part, Size};
-use crate::tuning::{
-    WEIGHTING_HEAD_START, WEIGHTING_PATIENCE, WEIGHTING_SHARES, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK,
-};
+use crate::tuning::{WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK};
 use rustc_hash::FxBuildHasher;
 use search::{Context, Decision};
 use std::hash::BuildHasher;
@@ -15,19 +14,17 @@ use std::hash::BuildHasher;
 pub(crate) struct Improver {
     seed: u64,
     search: Option<Box<Weighting>>,
-    work: u64,
-    /// Its work when it last beat the cutoff.
-    found_at: u64,
+    allowance: Allowance,
 }
 
 impl Improver {
     pub fn new(seed: u64) -> Self {
-        Self { seed, search: None, work: 0, found_at: 0 }
+        Self { seed, search: None, allowance: Allowance::default() }
     }
 
     /// Only a hard part comes this far, so it starts as if it had made a find.
     pub fn for_long_search(part: &Part) -> Self {
-        Self { found_at: trial(part) as u64, ..Self::new(0) }
+        Self { allowance: Allowance { work: 0, found_at: trial(part) as u64 }, ..Self::new(0) }
     }
 
     /// So that workers differ. It counts only before the first turn.
@@ -37,21 +34,13 @@ impl Improver {
 
     /// Does what is due beside a proof that has had `proving` work, but no more than `most`. Returns that work.
     pub fn keep_up(&mut self, part: &Part, proving: u64, most: u64, context: &mut dyn Context) -> u64 {
-        let before = self.work;
-        while let budget = self.due(part, proving).min(most.saturating_sub(self.work - before))
+        let before = self.allowance.work;
+        while let budget =
+            self.allowance.due(trial(part), proving).min(most.saturating_sub(self.allowance.work - before))
             && budget >= WEIGHTING_SHORTEST_TURN.min(most).max(1)
             && self.run(part, budget, context)
         {}
-        self.work - before
-    }
-
-    /// The longer a find took, the longer the next may. The longer the proof, the more it would be worth.
-    fn due(&self, part: &Part, proving: u64) -> u64 {
-        let (trial, found_at, proving) = (trial(part), self.found_at as f64, proving as f64);
-        let earned =
-            WEIGHTING_PATIENCE * found_at + (found_at * proving).sqrt() / 2.0 + WEIGHTING_SHARES[0] * proving;
-        ((trial + earned.min(WEIGHTING_HEAD_START * trial + WEIGHTING_SHARES[1] * proving)) as u64)
-            .saturating_sub(self.work)
+        self.allowance.work - before
     }
 
     /// Whether it found a better tree.
@@ -72,11 +61,10 @@ impl Improver {
         let stop = || context.interrupted();
         let mut effort = Effort::new(budget, &stop);
         let found = search.find(graph, context.cutoff(), &mut effort);
-        self.work += effort.spent();
+        self.allowance.spend(effort.spent(), false);
         let Some(tree) = found else { return false };
         let tree = heuristic::local_search(graph, tree, &stop);
-        self.work += heuristic::local_search_work(graph);
-        self.found_at = self.work;
+        self.allowance.spend(heuristic::local_search_work(graph), true);
         part.offer(&tree.vertices(graph), context);
         true
     }

@@ -1,7 +1,7 @@
 //! The search below the root: branch and bound on which vertices are in the tree.
 //!
 //! `engine` chooses a bound for the part. `relaxed_cursor` searches with an LP relaxation, which `relaxed` steers,
-//! while `heuristic_budget` runs the heuristics that follow it. `cover` searches covering problems with lookahead,
+//! and `rounding` makes trees of. `cover` searches covering problems with lookahead,
 //! `parent_cursor` dense parts, `cuts` sparse ones, and `ascent_cursor` those that suit none of these.
 //!
 //! No node loses an optimum that beats the cutoff, so different runs of one node can be merged.
@@ -13,7 +13,6 @@ mod cursor;
 mod cuts;
 mod depth_first;
 mod engine;
-mod heuristic_budget;
 mod hints;
 mod improver;
 mod parent_cursor;

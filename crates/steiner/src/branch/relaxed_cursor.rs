@@ -1,8 +1,8 @@
 //! Depth-first branch and bound on an LP relaxation. Each child starts from its parent's state.
 
-use super::heuristic_budget::HeuristicBudget;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed, Warming};
+use super::rounding::Rounding;
 use super::{Searcher, counting};
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::bound::relaxation::Relaxation;
@@ -26,10 +26,10 @@ pub struct RelaxedCursor<R: Relaxation> {
     code_length: usize,
     /// `None` if the relaxation's state is that of the node's parent.
     warming: Option<Warming>,
-    /// What neither the relaxation nor the heuristics count.
+    /// What neither the relaxation nor the rounding counts.
     other_work: u64,
     hints: Hints<R::State>,
-    heuristics: HeuristicBudget,
+    rounding: Rounding,
 }
 
 impl<R: Relaxation> RelaxedCursor<R> {
@@ -43,7 +43,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
             warming: None,
             other_work: 0,
             hints: Hints::default(),
-            heuristics: HeuristicBudget::default(),
+            rounding: Rounding::new(),
             part,
         }
     }
@@ -51,7 +51,8 @@ impl<R: Relaxation> RelaxedCursor<R> {
     /// False if the work passed `until`, or there was an interruption, before the state was warm.
     fn warm_up(&mut self, context: &mut dyn Context, until: u64) -> bool {
         let Some(warming) = &mut self.warming else { return true };
-        let until = (until.saturating_sub(self.other_work) / R::UNIT).saturating_sub(self.heuristics.work);
+        let until =
+            (until.saturating_sub(self.other_work) / R::UNIT).saturating_sub(self.rounding.allowance.work);
         self.relaxed.warm_up(&self.part, warming, context.cutoff(), |bound, work| {
             context.raise_bound(bound.next_multiple_of(self.part.divisor));
             work < until && !context.interrupted()
@@ -136,7 +137,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         if let Some(state) = self.hints.saved_at(0) {
             self.relaxed.relaxation.restore(state);
         }
-        self.heuristics.jump(code);
+        self.rounding.reseed(code);
     }
 
     fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion> {
@@ -163,7 +164,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
             return Some(Expansion::Closed);
         }
         if [Technique::Heuristics, Technique::Rounding].into_iter().all(|one| self.part.settings.uses(one)) {
-            self.heuristics.visit(&self.part, &self.relaxed.relaxation, context);
+            self.rounding.visit(&self.part, &self.relaxed.relaxation, context);
         }
         Some(if self.eliminate(context) {
             self.split(outcome == Outcome::Stalled, context)
@@ -205,6 +206,6 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
     }
 
     fn work(&self) -> u64 {
-        R::UNIT * (self.relaxed.relaxation.work() + self.heuristics.work) + self.other_work
+        R::UNIT * (self.relaxed.relaxation.work() + self.rounding.allowance.work) + self.other_work
     }
 }

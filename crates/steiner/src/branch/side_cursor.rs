@@ -1,4 +1,4 @@
-//! One bound's search, with no trials and no restarts. Samples and low cutoffs would mislead those.
+//! One bound's search, with no trials. Samples and low cutoffs would mislead those.
 
 use super::Searcher;
 use search::{Context, Cursor, Decision, Expansion, Failure};

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 #[repr(align(128))] // Threads that write to one cache line would slow each other.
 struct Apart<T>(T);
 
-struct Seat<'a, State> {
+struct Slot<'a, State> {
     /// The steps that have begun.
     begun: Apart<AtomicUsize>,
     has_thread: Apart<AtomicBool>,
@@ -37,34 +37,34 @@ pub(crate) fn lockstep<State: Send>(
     effort: &mut Effort,
     step: impl Fn(&mut State, usize) + Sync,
 ) {
-    let seat = |state| Seat {
+    let slot = |state| Slot {
         begun: Apart::default(),
         has_thread: Apart::default(),
         state: Apart(Mutex::new(state)),
     };
-    let seats: Vec<_> = states.iter_mut().map(seat).collect();
+    let slots: Vec<_> = states.iter_mut().map(slot).collect();
     let (ended, is_over, arrivals) =
         (Apart(AtomicUsize::new(0)), Apart(AtomicBool::new(false)), AtomicUsize::new(0));
     let take_part = |effort: &mut Effort| {
         let (_leaving, own) = (Leaving(&is_over.0), arrivals.fetch_add(1, Relaxed));
-        seats[own].has_thread.0.store(true, Relaxed);
-        let try_step = |seat: &Seat<State>, round: usize| {
-            let begun = &seat.begun.0;
+        slots[own].has_thread.0.store(true, Relaxed);
+        let try_step = |slot: &Slot<State>, round: usize| {
+            let begun = &slot.begun.0;
             if begun.load(Relaxed) == round
                 && begun.compare_exchange(round, round + 1, AcqRel, Relaxed).is_ok()
             {
-                step(&mut lock(&seat.state.0), round);
+                step(&mut lock(&slot.state.0), round);
                 ended.0.fetch_add(1, Release);
             }
         };
-        let round_now = || ended.0.load(Acquire) / seats.len();
+        let round_now = || ended.0.load(Acquire) / slots.len();
         while let round = round_now()
             && round < rounds
             && (round % LOCKSTEP_ROUNDS_PER_POLL > 0 || !effort.interrupted())
         {
-            try_step(&seats[own], round);
-            let others = || seats[own..].iter().chain(&seats[..own]);
-            others().filter(|seat| !seat.has_thread.0.load(Relaxed)).for_each(|seat| try_step(seat, round));
+            try_step(&slots[own], round);
+            let others = || slots[own..].iter().chain(&slots[..own]);
+            others().filter(|slot| !slot.has_thread.0.load(Relaxed)).for_each(|slot| try_step(slot, round));
             let mut backoff = Backoff::default();
             while round_now() == round {
                 if is_over.0.load(Relaxed) {
@@ -72,10 +72,10 @@ pub(crate) fn lockstep<State: Send>(
                 }
                 backoff.wait();
                 if backoff.has_spun() {
-                    others().for_each(|seat| try_step(seat, round));
+                    others().for_each(|slot| try_step(slot, round));
                 }
             }
         }
     };
-    effort.with_helpers(seats.len().saturating_sub(1), take_part, take_part);
+    effort.with_helpers(slots.len().saturating_sub(1), take_part, take_part);
 }

@@ -4,6 +4,7 @@
 
 use super::Presolver;
 use super::subproblem::Subproblem;
+use crate::branch::Engine;
 use crate::schedule::LongSearch;
 use crate::schedule::Scheduled;
 use crate::tuning::CHALLENGER_SHRINKING;
@@ -20,6 +21,7 @@ pub(crate) struct Challenger {
 /// A graph that is left to the search.
 #[derive(Clone, Copy)]
 struct Searched {
+    engine: Option<Engine>,
     edges: usize,
     root_bound: Cost,
     node_work: f64,
@@ -28,15 +30,20 @@ struct Searched {
 impl Searched {
     /// `None` if no search is known to suit the piece as it is now.
     fn of(scheduled: &Scheduled) -> Option<Self> {
-        let LongSearch { shortfall, node_work } = scheduled.long_search()?;
+        let LongSearch { engine, shortfall, node_work } = scheduled.long_search()?;
         let root_bound = scheduled.piece.lower_bound().saturating_sub(shortfall);
-        Some(Self { edges: scheduled.piece.network.edge_count(), root_bound, node_work })
+        Some(Self {
+            engine: Some(engine),
+            edges: scheduled.piece.network.edge_count(),
+            root_bound,
+            node_work,
+        })
     }
 
     /// For want of a measure, its search is taken to be like any other.
     fn guess(scheduled: &Scheduled) -> Self {
         let edges = scheduled.piece.network.edge_count();
-        Self { edges, root_bound: scheduled.piece.lower_bound(), node_work: edges as f64 }
+        Self { engine: None, edges, root_bound: scheduled.piece.lower_bound(), node_work: edges as f64 }
     }
 
     fn gap(&self, best: Cost) -> f64 {
@@ -78,7 +85,14 @@ impl Challenger {
         let size = |plan: &[(Searched, Cost)]| -> f64 {
             plan.iter().map(|(part, _)| (part.edges as f64).powi(2)).sum()
         };
-        (size(&new) < CHALLENGER_SHRINKING * size(&old)).then(|| work(&new) / work(&old))
+        // Bounds replace each other only from weaker to stronger, so that no two can take turns.
+        let hardest = |plan: &[(Searched, Cost)]| {
+            plan.iter().map(|(part, best)| (part.gap(*best), part.engine)).max_by(|a, b| a.0.total_cmp(&b.0))
+        };
+        let is_stronger = hardest(&new)
+            .zip(hardest(&old))
+            .is_some_and(|(new, old)| new.1 != old.1 && new.0 < CHALLENGER_SHRINKING * old.0);
+        (is_stronger || size(&new) < CHALLENGER_SHRINKING * size(&old)).then(|| work(&new) / work(&old))
     }
 }
 

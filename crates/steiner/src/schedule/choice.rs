@@ -48,6 +48,10 @@ pub(super) fn next(
             (Task::Prove(prover), forecast)
         }
     };
+    // Virtual edges start before most reductions. If they fall behind, they must not keep those from the other provers.
+    let is_behind = !matches!(proof, Task::Prove(Prover::VirtualEdges));
+    let race =
+        race.map(|race| (race, race.work() - if is_behind { race.work_of(Prover::VirtualEdges) } else { 0 }));
     let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
     match least(allowed, |reduction| forecast_of(reduction, known.yields[reduction as usize], size, race)) {
         (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
@@ -55,13 +59,14 @@ pub(super) fn next(
     }
 }
 
-fn forecast_of(reduction: Reduction, known: Yield, size: Size, race: Option<&Race>) -> f64 {
+/// The race comes with the work that its end would lose.
+fn forecast_of(reduction: Reduction, known: Yield, size: Size, race: Option<(&Race, u64)>) -> f64 {
     let race = race.filter(|_| !reduction.looks_first());
-    let pruned = race.and_then(Race::pruning).map(|pruning| pruning.share);
+    let pruned = race.and_then(|(race, _)| race.pruning()).map(|pruning| pruning.share);
     let known = pruned
         .filter(|_| reduction == Reduction::Deep)
         .map_or(known, |pruned| known.after_stronger_bound(pruned));
-    (known.work(reduction.load(size)) + race.map_or(0, Race::work) as f64)
+    (known.work(reduction.load(size)) + race.map_or(0, |(_, lost)| lost) as f64)
         / known.share(pruned.unwrap_or(0.0))
         / size.plain_share().powi(2)
 }
@@ -72,7 +77,7 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
     let work = |prover| handicap(race, prover, leader) * race.forecast(prover);
     // It is chosen by time, but its forecast is in work, since the reductions use all the threads too.
     let favourite = least(Prover::ALL, |prover| race.pace(prover) * work(prover)).0;
-    let (other, others_work) = runner_up(race);
+    let (other, others_work) = runner_up(race, leader);
     let patience = match sharing {
         Sharing::UnderWay { horizon } if race.long_search().is_some() => {
             work(favourite).max(others_work.min(horizon))
@@ -82,9 +87,13 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
     let Some(search) = race.estimate(favourite).filter(|own| own.is_long && Some(favourite) == leader) else {
         return (Task::Prove(favourite), patience);
     };
+    let stronger = race.stronger_root(favourite).filter(|&other| race.forecast(other) < search.work);
+    let other = stronger.unwrap_or(other);
     let task = match sharing {
         // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
-        _ if others_work < (search.work * race.forecast(favourite)).sqrt() => Task::Prove(other),
+        _ if stronger.is_some() || others_work < (search.work * race.forecast(favourite)).sqrt() => {
+            Task::Prove(other)
+        }
         _ if others_work.is_finite() && search.is_diving => Task::Prove(favourite),
         Sharing::Refused => Task::Prove(favourite),
         Sharing::UnderWay { .. } if search.is_outdated => Task::Prove(favourite),
@@ -95,11 +104,17 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
 }
 
 /// Of the provers that are still at the root. Dual ascent is not counted, since the race has its bound from the start.
-fn runner_up(race: &Race) -> (Prover, f64) {
+fn runner_up(race: &Race, leader: Option<Prover>) -> (Prover, f64) {
     let is_at_root = |&prover: &Prover| {
         prover != Prover::Search(Engine::Ascent) && race.estimate(prover).is_none_or(|own| own.nodes == 0)
     };
     least(Prover::ALL.into_iter().filter(is_at_root), |prover| match prover {
+        // The parents are only a cheap form of the flow, and nothing but its root shows how much they miss.
+        Prover::Search(Engine::Flow)
+            if leader == Some(Prover::Search(Engine::Parents)) && race.is_untried(prover) =>
+        {
+            TRAILING_UNBEGUN * Engine::Flow.guess(Size::of(race.graph()))
+        }
         Prover::Search(_) => TRAILING_AT_ROOT * race.forecast(prover),
         _ => race.forecast(prover),
     })

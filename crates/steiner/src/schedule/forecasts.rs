@@ -34,6 +34,7 @@ pub(super) struct LastRace {
 /// What the leader's root has shown of its search.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LongSearch {
+    pub engine: Engine,
     /// How far it is below the best bound.
     pub shortfall: Cost,
     pub node_work: f64,

@@ -97,6 +97,10 @@ impl Race {
         self.methods().map(Method::work).sum()
     }
 
+    pub fn work_of(&self, prover: Prover) -> u64 {
+        self.states[prover.index()].method().map_or(0, Method::work)
+    }
+
     /// Whether a dynamic program may hold much memory by now. Such a race should end before another's goes on.
     pub fn is_heavy(&self) -> bool {
         self.states
@@ -119,6 +123,21 @@ impl Race {
         let lag = 1.0 + shortfall as f64 / (gap.cutoff - gap.bound).max(1) as f64;
         // One that is always nearly done must not keep the others waiting.
         (lag * method.forecast(gap)).max(method.work() as f64 / 2.0).min(f64::MAX)
+    }
+
+    /// Whether it may run, and has not in this race or the last.
+    pub fn is_untried(&self, prover: Prover) -> bool {
+        matches!(self.states[prover.index()], State::Waiting { forecast } if forecast.is_finite())
+            && self.last.forecasts[prover.index()].is_none()
+    }
+
+    /// A search that has not finished its root, but has been seen to come nearer to the best bound than the `leader`.
+    pub fn stronger_root(&self, leader: Prover) -> Option<Prover> {
+        let is_stronger = |&other: &Prover| {
+            self.estimate(other).is_none_or(|own| own.nodes == 0)
+                && self.shortfall(other).is_some_and(|own| Some(own) < self.shortfall(leader))
+        };
+        Prover::ALL.into_iter().find(is_stronger)
     }
 
     /// The time of a unit of its work, against one thread's.
@@ -147,7 +166,7 @@ impl Race {
     pub fn long_search(&self) -> Option<LongSearch> {
         let leader = Prover::Search(self.leader()?);
         let own = self.estimate(leader).filter(|own| own.is_long && own.nodes > 0)?;
-        Some(LongSearch { node_work: own.node_work, shortfall: self.shortfall(leader)? })
+        Some(LongSearch { engine: own.engine, node_work: own.node_work, shortfall: self.shortfall(leader)? })
     }
 
     /// The search with the cut LP, if its root is worth keeping.

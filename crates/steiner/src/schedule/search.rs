@@ -29,13 +29,24 @@ pub(super) struct Search {
     tree: Option<(DepthFirst, Cost)>,
     /// Those before the last rewind.
     earlier_nodes: u64,
+    earlier_growth: f64,
 }
 
 impl Search {
     pub fn new(engine: Engine, part: Arc<Part>, notes: Notes) -> Self {
         let mut searcher = engine.searcher(part.clone(), notes.clone());
         searcher.jump(&[]);
-        Self { engine, part, searcher, notes, bound: 0, pruning: None, tree: None, earlier_nodes: 0 }
+        Self {
+            engine,
+            part,
+            searcher,
+            notes,
+            bound: 0,
+            pruning: None,
+            tree: None,
+            earlier_nodes: 0,
+            earlier_growth: 0.0,
+        }
     }
 
     pub fn is_at_root(&self) -> bool {
@@ -56,6 +67,7 @@ impl Search {
             tree_size: self.tree_size(gap.cutoff),
             work: self.work_left(gap.cutoff),
             has_dived,
+            earlier_growth: self.earlier_growth,
             is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
             is_diving: !has_dived && self.work() < FIRST_DIVE_FACTOR * self.root_work(),
             // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
@@ -92,6 +104,7 @@ impl Search {
             && self.is_long(*then)
         {
             self.earlier_nodes += tree.nodes;
+            self.earlier_growth = self.estimate(Gap { bound: self.bound, cutoff }).growth();
             self.tree = None;
             self.notes.go_back_to(&pruning.notes);
             self.searcher.rewind();

@@ -144,7 +144,7 @@ impl VirtualEdges {
             Listing::new(&graph).map(|listing| Box::new((graph, listing)))
         })?;
         let (graph, listing) = &mut *under_way;
-        let most_work = VIRTUAL_MOST_PASSES * pass_work(graph);
+        let most_work = VIRTUAL_MOST_PASSES[usize::from(self.was_complete)] * pass_work(graph);
         let has_grown =
             listing.grow(VIRTUAL_MOST_GROWTH, &|work| work < most_work && !stop.load(Ordering::Relaxed));
         effort.spend(listing.work() - before);
@@ -266,7 +266,9 @@ impl Method for VirtualEdges {
         self.work
     }
 
+    /// Far beyond its guess, it is solving graphs as hard as the map itself, over and over.
     fn forecast(&self, _: Gap) -> f64 {
-        (Self::guess(Size::of(self.part.graph())) - self.work as f64).max(0.0)
+        let (guess, work) = (Self::guess(Size::of(self.part.graph())), self.work as f64);
+        (guess - work).max((work - guess) * work / guess)
     }
 }
