@@ -123,3 +123,4 @@
 | The new check of lower bounds was wrong. It also bound a fleet with peers of release 0.2, which the promise leaves out | lab: `rolling-upgrade` with that release, seed 3479645138 (`gap_never_grows`) | A history says which peers are old, and a bound binds from 10 s after the last |
 | A queued presolve hopped from one idle peer to the next, and never began. It was never in a landed commit | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on` | A peer chooses what it will begin before it serves thieves |
 | After 128 drafts a newer one won only by its hash, so a long root was no longer saved | Reading the code; sim: `the_three_hundredth_round_is_shared_like_the_first` | Drafts have a serial number |
+| A test was wrong. The graph of `real-lasting` was proved before any crash's deadline, so the scenario could not fail | A slowdown that was planted in its record | [It is four times as large](weighing-nodes.md), and must still be running then |

@@ -33,15 +33,21 @@ take that out without also passing a fleet that is really slower.
 The 90%, the 60 s, the windows, the faults and the seeds are the same, and on paced trees so are the figures. The control now only raises the standard, where the first crash
 comes before there is one. Otherwise a fleet that never recovered would set its own.
 
-Planting slowdowns in records showed two more holes, which the old check had too.
+Planting slowdowns in records showed three more holes, which the old check had too.
 
-- A crash during presolve had the side jobs' few nodes for its standard, so `real-lasting` on two cores passed at 60% of its pace. Such a crash is now judged from the start of the search.
+- `real-lasting` did not last. Its cube of 9 dimensions was proved in 84 s on two cores, before any deadline, so it passed at 60% of its pace. It has 11 now, and fails unless it is still running at the deadline.
 - A crash was excused if a link was cut within its 60 s. They now count from the heal.
+- A crash during a long presolve had the side jobs' few nodes for its standard. It is now judged from the start of the search. That was our wrong guess for the first hole, and only a hand-made history shows it.
 
 ## What is shown
 
-On two cores, `real-small` (seed 1555341813) and `real-lasting` (391563704) held, with 18 and 5 crashes and restarts judged, and none excused. The first was too slow there to end its job in time.
-With its work cut after the last restart, `real-small` fails at 75% and at 60%, both of which the old check passed. At 85% it passes both, since the best of 16 windows counts, and the machine is that unsteady.
+On two cores, `real-small` (seed 1555341813) and `real-lasting` (137999489) held, with 18 and 5 crashes and restarts judged, and none excused. The first was too slow there to end its job in time.
+Then the work and the nodes after the last restart were cut to a share, and both checks judged the records.
+
+| Caught at | 85% | 75% | 60% |
+|---|---|---|---|
+| `real-small` | Neither: the best of 16 windows counts, and the machine is that unsteady | Only by work | Only by work |
+| `real-lasting` | Only by work | Both | Both |
 
 `real-large` is not shown. Its 54 peers spend two thirds of two cores on anything but search.
 

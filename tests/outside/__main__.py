@@ -129,7 +129,7 @@ class Check:
             instance = instances.glued(pieces)
             (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
             text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"\noptimum = {instance.optimum}')
-        for name, instance in (("cube", instances.hypercube(11)), ("uneven", instances.uneven_hypercube(9))):
+        for name, instance in (("cube", instances.hypercube(11)), ("uneven", instances.uneven_hypercube(11))):
             (self.out / f"{template.stem}-{name}.stp").write_text(instance.text())
             text = text.replace(f'"@{name}"', f'"{template.stem}-{name}.stp"')
         (self.out / template.name).write_text(text)
