@@ -33,7 +33,7 @@ class Machine(Peer):
     def command(self):
         own = [f"{self.name}.toml" if word == "keys/fleet.toml" else word for word in super().command()]
         join = ",".join(peer.listen for peer in self.bench.peers)
-        return [*own, "--join", join, "--fault-file", f"{self.name}.fault", *self.flags]
+        return [*own, "--join", join, "--fault-file", f"{self.name}.fault"]
 
 
 class Trial:
@@ -146,6 +146,23 @@ def a_site_dies_and_returns(trial):
     trial.expect_calm()
 
 
+def a_dead_machine_is_removed(trial):
+    peers = trial.start()
+    kill(peers[-1:])
+    trial.expect("PeersDown")
+    outcome = trial.bench.ask(peers[:1], "peers", "remove", peers[-1].name)
+    trial.bench.expect(outcome.code == 0, "it is removed", outcome)
+    trial.expect_calm()
+
+
+def a_peer_advertises_a_wrong_address(trial):
+    peer = trial.start()[-1]
+    kill([peer])
+    peer.flags = ["--advertise", peer.listen.rpartition(":")[0] + ":9"]
+    trial.restart([peer])
+    trial.expect("PeersUnreachable", may=["PeersNotReady"])
+
+
 def two_sites_die_and_return(trial):
     peers = trial.start()
     kill(peers[2:])
@@ -210,6 +227,8 @@ def a_stolen_machine_and_a_stranger(trial):
 TRIALS = [
     wipes_and_restarts_alarm_nobody,
     a_site_dies_and_returns,
+    a_dead_machine_is_removed,
+    a_peer_advertises_a_wrong_address,
     two_sites_die_and_return,
     a_blackout,
     a_disk_fills,
