@@ -124,3 +124,5 @@
 | A queued presolve hopped from one idle peer to the next, and never began. It was never in a landed commit | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on` | A peer chooses what it will begin before it serves thieves |
 | After 128 drafts a newer one won only by its hash, so a long root was no longer saved | Reading the code; sim: `the_three_hundredth_round_is_shared_like_the_first` | Drafts have a serial number |
 | A test was wrong. The graph of `real-lasting` was proved before any crash's deadline, so the scenario could not fail | A slowdown that was planted in its record | [It is four times as large](weighing-nodes.md), and must still be running then |
+| A revoked user cancelled a job at a peer that had just started. The likely cause: a wiped peer had queued a beat for it before learning the revocation, and that beat made it take itself for in touch | end to end: `a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it`, once, on a loaded machine | A message that has waited since before a revocation is dropped. peer: `a_message_that_has_waited_since_before_a_revocation_is_no_news` |
+| A test was wrong. `long-cut` asked a peer that is too small for the job to list its edges, which it never could | lab: `long-cut`, seed 2860650601 | That peer is killed before the closing reads. 0.2 fails `never_early` before then |

@@ -203,6 +203,22 @@ fn no_message_overtakes_a_revocation() {
     }
 }
 
+#[test]
+fn a_message_that_has_waited_since_before_a_revocation_is_no_news() {
+    let (mut authority, fleet) = keys(None);
+    let (sender, socket) = (Node::new(&fleet), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = socket.local_addr().unwrap();
+    sender.send(address, Lane::Urgent, b"before");
+    sender.network.revocations.learn(&authority.revoke(Kind::User, "ann").unwrap()[0]);
+    let mut receiver = Node::advertising(&fleet, 1, socket, address);
+    eventually(|| receiver.network.counters.connections.load(Ordering::Relaxed) > 0);
+    eventually(|| {
+        sender.network.counters.messages_dropped.load(Ordering::Relaxed) > 0 || !receiver.events.is_empty()
+    });
+    sender.send(address, Lane::Urgent, b"after");
+    assert_eq!(*receiver.receive(), *b"after");
+}
+
 /// The stolen machine runs no check of its own: it never hears of its revocation.
 #[test]
 fn a_revoked_machine_is_cut_off_in_both_directions_by_a_peer_that_only_heard_of_it() {

@@ -99,6 +99,10 @@ impl Link {
             let Ok(connection) = tokio::time::timeout_at(stale, self.connection(network)).await else {
                 break;
             };
+            // Whoever hears it would take itself for up to date. A newer fingerprint would vouch for too much.
+            if parcel.revocations != network.revocations.fingerprint() {
+                break;
+            }
             tokio::select! {
                 biased;
                 written = parcel.write(&connection, number) => if written.is_some() { return true },
