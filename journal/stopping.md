@@ -20,5 +20,7 @@ changes nothing. It only does not blame a technique while it is stopped.
 **After the stop** came a second wait. Presolve made a plan of what it had, and `solve` opened it, which took up to 12 s on two million edges on a busy machine. A `solve` that holds a tree now
 keeps its last draft instead. Drafts come whenever the graph has shrunk by a sixteenth, so little is lost.
 
+Nine runs on `lauf-all`, `aachen-full`, `roads-demanding` and `terrain-demanding` then ended 0.2 to 1.5 s after their limits, on a machine with three times as many busy threads as cores.
+
 **What is left.** Single passes over the graph are not polled. On `terrain-demanding`, with two million edges, the checker's survey and the LP's set-up take up to 1.5 s each,
 and nothing stops the reading of the file. In the shared search, the checker passes one node's moves without a poll. One statement of a cover took 3.6 s on a city.
