@@ -59,6 +59,8 @@ Read these five first:
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
 | [prizes](prizes.md) | Prizes and roots are one plain graph with a hub, which the ascent, the heuristics and the LP know by its shape |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |
+| [chains](chains.md) | A long reach: the LP works on junctions, and only on the sites that it would miss |
+| [saved-roots](saved-roots.md) | A root's LP is saved as a hint whose cuts are valid whatever it holds |
 | [generated-maps](generated-maps.md) | What makes an invented map hard |
 | [breaking-ties](breaking-ties.md) | Perturbed costs let strict tests choose between equal trees |
 | [search-ablation](search-ablation.md) | What each part of the search buys |

@@ -109,4 +109,4 @@ Whole runs, in seconds, with the scheduler and the zero-half cuts as well. The t
 
 Few terminals far apart in a large grid, but too many for the dynamic program: track2-197 takes 5 to 12 s. Cuts there hold
 50 arcs or more, and 30 rounds are needed. A round costs as much where only a few places are still in doubt, and a
-presolve between two roots throws the rows away. For threads, see [root-threads.md](root-threads.md).
+presolve between two roots throws the rows away. A draft [keeps them](saved-roots.md). For threads, see [root-threads.md](root-threads.md).

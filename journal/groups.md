@@ -31,7 +31,7 @@ at 1, and no row limits their sum. So the choice of a corner is gone, and the fl
 bound needs no change, since it already takes the cheapest way into each vertex. The LP turned out to be nearly tight:
 its gap on cg-reach200 is 0.06% of the streets' cost, in about ten separate half-integral places.
 
-**Cuts** (`lp/tour.rs`). A served leaf cannot become a source, so each flow would come from the root. Instead one unit
+**Cuts** (`lp/carry.rs`). A served leaf cannot become a source, so each flow would come from the root. Instead one unit
 of flow is carried from sink to sink, in the order of a walk round the LP's tree. A fifth of the sinks still took four
 fifths of the work, where the walk turns back. So a corner that serves a leaf nearly alone becomes a source.
 

@@ -42,6 +42,23 @@ Alone on one busy core, checking `lin36` took 7.8 to 12.4 s before and 6.8 to 9.
 **Regions within a region's case** each started a pool as large as the first. They now get one thread. In ten pairs on 8 threads `towers-750` went from
 a median of 10.3 s to 7.8, and was faster in seven. That is weak evidence: in three pairs on a busy machine `towers-900` was level, and `towers-600` went from 4.2 to 7.6 s.
 
+## Cuts by place, where most sinks are leaves
+
+On a quiet machine 16 threads proved `drops-demanding` in 67 s, of which 30 went to finding cuts, 13 to the steps and 6 to the checker. One thread had not proved it in 170 s of processor time on another.
+Counted work showed why: ten sinks of 5,900 take a third to four fifths of a round's flows, and they lie close together.
+
+| First seven rounds of `drops-moderate`, in millions | All work | Critical path on 16 threads |
+|---|---|---|
+| One thread | 1,197 | |
+| 32 stretches of sinks | 1,614 | 558 |
+| **256 stretches** | 2,555 | 237 |
+| 32 stretches, which leave each slow sink to a task of its own | 3,441, in eight rounds | 759 |
+| The same with five times less patience | 3,613, in six | 409 |
+
+A slow sink is far slower without the flow that its neighbours left, so setting it aside lost. The stretches are now the square of the threads. Strong branching tries as many
+vertices at once as there are pairs of threads, and the workers of a search [start from the root's LP](saved-roots.md). The whole job has not been timed to its end since, and
+**8 times on 16 threads is not shown**. Probes turned into cuts, and local cuts, were not built.
+
 ## What lost
 
 | Tried | What happened |
@@ -62,7 +79,6 @@ a median of 10.3 s to 7.8, and was faster in seven. That is weak evidence: in th
 - The race runs one method at a time, and the flow bound has one thread. In two slow runs of `towers-750` its turns took 3 to 4 s.
   Running such turns beside the LP's is the next thing to try.
 - The checker reads the LP's duals on one thread, between turns: about a twentieth of `lin37`. The first cuts are a tenth of `poa1000-reach300`.
-- A search that is handed to the workers has each of them solve the root again.
 
 ## What one thread gained
 

@@ -1,0 +1,34 @@
+# A root outlives its process
+
+**Problem.** A draft held only what presolve had removed, so a death or `--resume` began the LP again. On a real map that can be all of the job.
+And when a root was handed to the shared search, every worker solved it again.
+
+**Decision.** The LP's rows, duals and values go into the draft, about every five seconds, and into the plan (`lp/saved.rs`). They travel
+in the bytes that hold the scheduler's forecasts, which an older release ignores. So no format changed, and the protocol has no new message.
+
+The difficulty is that a saved cut is no longer a cut. It has lost the arcs that the bound had ruled out, and the proof of that is gone with the process.
+
+| Option | |
+|---|---|
+| Save the proofs too | Each is a dual of millions of numbers. Not built |
+| Save each sink's potential, as the checker gets it | Valid whatever was ruled out, but a wide moat lists most of the graph. Not built |
+| **Save the cuts, and work out the potentials again on reading** | As small as the rows. The cuts round the levels of *any* potential are valid, so a damaged or stale hint can only cost time |
+
+Zero-half cuts are not saved, since each is a tree of sums over rows that no longer hold. A cut that was found after some arcs had died leaks through them, and loses its dual.
+
+A root that is handed over with its LP is no longer pruned first, since the hint is tied to its graph, and the LP rules the same arcs out again.
+
+## Which arcs to save
+
+The figure is how far the LP's value is below the best tree in the first round after it is restored, and then the rounds until it is back within 0.1%.
+These are single runs, saved late in the root, when a fifth and a twentieth of the edges had been ruled out.
+
+| | `lauf-reach100` | `drops-moderate` |
+|---|---|---|
+| The cuts as they are, with each dual lowered until no revived arc is overpaid | 67%, 7 rounds | 3.2%, 4 rounds |
+| **Each cut with the arcs that it had when it was found** | 2.5%, 3 rounds | 0.3%, 2 rounds |
+
+We had expected the first to lose little. But a moat crosses a dead street gradually, and once those arcs are dropped, all its cuts pile up on the first.
+
+So a death costs the time since the last draft, and two or three rounds. That is under 10 s where a round takes up to a second, as on cities.
+It is not on `drops-demanding`, whose rounds take 10 to 20 s on one thread. The search below a root that presolve runs itself is not saved.
