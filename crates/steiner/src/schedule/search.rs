@@ -161,7 +161,9 @@ impl Method for Search {
     }
 
     fn witness(&self) -> Option<Witness<'_>> {
-        let root = self.pruning.as_ref().map_or(&self.notes, |pruning| &pruning.notes);
+        // A root that is taken up again rules out more than its pruning has noted.
+        let split = self.pruning.as_ref().filter(|_| !self.is_at_root());
+        let root = split.map_or(&self.notes, |pruning| &pruning.notes);
         let notes = Box::new(move |stop: &dyn Fn() -> bool| {
             let notes = root.copy();
             self.searcher.note_root_bound(&notes, stop);
