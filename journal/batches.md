@@ -41,7 +41,7 @@ Twenty `country` maps and twenty of `cities` are 112 MB compressed, and round 2 
 | A gateway sent every file to all its relays, and each relay to all its leaves, on the thread that also serves the slow links | Files flow down a binary tree of the ranks |
 | Every peer parsed every file to verify the final verdict, which was 9 s of CPU each. After a cancellation the next job's plan waited behind that | Only gateways and polled keepers do. A plan is passed on before it is opened |
 | A peer parsed every presolve in its queue, and kept thieves off meanwhile | It parses only the next |
-| The first peer unpacked each file five times, and the others twice | Twice, and once. zstd's level 1 packs these files 7% smaller than level 3, in a third of the time |
+| The first peer unpacked each file five times, and the others twice | Twice, and once |
 | Once a search had every peer, nobody came to steal a new presolve. Simulated, 30 of 10 s each took 36 s on 60 peers | The peer hands them out: 16 s |
 | Racers in other sites fetched the holder's whole tree at every beat | They sit in the holder's site |
 
@@ -70,3 +70,6 @@ and never began. The fault test of a job that kills every peer found that.
   idle, so a dead peer's queue waits for its lease, and large presolves begin late and share their cores with searches.
 
 **A wrong measure.** At first the peers were not held to their cores. Three presolves on one peer then ran on three cores, and hid the second row.
+
+zstd's level 1 packs these files 7% smaller than level 3, in a third of the time, and the figures above were taken with it.
+It was taken back: a job's id hashes the packed file, so a retry at a peer of release 0.2 made a second job.

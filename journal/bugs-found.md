@@ -127,3 +127,6 @@
 | A revoked user cancelled a job at a peer that had just started. The likely cause: a wiped peer had queued a beat for it before learning the revocation, and that beat made it take itself for in touch | end to end: `a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it`, once, on a loaded machine | A message that has waited since before a revocation is dropped. peer: `a_message_that_has_waited_since_before_a_revocation_is_no_news` |
 | A test was wrong. `long-cut` asked a peer that is too small for the job to list its edges, which it never could | lab: `long-cut`, seed 2860650601 | That peer is killed before the closing reads. 0.2 fails `never_early` before then |
 | The checker rejected a bound that was to be shown, which lost only that bound. A root that was taken up again was explained by the notes of its first run | `steiner/tests/differential.rs`: `streets_that_many_rims_cut`, seed 28, once, on three threads | Such a root is explained by its present notes. The cause was found by reading, and has no test of its own |
+
+
+| A submission retried at a peer of another release made two jobs, since an id hashes the packed file and zstd's level had changed | lab: `upgrade-in-faults` with release 0.2, seed 685868490 (`one_job`) | The level is 3 again, and a test pins the packed bytes |

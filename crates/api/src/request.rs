@@ -132,8 +132,8 @@ impl Upload {
         if file.len() > MAX_FILE_BYTES {
             return Err(Self::too_large());
         }
-        // Columns of numbers have few repeats to find, so the fastest level also packs them best.
-        let packed = zstd::bulk::compress(file, 1).map_err(|error| ErrorKind::Unavailable.because(error))?;
+        // A job's id hashes the packed file, so a retry is one job only if every release packs alike.
+        let packed = zstd::bulk::compress(file, 3).map_err(|error| ErrorKind::Unavailable.because(error))?;
         Ok(Self(packed.into()))
     }
 
@@ -190,4 +190,16 @@ impl Upload {
 pub struct FileSize {
     pub bytes: u64,
     pub lines: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_packed_as_release_0_2_packed_it() {
+        let lines = (1..20_000).map(|edge| format!("E {edge} {} {}\n", edge * 7 % 1000, edge * edge % 977));
+        let Upload(packed) = Upload::new(lines.collect::<String>().as_bytes()).unwrap();
+        assert_eq!(&blake3::hash(&packed).to_hex()[..16], "2c4da6ffb67c3dfc");
+    }
 }
