@@ -51,3 +51,13 @@ And a blow that takes 8 of the 15 keepers stops 900 machines. No fallback on the
 
 `sim/checks/majority.rs` calls all that happens between two calms of 15 s a blow, and judges it only by what befell the machines. One seed in twelve is made of such blows.
 Of seeds 0 to 1,999, round 2's protocol fails it on 7, and on 6 more a small peer that was cut off ends a job.
+
+## What is open
+
+Of 1,593,600 seeds at bc00b7c, 44 failed. None gave a wrong answer or took one back.
+
+| Seeds | What happened |
+|---|---|
+| 25 | A blow left a majority and no quorum. Six were read, all with hung disks or peers that could not be reached, and in each the weight had not moved in time. A new leading gateway begins the 15 s again (14103256). Peers that hear only each other can keep a site's first places, and then nobody there changes the keepers (15555857) |
+| 16 | Too little time went on new nodes after the calm. The two that were traced were running tiles, which that check does not count (11052622) |
+| 3 | A presolve went to and fro between peers once messages were duplicated (15077132). A job made no progress, for a reason that is not known (14603241). The simulator itself panicked, which is mended (15525495) |

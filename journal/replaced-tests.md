@@ -100,8 +100,8 @@ Probes and pulses changed the order of the simulator's random draws, and three t
 
 | Test | Why it was wrong | Now |
 |---|---|---|
-| `jobs_share_the_fleet_by_their_weights` (050f766) | Each of three runs had to be within 0.08, and a run strays by 0.04. Of 16 seeds one failed on round 2, and two now | Twelve runs, with a bias under 0.035 and a spread under 0.065 |
-| `of_rival_changes_across_a_partition_the_later_wins` (6fd4e52) | A share of 0.12 to 0.28 over 40 s. Ten seeds gave 0.128 to 0.200 before, and 0.107 to 0.194 after | 0.13 to 0.27 over 120 s, and every peer has the priority within 5 s of the heal, where it had 50 |
+| `jobs_share_the_fleet_by_their_weights` (050f766) | Each of three runs had to be within 0.08, and a run strays by 0.04. Of 16 seeds one failed on round 2, and two now | The old test is back. Twelve runs with a limit on bias and spread were looser, and with a cap of 0.12 for each they fail: one is off by 0.127 |
+| `of_rival_changes_across_a_partition_the_later_wins` (6fd4e52) | A share of 0.12 to 0.28 over 40 s. Ten seeds gave 0.128 to 0.200 before, and 0.107 to 0.194 after | 0.13 to 0.27 over 120 s, the old limit on the near side over the first 40, and every peer has the priority within 5 s of the heal, where it had 50 |
 | `a_fleet_shares_a_round` (3b4ddea) | It was not. Its limit went from 4.0 to 4.5 s, which is looser: four seeds in ten had always waited a beat for no good reason | 4.0 s again (32fefd0). A new round hurries its holder's claim down to the leaves, and takes 2.2 s |
 | The simulator's stall of 60 s | It counted searched nodes, and not tiles. In seed 1359 the only peer with the memory ran tiles for over a minute | A tile counts as a node does. The job's deadline is as before |
 | `sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load` | It demanded `running` of a job that nobody had read, and so had no acknowledged tree. A wiped peer rightly says `queued` | It reads the job before the faults too, so that tree must also survive them |
@@ -110,3 +110,5 @@ Probes and pulses changed the order of the simulator's random draws, and three t
 
 `gap_never_grows` was new, and failed `rolling-upgrade` with release 0.2 (seed 3479645138): an old peer showed 0 after another had shown 17,798. That release stores no bound, and the promise
 leaves it out. The check now ignores bounds that were shown while an old peer was alive, or within 10 s after. For a fleet of one version it is unchanged.
+
+The review found the first two looser as they were first written, and that four cases of the wiped sites had been dropped to save time. The first is reverted, and the others are mended as it asked.

@@ -120,11 +120,20 @@ fn a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die() {
 
 #[test]
 fn sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load() {
-    let mut dice = Dice::new(5);
+    let cases = [(1, 5, 1.0), (2, 5, 15.0), (3, 20, 1.0), (4, 20, 15.0), (5, 35, 1.0)];
+    std::thread::scope(|scope| {
+        for (seed, loss_percent, down_for) in cases {
+            scope.spawn(move || wipe_two_sites(seed, loss_percent, down_for));
+        }
+    });
+}
+
+fn wipe_two_sites(seed: u64, loss_percent: u32, down_for: f64) {
+    let mut dice = Dice::new(seed);
     let subjects = (0..300).map(|index| job(if index == 0 { 1 << 20 } else { 3 }, 20_000)).collect();
     let mut trial = Trial::begin(Stage::new(3, 5, Duration::from_millis(200), subjects));
     assert!(trial.is_readable_at(0));
-    trial.fleet.world.network.weather = Weather { loss_percent: 35, ..Weather::default() };
+    trial.fleet.world.network.weather = Weather { loss_percent, ..Weather::default() };
     let (ticket, mut next) = (trial.fleet.ticket.clone().unwrap(), 1);
     let mut load = |fleet: &mut Stage, seconds: f64| {
         for _ in 0..(seconds * 4.0) as usize {
@@ -137,9 +146,9 @@ fn sites_may_be_wiped_half_a_minute_apart_on_lossy_links_and_under_load() {
     for site in [0, 1] {
         let victims = Vec::from_iter(5 * site..5 * site + 5);
         trial.lose(&victims);
-        load(&mut trial.fleet, 1.0);
+        load(&mut trial.fleet, down_for);
         victims.iter().for_each(|&machine| trial.fleet.world.boot(machine));
-        load(&mut trial.fleet, 29.0);
+        load(&mut trial.fleet, 30.0 - down_for);
     }
     trial.fleet.world.network.heal();
     trial.is_soon_readable_everywhere();

@@ -29,20 +29,21 @@ impl Stage {
     /// The first job's share of the nodes, once ten seconds have let it settle.
     #[track_caller]
     fn assert_share(&mut self, jobs: [JobId; 2], expected: f64) {
-        self.assert_share_over(40.0, jobs, expected, 0.08);
+        let [before, after] = [10.0, 40.0].map(|seconds| self.nodes_after(seconds, jobs));
+        let share = share_between(before, after);
+        assert!((share - expected).abs() < 0.08, "{share}");
     }
 
-    #[track_caller]
-    fn assert_share_over(&mut self, seconds: f64, jobs: [JobId; 2], expected: f64, tolerance: f64) {
-        let [before, after] = [10.0, seconds].map(|seconds| {
-            self.wait(seconds);
-            let running = self.world.peer(self.ranked[0]).unwrap().census().running;
-            jobs.map(|job| running.iter().find(|one| one.job == job).unwrap().nodes as f64)
-        });
-        let [first, second] = [0, 1].map(|job| after[job] - before[job]);
-        let share = first / (first + second);
-        assert!((share - expected).abs() < tolerance, "{share}");
+    fn nodes_after(&mut self, seconds: f64, jobs: [JobId; 2]) -> [f64; 2] {
+        self.wait(seconds);
+        let running = self.world.peer(self.ranked[0]).unwrap().census().running;
+        jobs.map(|job| running.iter().find(|one| one.job == job).unwrap().nodes as f64)
     }
+}
+
+fn share_between(before: [f64; 2], after: [f64; 2]) -> f64 {
+    let [first, second] = [0, 1].map(|job| after[job] - before[job]);
+    first / (first + second)
 }
 
 #[test]
@@ -75,7 +76,9 @@ fn of_rival_changes_across_a_partition_the_later_wins() {
         fleet.wait(5.0);
         assert_eq!(fleet.priorities(jobs[0]), [winner; 18]);
         // One peer of these is 0.055, so a short window is mostly chance.
-        fleet.assert_share_over(120.0, jobs, share, 0.07);
+        let [before, soon, late] = [5.0, 40.0, 80.0].map(|seconds| fleet.nodes_after(seconds, jobs));
+        let (soon, late) = (share_between(before, soon), share_between(before, late));
+        assert!((soon - 0.5).abs() > 0.22 && (late - share).abs() < 0.07, "{soon} and then {late}");
         assert_eq!(fleet.priorities(jobs[0]), [winner; 18]);
     }
 }

@@ -275,7 +275,8 @@ impl World {
         if self.is_short_of_memory(machine) {
             self.tell(machine, Event::ShortOfMemory { requests: 0 });
         }
-        let thread = &mut self.threads(machine)[index];
+        // That may have been all that a leaving peer was waiting for.
+        let Some(thread) = self.threads(machine).get_mut(index) else { return };
         if thread.wire.reports.get_mut().is_empty() {
             if let Some(work) = thread.assignment.clone()
                 && let Some(failure) = self.fall_ill(machine, &work, false)
