@@ -66,6 +66,7 @@ On `drops-moderate` a dive took 9 s for what the LP had three rounds later, so i
 | `aachen-reach100` | 5.5% | 91 s |
 | `aachen-reach200` | 100% | A gap of 3.0% at 100 s |
 
+On two busy threads `aachen-reach100` took 72 s once, and was 0.13% short at 120 s another time.
 The rows were measured at different commits, each before the last changes. `streets` has no chains, and gains nothing: side by side with round 2,
 `cg1000-reach300` and `poa1000-reach300` each took 16% longer, in one run.
 

@@ -3,7 +3,7 @@
 **Problem.** A draft held only what presolve had removed, so a death or `--resume` began the LP again. On a real map that can be all of the job.
 And when a root was handed to the shared search, every worker solved it again.
 
-**Decision.** The LP's rows, duals and values go into the draft, about every five seconds, and into the plan (`lp/saved.rs`). They travel
+**Decision.** The LP's rows, duals and values go into the draft, after about five seconds of a quiet core's work, and into the plan (`lp/saved.rs`). They travel
 in the bytes that hold the scheduler's forecasts, which an older release ignores. So no format changed, and the protocol has no new message.
 
 The difficulty is that a saved cut is no longer a cut. It has lost the arcs that the bound had ruled out, and the proof of that is gone with the process.
@@ -30,5 +30,6 @@ These are single runs, saved late in the root, when a fifth and a twentieth of t
 
 We had expected the first to lose little. But a moat crosses a dead street gradually, and once those arcs are dropped, all its cuts pile up on the first.
 
-So a death costs the time since the last draft, and two or three rounds. That is under 10 s where a round takes up to a second, as on cities.
-It is not on `drops-demanding`, whose rounds take 10 to 20 s on one thread. The search below a root that presolve runs itself is not saved.
+So a death costs the time since the last draft, and two or three rounds. `lauf-reach200`, killed in round 20 or so and resumed, went on from round 14 with no loss of
+its value. But drafts go by counted work, and on an overloaded machine another run was killed at 22 s with nothing saved since round 3.
+Nor does it cost under 10 s on `drops-demanding`, whose rounds take 10 to 20 s on one thread. The search below a root that presolve runs itself is not saved.
