@@ -130,3 +130,4 @@
 
 
 | A submission retried at a peer of another release made two jobs, since an id hashes the packed file and zstd's level had changed | lab: `upgrade-in-faults` with release 0.2, seed 685868490 (`one_job`) | The level is 3 again, and a test pins the packed bytes |
+| The lab was wrong. Of two overlapping restarts, the second started a peer on a disk that the first had yet to leave | lab: `flapping`, seed 2101223169, on a loaded machine | A stop waits for the one before it |

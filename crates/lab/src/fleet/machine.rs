@@ -25,6 +25,8 @@ pub struct Machine {
     pub is_upgraded: AtomicBool,
     pub(super) symptom: Mutex<Option<Symptom>>,
     state: Mutex<State>,
+    /// Held while its process leaves, which has the disk until then.
+    leaving: Mutex<()>,
     host: IpAddr,
     /// All that it has had, so that none is given out again. It listens on the last.
     ports: Mutex<Vec<Ports>>,
@@ -46,6 +48,7 @@ impl Machine {
             is_upgraded: true.into(),
             symptom: Mutex::default(),
             state: Mutex::default(),
+            leaving: Mutex::default(),
             host: address,
             ports: Mutex::new(vec![ports]),
         }
@@ -101,6 +104,7 @@ impl Machine {
 
     /// Asks the peer to leave, and waits until it has. One that fails to is killed.
     pub(super) fn stop(&self) -> Result<()> {
+        let _leaving = self.leaving.lock().unwrap_or_else(PoisonError::into_inner);
         let Some(mut process) = std::mem::take(&mut *self.state()).process else { return Ok(()) };
         signal(&process, Signal::SIGTERM);
         signal(&process, Signal::SIGCONT);
