@@ -121,11 +121,13 @@ impl Pool {
         job.is_ready() && job.search().is_none() && (is_being_parsed || is_warm)
     }
 
-    /// Whether presolves that it holds leave no room for this one. Two such peers would steal it from each other without end.
+    /// Whether it has no room to parse this one, or to presolve it. Two such peers would steal it from each other without end.
     pub fn is_too_full_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        self.workers.any(|slot| slot.is_active() && matches!(slot.task, Task::Presolve { .. }))
-            && job.search().is_none()
-            && !self.throttle.has_memory_for(job, &self.workers, &self.presolves, jobs, out)
+        let is_crowded = || {
+            self.workers.any(|slot| slot.is_active() && matches!(slot.task, Task::Presolve { .. }))
+                && !self.throttle.has_memory_for(job, &self.workers, &self.presolves, jobs, out)
+        };
+        job.search().is_none() && (job.file.lacks_memory() || is_crowded())
     }
 
     /// The job that a challenger has taken this peer's last worker from.
