@@ -131,3 +131,5 @@
 
 | A submission retried at a peer of another release made two jobs, since an id hashes the packed file and zstd's level had changed | lab: `upgrade-in-faults` with release 0.2, seed 685868490 (`one_job`) | The level is 3 again, and a test pins the packed bytes |
 | The lab was wrong. Of two overlapping restarts, the second started a peer on a disk that the first had yet to leave | lab: `flapping`, seed 2101223169, on a loaded machine | A stop waits for the one before it |
+| A resumed job showed a lower bound below the one that its predecessor had shown. A keeper that had yet to store the new job voted without the bound that it had inherited | sim: `never_worse`, seed 40726533 | Until it has stored a job, a keeper sends a higher bound with its verdict |
+| The same, because a forgotten job showed a bound that no quorum had | sim: `never_worse`, seeds 40360563 and 40661047 | A forgotten job shows no bound |

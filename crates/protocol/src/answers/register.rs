@@ -271,13 +271,14 @@ fn can_vouch_for(mark: Mark, job: &Job, keepers: &Keepers, out: &mut Outbox) -> 
 }
 
 fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
+    // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
+    let asked = if job.stored().is_some() { asker.mark.without_bound() } else { asker.mark };
     let vote = Vote {
         job: job.id,
         round: asker.round,
         incarnation: keepers.signature(job.spec.ticket.founding, out),
         epochs: keepers.unless_known(asker.epochs),
-        verdict: (asker.read && !asker.mark.without_bound().covers(job.verdict().mark()))
-            .then(|| job.verdict().clone()),
+        verdict: (asker.read && !asked.covers(job.verdict().mark())).then(|| job.verdict().clone()),
         stored: job.stored(),
     };
     out.send(to, Body::Vote(vote));

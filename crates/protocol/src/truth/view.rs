@@ -22,6 +22,9 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
     let nodes = figures.map_or_else(|| job.nodes(), |end| end.nodes);
     let lower_bound = if is_planted(Flaw::BoundsAreLocal) && end.is_none() {
         job.standing().lower_bound
+    } else if shown.mark().is_forgotten() {
+        // No quorum is asked for this one, so its successor need not have it.
+        0
     } else {
         shown.lower_bound()
     };
