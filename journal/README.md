@@ -121,6 +121,7 @@ Read these five first:
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
 | [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
+| [quarter-of-maps](quarter-of-maps.md) | 39 of 40 real maps on 312 cores, and why the last four take minutes |
 | [three-hundred-cores](three-hundred-cores.md) | 304 real cores on 6,000-town maps, and why one core's rate is hard to know |
 | [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
 | [estimates](estimates.md) | Sampling a search tree, and the open instances that were then proved |

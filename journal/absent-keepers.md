@@ -61,3 +61,12 @@ Of 1,593,600 seeds at bc00b7c, 44 failed. None gave a wrong answer or took one b
 | 25 | A blow left a majority and no quorum. Six were read, all with hung disks or peers that could not be reached, and in each the weight had not moved in time. A new leading gateway begins the 15 s again (14103256). Peers that hear only each other can keep a site's first places, and then nobody there changes the keepers (15555857) |
 | 16 | Too little time went on new nodes after the calm. The two that were traced were running tiles, which that check does not count (11052622) |
 | 3 | A presolve went to and fro between peers that had no memory to parse it, which is mended (15077132). A job made no progress, for a reason that is not known (14603241). The simulator itself panicked, which is mended (15525495) |
+
+Of another 1,000,038 seeds at 53815d9, from 40000000, 24 failed. None gave a wrong cost or an invalid bound.
+
+| Seeds | What happened |
+|---|---|
+| 11 | A blow left a majority and no quorum (40028052) |
+| 9 | Too little time went on new nodes after the calm (40214263) |
+| 3 | A resumed job showed a lower bound below its predecessor's. That is [mended](bugs-found.md) (40726533) |
+| 1 | Peers spun. It has not been traced (40737295) |
