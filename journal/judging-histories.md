@@ -58,4 +58,5 @@ The bugs are [listed apart](bugs-found.md). These findings shaped the method. Th
 | 482b709 | | Those seeds held, and 100,000 more from 1311100682 |
 | 7b8968f | 1048259092 | The whole script held, in 1,154 s |
 | 2c03e1d | 204402865 | The synthetic and rounded scenarios, with 884 deaths and 1,314,834 cases. Two failed by [faults of the tests](replaced-tests.md) |
-| bf0fcaf | 1091906972 | [Three failures](../docs/promises.md#the-last-check), and no wrong answer |
+| bf0fcaf | 1091906972 | 39 of 42 scenarios held, with 1,110 deaths and 1,600,305 cases, and no answer was wrong. `flapping` lost its quorum (715401154), `real-large` came back to 85% (1120595177), and one fault of `large-turnover` was not played. Simulator seed 817902717 took an answer back, which [is fixed](bugs-found.md). Earlier that day the attacks found eight holes, and `real-small` came back to 79% (1621094592) |
+| 53815d9 | One for each part | [Ten failures of time or quorum](../docs/promises.md#the-last-check), and no wrong answer. It began with 250 peers on one disk, which was too many to tell the system from the machine |

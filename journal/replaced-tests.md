@@ -74,7 +74,7 @@ A separate review read every change to a scenario or a check since the tag `roun
 | Three real graphs switch the cut LP off (d970ad4) | Weak, not wrong | For the search, yes. **No** for presolve, see above |
 | The tests of proof fragments switch presolve and four bounds off (2c7b0b9), and the command line's check has hc11u for hc9u, and hc8u without counting | Yes. Nothing was left to search | Yes. No assertion or limit changed |
 | `presolve_does_not_begin_again_when_its_peer_dies` has 80 steps for one (469d8d2) | Yes. Backups are gone | Yes. It has the same second to spare, and takes 8.2 s of 9.1 at five moments between two drafts. A racer carries on in both, so neither shows that drafts arrive |
-| An easy job waits behind presolves of 400 steps, and has the larger file (469d8d2) | Yes. The rule by size is gone | Stricter on the file, and it waits 1.1 s, not 41. It presumes short steps, so the check [times easy jobs](../docs/promises.md#the-last-check) behind real ones |
+| An easy job waits behind presolves of 400 steps, and has the larger file (469d8d2) | Yes. The rule by size is gone | Stricter on the file, and it waits 1.1 s, not 41. It presumes short steps, so the check at bf0fcaf timed 186 easy jobs behind real ones, at 0.8 s or less |
 | The simulator groups a real presolve's steps to fit the length that it drew (seed 730012225) | Yes. Its limit on stalls counts nodes, and a healthy presolve of 85 s has none | Yes. No limit moved and the seed is kept, though its workload is now shorter. No seed has a presolve of over a minute; `real-presolve` has |
 | The receipts' tests accept a job that is set aside for the planted bug (609b4c3) | Yes. A job that fails everywhere must be set aside | **No**, see above |
 | `coverage` compares the cutoff with the optimum (7bdb536) | Yes, for a job with a gap | Stricter. Without a gap the cutoff must be the best cost, and a job that stops at a gap must be within it |
@@ -111,4 +111,27 @@ Probes and pulses changed the order of the simulator's random draws, and three t
 `gap_never_grows` was new, and failed `rolling-upgrade` with release 0.2 (seed 3479645138): an old peer showed 0 after another had shown 17,798. That release stores no bound, and the promise
 leaves it out. The check now ignores bounds that were shown while an old peer was alive, or within 10 s after. For a fleet of one version it is unchanged.
 
-The review found the first two looser as they were first written, and that four cases of the wiped sites had been dropped to save time. The first is reverted, and the others are mended as it asked.
+## The review for 0.3
+
+A separate review read every change to a scenario or a check since the tag `round-2`, up to 53815d9.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `throughput` counts work (20a08bc) | Yes. It failed runs with no fault | Stricter on cuts, on presolve and on what a control may waive. **Looser in one way**, which is still open: a crash that makes nodes dearer now passes. The count is also the solver's own |
+| `real-lasting` has a larger graph (d6af8d7) | Yes. It could not fail | Stricter. The job must still run at the deadline |
+| Twelve runs for the jobs' shares (050f766) | It can fail by chance | **No.** One run could be off by 0.18. The old test is back (526f9c8), and other seeds still miss its limit |
+| The share after a heal (6fd4e52) | Yes. Its lower limit was within chance | Only since 526f9c8. Before it, the old share could last 43 s, where 21 had failed |
+| A round of tiles may take 4.5 s (3b4ddea) | No | **No.** It is 4.0 again (32fefd0) |
+| The test of wiped sites lost four of its five cases (431a862) | No | **No.** They are back (526f9c8) |
+| That test reads the job first (bc00b7c) | Yes | Stricter |
+| `sites-wiped-in-turn` has 20 peers a site, not 6 (452f3a7) | No, and it was new | Yes, with the same faults and timeout. Small sites are left to the simulator |
+| A tile counts as progress (a631dad) | Yes | Yes. A run with no tiles is judged as before |
+| `majority` waits for a new disk to join, and for an old ticket to be taken over (09b64dd, ad11f52) | Yes, and it was new | A blow in which a new founding appears goes unjudged. Otherwise yes |
+| Clients rest for two beats at most in the calm (ad11f52) | Yes, for the new runs with long rests | Yes. The older kinds of run rested no longer |
+| `gap_never_grows` leaves out mixed fleets (43fd28e) | Yes. Release 0.2 stores no bound | Yes for one version. What it leaves out is not counted as excused, and the simulator checks no bound at all in a run that mixes versions |
+| `long-cut` kills its small peer before the closing reads (4836c72) | Yes. That peer is not promised to list edges | For the job's end, yes. It lost `expect readable` after the heal, so the 15 s are not checked there |
+| A stop in the lab waits for the one before it (3cc959f) | Yes. It started two peers on one disk | Yes. No limit or fault changed |
+| The test of priorities beside an older peer is gone (fb80d6a) | Its version is no longer spoken | Nothing is left for it to test |
+| A file with prizes is no longer a bad one (83c8236) | Yes, now that they are read | Yes. Three other bad files take its place |
+
+New kinds of run and the detector changed what a simulator seed plays, so a seed that was kept for an old bug may no longer meet it.

@@ -49,7 +49,7 @@ Then the work and the nodes after the last restart were cut to a share, and both
 | `real-small` | Neither: the best of 16 windows counts, and the machine is that unsteady | Only by work | Only by work |
 | `real-lasting` | Only by work | Both | Both |
 
-`real-large` is not shown. Its 54 peers spend two thirds of two cores on anything but search.
+`real-large` is not shown. On eight cores it [failed at 80%](../docs/promises.md#the-last-check) (seed 1120595177). In steps of 20 s, its work for each CPU second was 310 to 399 million, and its control's 299 to 436.
 
 ## Limits
 
