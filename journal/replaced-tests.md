@@ -129,7 +129,7 @@ A separate review read every change to a scenario or a check since the tag `roun
 | `majority` waits for a new disk to join, and for an old ticket to be taken over (09b64dd, ad11f52) | Yes, and it was new | A blow in which a new founding appears goes unjudged. Otherwise yes |
 | Clients rest for two beats at most in the calm (ad11f52) | Yes, for the new runs with long rests | Yes. The older kinds of run rested no longer |
 | `gap_never_grows` leaves out mixed fleets (43fd28e) | Yes. Release 0.2 stores no bound | Yes for one version. What it leaves out is not counted as excused, and the simulator checks no bound at all in a run that mixes versions |
-| `long-cut` kills its small peer before the closing reads (4836c72) | Yes. That peer is not promised to list edges | For the job's end, yes. It lost `expect readable` after the heal, so the 15 s are not checked there |
+| `long-cut` kills its small peer before the closing reads (4836c72) | Yes. That peer is not promised to list edges | For the job's end, yes. It lost `expect readable` after the heal, so the 15 s are not checked there (that step asks for edges, which the small peer refuses, so it needs a form without them) |
 | A stop in the lab waits for the one before it (3cc959f) | Yes. It started two peers on one disk | Yes. No limit or fault changed |
 | The test of priorities beside an older peer is gone (fb80d6a) | Its version is no longer spoken | Nothing is left for it to test |
 | A file with prizes is no longer a bad one (83c8236) | Yes, now that they are read | Yes. Three other bad files take its place |
