@@ -10,6 +10,7 @@ mod bits;
 mod bottlenecks;
 pub mod bound;
 pub mod branch;
+mod components;
 mod disjoint_sets;
 pub mod effort;
 mod evidence;

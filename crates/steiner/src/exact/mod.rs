@@ -50,7 +50,7 @@ fn most_central(graph: &Graph, effort: &mut Effort) -> Vertex {
 }
 
 /// The best dual ascent from a few of these terminals.
-fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
+pub(crate) fn best_dual(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Dual {
     let roots = terminals.iter().step_by(terminals.len().div_ceil(ASCENT_ROOTS_TRIED));
     let ascend = |&root: &Vertex, effort: &mut Effort| {
         dual_ascent(graph, root, &|| effort.interrupted()).inspect(|dual| _ = effort.spend(dual.work))

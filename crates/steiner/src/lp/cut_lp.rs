@@ -208,6 +208,11 @@ impl CutLp {
         (dual, dear)
     }
 
+    pub fn potentials(&self, graph: &Graph, dearest: Cost, effort: &mut Effort) -> (f64, proof::format::Dual) {
+        let dual = ExactDual::new(graph, &self.digraph, &self.rows, dearest);
+        (dual.estimate(), witness(graph, &self.digraph, &self.rows, &dual, effort))
+    }
+
     /// Adds violated rows, and takes one run of gradient steps.
     pub fn improve(&mut self, effort: &mut Effort) {
         effort.on_at_most(self.threads(effort), |effort| {

@@ -18,6 +18,7 @@ pub struct Digraph {
     /// The root and the sinks.
     pub required: Vec<bool>,
     pub alive: Vec<bool>,
+    pub overlaps: bool,
     /// What each edge costs beyond the toll of a leaf.
     pub costs: std::sync::Arc<[Cost]>,
     leaves: std::sync::Arc<Leaves>,
@@ -46,6 +47,7 @@ impl Digraph {
             sinks,
             required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
             alive,
+            overlaps: false,
             costs: graph.edges().iter().map(|edge| edge.cost).collect(),
             leaves: Leaves::none(graph).into(),
             first,

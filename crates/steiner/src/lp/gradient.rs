@@ -80,7 +80,7 @@ impl Steps {
                 shard.arcs.iter().enumerate().filter(|&(_, &arc)| owners[arc as usize] == index)
             {
                 let (value, (change, square)) = (&mut values[arc as usize], shard.primal.change(line));
-                (*value, primal_squares) = ((*value + change).clamp(0.0, 1.0), primal_squares + square);
+                (*value, primal_squares) = ((*value + change).clamp(0.0, if digraph.overlaps { 2.0 } else { 1.0 }), primal_squares + square);
             }
             for (line, &row) in shard.rows.iter().enumerate() {
                 let (dual, (change, square)) = (&mut rows[row as usize].dual, shard.dual.change(line));
@@ -179,7 +179,7 @@ impl Steps {
             for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
                 let step = arc_weight(arc) / (columns[arc].load + 1e-3 * self.typical_dual) / self.dual_share;
                 shard.primal.set(line, cost(arc) - columns[arc].paid, step, values[arc]);
-                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * cost(arc), thin);
+                shard.primal.set_arc(line, values[arc], step * ARC_DISCOUNT * cost(arc), thin, if digraph.overlaps { 2.0 } else { 1.0 });
             }
             for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
                 let add = |(sum, load): (f64, f64), &arc: &Arc| {

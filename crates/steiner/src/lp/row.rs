@@ -127,12 +127,13 @@ pub(super) fn violated_at_vertices(digraph: &Digraph, values: &[f64], feeds: boo
         if inflow + outflow <= margin.abs() {
             continue;
         }
-        if inflow > 1.0 + margin {
+        if inflow > 1.0 + margin && !digraph.overlaps {
             rows.push(Row::new(Kind::Single(vertex), [], entering()));
         }
         if inflow > outflow + margin && !digraph.required[vertex as usize] {
             rows.push(Row::new(Kind::Balance(vertex), leaving(), entering()));
         }
+        let feeds = feeds && !(digraph.overlaps && digraph.required[vertex as usize]);
         let onward = digraph.outgoing(vertex).filter(|link| !digraph.is_leaf(link.0)).map(|link| link.1);
         for arc in onward.filter(|&arc| feeds && value(arc) + value(arc ^ 1) > inflow + margin) {
             rows.push(Row::new(Kind::Feed(arc), entering().filter(|&other| other != arc ^ 1), [arc]));

@@ -43,9 +43,9 @@ impl Side {
     }
 
     /// The discount would add `push` to a step that ends at 0, and nothing to one that ends at `thin`.
-    pub fn set_arc(&mut self, line: usize, value: f64, push: f64, thin: f64) {
+    pub fn set_arc(&mut self, line: usize, value: f64, push: f64, thin: f64, most: f64) {
         let (limits, lane, damping) = (&mut self.limits[line / LANES], line % LANES, thin / (thin + push));
-        limits.highest[lane] = single(1.0 - value);
+        limits.highest[lane] = single(most - value);
         (limits.lift[lane], limits.damping[lane]) =
             (single(damping * (value + push) - value), single(damping));
     }

@@ -78,6 +78,16 @@ fn step(mut piece: Piece, run: Run) -> Vec<Piece> {
     }
     if !std::mem::replace(&mut piece.course.has_begun, true) {
         apply(&mut piece.network, run, Technique::Degree, degree::reduce);
+        if std::env::var("EXP").is_ok() && piece.network.edge_count() > 10000 && !BUSY.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            eprintln!("fixed {}", piece.network.fixed_cost);
+            piece.network.compact();
+            let before = piece.network.edges().next().unwrap().1.cost;
+            piece.network.with_ties_broken(&mut piece.random, |network| {
+                let unit = (1u64 << (network.edges().next().unwrap().1.cost / before).ilog2()) as f64;
+                crate::components::experiment(network.snapshot(), unit);
+            });
+            std::process::exit(0);
+        }
         return vec![piece];
     }
     let racing = match &piece.race {
@@ -201,3 +211,4 @@ fn end_race(piece: &mut Piece, run: Run) {
     tracing::trace!(edges, left = piece.network.edge_count(), "pruned");
     piece.course.notice_change(1.0 - piece.network.edge_count() as f64 / edges as f64);
 }
+static BUSY: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
