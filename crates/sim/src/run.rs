@@ -112,6 +112,7 @@ impl<'a> Run<'a> {
         self.clients.rest = self.clients.rest.min(self.world.physics.timing.beat * 2);
         self.digest()?;
         self.calm_at = self.world.now();
+        self.checks.recovery.tiles.clear();
         let has_lost_records = self.checks.durability.saw_damage || self.checks.recovery.lost_unsaved_work;
         if has_lost_records || self.world.live().count() < self.world.machines.len() {
             self.excuse_lost_work();
@@ -348,7 +349,7 @@ impl<'a> Run<'a> {
         self.checks.sighting(machine, sighting, &self.clients.jobs, &self.world)?;
         match sighting {
             Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),
-            Sighting::RanTile => self.last_search = self.world.now(),
+            Sighting::RanTile(..) => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
             Sighting::Replied(id, reply) => {

@@ -107,6 +107,9 @@ impl Checks {
                     self.recovery.searched(time);
                 }
             }
+            &Sighting::RanTile(round, tile) if self.recovery.tiles.insert((round, tile)) => {
+                self.recovery.searched(world.physics.node_time)
+            }
             Sighting::Misbehaved(how) => {
                 return Err((Promise::Contract, format!("machine {machine}: {how}")));
             }

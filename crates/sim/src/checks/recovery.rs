@@ -1,8 +1,9 @@
-//! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes.
+//! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes or tiles.
 
 use super::{Checked, Promise, require};
 use crate::world::World;
-use protocol::Time;
+use protocol::{BlobId, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -14,6 +15,8 @@ const WINDOW: Duration = Duration::from_secs(5);
 pub(crate) struct Recovery {
     window_start: Time,
     useful: Duration,
+    /// Those that have been run, by their rounds. A fault may lose results, so the calm begins with none.
+    pub tiles: BTreeSet<(BlobId, u32)>,
     /// The last live peer has stopped while its disk was full, so no record may be left of what it did meanwhile.
     pub lost_unsaved_work: bool,
 }

@@ -122,7 +122,7 @@ pub(crate) enum Sighting {
     /// A worker found a solution. Its peer has not heard of it yet.
     Found,
     /// A worker finished a tile of a presolve.
-    RanTile,
+    RanTile(protocol::BlobId, u32),
     /// A worker gave a subtree away.
     Gave,
     /// A worker spent this long on nodes of a job, which were or were not searched before, at all or at no gap.
@@ -323,7 +323,7 @@ impl fmt::Display for Sighting {
             Self::Replied(id, reply) => write!(f, "answers #{id}: {reply:?}"),
             Self::Noted(note) => write!(f, "notes {note:?}"),
             Self::Found => write!(f, "finds a solution"),
-            Self::RanTile => write!(f, "finishes a tile"),
+            Self::RanTile(..) => write!(f, "finishes a tile"),
             Self::Gave => write!(f, "gives a subtree up"),
             Self::Searched { .. } => write!(f, "searches"),
         }
