@@ -1,7 +1,7 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
 use crate::answers::Answers;
-use crate::base::message::{Body, Change, Digests, Envelope};
+use crate::base::message::{Attachment, Body, Change, Digests, Envelope};
 use crate::base::outbox::Outbox;
 use crate::base::record::{is_intact, unseal};
 use crate::base::tuning::CLOCK_OFFSET;
@@ -308,7 +308,8 @@ impl Peer {
         match envelope {
             Some(Envelope { from, body }) if from.site < self.out.config().sites && from != self.out.me() => {
                 // These pass between peers that have no link, and would keep alive one that an end has given up.
-                if !matches!(body, Body::Change(_)) {
+                let is_calling = matches!(&body, Body::Beat(beat) if beat.attachment == Attachment::Probe);
+                if !matches!(body, Body::Change(_)) && !is_calling {
                     self.overlay.heard_from(from, &self.out);
                 }
                 self.receive(from, body);

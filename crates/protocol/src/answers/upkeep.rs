@@ -34,6 +34,8 @@ pub struct Upkeep {
     short_since: Option<Time>,
     /// Since when every round has found a quorum.
     in_touch_since: Option<Time>,
+    /// Since when a change has been needed, and the leader has proposed none. It may be too new to know why.
+    neglected_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -93,7 +95,7 @@ impl Upkeep {
         let is_on_duty = overlay.place() == 0 && keepers.epochs().all().next().is_some();
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
-            (self.short_since, self.in_touch_since) = (None, None);
+            (self.short_since, self.in_touch_since, self.neglected_since) = (None, None, None);
             return;
         }
         if self.take_attendance(keepers, overlay, out) {
@@ -156,9 +158,14 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        match next_epoch(in_reach, present, in_touch, epochs, overlay, out)
-            .filter(|next| next.spans_enough_sites(out))
-        {
+        let next = next_epoch(in_reach, present, in_touch, epochs, overlay, out)
+            .filter(|next| next.spans_enough_sites(out));
+        let is_neglected =
+            next.as_ref().is_some_and(|next| self.change.is_some() || !epochs.is_pending(next));
+        self.neglected_since = is_neglected.then(|| self.neglected_since.unwrap_or(out.now()));
+        let is_led =
+            is_led && self.neglected_since.is_none_or(|since| out.since(since) < out.timing.patience());
+        match next {
             Some(next) if !is_led => {
                 if self.change.as_ref().is_none_or(|change| *change.handover.target() != next) {
                     self.change = Some(Progress::new(next, keepers, jobs, out));

@@ -256,7 +256,7 @@ impl Overlay {
     pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
         self.last_message.get_or_insert(out.now());
         self.pulse.beat(self.beats, out);
-        self.probes.beat(out);
+        self.probes.forget_the_old(out);
         self.attached.retain(|_, link| out.since(link.heard) <= out.timing.silence());
         self.echoed.retain(|_, last| out.since(*last) < out.timing.echo_lasts());
         if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.relay_silence()).is_some() {
@@ -296,6 +296,10 @@ impl Overlay {
                 self.probes.ask_quiet(peer, link.heard, out);
             }
         }
+        // Or one that is heard of and hears nobody would keep getting its role back.
+        let (detector, mut overdue) = (self.detector(out), self.probes.overdue(out));
+        overdue.retain(|&peer| self.roster.get(peer).is_some_and(|member| detector.is_alive(member)));
+        self.probes.ask(overdue, out);
         if self.place == 0 {
             let detector = self.detector(out);
             let unfit =

@@ -96,12 +96,16 @@ impl Probes {
         self.contacts.clear();
     }
 
-    /// Once a beat. A peer that speaks again gets another chance to answer.
-    pub(super) fn beat(&mut self, out: &mut Outbox) {
+    /// Once a beat.
+    pub(super) fn forget_the_old(&mut self, out: &Outbox) {
         self.contacts.retain(|_, contact| out.since(contact.asked) < out.timing.probe_memory());
-        let has_spoken =
-            |contact: &Contact| contact.unanswered_since.is_some() && contact.heard > contact.asked;
-        self.ask(self.select(has_spoken), out);
+    }
+
+    /// Those that have not answered, and that nobody has just asked again.
+    pub(super) fn overdue(&self, out: &Outbox) -> Vec<PeerId> {
+        self.select(|contact| {
+            contact.unanswered_since.is_some() && out.since(contact.asked) > out.timing.retry()
+        })
     }
 
     /// Call it after anything that may have asked.
