@@ -62,6 +62,8 @@ Of 1,593,600 seeds at bc00b7c, 44 failed. None gave a wrong answer or took one b
 | 16 | Too little time went on new nodes after the calm. The two that were traced were running tiles, which that check does not count (11052622) |
 | 3 | A presolve went to and fro between peers that had no memory to parse it, which is mended (15077132). A job made no progress, for a reason that is not known (14603241). The simulator itself panicked, which is mended (15525495) |
 
+An unfinished change (26fe7d5) mends 21 of those 25 lost quorums, but breaks a test of wipes on a lossy network, so it is not in the tree.
+
 Of another 1,000,038 seeds at 53815d9, from 40000000, 24 failed. None gave a wrong cost or an invalid bound.
 
 | Seeds | What happened |
