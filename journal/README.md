@@ -2,6 +2,11 @@
 
 One page for each design decision: the problem, the options with their figures, and why one was chosen. A page tells
 of the code at the time. Where it names a commit, that is where to find a version that lost.
+The reports of single runs and checks are apart, in [runs/](runs/README.md).
+
+The suites that these pages name are not in the repository. Most are public: SteinLib, PACE and DIMACS files, and extracts of OpenStreetMap.
+The `country` maps and their `-demanding` kinds come from a generator that is not published, so you cannot make those very files.
+`scripts/countries.py` makes maps of the same size, and of other kinds.
 
 Read these five first:
 
@@ -51,13 +56,15 @@ Read these five first:
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [full-components](full-components.md) | Listing the full components leaves one edge in fifty of a raster, and never ends on roads |
 | [virtual-edges](virtual-edges.md) | Edges at the LP's prices make it end, and make up the LP's gap place by place |
+| [windows](windows.md) | A map is priced, listed and checked window by window, so that threads and peers can share its root |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |
-| [separators](separators.md) | Coupled districts cost the sum of their searches, and small sides shrink to their optima |
+| [separators](separators.md) | Coupled districts cost the sum of their searches |
 | [clusters](clusters.md) | A flat-rate district needs no cases: its roads can all start at one of its towns |
 | [borders](borders.md) | A program over borders is the one over a tree decomposition, in a better order |
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
-| [prizes](prizes.md) | Prizes and roots are one plain graph with a hub, which the ascent, the heuristics and the LP know by its shape |
+| [prizes](prizes.md) | Groups and prizes are roles in one graph, kept from the file to the checker. Sites that surely pay become terminals |
+| [rounds-of-cuts](rounds-of-cuts.md) | A root with sites gets all its feeds at once, and finds its cuts by push and relabel |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |
 | [chains](chains.md) | A long reach: the LP works on junctions, and only on the sites that it would miss |
 | [saved-roots](saved-roots.md) | A root's LP is saved as a hint whose cuts are valid whatever it holds |
@@ -93,9 +100,10 @@ Read these five first:
 | [changing-sites](changing-sites.md) | A signed line among the revocations, and a restart |
 | [exports](exports.md) | An export's tree is verified, and its proof is not believed |
 | [alerts](alerts.md) | Alerts are tried as they are shipped |
-| [store](store.md) | One file a key, against an embedded database |
+| [store](store.md) | One file a key, against an embedded database. Slow disks |
 | [joining-lines](joining-lines.md) | Where drawn routes meet, and what a piece of one costs |
 | [saved-runs](saved-runs.md) | A local solve is always saved, and continued only on request |
+| [fleet-of-one](fleet-of-one.md) | `solve` is a peer with no fleet, and what that showed of the fleet's own costs |
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
 | [reading-gis-files](reading-gis-files.md) | Which libraries read roads, and what damaged files did to them |
 | [reading-sheets](reading-sheets.md) | A row or a number that is not sure fails the import |
@@ -109,19 +117,14 @@ Read these five first:
 
 | Testing and measuring | |
 |---|---|
-| [baseline](baseline.md) | The commit that later work is timed against, and its figures |
+| [fewer-ideas](fewer-ideas.md) | Lines, timers, kinds of message and constants, in 0.2 and in 0.3 |
+| [test-time](test-time.md) | Where the tests' time and disk went |
 | [bugs-found](bugs-found.md) | Every bug that a fault test found, and every test that was itself wrong |
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
-| [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
 | [replaced-tests](replaced-tests.md) | Fault tests that were wrong, and whether their replacements are as strict |
 | [planted-optimum](planted-optimum.md) | A false alarm, and the synthetic tree that cannot raise it |
 | [weighing-nodes](weighing-nodes.md) | Throughput is counted in work, since a graph's nodes grow dearer with no fault |
 | [measuring-a-run](measuring-a-run.md) | A report made from files alone |
 | [shaping-links](shaping-links.md) | Slow links without netem or root |
-| [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
-| [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
-| [quarter-of-maps](quarter-of-maps.md) | 39 of 40 real maps on 312 cores, and why the last four take minutes |
-| [three-hundred-cores](three-hundred-cores.md) | 304 real cores on 6,000-town maps, and why one core's rate is hard to know |
-| [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
 | [estimates](estimates.md) | Sampling a search tree, and the open instances that were then proved |

@@ -12,8 +12,15 @@ The simulator could see neither, because it ran `recover` whenever it was needed
 
 ## No rule is right for every fault
 
-While A1 and A2 are away, we would like {A3, C1, C2, C3} to be a quorum, in case site B dies. And we would like {A1, A2, B1, B2, B3} to be one, in case they return as the others die.
-The two have no member in common, so one must lose. Dynamic voting (Jajodia and Mutchler 1990) picks the first, and plain majorities the second.
+Take three runs of 3×3, which are the same until five seconds after A1 and A2 have fallen silent.
+
+1. They stay away, and site B dies. We would like A3 and site C to answer, as in round 2.
+2. They return as A3 and site C die. Five of nine are well, so A1, A2 and site B must answer.
+3. They return, and the network parts A3 and site C from the other five.
+
+Each side of the third run sees exactly what it sees in one of the others. A protocol that answers in both of those answers on both sides of the third, and the two sides have no disk in common.
+One could then show a worse tree after the other had shown a better. So no protocol, whatever its quorums or timers, keeps promise 4 and answers in both runs, for any one length of the absence.
+All that can be chosen is the length below which the second wins. Dynamic voting (Jajodia and Mutchler 1990) makes it zero, and plain majorities make it endless.
 
 | Rule | 5 of 9, two of them just back | Machines lost one by one, down to two | A site, then three keepers | Two of a site, and 5 s later another site |
 |---|---|---|---|---|
@@ -22,7 +29,7 @@ The two have no member in common, so one must lose. Dynamic voting (Jajodia and 
 | Round 2 | refuses | answers | refuses | answers |
 | **Move it late, or when the margin is gone** | answers | answers | answers | refuses |
 
-The first two rows were reasoned and not run. We gave up the last column. Only four machines of nine are left there, so most are not well, and restarts are far commoner than two blows in 15 s.
+The first two rows were reasoned and not run. We gave up the last column. Only four machines of nine are left there, so most are not well, and restarts are far commoner than two blows in 14 s.
 
 ## The rule
 
@@ -32,7 +39,7 @@ An absent keeper's weight moves, if that makes more sets of the present keepers 
 |---|---|
 | After 1.5 s | One more loss would cost the quorum |
 | After 7 s | The fleet could lose more machines and keep a majority than it could lose keepers. They are then only a sample, and three deaths among them are no rare thing |
-| After 15 s | Otherwise |
+| After 14 s | Otherwise |
 
 An absence counts only up to the start of a round that a quorum answered, and only since every round has had one. The first version missed both, and 4 of 227,000 seeds showed it.
 A gateway that stopped hearing in the middle of a round proposed the few that had answered, and that pending epoch then needed a quorum of its own. Another came back from a cut
@@ -52,23 +59,47 @@ And a blow that takes 8 of the 15 keepers stops 900 machines. No fallback on the
 `sim/checks/majority.rs` calls all that happens between two calms of 15 s a blow, and judges it only by what befell the machines. One seed in twelve is made of such blows.
 Of seeds 0 to 1,999, round 2's protocol fails it on 7, and on 6 more a small peer that was cut off ends a job.
 
+## Whose clock it is
+
+Of 2.6 million seeds at bc00b7c and 53815d9, 36 lost a quorum that they should have kept. The weight had not moved in time, and the usual cause was that **an absence was timed by one gateway, from its own first probe**.
+Each new gateway began again. A hung disk made that likely, since it cost a gateway its role after 25 s, often in the middle of the next count.
+
+Such a seed needs a second blow in just the wrong place, so they were too rare to work with. A scratch check instead tried, at each calm, every next blow that would leave a majority.
+Among the seeds of blows it failed 8 of 1,964 at cc5add4, where the real check failed 11 of 80,000.
+
+| Option | |
+|---|---|
+| A gateway acts by itself once the leader has neglected a change for 5 s (26fe7d5) | It mended 21 of 25. With the 3 s that a hung disk takes to show, it leaves no time to spare |
+| Pings and their answers carry the absences | Not built. Version 9 has no room for them, and one run in four speaks it |
+| Every keeper probes all the others | Not built. It takes 150 more connections between the sites |
+| **The roster's word counts, once two rounds of probes bear it out** | Chosen. It has the age of the dead already, and a peer that has been of no use for 12 s calls itself unfit. Version 9 carries both |
+
+A gateway's own probes from before it had a quorum count too, after 5 s with one. The same check then showed the rest, and each has a test in `sim/tests/health.rs`.
+
+| Cause | Now |
+|---|---|
+| Two peers that heard only each other kept a site's first places, since their calls and votes kept their links alive | Only beats and answers to probes do that. A peer that has answered none for 5 s holds no role, and is probed for as long as it is heard of |
+| A gateway woke from a pause, took old answers for new, and made keepers of the dead | It is off duty for 2.5 s, as it already was without a vote |
+| A peer that restarted or woke on a hung disk said that it could store | It answers no probe until a write has ended, or failed to |
+| A new peer whose seeds were dead knew the keepers from a ticket, and led them with an empty roster | It joins through them |
+
+**A wrong guess.** At first only a cut-off peer's calls said that it was unfit, and nothing took that back. After a heal it ranked first in its own view and last in everyone else's, so nobody attached to anybody.
+It now refutes that when a call is answered. Making it unfit in its own view too would have reshuffled every role in a site that is cut off.
+
+After all of that, the scratch check failed 1 of 11,881 seeds of blows. There a well keeper had been dropped a quarter of a second before.
+
+## A handover on a bad network
+
+A round of probes that found no quorum used to end the handover, and only those that had answered the last round were asked. With a wiped site of three, five of six must answer in every round.
+Now a handover ends only if it stalls, and asks all that it has seen. Simulated, these are the seconds from a wiped site's return until a second site could be lost, in eight runs:
+
+| Network | Before | Now |
+|---|---|---|
+| 35% lost | 1 to 9 | 1 to 5 |
+| Up to 3 s of delay | 10 to 16 | 6 to 14 |
+| 20% lost, and up to 1.5 s of delay | 6 to 31 | 5 to 11 |
+| 50% lost | 13 to 111, and three times over 130 | 9 to 56 |
+
 ## What is open
 
-Of 1,593,600 seeds at bc00b7c, 44 failed. None gave a wrong answer or took one back.
-
-| Seeds | What happened |
-|---|---|
-| 25 | A blow left a majority and no quorum. Six were read, all with hung disks or peers that could not be reached, and in each the weight had not moved in time. A new leading gateway begins the 15 s again (14103256). Peers that hear only each other can keep a site's first places, and then nobody there changes the keepers (15555857) |
-| 16 | Too little time went on new nodes after the calm. The two that were traced were running tiles, which that check does not count (11052622) |
-| 3 | A presolve went to and fro between peers that had no memory to parse it, which is mended (15077132). A job made no progress, for a reason that is not known (14603241). The simulator itself panicked, which is mended (15525495) |
-
-An unfinished change (26fe7d5) mends 21 of those 25 lost quorums, but breaks a test of wipes on a lossy network, so it is not in the tree.
-
-Of another 1,000,038 seeds at 53815d9, from 40000000, 24 failed. None gave a wrong cost or an invalid bound.
-
-| Seeds | What happened |
-|---|---|
-| 11 | A blow left a majority and no quorum (40028052) |
-| 9 | Too little time went on new nodes after the calm (40214263) |
-| 3 | A resumed job showed a lower bound below its predecessor's. That is [mended](bugs-found.md) (40726533) |
-| 1 | Peers spun. It has not been traced (40737295) |
+A peer that wakes from a long pause reads old beats as new ones, and the dead in them look alive to the fleet for 7 s more. Their weight then moves 14 s after it woke, and not at once.

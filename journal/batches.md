@@ -5,7 +5,7 @@ the opposite: 40 maps are 16 MB even when compressed, and presolve alone proves 
 notes in a scratch build showed when each file was submitted, loaded, presolved and acknowledged.
 
 The figures here are real and single runs, from a heavily loaded machine: 40 `fibre` files, 3x3 shaped peers, each held to one core.
-They are about 42 s of work, so 5.3 s is the least that nine cores could take. [The benchmarks](../docs/benchmarks.md) have
+They are about 42 s of work, so 5.3 s is the least that nine cores could take. [The benchmarks](runs/earlier-benchmarks.md) have
 alternating runs from a quiet one.
 
 | What the traces showed | Change |

@@ -15,7 +15,7 @@
 | A worker that had been written off as wedged was never told to abort, and went on after its job had ended | sim: seeds 2333 and 14271 | It is aborted like any other |
 | A damaged plan could be disconnected or overflow its costs, and opening it panicked. Only a lying peer or a collision of hashes could deliver one | Fuzzing plans, sessions 4 and 14 | `open` refuses it |
 | Four checks of the simulator were wrong, each before it was first committed or run at size. (1) `recovery` counted work as repeated that every disk had forgotten. (2) `reads` took `forgotten` for an end that no peer may go back on, which is not promised. (3) The bound on queued disk operations was for a peer, but is for a key. (4) A tree with `improvements` was taken to reach its floor | sim: seeds 15250 and 17392; 4211 and 7921; fuzzing messages; a 900-peer scenario | (1) After lost disks or deaths, repeats count from the calm on. (2) After `forgotten`, only the final answer may still be shown. (3) Eight for each key. (4) The last leaf to be visited holds the optimum, so any early end is a wrong cost |
-| A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
+| A test was wrong: a real instance ran beside paced trees, so the rate to recover to mixed nodes of very different cost, and was out of reach once that job had ended | Separate machines: [power cuts](runs/power-cuts.md), seed 2251972591 (history: `throughput`) | A paced tree takes its place, with the same seed, faults and limits |
 | With too few keepers left, every peer waited its own 30 s before it showed a cancelled job, from the first time that it was asked. A client that moves between 54 peers was hardly ever answered | sim: seed 8654, once whole fleets of large sites were drawn | A vote says that its sender has already given up on the quorum |
 | A test was wrong: the simulator's client spent nine calls in ten on retrying a submission whose keepers had died, and sent its cancel only 2 s before the deadline for that cancel's answer | sim: seed 133492 | It cancels with every other call. The deadline is unchanged. That such a submission stays `unavailable` until the job ends is now a stated limit |
 | A peer with an empty disk took seconds for each old job. A file that was not in memory was read, but the request for it was dropped, so each cost a timeout. Meanwhile it treated hundreds of ended jobs as running, and caught up as a keeper on each. A wiped site said `unavailable` for over five minutes | A separate check. lab: `wiped-while-catching-up`, seed 859705980, and a one-site fleet (history: `survives`) | Requests wait for the disk. A job that is only being copied is not scheduled, and needs no votes once it is known to be settled. The same seed now serves everything within 10 s of the repair |
@@ -27,9 +27,9 @@
 | Two replaced checks of the simulator were weaker than the old: any damage excused all repeats, and the client cancelled a job whose tree grew large | [A second review](replaced-tests.md) | What a live peer holds still counts, and such a job must reach its proof |
 | A test was wrong: that tightened check waited without end for a search that had been given no bound | sim: seed 761595443, at 32595c6 | Only such a job is cancelled, past 100,000 nodes |
 | Files were fetched smallest first, so a wiped site copied every smaller ended job before it could work on the running one. With a year's jobs that would pass promise 5's minute | A separate check. lab: 36 MB of ended jobs behind 20 Mbit/s, seed 1155391537 | The files of ended jobs come last, unless someone asks for them. The peer joins the search after 1.0 s, not 17.2 |
-| Traffic between sites grows with the number of jobs held. It costs bandwidth, not answers | Separate machines: [power cuts](power-cuts.md), with 1,700 jobs | Not measured again since that run |
-| `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](real-machines.md) | Closing reads get 30 s, and each recording's names end in a suffix of their own (8547ab5) |
-| `bound_spread_ms` counted a restarted peer's beaten trees as discoveries, and `recovery_seconds_max` blamed a first death for a second life's claims | Separate machines: [900 peers](full-scale.md#two-gauges-were-wrong) | Both gauges are corrected |
+| Traffic between sites grows with the number of jobs held. It costs bandwidth, not answers | Separate machines: [power cuts](runs/power-cuts.md), with 1,700 jobs | Not measured again since that run |
+| `lab record` does not know of deaths, so its closing reads wait for dead peers until the timeout. And a second recording on one fleet breaks `one_job`, because the checker knows jobs by name | Separate machines: [real instances](runs/real-machines.md) | Closing reads get 30 s, and each recording's names end in a suffix of their own (8547ab5) |
+| `bound_spread_ms` counted a restarted peer's beaten trees as discoveries, and `recovery_seconds_max` blamed a first death for a second life's claims | Separate machines: [900 peers](runs/full-scale.md#two-gauges-were-wrong) | Both gauges are corrected |
 | Retried polls filled the gateways' queues on long, lossy links, and the queues outlasted their cause. Reads were `unavailable` for minutes, and a job read `optimal` and then `awaiting_second_site` | A separate check. lab: `thin-links`, seed 762179364 (history: `stays_ended`) | [Polls cross once, and lanes drop what is stale](overload.md) |
 | A solution waited for any ledger or chunk that had begun | `an_urgent_message_overtakes_a_file`, which failed now and then | [A priority for each message](transport.md) |
 | A test was wrong: the batch's trees had no fixed optimum, so a second visit to a leaf could beat a sound proof. The first record was lost; [four more show it](planted-optimum.md) | lab: `tessera-900-batch` (history: `optimal`, `lower_bounds`) | Its trees have a planted optimum, which the checker knows, and `lures` that bring more solutions than before |
@@ -124,7 +124,7 @@
 | A queued presolve hopped from one idle peer to the next, and never began. It was never in a landed commit | sim: `a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on` | A peer chooses what it will begin before it serves thieves |
 | After 128 drafts a newer one won only by its hash, so a long root was no longer saved | Reading the code; sim: `the_three_hundredth_round_is_shared_like_the_first` | Drafts have a serial number |
 | A test was wrong. The graph of `real-lasting` was proved before any crash's deadline, so the scenario could not fail | A slowdown that was planted in its record | [It is four times as large](weighing-nodes.md), and must still be running then |
-| A revoked user cancelled a job at a peer that had just started. The likely cause: a wiped peer had queued a beat for it before learning the revocation, and that beat made it take itself for in touch | end to end: `a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it`, once, on a loaded machine | A message that has waited since before a revocation is dropped. peer: `a_message_that_has_waited_since_before_a_revocation_is_no_news` |
+| A revoked user cancelled a job at a peer that had just started. A wiped peer had queued a beat for it before learning the revocation, and that beat made it take itself for in touch | end to end: `a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it`, once, on a loaded machine | A message that has waited since before a revocation is dropped. peer: `a_message_that_has_waited_since_before_a_revocation_is_no_news`, which fails without that. With 24 clients cancelling as the peer started, the job was cancelled in 14 of 30 trials without the fix, and in 0 of 30 with it |
 | A test was wrong. `long-cut` asked a peer that is too small for the job to list its edges, which it never could | lab: `long-cut`, seed 2860650601 | That peer is killed before the closing reads. 0.2 fails `never_early` before then |
 | The checker rejected a bound that was to be shown, which lost only that bound. A root that was taken up again was explained by the notes of its first run | `steiner/tests/differential.rs`: `streets_that_many_rims_cut`, seed 28, once, on three threads | Such a root is explained by its present notes. The cause was found by reading, and has no test of its own |
 
@@ -133,3 +133,8 @@
 | The lab was wrong. Of two overlapping restarts, the second started a peer on a disk that the first had yet to leave | lab: `flapping`, seed 2101223169, on a loaded machine | A stop waits for the one before it |
 | A resumed job showed a lower bound below the one that its predecessor had shown. A keeper that had yet to store the new job voted without the bound that it had inherited | sim: `never_worse`, seed 40726533 | Until it has stored a job, a keeper sends a higher bound with its verdict |
 | The same, because a forgotten job showed a bound that no quorum had | sim: `never_worse`, seeds 40360563 and 40661047 | A forgotten job shows no bound |
+| On two saturated cores, with a peer that was [built 17% slower](test-time.md), the keepers were not replaced in the 145 s after a site was wiped, and a second wipe took the quorum. Another scenario came back to 84%, and a third raised [the known false alarm](planted-optimum.md) | lab: `site-wiped` (1138302700), `old-disk` (2787516034) and `paused-site` (970037708) | The tests' peers are optimised as before. That does not mend [the late handover](absent-keepers.md) |
+| With a gap, a merge that finished a node for one of its children passed the checker, and showed a false bound. The open child's receipt was blank, like that of a stored bound | sim: `a_merge_that_collapses_half_a_node`, seed 108, with the bug planted | An open node's receipt is for no node at all |
+| Two peers with a free thread, and workers that had yet to stop, passed a presolve to and fro. Repeated messages multiplied that, and so did their answers to each other's old claims | sim: seed 40737295 | A peer that gives with a thread free waits 0.1 s to steal. What a loser is told provokes no answer |
+| A peer that had moved never found the fleet. Its seed was one of some thirty remembered addresses, of which it called two at random | sim: seed 14603241 | A first gateway calls every silent seed |
+| The keepers' weight moved late, a handover never ended under heavy loss, and slow disks refused every read | sim: `majority`; lab: `large-turnover`, `sites-wiped-in-turn`, `site-wiped` | [Absent keepers](absent-keepers.md#whose-clock-it-is), and [slow disks](store.md#slow-disks) |

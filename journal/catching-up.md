@@ -47,6 +47,7 @@ Not built:
 
 A [handover](keepers.md) had a set of jobs and a comparison of its own, by 64 buckets. Both now use `base/job_set.rs`, to which a bucket is four spans of ids. The handover
 still has its own two messages. Sending passes instead would cost a second round trip for over 64 jobs, and a peer of version 9 could not answer them with what its disk holds.
+So while 0.2 is spoken, a single pair of messages would be a third beside the two that it knows. All that sums, splits or compares a set is in that one file.
 
 `spread/stopped.rs` looks like a third comparison, but only fetches the ledgers that a pass has found to differ. It keeps a table of which neighbour offers what, so that a relay merges all its
 leaves in one beat. With one source at a time, as for verdicts, that would take a beat for each leaf, and each would fetch the result again after every one. That was reasoned, and not built.

@@ -4,7 +4,7 @@
 job could wait behind it, so there were rules by file size. And what it handed over was final: track2-124 went to a search
 that never ends, although its treewidth program would have finished.
 
-Every time here is real. [The benchmarks](../docs/benchmarks.md#a-hard-quarter) have the whole quarter.
+Every time here is real. [The benchmarks](runs/earlier-benchmarks.md#a-hard-quarter) have the whole quarter.
 
 ## Slices
 
@@ -49,6 +49,10 @@ What racing does buy is steadiness, since the luckiest seed wins. The LP's own r
 | towers-750 | 15.0 | 8.3 | 10.6 | 14.2 |
 | noisy-360 | 5.8 | 3.1 | 3.6 | 3.9 |
 | noisy-240 | 0.48 | 0.62 | **0.71** | 0.91 |
+
+**A search must not take the racers.** Only idle peers raced or asked for tiles, and a search leaves none idle, however hopeless it is. Now a peer that is drawn for either leaves the searches, while those
+keep two peers for each that goes. With one for each, nothing would damp a swing, since the counts are beats old. Weighing a search by its forecast was not built: the slowest file is the one that counts, so a long search may be just where machines belong.
+Simulated, behind a search that had all 60 peers, 120 s of tiles took 22.8 s by the usual draw between jobs and take 7.0 s now. Behind one that had 120, two presolves keep 17 to 20 racers.
 
 ## Challengers
 

@@ -22,7 +22,7 @@ A **chain** is a run of edges between two junctions (`lp/chains.rs`). A tree goe
   last arc, or where the chain first serves its sink. An arc that is in no row has no variable.
 - Flows run on the junctions alone (`lp/carry.rs`). A chain that serves the present sink is as if cut in two there.
 - The checker has no new rule. The order is a sum of feeds, and the exact bound finds their prices (`lp/exact_dual.rs`).
-- A site with no row is only tested, and of the missed ones along a chain only the three farthest get a cut (`lp/tour.rs`). A row that stays slack
+- A site with no row is only tested, and of the missed ones along a chain only the six farthest get a cut (`lp/tour.rs`). A row that stays slack
   goes as before, so sites drop out again for free. About 1,200 of Lauf's 6,000 have rows at the end, and 700 of Aachen's.
 - Without prizes there is no dual ascent. From nothing, the LP passes the ascent's bound in about four rounds.
 
@@ -71,5 +71,4 @@ The rows were measured at different commits, each before the last changes. `stre
 `cg1000-reach300` and `poa1000-reach300` each took 16% longer, in one run.
 
 **Still slow.** In Aachen with 200 m the LP itself seems to be a few percent short, all over the city. A checked bound lags, since the checker follows each moat
-along every point, which takes about a second. And `drops-demanding` spends 20 s on a round, with 8 million nonzeros. On its smaller sibling a cold start, more creep, fewer
-nested cuts and fewer steps were each within a quarter of the present settings.
+along every point, which takes about a second. For what has been done since, see [rounds-of-cuts.md](rounds-of-cuts.md).

@@ -16,6 +16,16 @@ A step shows that the old graph's optimum is at least the new one's plus what wa
 The checker adds up floors, fixed costs, caps and the search's bounds by the same code that confirms an optimum (`Plan::lower_bound`). A plan of the last release has no floors, so its unchecked bounds are not shown.
 The solver keeps its own bounds, to steer by.
 
+## Beside release 0.2
+
+A 0.2 peer gossips its presolve's bound, passes on whatever it hears, and writes it into the end of a job that it stops. Its search's bounds were audited already.
+
+| Option | |
+|---|---|
+| Believe a sender whose release checks | Its messages are in the old version while an old peer lives, and a stored end does not say who wrote it |
+| Read every such bound as 0 | An upgrade would take away the bound of each stopped job, and one that stopped at its gap would seem far from it |
+| **Take none while the job runs. Show an end's, and say `plain`** | The checked bound is a field that the old version does not have, so nothing can launder one. In a mixed fleet only the presolve's own peer knows its bound |
+
 ## When to check
 
 A pruning step is checked anyway, and its bound comes free. A race's bound rises at every turn, and checking each would cost as much as the turns of a cheap bound.

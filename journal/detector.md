@@ -33,7 +33,7 @@ An idle keeper writes nothing, so nothing of it can be overdue.
 | **A peer that is probed writes at every beat, and others at every twentieth** | 15 to 30 small writes a second in any fleet. The answer says whether they end |
 
 A disk is stuck if no write at all has ended for 3 s while one was waiting. A limit for each write would take a large file on a slow disk for a hang. Roles move only after
-25 s of it, since a shared disk that stalls would otherwise set hundreds of peers moving at once.
+12 s of it, since a shared disk that stalls would otherwise set hundreds of peers moving at once.
 
 ## Telling everybody
 
@@ -45,7 +45,7 @@ Only first gateways probe the keepers, but every peer shows a margin.
 | Whoever fails to reach a peer says so to all | One deaf gateway would slander the fleet, and reports would go round in circles |
 | **A first gateway's findings go down its own site, and those about its own site go abroad** | Each site shows what is true from there. It costs a byte an entry |
 
-A peer that hears nobody or cannot store calls itself unfit, which version 9 already carries. Its first gateway then probes it, to learn which.
+A peer that has long heard no quorum, or cannot store, calls itself unfit, which version 9 already carries. Its first gateway then probes it, to learn which.
 
 ## Wrong guesses
 

@@ -14,8 +14,8 @@ The estimates below were made with depth alone.
 ## Estimates, and what happened
 
 Each estimate is `gridwise estimate FILE --cost BEST_KNOWN --seed 1`, for 3 to 55 s, at commit 3b80ef1 on a loaded
-machine. The proofs were not told the cost. Most ran at c485377, on [separate machines](real-machines.md) or on
-[900 peers](full-scale.md); those marked * ran on one machine, at earlier commits except for cc9-2p.
+machine. The proofs were not told the cost. Most ran at c485377, on [separate machines](runs/real-machines.md) or on
+[900 peers](runs/full-scale.md); those marked * ran on one machine, at earlier commits except for cc9-2p.
 
 | Instance | Estimated core-hours | Estimated nodes | Nodes of a proof | Result | The public table |
 |---|---|---|---|---|---|

@@ -51,16 +51,10 @@ would have spread over the whole map. We did not build it.
 Whether a listing will end shows at once. Size 2 has 1.3 to 1.4 times the labels of size 1 on rasters, 1.8 to 2.1 on roads and street grids, and 3 to 6 on `fibre`.
 The reduction gives up in the middle of the first size that grows too much.
 
-## Threads, but no tiles
+## Threads
 
-The sets of one size are independent tasks, in the solver and in the checker, so a machine's threads share them. The plan was to go further, and cut the map into tiles that any peer could list
-by itself. We found two sound ways to do that, and built neither. The figures here are estimates from the sizes above, not measurements.
-
-- **The rim's vertices stand in for the terminals beyond.** A rim has about eight vertices for each town along it, and each starts subtrees of its own. Sets near a rim would multiply by 25 or more.
-- **Each tile lists a wide margin too,** and reports any subtree that leaves it. Subtrees on roads have up to 25 terminals, and the margin must hold two of them. With 16 tiles of a
-  6,000-town map that is over three times the work, and one missing tile still voids the result.
-
-On roads all the listings together are about half of the work, so even free tiles would gain less than a factor of two. The second way may pay on maps ten times as large.
+The sets of one size are independent, and at first a machine's threads shared them, in the solver and in the checker. That did nothing for a fleet of one-thread peers.
+Now a listing has one thread, and a large map is listed in [windows](windows.md), which threads and peers share alike.
 
 ## When it runs
 

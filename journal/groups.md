@@ -6,8 +6,8 @@ rounds on end. It had to learn, cut by cut, which corner each site hangs from, a
 held the arcs *out* of the sites, which no good tree uses. And three edges in four were such drops, which blinded the
 tests that look at a vertex's degree.
 
-**Decision.** Prove which terminals every optimum has as leaves (`leaves.rs`), and treat those as groups: the tree need
-only reach one neighbour. The test uses distances alone, never the size of a cost. Any two neighbours must be joined by a
+**Decision.** Prove which terminals every optimum has as leaves (`format/disguise.rs`), once, as the file is read, and treat those as groups: the tree need
+only reach one neighbour. Only a terminal whose edges are all dear is tried, but the test itself uses distances alone. Any two neighbours must be joined by a
 path that is cheaper than the dearer of their edges. Where tolls are high, one search from any vertex settles all the terminals. Otherwise
 one for each nearly always does.
 

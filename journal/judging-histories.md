@@ -47,16 +47,4 @@ The bugs are [listed apart](bugs-found.md). These findings shaped the method. Th
 - **That the checker knew the system.** It assumed three keepers a site where there were five, and so excused too much in larger sites.
 - **That every synthetic tree has one optimum.** [Two false alarms](planted-optimum.md) came of that.
 
-## Past checks
-
-[The promises](../docs/promises.md#the-last-check) have the latest.
-
-| Commit | Seed | Result |
-|---|---|---|
-| 1a08b2e | 1339083418 | Nothing broke |
-| 8f3b122 | 323716133 | 21 scenarios held, with 841 deaths and 1,046,179 cases. So did 14 aimed schedules, with 0.6% repeated in `reserve-lost` and 6.8% in `heals-after-rescue`. One of 100,000 simulator seeds from 356692076 failed a [wrong limit on stalls](replaced-tests.md) |
-| 482b709 | | Those seeds held, and 100,000 more from 1311100682 |
-| 7b8968f | 1048259092 | The whole script held, in 1,154 s |
-| 2c03e1d | 204402865 | The synthetic and rounded scenarios, with 884 deaths and 1,314,834 cases. Two failed by [faults of the tests](replaced-tests.md) |
-| bf0fcaf | 1091906972 | 39 of 42 scenarios held, with 1,110 deaths and 1,600,305 cases, and no answer was wrong. `flapping` lost its quorum (715401154), `real-large` came back to 85% (1120595177), and one fault of `large-turnover` was not played. Simulator seed 817902717 took an answer back, which [is fixed](bugs-found.md). Earlier that day the attacks found eight holes, and `real-small` came back to 79% (1621094592) |
-| 53815d9 | One for each part | [Ten failures of time or quorum](../docs/promises.md#the-last-check), and no wrong answer. It began with 250 peers on one disk, which was too many to tell the system from the machine |
+[The record of checks](runs/promise-checks.md) has the outcome of each.

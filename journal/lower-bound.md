@@ -9,10 +9,10 @@ the end. cc3-11p's stood still from 45 s to 720 s. `--gap` only watched that bou
 |---|---|
 | Some workers search best first | The work counts towards the proof. But each such node opens two leaves, so the ledger grows with the work, and soon outgrows memory and the slow links |
 | Ramp up breadth first | The bound rises once, to the depth that the fleet's size gives |
-| **Iterative deepening beside the search** (`search/outlook/lift.rs`) | An open leaf is searched as if a tree a little above the bound were known. Only the leaf's new bound is kept. The ledger does not grow, and nothing is claimed |
+| **Iterative deepening beside the search** (`search/outlook/deepening.rs`) | An open leaf is searched as if a tree a little above the bound were known. Only the leaf's new bound is kept. The ledger does not grow, and nothing is claimed |
 
 Only the last was built. It is given 1% of the workers' time, all of which is lost to the proof. The bound rises with the logarithm of that time, so
-more would buy little. A step is a twelfth of the gap, and is halved when a leaf takes more nodes than all lifts before it.
+more would buy little. A step is a twelfth of the gap, and is halved when a leaf takes more nodes than all before it.
 
 ## A bound that never falls
 
@@ -46,6 +46,6 @@ Real, one thread, one run each on a loaded machine, without verifying: 757f38c, 
 | cc3-11p's bound after 200 s, under a tree of 15,582 | none | 15,488 | 15,515 |
 
 **It can still stand still.** Under the flow bound, whose nodes are dear, the bounds of cc11-2p, cc12-2p and cc12-2u did not move in 8 minutes on 6 to 18 threads.
-Probably 1% of that is too little to lift every leaf by one step.
+Probably 1% of that is too little to raise every leaf by one step.
 
 The price of a gap is the tree: bip42p stopped with one 0.13% dearer than the optimum, and i640-345 with one 0.01% dearer.

@@ -50,5 +50,5 @@ next fault (`history/src/recovery.rs`). A dip that is under way at the next faul
 | The same record with every count frozen for 60 s, while peers still die and restart | 57.5 | 68.3 |
 | The longest `seconds_to_90_percent` in that frozen record | 5.0 | 68.0 |
 
-**Three figures are withdrawn:** the 6.0, 10.7 and 6.0 s of [the runs on separate machines](full-scale.md). They say only that some window
+**Three figures are withdrawn:** the 6.0, 10.7 and 6.0 s of [the runs on separate machines](runs/full-scale.md). They say only that some window
 was good by then. Their records are not at hand, and the runs have not been repeated.

@@ -31,7 +31,7 @@ Simulated, one seed each, with other changes to gossip and stealing between the 
 | The same: a beat, over the worst 10 | 7.6 | 0.74 |
 | 3,000 peers boot at one instant: the first 5 beats in all | 457 | 45 |
 | Then a job with two deaths: the mean beat | 6.7 | 1.2 |
-| 9,000 peers with six deaths: the mean beat | 50, which is all it has | [3.1](cost-against-size.md#against-size) |
+| 9,000 peers with six deaths: the mean beat | 50, which is all it has | [3.1](runs/cost-against-size.md#against-size) |
 
 **Ended jobs cost the links nothing.** 60 peers that hold 2,000 of them put 0.30 Mbit a beat on a link, against 0.31 with none.
 They do cost each peer about 5 KiB of memory and 450 bytes of disk apiece, until they are forgotten.

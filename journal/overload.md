@@ -24,7 +24,7 @@ beats late, late beats made peers take over and rescue, and that made load.
 **A wrong guess.** We took the first two rows for the cause, and after fixing them the run was *worse* (46% repeated).
 The next profile showed the disk threads at 14% of the machine. Taking the disk out of the protocol's way brought it to
 18%, and the easy job to 7 s. The last two rows came after that; the final figures are in
-[the benchmarks](../docs/benchmarks.md).
+[the benchmarks](runs/earlier-benchmarks.md).
 
 ## A loop on the slow link
 
@@ -86,7 +86,7 @@ run on separate machines, where the 18 GB would not share one disk and one netwo
 
 Thieves ask random victims, so an idle fleet makes thousands of connections in a job's first seconds. When machines got certificates of their own, the
 library's default curve for them was P-384, whose signatures took over a third of all processor time in a profile of 180 peers. At 900 peers
-the machine was full for five seconds, and `tessera-900` [missed its figures](../docs/benchmarks.md#900-peers-on-one-machine). Keys are now P-256 (fc8232a).
+the machine was full for five seconds, and `tessera-900` [missed its figures](runs/earlier-benchmarks.md#900-peers-on-one-machine). Keys are now P-256 (fc8232a).
 The same default had [caught us before](stealing.md#wrong-guesses), in the key exchange.
 
 ## A long history and an empty disk

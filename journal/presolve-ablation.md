@@ -52,8 +52,26 @@ Does [listing them](full-components.md) make any reduction needless? Just after 
 | `root-bounds` | 3.08 | 1.10 | 1.61 | 3.10 | 1.53 |
 | `short-links` | 2.71 | 1.08 | 1.70 | 3.13 | 1.53 |
 
-No. The extended tests now do little on `country`, but the other suites need them. Without `short-links`, two of seven `cities` files were unproved. `sides`,
-`root-bounds` and `extension-bounds` look idle. They have not been deleted, because this run had no dense graph and no prize-collecting benchmark.
+No. The extended tests now do little on `country`, but the other suites need them. Without `short-links`, two of seven `cities` files were unproved.
+Nor do virtual edges make the plain listing needless: without `components`, 13 country maps took a third longer, and `valleys` 18 s for 7.
+
+## What was deleted
+
+Three of those looked idle, but that run had no dense graph and no prizes. This one is at cc5add4, real, one thread, verified, one run each on one quiet machine, with limits of 8 to 25 s.
+[The long searches](search-ablation.md#the-bounds-again) agree with it.
+
+| Switched off | `tariffs`, 30 | `stalls`, 4 | Districts, 19 | `frontier`, 24 | `fibre`, 49 | `pace`, 51 | `streets`, 5 | `prizes`, 7 |
+|---|---|---|---|---|---|---|---|---|
+| Nothing | 1.85 | 1.09 | 1.07 | 3.17 | 1.27 | 0.27 | 5.39 | 0.03 |
+| `sides` | 1.86 | 1.10 | 1.07 | 3.15 | 1.26 | 0.26 | 5.60 | 0.04 |
+| `extension-bounds` | 1.85 | 1.06 | 1.08 | 3.15 | 1.27 | 0.27 | 5.57 | 0.03 |
+| `all-subsets` | 1.86 | 1.09 | | 3.19 | 1.27 | 0.27 | | |
+| `root-bounds` | 1.82 | 1.08 | 1.08 | 3.16 | 1.26 | 0.28 | 5.45 | 0.40 |
+| `clusters` | 1.74 | 2.43 | 1.20 | | 1.26 | 0.26 | | |
+| `virtual-edges` | 1.79 | 1.09 | 1.25 | 4.42 | | | | |
+
+The first two went in 1dd7f90. The checker keeps their rules, since 0.2's certificates and its running jobs have such steps. `root-bounds` stays for the prizes, and for an early bound.
+We deleted `all-subsets` too, and put it back: PACE's track 1 did not miss it, but cc3-5u took 0.6 s for 0.1. With a dozen terminals and many ties, the program that prunes is sixty times slower.
 
 ## The passes
 
@@ -62,8 +80,8 @@ No. The extended tests now do little on `country`, but the other suites need the
 - **No bounds in the first passes.** Four dual ascents with local search took about 0.3 s a round on 25,000 edges.
 - **Short extensions before long ones.** Every replaced vertex brings the rest within fewer hops, so the first
   passes look at 8 neighbours and one step. Wider or deeper first passes were no better.
-- **Skimming.** For every 200 tests in a row that fail, a sweep skips one more item between two that it tries, and a
-  success resets that. PACE track2-079, where no extension ever succeeds, went from 9.0 to 4.5 s.
+- **No skimming.** A sweep used to skip more and more items while its tests failed, which halved PACE track2-079. A pass now stops once it no longer pays against the waiting prover,
+  and without skimming that file takes 4.7 s against 4.6, and `fibre` 1.30 against 1.31.
 - **Two roots, not four**, and the LP soon after: 22 `fibre` files went from 1.36 s to 1.13 s. Every other width that was
   tried made no difference beyond the noise. A second sweep on the same distances was no better either.
 

@@ -40,7 +40,7 @@ the totals is in brackets. The three runs were on three machines, each solving a
 | `frontier` | 29 | 4.1 to 4.8 | 1.17 (1.04) | 1.20 (1.18) | 1.19 (1.16) | |
 | `streets` | 5 | 4.9 to 5.9 | 1.11 (1.17) | 0.98 (0.97) | 1.11 (1.14) | |
 
-The aim was 1.5, so verifying is the default. The [main job](../docs/benchmarks.md#the-main-job) took 1.90, 1.57 and 1.57 s with it, and 1.64, 1.39 and 1.39 s without,
+The aim was 1.5, so verifying is the default. The [main job](runs/earlier-benchmarks.md#the-main-job) took 1.90, 1.57 and 1.57 s with it, and 1.64, 1.39 and 1.39 s without,
 on nine peers that shared eight cores. One to three files of `frontier` were unproved either way.
 
 Single files miss the aim: track2-175 takes 5 times as long (0.7 s), track2-161 4 times, and searches by covers or parents, such as hc7p, 1.5 to 2 times.

@@ -38,5 +38,5 @@ A forced or banned route can make a tiny plan the best again, so [what-if](what-
 
 ## Evidence
 
-`crates/maps/tests/roads/optima.rs` puts a node on every 25 cm of 600 small towns, and runs Dreyfus and Wagner's program over every set of sites. It knows
+`crates/maps/tests/imports/optima.rs` puts a node on every 25 cm of 600 small towns, and runs Dreyfus and Wagner's program over every set of sites. It knows
 nothing of rims or groups, and agrees on all of them to within its step. In a third of them no site must be served.

@@ -31,7 +31,7 @@ Towns and sites had two readers, which is how `--towns` came to ignore `revenue`
 | The coordinates have commas | Yes, for a decimal comma |
 | Cells are parted by commas | Only for a decimal point. LibreOffice parts them so in any language, and puts `"1,200"` in quotes |
 
-Anything else is refused with both readings, and `--decimal-mark` settles it. A number that an `.xlsx` or a layer holds as a number is never in doubt.
+The last two are not taken for a revenue, which hardly ever has three decimals. Anything else is refused with both readings, and `--decimal-mark` settles it. A number that an `.xlsx` or a layer holds as a number is never in doubt.
 
 ## The same fault elsewhere
 
@@ -46,3 +46,20 @@ These were found by reading each reader for what it passes over. Each is now ref
 
 An `.xlsx` brings two more ways to lose data. Its first sheet may be only half of the sites, so one of several must be named. A formula that
 was never worked out looks blank, and a blank revenue means "must be served", so it is refused.
+
+## A second attack
+
+The inputs of the tests were run through release 0.2. Each showed its fault there: a site was dropped with exit code 0, a number was misread, or
+a good file was refused. Then 24 new hostile files were tried on the mended readers, and 13 still lost something with exit code 0. Each kind now has a test.
+
+| The file | What was lost |
+|---|---|
+| A quote that is not closed, in a heading, or where rows leave out their last cells | The rows after it |
+| `1,200` with no quotes, before an empty last cell | The revenue was 1, and the name `200` |
+| `1.200` beside `980`, in a sheet or as a layer's text | The revenue was 1.2, so the site did not pay |
+| Sheets `Sites` and `Sites (2)`; two `sites.shp` in one archive; two sheets, of which one is damaged | The second half of the sites |
+| A feature of the wrong shape, or of none, whose `kind` is `site` or `cable` | It passed for the other half of an earlier plan |
+| A route that is drawn as an area | That route |
+| Properties `Revenue` and `revenue` | The second |
+
+Reading the code found one more: a building that OpenStreetMap has only as a point was no site.

@@ -54,7 +54,7 @@ that did end in those seeds had 34,361, hence the 100,000.
 | One simulator seed in 25 has large sites, not one in 150 | Weak, not wrong | Yes. No check changed |
 | The simulator's presolve hears of an abort only at its start | Yes. A seed did not replay | No check changed, but an abort halfway is now left to real peers |
 | The 900-peer batch has `decoys` in place of `improvements` | Yes. It had no fixed optimum | Stricter on the answer. Its solutions come earlier, so its bound spread is not comparable. So it was lighter, and gave way to [a planted optimum](planted-optimum.md) |
-| `throughput` [weighs a graph's nodes by a control](weighing-nodes.md) | Yes. A run with no fault, on a steady 13 cores, fell from 889 to 603 nodes a CPU second. A crash of nobody, logged at 16 times in turn, failed it at 10 | Only after [two more tightenings](weighing-nodes.md#is-it-as-strict) |
+| `throughput` [weighs a graph's nodes by a control](weighing-nodes.md) | Yes. A run with no fault, on a steady 13 cores, fell from 889 to 603 nodes a CPU second. A crash of nobody, logged at 16 times in turn, failed it at 10 | Only after [two more tightenings](weighing-nodes.md) |
 | A graph's scenario has the machine to itself | No, but a run and its control need the same cores | Yes. The clients' load, the faults, the seeds and the deadlines are the same |
 | The 900-peer batch has a planted optimum and `lures` | Yes. In all six jobs that raised the alarm, the better solution came from a second visit to a leaf | Stricter on the answer, with more solutions expected in every tenth of a search. A job's last solution falls in its last tenth less often: 10% against 18% |
 | The simulator counts a job as given up only once its cancel is sent | It is a count, not a check | Yes |
@@ -117,7 +117,7 @@ A separate review read every change to a scenario or a check since the tag `roun
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
-| `throughput` counts work (20a08bc) | Yes. It failed runs with no fault | Stricter on cuts, on presolve and on what a control may waive. **Looser in one way**, which is still open: a crash that makes nodes dearer now passes. The count is also the solver's own |
+| `throughput` counts work (20a08bc) | Yes. It failed runs with no fault | Stricter on cuts, on presolve and on what a control may waive. **Looser in one way**: a crash that made nodes dearer passed. The count is also the solver's own |
 | `real-lasting` has a larger graph (d6af8d7) | Yes. It could not fail | Stricter. The job must still run at the deadline |
 | Twelve runs for the jobs' shares (050f766) | It can fail by chance | **No.** One run could be off by 0.18. The old test is back (526f9c8), and other seeds still miss its limit |
 | The share after a heal (6fd4e52) | Yes. Its lower limit was within chance | Only since 526f9c8. Before it, the old share could last 43 s, where 21 had failed |
@@ -133,5 +133,27 @@ A separate review read every change to a scenario or a check since the tag `roun
 | A stop in the lab waits for the one before it (3cc959f) | Yes. It started two peers on one disk | Yes. No limit or fault changed |
 | The test of priorities beside an older peer is gone (fb80d6a) | Its version is no longer spoken | Nothing is left for it to test |
 | A file with prizes is no longer a bad one (83c8236) | Yes, now that they are read | Yes. Three other bad files take its place |
+
+Four of those were looser in one respect. The next review read their mending, and every other change to a test, a scenario or a check since cc5add4.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A graph's nodes count for [no more than they cost the control](weighing-nodes.md#nodes-that-a-crash-makes-dearer) (65c84800) | It mends 20a08bc | Yes where there is a control, as for every graph of `scripts/check-promises`. The price is that of the control's dearest window at that stage, so a smaller rise passes. Without a control any rise does |
+| `long-cut` expects a status within 15 s of its heal, at the small peer too, and later the edges at the others (fb7a905d) | It mends 4836c72 | Yes |
+| `gap_never_grows` counts what it excuses, and the simulator checks bounds where versions mix (32d77cfa) | It mends 43fd28e | Yes. A bound is void only if it was asked for before the previous version was last spoken |
+| A bound with which that version stopped a job does not bind its successor (5b090b2a) | Yes, in seed 5004749. Nobody checked that bound, so the successor must not take it | Yes but for that case, which the promise now names. The history checker has no such exception |
+| `majority` judges a blow in which a new founding appears by the foundings before it (78cd0aab) | It mends 09b64dd and ad11f52 | Yes |
+| The simulator's `recovery` counts a tile as it does a node (3ac18d7d) | Yes. In seed 40214263 it failed a fleet that was busy with tiles | Only since b4a41a9e. Before it, a fleet could run again every tile whose result it held |
+| Beside the previous version, the 60 s begin when the tiles end (b4a41a9e) | Yes. In seed 2012783 no tile could be shared, and the promise leaves presolve out | Only since ace8a147. Before it, a whole presolve's time was added even if no tile was left |
+| The planted flaws of tiles are sought in 240 seeds, not 24, and an assertion may catch them (68b5dc76) | It rested on the order of draws | Only since 53ac16a8. The test without flaws played 24 seeds, which no longer caught one. Both now play 64 |
+| With `solve` as a lone peer, 300 tiles may be run up to ten more times for each further thread (8864a958) | Yes, once threads took tiles from both ends | For a stop, only since 1cf6bfc8: no tile that was finished before it may run again. Until then half of them could be lost. The change was not announced |
+| A stopped presolve goes on from its last draft, and no longer from a plan that it makes at the stop (8864a958) | No. That plan [is no longer saved](fleet-of-one.md) | **No**, it asks less, as [the documents](../docs/saved-runs.md) now promise less. Its check of the saved tree was dropped too, and is back (1cf6bfc8) |
+| A save whose solution is invalid gives no finished nodes, where it gave an error (8864a958) | The behaviour changed | Yes |
+| The history checker reads prizes, roots and groups (bea36732) | Yes. It called right answers broken | Yes. A plain file is judged as before, and no plan may pass through a group |
+| A false local reduction is left out, where it failed the presolve (5ea27a16) | The behaviour changed | Yes. Any rejection that was not planted still fails a test |
+| The test of a restart on a hung disk also covers a pause (5165c38c) | No, and it was new | Yes, with the same times. The peer is now away for the first 25 s, where its disk had hung |
+| The tests of sides, of the check of leaves, of added edges and of a listing on several threads are gone (1dd7f902, 91bd916e, 4d250ae6, d6a484f0) | Their mechanisms are gone too | The tests of windows now add edges. Nothing is left for the others to test |
+
+No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 
 New kinds of run and the detector changed what a simulator seed plays, so a seed that was kept for an old bug may no longer meet it.

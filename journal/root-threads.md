@@ -12,7 +12,7 @@ there is any search to share. Only the LP's cuts used more than one thread.
 | Rounding, the LP's support, weighting | In the background (`share/background.rs`). One that is still busy misses a round |
 | Probing | Both sides of a vertex at once |
 | Subsets | Sets of one size, in batches: first their labels, then their unions |
-| The checker's subsets | Sets of one size, by code of its own (`proof/argument/crew.rs`) |
+| The checker's subsets | Sets of one size, by code of its own (`proof/argument/parallel.rs`) |
 | Regions | A case for each thread |
 | The race | Methods are compared by the time that their work takes (`schedule/pace.rs`). Otherwise the serial ones, a tenth of the work, would take half the time |
 
@@ -42,22 +42,23 @@ Alone on one busy core, checking `lin36` took 7.8 to 12.4 s before and 6.8 to 9.
 **Regions within a region's case** each started a pool as large as the first. They now get one thread. In ten pairs on 8 threads `towers-750` went from
 a median of 10.3 s to 7.8, and was faster in seven. That is weak evidence: in three pairs on a busy machine `towers-900` was level, and `towers-600` went from 4.2 to 7.6 s.
 
-## Cuts by place, where most sinks are leaves
+## Where most sinks are sites
 
-On a quiet machine 16 threads proved `drops-demanding` in 67 s, of which 30 went to finding cuts, 13 to the steps and 6 to the checker. One thread had not proved it in 170 s of processor time on another.
-Counted work showed why: ten sinks of 5,900 take a third to four fifths of a round's flows, and they lie close together.
+`drops-demanding` takes 28 s on 16 threads, and 128 s on one, in single runs of two close commits on a machine with all 32 cores busy. That is 4.6 times, and **8 times is not shown**.
+The 28 s are 7 outside the LP, 8 for cuts, 7 for the steps and their shards, and 6 for the rest. A few sinks hold the cuts up: one can take a tenth of a round's flows.
 
-| First seven rounds of `drops-moderate`, in millions | All work | Critical path on 16 threads |
+Each thread keeps its flow, and takes the next few sinks of the walk. For each sink that it has skipped, the junction that serves it becomes a source.
+Where groups overlap that hid too many cuts: on four threads `aachen-reach200` needed 24 rounds for what now takes 16. So there the junction must serve it nearly alone.
+
+Two designs were meant to go beyond one machine. **Neither is handed to the fleet**, since on its critical path neither would gain.
+
+| Design | On threads | Between machines |
 |---|---|---|
-| One thread | 1,197 | |
-| 32 stretches of sinks | 1,614 | 558 |
-| **256 stretches** | 2,555 | 237 |
-| 32 stretches, which leave each slow sink to a task of its own | 3,441, in eight rounds | 759 |
-| The same with five times less patience | 3,613, in six | 409 |
+| The LP by regions | Kept. Regions meet after every step, which takes about half a millisecond on 16 threads | A meeting would take as long as a step, so regions must step on their own for a while (942b3859). The steps then diverge. With two between meetings, `drops-moderate`'s bound still lagged by 18,000 after 20 rounds, and it was unproved in 25 s, against 11 s. With four, a map of 1,500 towns lagged by 493,000 after eight rounds, against 900 |
+| Cuts by place | Kept | Tiles must each start with no flow. As 256 such stretches (cc5add4), `drops-moderate`'s cuts took 2,555 million units of work against 1,197, and 237 on the critical path of 16. But [cuts are now a third of a round](rounds-of-cuts.md), so even free tiles would gain 1.5 times at most, and each round's values would have to cross the slow links |
 
-A slow sink is far slower without the flow that its neighbours left, so setting it aside lost. The stretches are now the square of the threads. Strong branching tries as many
-vertices at once as there are pairs of threads, and the workers of a search [start from the root's LP](saved-roots.md). The whole job has not been timed to its end since, and
-**8 times on 16 threads is not shown**. Probes turned into cuts, and local cuts, were not built.
+Probes turned into cuts, and local cuts, were not built. Each needs a new rule in the checker, and rows with coefficients other than small whole numbers.
+Strong branching tries as many vertices at once as there are pairs of threads, and the workers of a search [start from the root's LP](saved-roots.md).
 
 ## What lost
 

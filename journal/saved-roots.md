@@ -30,6 +30,14 @@ These are single runs, saved late in the root, when a fifth and a twentieth of t
 
 We had expected the first to lose little. But a moat crosses a dead street gradually, and once those arcs are dropped, all its cuts pile up on the first.
 
-So a death costs the time since the last draft, and two or three rounds. `lauf-reach200`, killed in round 20 or so and resumed, went on from round 14 with no loss of
-its value. But drafts go by counted work, and on an overloaded machine another run was killed at 22 s with nothing saved since round 3.
-Nor does it cost under 10 s on `drops-demanding`, whose rounds take 10 to 20 s on one thread. The search below a root that presolve runs itself is not saved.
+So a death costs the time since the last draft, and two or three rounds. These are CPU seconds of one thread at cf49436, from `kill -9` and `--resume` until the LP's gap was back within 5%.
+
+| | Killed after | Its last draft | Back after |
+|---|---|---|---|
+| `aachen-reach200` | 35 s | 30 s | 12 to 13 s, of which 5.5 s to read the file and restore the LP |
+| `drops-demanding` | 70 s | 32 s | 37.5 s |
+
+On three real peers a kill of `aachen-reach200`'s holder cost next to nothing, since both racers kept their LPs.
+
+The two resumed runs miss the target of 10 s. A draft must have 400 units of work behind each byte, since every peer gets a copy, and these are of 5 and 15 MB. `optional-demanding`'s is 27 MB.
+Sending a saved LP only to the peer that would rescue it would lift that limit, and was not built. The search below a root that presolve runs itself is not saved.

@@ -13,13 +13,12 @@ needs to continue has rarely planned for it. Benchmarks and tests run one file m
 | How many | A folder for each run. One is deleted once another has searched more nodes | With one for each file, the natural act after a crash, running the same command again, destroys the save in 2 s |
 | For how long | Until it is proved, or dropped with `gridwise saves --drop` | The first version deleted a run after 30 days, to keep an unasked-for directory small. That broke rule 11 |
 | Which solver may read it | The same executable, by its hash | A version number rests on someone's remembering to raise it. A changed order of ties (rule 3) would then give a wrong `optimal`. The price is that an upgrade starts afresh |
-| A presolve that was cut short | Done again, keeping its tree and bound | Its plan is valid, but the search would be left with all that the later reductions remove. The price is that a crash costs a long presolve whole |
+| A presolve that was cut short | It goes on from its last draft | Searching the plan that it had would leave the search with all that the later reductions remove |
 
 The state is one checksummed file, replaced by a rename. It holds the plan with its ledgers, and each ledger with its solution, so
 rules 2 and 3 cannot be broken by a torn write. On restoring, each solution is priced again before its codes are merged.
 
-**Why `solve` is not a fleet of one peer.** It would have plans, challengers and checkpoints exist once. It was weighed and not built, so nothing shows that it would start more slowly. The solver's tests and the
-collection of proofs need `search/local` all the same, and the folders, locks and fragments here would stay. The fleet also shares threads among parts in another way, so every one-machine figure would need measuring again.
+The search that is saved is [a lone peer's](fleet-of-one.md), and the checkpoint is what that peer would store.
 
 **Certificates.** Fragments are too large to rewrite, so they are appended to a file beside the certificate. The state holds a length, a hash
 and what those bytes cover. The ledgers are always a little ahead of that, and the gaps are searched again at the end, as on a fleet. So a lost
@@ -45,5 +44,5 @@ file of fragments is no special case, only a larger gap. That search used to ign
 | `i640-211` | 9 | 2,282, 4.9 s | 1,731, 5.8 s |
 | `cc5-3p --verify` | 1 | 1,251, 1.1 s | 1,277, 1.1 s |
 
-A ledger counts no repeats, so those counts cannot show that nothing is searched twice. `crates/search/tests/checkpoint.rs` counts the real
+A ledger counts no repeats, so those counts cannot show that nothing is searched twice. `crates/local/tests/all/checkpoint.rs` counts the real
 expansions of a synthetic tree: from any checkpoint they are exactly the nodes that it had left.

@@ -21,19 +21,52 @@ no clock, so it repeats itself. [Several do](root-threads.md). Each method forec
 | A reduction | Its work, over the share of the edges that it is expected to remove. It finds something new only where the piece has changed since it last ran |
 | A dynamic program | Its work so far, carried forward over what is left |
 | Regions | The cases that are left, at the mean work of those that are solved |
+| Virtual edges | Their listing's work, with its growth carried forward. The rest counts by its square, once it is beyond their guess |
 | A search at its root | Twice its work so far, times how far its gap trails the best bound's |
 | A search below its root | An estimate of its tree, believed up to 12 times its work so far |
 
 Two rules bound the loss from a wrong forecast. A turn is an eighth of the forecast, and at most doubles the method's work. And no
 forecast counts for less than half the work already done, so a method that is always nearly finished lets the others in.
 
-A change to the graph ends the race, so a reduction is also charged with the roots that would have to be solved again.
+A change to the graph ends the race, so a reduction is also charged with the work of the searches, and of a program that is the favourite.
 The next race remembers the last one's forecasts, by less the more the graph has shrunk.
 
-Heuristics cannot forecast. Weighting and rounding share one rule, by which they earn work with their finds (`allowance.rs`). The LP's search of its support still keeps its own pace.
+Whatever cannot forecast, or trails, has *not yet paid*, and gets one part in 32 of the work: a weaker bound's root, a trial, a look for cuts or separators, a check that only shows a bound.
+Weighting and rounding start from that share, and earn more with their finds (`allowance.rs`). The LP's search of its support still keeps its own pace.
 
 **Below the root** the leading bound is doubted each time its work has grown fourfold (`branch/cursor/`). The other bounds get a
 subtree that the leader has searched, and must finish it in half the work. The race also goes on beside the search, and a bound whose gap is a quarter less may replace the plan.
+
+## An order in place of guesses
+
+Before a method has run, something must stand in for its forecast. That had become fifteen fitted numbers, and nine more gated the two listings by the graph's shape, their growth and their work.
+Eleven others each gave some side activity a sixteenth to a sixty-fourth of the work. They failed on maps that they were not fitted to. On `backbone` virtual edges were cut off by a cap on
+their work, in the middle of a listing that would have ended, and the first bound came a minute late. lin36 was unproved until they waited for the first pass of reductions.
+
+Only the *order* of the guesses mattered. So `ladder.rs` lists the methods in that order, and each rung waits for 1.65 times the work of the one below. The side activities share one ratio.
+A listing has one limit on its growth and one on its memory, and otherwise lives by its forecast like any other method.
+
+Real, one thread, verified, all of a file's runs on one quiet machine. Shifted means of CPU seconds, or the gap at the limit. The last column is from just before 52a0f873, so it also has other changes to the LP and to reading. Its cover bound was a rung lower, which took `branching` from 1.31 to 1.68,
+and its virtual edges waited a little longer. With the final order, 11 of those files took 0.36 against cc5add4's 0.33.
+
+| | 9f46713 | cc5add4 | The ladder |
+|---|---|---|---|
+| `backbone`, 90 s | 2.8% at 120 s, in an earlier run | 19% | 59 |
+| `wayleaves`, 90 s | 0.45 to 0.58% at 120 s, in an earlier run | 0.81% | 0.71% |
+| lin36 and lin37, 20 s | 5.1% and 2.3% | 5.4% and 7.1 | 2.6 and 3.4 |
+| fnl4461fst, 20 s | 0.0006% | 0.001% | 14 |
+| Nine demanding maps of two fresh seeds | | 18.3 | 16.6 |
+| `tariffs`, three seeds, 10 s | 1.36 | 1.64 against 1.40, in another run | 1.47 |
+| `fibre` | 1.15 | 1.19 | 1.27, and the same without virtual edges |
+
+Some rungs do matter, and we found them by getting them wrong.
+
+- **The plain listing goes before the first pass.** After it, `leased` took 9.8 s for 2.7, and `valleys` 9.9 for 4.3. Going first costs `fibre` 4%.
+- **Virtual edges go after that pass, but on a small graph after the cut LP too.** With no gate at all `fibre` was a fifth slower: its kernels have 10,000 edges, and the LP closes them in a turn or two.
+  The growth of a listing does not tell those from lin36, where it wins. So they wait for a fixed amount of work. Small VLSI files pay for that with up to 0.8 s.
+- **The stars go before the flows, and the flows before the cover.** The other way round, bipe2u took 0.8 s for 0.1, and i640-111 1.8 for 0.4.
+
+Neither charging a reduction a third of the race's work, nor expecting more of it after a small change, moved `tariffs` or `fibre` by over 3%.
 
 ## A weak bound that got there first
 
@@ -58,9 +91,10 @@ Real, one thread, verified, single runs, in seconds or as the gap at the limit. 
 
 We had hoped to delete the trials, and they earn their place. More roots made things *worse* at first, which showed a bias. A cheap bound is the first to end a dive, and a first estimate
 of a tree is far too low. A low estimate favours cheap nodes, so the parents led on i640-215, where the flow is three times faster. The estimate is now at least what a stronger
-bound's unfinished dive shows, and it survives a return to the root. A bound that was stronger in the last race finishes its root before a hand-over.
+bound's unfinished dive shows, and it survives a return to the root.
 
 Every bound's root cost `tariffs` 5%, in the cut LP on small districts. So only the flow gets that favour, and only against the parents, which are its cheap form.
+Without it cc3-10p was unproved in 75 s on three seeds, and with it took about 60. A stronger bound also used to finish its root before a hand-over. That cost `tariffs` 3%, gained little on cc3-10p, and is gone.
 With the wider rule cc3-10p took 35 to 47 s on three seeds, where 9f46713 took 121. cc3-11p took 320 to 338 s, and had been unproved in 520. Neither bip52u nor cc9-2p is proved in 520 s, and both
 still hold a tree above the optimum then.
 
@@ -77,7 +111,7 @@ A search's guess is of its root alone, and the first race locks the reductions o
 Each wins on lattices, whose ties give every pass something new, and loses 7 to 9% on real fibre networks. None was kept.
 
 Virtual edges made that lock worse, since they start before most reductions. On `towers` they ran on, and the cut LP then got a graph that one more pass would have shrunk by a third:
-towers-600 was unproved in 45 s. Their forecast now grows fast beyond their guess, and once they fall behind, their work no longer counts against a reduction. It takes 14 to 22 s, against 9 to 12 for 9f46713 on a quieter machine.
+towers-600 was unproved in 45 s. So the work of a program that has fallen behind does not count against a reduction. `towers` is still the suite's slowest kind.
 
 ## The schedulers that lost
 

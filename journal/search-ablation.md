@@ -40,8 +40,21 @@ repeated with long searches. Commit 9f46713, real, one thread, verified, one run
 Restarts and exploring were deleted in 8b1f3ce. Exploring had about halved three files and slowed two by as much or more. The checker still accepts a solve below
 the root, since certificates of 0.2 have them.
 
-Sides stayed. They made `andorra-exchange` four times faster on each of five seeds, and track2-198 a quarter faster over four. The first gain has since gone, now that prizes
-have methods of their own, so sides are the next thing to try without ([presolve-ablation](presolve-ablation.md#after-full-components)).
+Sides stayed at first, since they made `andorra-exchange` four times faster. Once prizes had methods of their own they bought nothing, and [went too](presolve-ablation.md#what-was-deleted).
+
+## The bounds again
+
+At cc5add4, real, one thread, verified, one run each on one quiet machine, with limits of 15 to 25 s. Files proved, and the shifted mean:
+
+| Off | `branching`, 31 | `long`, 6 | `open`, 6 |
+|---|---|---|---|
+| Nothing | 29, 1.39 | 5, 6.68 | 6, 0.73 |
+| `sides` | 29, 1.35 | 5, 6.76 | 6, 0.76 |
+| `extension-bounds` | 29, 1.37 | 5, 6.64 | 6, 0.76 |
+| `parent-bound` | 27, 1.92 | 5, 6.56 | 6, 0.69 |
+| `star-bound` | 29, 1.43 | 3, 6.39 | 6, 0.72 |
+
+Both bounds stay. The parents make the dense files three to five times faster, and only the stars prove the two `bip42` files in that time.
 
 ## The `long` suite on one thread
 

@@ -4,7 +4,7 @@
 and `trunks` maps were unproved in a minute, though each district takes milliseconds. And on track2-198 the reductions
 left 14,567 edges where SCIP-Jack leaves 6,623, since many small sides hang on three to six terminals.
 
-Times are seconds of one thread on a loaded machine, and vary by up to half. Both uses rest on one fact (Polzin and Vahdati
+Times are seconds of one thread on a loaded machine, and vary by up to half. It rests on one fact (Polzin and Vahdati
 Daneshmand 2006): what a tree does in a region depends only on which boundary vertices the rest of it uses, and which of those it
 joins. That is a *case*, and it is a plain Steiner problem, with each block merged into a terminal. Boundary vertices need not be
 terminals, so a few links are a separator too.
@@ -57,45 +57,26 @@ with 21 boundary vertices in a tree of seven is handled.
 **When to start.** Each case pays for a root of its own. Started before the cut LP, it made I027 and G301 twice as slow, and `fibre` 11% slower. It now waits until
 the roots have failed, or a search looks long.
 
-## Small sides: keep the union of the optima (`sides`)
+## What was dropped: small sides
 
-A side is cut off from the rim of a ball around a terminal. Its cases are solved until no crossing could have a better forest. An edge in none of the needed
-forests is deleted, and one in all is contracted. A forest is not needed if another, with walks at the bottleneck Steiner distance, joins as much for less.
+A second use cut a small *side* off the rim of a ball around a terminal, solved its cases until no crossing could have a better forest, and kept only the edges of the forests that were needed.
+Three passes, behind four, five and six terminals, deleted 5 to 45% of a side's edges. They took track2-198 from 13,775 edges to under 3,000, and from unproved in 30 s to 11 to 18 s.
 
-| Sides of track2-198, by cases and edges | Forests kept | Edges deleted | Microseconds for each |
-|---|---|---|---|
-| 6 to 15 cases, under 16 edges | 5 | 5% | 440 |
-| The same, 32 to 63 edges | 6 | 31% | 130 |
-| 16 to 52 cases, 64 to 127 edges | 15 | 34% | 370 |
-| 53 to 203 cases, 128 to 255 edges | 22 | 45% | 2,100 |
-
-So there are three passes, behind four, five and six terminals, each with a least size. They take track2-198 from 13,775 edges to under 3,000, and it is proved in 11 to 18 s.
-SCIP-Jack needs 96. Without them it was unproved in 30 s, until the cut LP got stronger; at 749fcc2 it takes 14 s with them and 15 without. A pass that has not run is judged by the best yield of the one below; judged by the last yield, it starved, and the file was unproved in 40 s.
-
-On fibre maps the LP is cheaper than the sides: before it they cost 15%, and after its first turn nothing that could be measured. But a reduction that ends the race is charged with the
-LP's root, and then came so late that track2-198 was unproved in 30 s. So sides are solved *beside* the race, which ends only if they found enough.
-
-A side may have at most a quarter of the edges. With half, 8 s went on solving every case of a district that `regions` had in hand.
-
-They do little for fnl4461fst (4%, 4% and 13% of the edges) and nothing for track2-124, whose narrowest balanced cut has eight non-terminals and whose halves take 5 s a case.
-Both are unproved in a minute, with or without.
+Other methods then took over their gains one by one: a stronger cut LP on track2-198, prizes' own reductions on `andorra-exchange`, and [clusters](clusters.md) on the roads around a flat-rate district.
+[Without them](presolve-ablation.md) no suite was slower. They also needed the one exception in the scheduler, a reduction that ran beside the race. 1dd7f90 deleted them.
 
 ## Does presolve wreck separators?
 
 Deleting and contracting never widen one. Replacing a vertex widens one only if it lies on it, with two neighbours or more on each side. That was not seen to matter, and nothing guards
-against it. What did harm was the opposite: a reduction that fires late ends the race, and the regions' tables go with it. That work is counted in the race's stake.
+against it. What did harm was the opposite: a reduction that fires late ends the race, and the regions' tables go with it. That work is counted against the reduction while the regions are the favourite.
 
 ## The rule for the checker
 
-Neither technique has one yet, so both are off under `--verify`. Both need a lemma of one new kind, that a listed graph has no tree below a bound, proved by the present steps as a piece
-that adds to no other. That would serve restarts too.
-
-**Regions** lists a tree of cuts, and for each leaf some cases with their lemmas. The checker works out each crossing's bound as in 1 above, joins them, and closes the piece at the least total.
+An argument lists a tree of cuts, and for each leaf some cases with their lemmas. The checker works out each crossing's bound as in 1 above, joins them, and closes the piece at the least total.
 Why: an optimal tree crosses each boundary in one way. For the cycles, let `F` be its forest and `t` any cost. The edges of `F` below `t` join no two boundary vertices that the bottlenecks below
 `t` do not, so Kruskal's algorithm drops at least as many edges of cost `t` or more from `F` as from the bottlenecks. What is left is a tree of the case.
 
-**Side** lists one region's cases, forests and walks, and deletes the edges of no listed forest. Each crossing's bound must reach the cheapest listed forest of every case that it completes, or exceed some forest
-with walks that make it join as much. Why: an optimum's own forest can then be swapped for a listed one.
+[docs/arguments.md](../docs/arguments.md) states it. The rule for sides stays there too, for the certificates of 0.2.
 
 ## What is not done
 

@@ -1,6 +1,6 @@
 # Three misses of the full-scale run
 
-[The run of 900 peers](full-scale.md) at commit 1a08b2e missed its targets for recovery, repeated work and steals abroad. Each was traced in its record.
+[The run of 900 peers](runs/full-scale.md) at commit 1a08b2e missed its targets for recovery, repeated work and steals abroad. Each was traced in its record.
 
 ## Recovery took 15.6 s
 
@@ -58,7 +58,7 @@ The simulator agreed. Time matters more than the share of steals, so that miss o
 | 32 of a site ask | 106.9, 105.7, 106.4, 107.5 | 9.9, 7.7, 8.4, 10.5 | 4.0 to 4.6% |
 | **60** | 105.2, 105.9, 105.0 | 6.2, 6.9, 5.0 | 5.4 to 5.6% |
 
-[Paced runs with 60](../docs/benchmarks.md#with-more-peers-stealing-abroad), at 7b8968f, had tails of 5.0 s with deaths, and of 3.7 and **6.0 s** without (target 5). Steals abroad were 2.5 to 2.8%.
+[Paced runs with 60](runs/earlier-benchmarks.md#with-more-peers-stealing-abroad), at 7b8968f, had tails of 5.0 s with deaths, and of 3.7 and **6.0 s** without (target 5). Steals abroad were 2.5 to 2.8%.
 
 ## Gifts that a dead gateway lost
 

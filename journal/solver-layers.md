@@ -1,10 +1,10 @@
 # A solver that calls itself, in layers
 
-**Problem.** Ten pairs of `steiner`'s modules imported each other. Most were a type in the wrong place. But one cycle is real: regions, sides and the LP's
+**Problem.** Ten pairs of `steiner`'s modules imported each other. Most were a type in the wrong place. But one cycle is real: regions, virtual edges and the LP's
 search for trees each make a smaller graph and give it to the whole solver, which is made of them.
 
 **Options.** One module for all that takes part in the cycle would have held half the crate. A global hook would hide the cycle from the test and from the reader.
-So the way to start a solver is handed down as a function (`nested.rs`), in the `Part` or the `Run` that each method gets anyway. The checker does the same.
+So the way to start a solver is handed down as a function (`nested.rs`), in the `Part` that each method gets anyway. The checker does the same.
 
 | Was | Is |
 |---|---|

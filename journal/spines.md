@@ -2,7 +2,7 @@
 
 ## The problem
 
-The dense i640-34x had tails of 7 to 11 s [on 90 machines](real-machines.md). We suspected the rule that a node must reach
+The dense i640-34x had tails of 7 to 11 s [on 90 machines](runs/real-machines.md). We suspected the rule that a node must reach
 an age before it is given away. The synthetic tree showed no such tail, so we recorded the real trees of i320-341 and
 i640-345 and replayed their shapes in the simulator, with a jump costing 2.3 nodes as measured below. The replay gave
 20.0 s for i640-345 on 90 peers, where the machines had taken 20.5.

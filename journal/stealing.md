@@ -75,7 +75,7 @@ against 3.7 and 3.8, with this and the eager settings together.
 
 ### Short jobs
 
-Jobs of a few seconds were [29 to 78% efficient](real-machines.md). In a real trace of i320-341 about half a second was round trips: other sites had the plan 0.16 s after presolve,
+Jobs of a few seconds were [29 to 78% efficient](runs/real-machines.md). In a real trace of i320-341 about half a second was round trips: other sites had the plan 0.16 s after presolve,
 and their first node 0.1 s later, and the submission and the acknowledgement took 0.16 s together. The rest was the tail. A thief waited 0.1 s at a
 victim whose task had ended meanwhile, twice over, and one site ran dry beside a full one.
 
@@ -104,7 +104,7 @@ So the real gain is 4 to 6% without faults, half of the simulated one, and none 
 
 **The maker of a plan also pushes the first subtrees** (f3f2684). It takes each other site's first gateway for a waiting thief, and a gift that overtakes its plan waits for it.
 The gain is small. Simulated on `scenarios/short-jobs.toml`, 90% of the workers were busy after 0.50, 0.55 and 0.35 s, against 0.50, 0.56 and 0.60 s without, in three pairs.
-[304 real cores](three-hundred-cores.md) took 0.45 to 0.62 s.
+[304 real cores](runs/three-hundred-cores.md) took 0.45 to 0.62 s.
 
 ## The choice
 

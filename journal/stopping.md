@@ -13,14 +13,16 @@ printed a backtrace whenever it reached a multiple of six. That names the loop i
 | 7.8 s | The checker's program over subsets | Its meter polls |
 | 6.6 s | One step of the weighting search, which tried to drop every vertex | Polled for each vertex |
 | 4.8 s | The cover's cuts, at a hub | Polled for each column |
+| 3.6 s | The checker's statement of a cover, in the shared search | Polled for each row. The node stays open |
+| 2.8 s | The LP's witness, which floods the map from each sink | Polled for each sink. One that is cut short rules nothing out |
+| 2.0 s | The checker's reading of that witness | Polled for each sink |
+| 1.4 s | Finding what each group encloses | Polled for each site |
 
 **The checker** takes a `Stop`, and a stopped check fails like a rejected one. So a stop can pass nothing, and the solver needs no new path: a rejected lemma already
 changes nothing. It only does not blame a technique while it is stopped.
 
-**After the stop** came a second wait. Presolve made a plan of what it had, and `solve` opened it, which took up to 12 s on two million edges on a busy machine. A `solve` that holds a tree now
-keeps its last draft instead. Drafts come whenever the graph has shrunk by a sixteenth, so little is lost.
+**Nothing waits for a single pass.** Reading a file, copying a graph and sorting its edges are not polled. The longest such stretch was 1.4 to 2 s, on the
+two million edges of `terrain-demanding`, with five times as many busy threads as cores. Polling them all would put a flag into every constructor. Instead nobody waits for a worker:
+`solve` answers with what it holds, a peer acknowledges a cancel without it, and a process exits without joining it. Such a pass only keeps one thread from its next job.
 
-Nine runs on `lauf-all`, `aachen-full`, `roads-demanding` and `terrain-demanding` then ended 0.2 to 1.5 s after their limits, on a machine with three times as many busy threads as cores.
-
-**What is left.** Single passes over the graph are not polled. On `terrain-demanding`, with two million edges, the checker's survey and the LP's set-up take up to 1.5 s each,
-and nothing stops the reading of the file. In the shared search, the checker passes one node's moves without a poll. One statement of a cover took 3.6 s on a city.
+At 35d2ce3d, `solve` was sent SIGTERM ten times on five large maps and cities, on a busy machine. Nine runs exited within 0.25 to 0.86 s. One, on `terrain-demanding`, took 1.39 s.

@@ -30,3 +30,21 @@ not damage to pages that were already synced: one bad sector usually cost the wh
 **A bug that the full-disk test found.** With one of two sites' disks full, a tiny job was solved before its
 submission timed out. The timeout then answered with the job's status, `awaiting_second_site`, which to the
 submitter is an acknowledgement, from one site. A submitter now gets `unavailable`.
+
+## Slow disks
+
+Nine runs of the lab failed while 250 peers shared one disk, and held when they were played again. Nothing was logged as stuck in the worst, `large-turnover` (seed 2139953221), and yet most calls were refused for 90 s.
+The lab can now make every sync take half a second, so a write takes one. That gave the same picture on an idle disk, for two reasons.
+
+- **A request was refused after 3 s, and a poll needs about two writes**: the one that a keeper has begun, and its own. Each retry began again with newer news, so none got further.
+  A request now waits 2.5 s more if a quorum has answered. A disk that is slower still is soon called stuck.
+- **Sixteen threads wrote sixteen records a second.** Four small jobs a second need more, and a wiped peer's identity and the keepers' epochs waited behind its whole refill.
+  Jobs now have 64 threads, the latest record goes first, and the peer's own records wait for none.
+
+In `slow-disks`, 238 of 5,424 calls were refused before and the scenario failed. Now 5 of 7,038 are, and it holds. `large-turnover` with such syncs throughout now gets as far as the move of all 54 peers,
+which took over its 15 s in two runs of three. In one the handover alone took 13 s, for a reason that is not known. All were on a machine with four times as much work as cores.
+
+**Open: one disk for hundreds of peers.** Two fleets of 108 played `backbone-lost` side by side on one disk, with and without these changes, and both refused most calls for two minutes. Their own syncs seem to have saturated it, since every
+peer writes each small job's file and several versions of its record. A peer that is no keeper could wait, and write the record once. That was not built. One such run by itself, beside other heavy work, came back to only 85% (seed 1).
+
+One sync for a whole batch, by `syncfs`, was not tried: it would also wait for every large file on the disk.

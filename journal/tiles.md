@@ -6,8 +6,7 @@ of a root's work, depends only on a neighbourhood. The fleet already knew how to
 **The design.** A presolver ends a slice with a round: a draft, and a number of tiles (`search/src/round.rs`). The tiles are the leaves of a fixed binary tree, and
 so have codes. The round is a draft with one ledger, whose claims, gifts, rescue and gossip are the search's own code. Only the results are new.
 
-**Only the synthetic problem has tiles so far.** The listing of full components grows all sets by one size at a time, and each size reads the whole of those before it. So it is shared
-among one machine's threads, and is not a round. Every figure below is of tiles that only take time.
+The Steiner solver's tiles are [windows of a map](windows.md). Every figure below is of tiles that only take time.
 
 ## Where results go
 

@@ -47,7 +47,15 @@ Counted work in units of 10^9, and the edges used in each solve. `L` is a comple
 | The LP to 0.02% | 6.6 | 7.5 | 40 L 60 45 18 13 11 5 1 1 1 1 0 L 0 |
 | That, with raises half as large | 6.6 | 8.4 | 15 solves between the listings |
 | That, with the first listing cut short at size 5 | 7.9 | 8.7 | It needs a third listing |
-| **That, with a first margin of 0.3%** | 6.1 | 6.8 | 57 L 89 62 31 18 13 5 2 1 1 1 0 L 0 |
+| That, with a first margin of 0.3% | 6.1 | 6.8 | 57 L 89 62 31 18 13 5 2 1 1 1 0 L 0 |
+
+The first margin is now 0.05%. Those two maps take the same time with it. But `backbone` has only 500 towns among a million edges, and its components reach 35 terminals.
+There the smaller margin halves the labels of the larger sizes, and the map is proved in 59 s, where 0.15% and 0.3% leave it unproved in 90.
 
 We expected that raising a whole neighbourhood would end the long tail of solves. It does, but a patch of dear edges brings back the growth that they were to stop, and the second listing took 2 to 4 times as long.
 Small raises and many solves are cheaper.
+
+**So the solves had to be cheap.** Each was of all the known edges, and `manhattan` with 24,000 towns took fifteen, a third of all its work. A raise changes the optimum mostly nearby. So after one, only the places
+where the tree has to change are solved, with the rest of it contracted, until no virtual edge is used there. On `manhattan-demanding` that is 2 to 90 million units a solve, against 200.
+But prices are nearly tight everywhere, and a change in one place can make a virtual edge pay far away. So a solve of everything follows, and it takes two or three before one finds nothing.
+Places that reach 14 edges from the change left 0 to 2 such edges, and those that reach 8 left 1 to 8.

@@ -30,7 +30,7 @@ take that out without also passing a fleet that is really slower.
 | Count all of the solver's work | Not built. A worker that keeps changing parts would earn for the heuristics and trials that each new cursor repeats |
 | **Count the work of the nodes alone** | Chosen. Idleness, a lack of cores, the checker, and all efforts on the side lower it |
 
-The 90%, the 60 s, the windows, the faults and the seeds are the same, and on paced trees so are the figures. The control now only raises the standard, where the first crash
+The 90%, the 60 s, the windows, the faults and the seeds are the same, and on paced trees so are the figures. The control raises the standard where the first crash
 comes before there is one. Otherwise a fleet that never recovered would set its own.
 
 Planting slowdowns in records showed three more holes, which the old check had too.
@@ -49,11 +49,18 @@ Then the work and the nodes after the last restart were cut to a share, and both
 | `real-small` | Neither: the best of 16 windows counts, and the machine is that unsteady | Only by work | Only by work |
 | `real-lasting` | Only by work | Both | Both |
 
-`real-large` is not shown. On eight cores it [failed at 80%](../docs/promises.md#the-last-check) (seed 1120595177). In steps of 20 s, its work for each CPU second was 310 to 399 million, and its control's 299 to 436.
+`real-large` is not shown. On eight cores it [failed at 80%](runs/promise-checks.md#past-checks) (seed 1120595177), and **the cause was the machine's speed**. After the faults its workers were always busy, and did as much work a second as the control's.
+But work for each CPU second swung between 260 and 490 million in both runs. It did so in all three sites at once (correlations of 0.85 to 0.91, in steps of 5 s), and on different parts of the graph at once (0.91), which have only the cores in common.
+Its first crash comes at once, so its standard is the upper quartile of that swing. The check is unchanged, and needs a machine that keeps its speed.
+
+## Nodes that a crash makes dearer
+
+Counting work alone would pass a crash that left the fleet with a weaker bound. So where there is a control, a graph's nodes count for no more than they cost in the control's dearest window at the same stage,
+which is within a tenth of its nodes. The four records with controls from the last check are judged as before.
 
 ## Limits
 
 - Work that is done twice still counts, as nodes did. The simulator's `recovery` and the lab's `repeated_fraction` watch for that.
-- So does a node that a crash has made dearer, as by a weaker bound. That cannot be told from a node that is dear.
+- Without a control, a node that a crash has made dearer cannot be told from one that is dear. `scripts/check-promises` plays one for each of its generated graphs.
 - The bounds count their work differently, by up to a factor of two for a second. A change of the leading bound can hide a slowdown, or raise an alarm.
 - Presolve is not measured, and on real maps it is most of the job.

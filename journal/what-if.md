@@ -18,7 +18,7 @@ The instance already held every usable road with its course and attributes, and 
 the rivers, and how the edges make up the streets. Files with drops grew by 3 to 4% for Aachen and Lauf, and by 19% for Andorra.
 
 A proved difference is worth nothing if the rebuilding itself moves the cost. It does not. On three cities, a file with drops that was given a reach of 50 m has the
-very same edge costs as one imported with that reach. That takes 0.4 to 0.7 s. `tests/roads/variants.rs` holds each kind of change against a fresh import.
+very same edge costs as one imported with that reach. That takes 0.4 to 0.7 s. `tests/imports/variants.rs` holds each kind of change against a fresh import.
 
 ## How a route is forced
 

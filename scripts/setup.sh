@@ -26,6 +26,17 @@ install_system_packages() {
         "gcc /usr/bin/curl iproute" "gcc musl-dev curl iproute2"
 }
 
+need_python() { python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv python3; }
+
+need_dpkg() { has dpkg-shlibdeps || install_packages dpkg-dev dpkg dpkg-dev "dpkg dpkg-dev"; }
+
+find_browser() { for name in chromium google-chrome chromium-browser; do command -v $name && return; done; }
+
+need_browser() {
+    [ -n "${CHROMIUM:-$(find_browser)}" ] || install_packages chromium chromium
+    export CHROMIUM="${CHROMIUM:-$(find_browser)}"
+}
+
 # Whether a version such as 1.95.0 is at least the one that Cargo.toml asks for.
 is_recent() {
     local needed found

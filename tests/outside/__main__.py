@@ -27,7 +27,7 @@ from harness import Bench
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 # Those beside scenarios/promises that the ordinary tests do not play, or that matter most.
-ALSO = ["large-sites", "wiped-while-catching-up", "old-disk", "lone-survivor", "sick-peers"]
+ALSO = ["large-sites", "wide-sites", "wiped-while-catching-up", "old-disk", "lone-survivor", "sick-peers"]
 COMMAND_LINE_PEERS = 30
 # The history checker sees to it that a job stops at a limit only if it has one, and is rounded only if it asked.
 ENDS = ("optimal", "optimal_rounded", "time_limit")

@@ -1,4 +1,4 @@
-"""Prizes, groups and exchanges on a fleet whose peers die, which the history checker cannot read.
+"""Prizes, groups and exchanges on a fleet whose peers die.
 
 Clients record every answer. Each is then priced by this module's own reading of docs/format.md.
 """

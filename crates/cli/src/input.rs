@@ -99,9 +99,13 @@ impl Input {
         Self::read_with_start(path, settings, None)
     }
 
+    pub fn name_of(path: &Path) -> String {
+        api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy())
+    }
+
     /// The tree of `answer` takes the place of any that the file has in front.
     pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Path>) -> Result<Self> {
-        let name = api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy());
+        let name = Self::name_of(path);
         let given = answer.map(|answer| read_start(answer, path, &name)).transpose()?;
         let read = || {
             let mut bytes = Vec::new();

@@ -23,13 +23,18 @@ impl Line {
 
     /// May be skipped, if the last was recent.
     pub fn update(&self, text: String) {
-        let (last, pause) = self.logged.get();
         if !self.bar.is_hidden() {
             self.bar.set_message(text);
-        } else if last.elapsed() >= pause {
-            self.logged.set((Instant::now(), LONGEST_LOG_PAUSE.min(pause * 5 / 4)));
+        } else if self.is_due() {
+            self.logged.set((Instant::now(), LONGEST_LOG_PAUSE.min(self.logged.get().1 * 5 / 4)));
             self.announce(text);
         }
+    }
+
+    /// Whether an update would be shown.
+    pub fn is_due(&self) -> bool {
+        let (last, pause) = self.logged.get();
+        !self.bar.is_hidden() || last.elapsed() >= pause
     }
 
     /// For a program. It too may be skipped.

@@ -54,13 +54,13 @@ impl Areas {
         Ok(areas.chunk_by(PartialEq::eq).any(|rings| rings.len() % 2 == 1))
     }
 
-    /// What is left of a course, and a place where it was inside, if there is one.
-    pub fn clip(&self, course: Vec<Position>) -> Result<(Vec<Vec<Position>>, Option<Position>), Crowded> {
+    /// What is left of a polyline, and a place where it was inside, if there is one.
+    pub fn clip(&self, polyline: Vec<Position>) -> Result<(Vec<Vec<Position>>, Option<Position>), Crowded> {
         if self.rings.is_empty() {
-            return Ok((vec![course], None));
+            return Ok((vec![polyline], None));
         }
         let (mut runs, mut inside) = (Vec::<Vec<Position>>::new(), None);
-        for leg in course.windows(2).map(|leg| [leg[0], leg[1]]) {
+        for leg in polyline.windows(2).map(|leg| [leg[0], leg[1]]) {
             for step in self.stops(leg)?.windows(2).map(|step| [step[0], step[1]]) {
                 let middle = earth::between(step, 0.5);
                 match runs.last_mut() {

@@ -20,8 +20,8 @@ pub fn metres(from: Position, to: Position) -> f64 {
     Geodesic.distance(geo::Point::from(from), to.into())
 }
 
-pub fn length(course: &[Position]) -> f64 {
-    course.windows(2).fold(0.0, |sum, leg| sum + metres(leg[0], leg[1]))
+pub fn length(polyline: &[Position]) -> f64 {
+    polyline.windows(2).fold(0.0, |sum, leg| sum + metres(leg[0], leg[1]))
 }
 
 pub fn to_centimetres(position: Position) -> Position {

@@ -2,12 +2,10 @@
 
 use crate::earth::Position;
 use crate::gis::{Attributes, Fields};
-use crate::sites;
+use crate::sites::Site;
 use api::Decimal;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::ops::Not;
-use steiner::format::Amount;
 
 const PREFIX: &str = "#map ";
 /// Brief notes travel with every read of a job, and a file may hold any number.
@@ -37,7 +35,7 @@ pub enum Entry {
     Forced(usize, usize),
     /// A vertex that is a terminal only for that, and the revenue that it had.
     Held(u32, Option<Decimal>),
-    /// The course of an edge that was taken out.
+    /// The polyline of an edge that was taken out.
     Banned(Vec<Position>),
 }
 
@@ -71,48 +69,6 @@ pub enum Role {
     Link,
     Existing,
     ExistingDrop,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Site {
-    /// `None` if it is no part of the problem.
-    pub vertex: Option<u32>,
-    pub id: String,
-    pub name: String,
-    pub at: Option<Position>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revenue: Option<Decimal>,
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub source: bool,
-    #[serde(default, skip_serializing_if = "Not::not")]
-    building: bool,
-    #[serde(default, skip_serializing_if = "Not::not")]
-    unwanted: bool,
-    pub attributes: Attributes,
-}
-
-impl Site {
-    pub fn new(site: sites::Site, vertex: Option<u32>) -> Self {
-        let sites::Site {
-            id,
-            name,
-            at,
-            is_building: building,
-            serve,
-            is_source: source,
-            revenue,
-            attributes,
-        } = site;
-        let revenue = revenue.and_then(|revenue| revenue.to_string().parse().ok());
-        Self { vertex, id, name, at, revenue, source, building, unwanted: !serve, attributes }
-    }
-}
-
-impl From<Site> for sites::Site {
-    fn from(Site { id, name, at, revenue, source, building, unwanted, attributes, .. }: Site) -> Self {
-        let revenue = revenue.and_then(|revenue| Amount::parse(revenue.as_str()));
-        Self { id, name, at, is_building: building, serve: !unwanted, is_source: source, revenue, attributes }
-    }
 }
 
 /// Something that an import skipped, joined, left apart or could not reach.

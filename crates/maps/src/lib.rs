@@ -10,17 +10,39 @@ mod earth;
 mod error;
 pub mod generate;
 pub mod gis;
-pub mod import;
+mod import;
 mod join;
 mod legend;
 pub mod plan;
-pub mod roads;
+mod roads;
 mod sites;
 mod table;
+mod towns;
 pub mod variant;
 
 pub use budget::Budget;
 pub use error::ImportError;
+pub use import::{Import, Imported, Rules};
 pub use legend::{brief_notes, is_of_roads};
 pub use plan::Atlas;
 pub use table::{DecimalMark, Hints};
+
+impl Import<'_> {
+    /// An option that does not apply is refused, and not ignored.
+    pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
+        let is_for_roads =
+            self.tariffs.is_some() || self.barriers.is_some() || self.rules != Rules::default();
+        let is_for_proposals = self.junctions || self.price_per_km.is_some();
+        match (&self.roads, &self.sites, &self.towns) {
+            (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
+                self.along_roads(roads, sites, budget)
+            }
+            (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
+                self.between_towns(towns, budget)
+            }
+            _ => Err(ImportError(
+                "give either `roads` and `sites` or `towns`, with only their own options".into(),
+            )),
+        }
+    }
+}

@@ -7,8 +7,11 @@ use crate::error::{ImportError, quote};
 use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape};
 use crate::table::columns::{Column, ID, LATITUDE, LONGITUDE, NAME, REVENUE, SERVE, SOURCE, X, Y};
 use crate::table::{Hints, Numbers, Row, Table, yes_or_no};
+use api::Decimal;
 use geo::Centroid;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::HashMap;
+use std::ops::Not;
 use steiner::format::Amount;
 
 pub const FORGONE_NOTE: &str = "The cost includes the revenue of sites left unserved.";
@@ -16,25 +19,45 @@ const COLUMNS: [Column; 9] = [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENU
 const BYTES_PER_ROW: usize = 800;
 const MOST_REVENUE: f64 = 1e12;
 
-#[derive(Clone, Default)]
+/// An instance's legend holds these as they are.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Site {
+    /// `None` until it is in an instance, and if it is no part of the problem.
+    pub vertex: Option<u32>,
     pub id: String,
     pub name: String,
     /// `None` for a building that an extract of OpenStreetMap has cut off.
     pub at: Option<Position>,
-    pub is_building: bool,
-    pub serve: bool,
-    /// Whether it is an exchange.
-    pub is_source: bool,
     /// With one, it is served only if that pays.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "write",
+        deserialize_with = "read"
+    )]
     pub revenue: Option<Amount>,
+    /// Whether it is an exchange.
+    #[serde(rename = "source", default, skip_serializing_if = "Not::not")]
+    pub is_source: bool,
+    #[serde(rename = "building", default, skip_serializing_if = "Not::not")]
+    pub is_building: bool,
+    #[serde(rename = "unwanted", default, skip_serializing_if = "Not::not")]
+    pub is_unwanted: bool,
     pub attributes: Attributes,
+}
+
+fn write<S: Serializer>(revenue: &Option<Amount>, out: S) -> Result<S::Ok, S::Error> {
+    revenue.as_ref().and_then(|revenue| revenue.to_string().parse::<Decimal>().ok()).serialize(out)
+}
+
+fn read<'de, D: Deserializer<'de>>(text: D) -> Result<Option<Amount>, D::Error> {
+    Ok(Option::<Decimal>::deserialize(text)?.and_then(|revenue| Amount::parse(revenue.as_str())))
 }
 
 impl Site {
     pub fn demand(&self) -> Option<Demand> {
         let own = || self.revenue.clone().map_or(Demand::Required, Demand::Prize);
-        if self.is_source { Some(Demand::Root) } else { self.serve.then(own) }
+        if self.is_source { Some(Demand::Root) } else { (!self.is_unwanted).then(own) }
     }
 }
 
@@ -65,14 +88,7 @@ impl<'a> Sites<'a> {
         budget: &Budget,
     ) -> Result<Self, ImportError> {
         let mut table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
-        if let Some(stray) =
-            table.strays.first().filter(|_| lines.is_none_or(|lines| lines.file.bytes != dataset.file.bytes))
-        {
-            return Err(ImportError::in_file(
-                table.file,
-                format!("feature {stray}: expected a point or an area, found a line"),
-            ));
-        }
+        table.refuse_strays(dataset, lines, "expected a point or an area, found a line")?;
         if table.rows.is_empty() {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
@@ -129,11 +145,12 @@ impl Reading<'_> {
         let flag = if self.has_sources && !self.is_osm { SOURCE } else { &[] };
         [ID, NAME, SERVE, REVENUE, flag].concat().into_iter().for_each(|name| fields.remove(name));
         Ok(Site {
+            vertex: None,
             id,
             name,
             at: self.place(row)?,
             is_building: row.geometry.as_ref().is_some_and(|geometry| geometry.shape == Shape::Area),
-            serve: cell(SERVE).flag()?.unwrap_or(true) || is_source,
+            is_unwanted: cell(SERVE).flag()? == Some(false) && !is_source,
             is_source,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
             attributes: fields.into(),

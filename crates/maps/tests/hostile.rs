@@ -2,15 +2,14 @@
 //!
 //! There is only one test, since it measures the heap of the whole process.
 
-#[path = "roads/files.rs"]
+#[path = "imports/files.rs"]
 #[expect(dead_code, reason = "it is shared with other tests")]
 mod files;
-#[path = "roads/town.rs"]
+#[path = "imports/town.rs"]
 #[expect(dead_code, reason = "it is shared with other tests")]
 mod town;
 
-use gridwise_maps::roads::Rules;
-use gridwise_maps::{Atlas, Budget};
+use gridwise_maps::{Atlas, Budget, Rules};
 use peak_alloc::PeakAlloc;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -102,7 +101,7 @@ fn bombs() -> Vec<(&'static str, Town)> {
     let mut packer = flate2::write::ZlibEncoder::new(Vec::new(), Default::default());
     packer.write_all(&files::bytes(2, &[]).repeat(8 << 20)).unwrap();
     let lines =
-        |course: fn(f64) -> [[f64; 2]; 2]| layer((0..2000).map(|at| line(&course(at.into()), json!({}))));
+        |polyline: fn(f64) -> [[f64; 2]; 2]| layer((0..2000).map(|at| line(&polyline(at.into()), json!({}))));
     let long_sheet = (0..20_000).fold("lat|lon".to_owned(), |rows, row| format!("{rows}\n#48|#9.0{row}"));
     let zeros = vec![0; 50 << 20];
     let strips = (0..500).map(|at| area([f64::from(at), -9.0], [f64::from(at) + 0.5, 3000.0], json!({})));

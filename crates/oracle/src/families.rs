@@ -70,6 +70,22 @@ impl Case {
         Self::from_shape(shape, pick(&[1..=1, 1..=3, 5..=9, 1..=100], random), random)
     }
 
+    /// A fine street grid with a few dozen towns. It is too large for brute force, and large enough to divide by place.
+    pub fn map(seed: u64) -> Self {
+        let random = &mut Pcg64::seed_from_u64(seed);
+        let (rows, columns) = (random.random_range(10..=24), random.random_range(30..=50));
+        let (vertices, has_diagonals) = (rows * columns, random.random_ratio(1, 3));
+        let mut ends = vec![];
+        for vertex in 1..vertices {
+            let (left, above) = (vertex % columns > 0, vertex >= columns);
+            ends.extend(left.then_some((vertex, vertex - 1)));
+            ends.extend((above && (!left || random.random_ratio(9, 10))).then(|| (vertex, vertex - columns)));
+            ends.extend((left && above && has_diagonals).then(|| (vertex, vertex - columns - 1)));
+        }
+        let shape = (vertices, ends, sample(vertices, vertices / random.random_range(8..16), random));
+        Self::from_shape(shape, pick(&[1..=3, 0..=30, 100..=106, 10..=300], random), random)
+    }
+
     fn from_shape(
         (vertices, mut ends, terminals): Shape,
         costs: RangeInclusive<u64>,

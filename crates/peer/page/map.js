@@ -92,7 +92,7 @@ export function showLayer(name, collection) {
       .map(({ geometry, properties }) => {
         return { facts: properties, look: look(properties), ...trace(positions(geometry.coordinates)) };
       });
-  [points, lines] = [placed("Point", (at) => [at]), placed("LineString", (course) => course)];
+  [points, lines] = [placed("Point", (at) => [at]), placed("LineString", (polyline) => polyline)];
   draw();
 }
 
@@ -108,14 +108,14 @@ function withUnserved({ plan, changes }) {
 export function showRoads({ coordinates }) {
   const style = { pane: "roads", interactive: false, weight: 1.2, color: colour("road") };
   ways = coordinates.map(trace);
-  const courses = ways.map(({ course }) => course);
-  roads.clearLayers().addLayer(L.polyline(courses, style));
+  const polylines = ways.map(({ polyline }) => polyline);
+  roads.clearLayers().addLayer(L.polyline(polylines, style));
 }
 
 /** Positions as the file has them, on the map, and on the plane that the pointer is measured in. */
 function trace(positions) {
-  const course = positions.map(place);
-  return { positions, course, flat: course.map(flatten) };
+  const polyline = positions.map(place);
+  return { positions, polyline, flat: polyline.map(flatten) };
 }
 
 const flatten = (at) => map.project(at, 0);
@@ -136,7 +136,7 @@ function placeOnPlane(positions) {
 function showWhole() {
   const wanted = points.filter(({ facts }) => facts.kind && facts.status !== "left_out");
   map.invalidateSize().fitBounds(
-    wanted.map(({ course }) => course[0]),
+    wanted.map(({ polyline }) => polyline[0]),
     { padding: [20, 20], maxZoom: isOfRoads(layers.plan) ? 18 : 14, animate: false },
   );
 }
@@ -157,15 +157,15 @@ function draw() {
   for (const group of [dots, cables]) group.clearLayers();
   const key = [];
   for (const [name, words] of Object.entries(LOOKS)) {
-    const [places, courses] = [points, lines].map((all) =>
-      all.filter((each) => each.look === name).map((each) => each.course),
+    const [places, polylines] = [points, lines].map((all) =>
+      all.filter((each) => each.look === name).map((each) => each.polyline),
     );
     const color = colour(name);
     const dot = { pane: "dots", interactive: false, stroke: false, fillOpacity: 1, fillColor: color };
     const bold = BOLD_LOOKS.includes(name) ? 2 : 1;
     for (const [at] of places) dots.addLayer(L.circleMarker(at, { ...dot, bold }));
-    if (courses.length > 0) cables.addLayer(L.polyline(courses, { color, bold, interactive: false }));
-    if (words && places.length + courses.length > 0) key.push(element("span", { className: name }, words));
+    if (polylines.length > 0) cables.addLayer(L.polyline(polylines, { color, bold, interactive: false }));
+    if (words && places.length + polylines.length > 0) key.push(element("span", { className: name }, words));
   }
   find("#map-key").replaceChildren(...key);
   if (find("#map").dataset.ground && map.getZoom() !== undefined) restyle();
@@ -174,7 +174,7 @@ function draw() {
 /** Dots grow as fewer are in view. Names go to the towns that come first in the file, as far as they fit. */
 function restyle() {
   const view = map.getBounds();
-  const visible = points.filter(({ course }) => view.contains(course[0]));
+  const visible = points.filter(({ polyline }) => view.contains(polyline[0]));
   const radius = visible.length > 2000 ? 1.2 : visible.length > 300 ? 2.2 : 3.5;
   cables.eachLayer((cable) => cable.setStyle({ weight: Math.min(radius + 0.5, 2.5) * cable.options.bold }));
   dots.eachLayer((dot) => {
@@ -185,15 +185,15 @@ function restyle() {
   const hasName = ({ facts }) => facts.name && facts.name !== facts.site;
   const named = find("#map").dataset.ground === "plane" ? [] : visible.filter(hasName);
   const taken = [];
-  for (const { facts, course } of named.slice(0, LABEL_CANDIDATES)) {
-    const point = map.latLngToContainerPoint(course[0]);
+  for (const { facts, polyline } of named.slice(0, LABEL_CANDIDATES)) {
+    const point = map.latLngToContainerPoint(polyline[0]);
     const clashes = (other) =>
       Math.abs(other.x - point.x) < LABEL_ROOM.x && Math.abs(other.y - point.y) < LABEL_ROOM.y;
     if (taken.some(clashes)) continue;
     // Leaflet would take a string for HTML, so it is only ever handed elements.
     const html = element("span", {}, facts.name);
     const icon = L.divIcon({ className: "town-label", iconSize: null, html });
-    labels.addLayer(L.marker(course[0], { icon, pane: "names", interactive: false, keyboard: false }));
+    labels.addLayer(L.marker(polyline[0], { icon, pane: "names", interactive: false, keyboard: false }));
     if (taken.push(point) === MOST_LABELS) break;
   }
 }

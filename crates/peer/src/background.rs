@@ -1,8 +1,6 @@
 //! Work that is too slow for a thread that serves sockets: parsing, unpacking and listing edges.
 
-use search::Failure;
-use search::local::WORKER_STACK_BYTES;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use search::{Failure, WORKER_STACK_BYTES, catching};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use tokio::sync::{Semaphore, oneshot};
@@ -47,13 +45,4 @@ fn thread() -> Option<Sender<Work>> {
     let builder = std::thread::Builder::new().name("background".into()).stack_size(WORKER_STACK_BYTES);
     let spawned = builder.spawn(move || queue.into_iter().for_each(|work| work()));
     spawned.inspect_err(|error| tracing::warn!(%error, "cannot start a thread")).ok().map(|_| sender)
-}
-
-/// Turns a panic into a failure.
-pub fn catching<T>(work: impl FnOnce() -> T) -> Result<T, Failure> {
-    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Failure(format!("the solver panicked: {text}"))
-    })
 }

@@ -155,10 +155,10 @@ impl Host {
 
     fn handle(&mut self, event: Event) {
         match &event {
-            Event::Report(id, Report::Ended(_)) => self.workers.ended(*id),
+            Event::Report(id, Report::Ended(_)) => self.workers.threads.ended(*id),
             Event::ShortOfMemory { .. } => {
                 self.memory_shortages += 1;
-                self.workers.free_cursors();
+                self.workers.threads.free_cursors();
             }
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
@@ -222,7 +222,7 @@ impl Host {
             Effect::Send { to, lane, message } => self.network.send(to, lane, message),
             Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.send(reply)),
             Effect::Start(id, task) => self.workers.start(id, task),
-            Effect::Order(id, order) => self.workers.order(id, order),
+            Effect::Order(id, order) => self.workers.threads.order(id, order),
             Effect::Load(load) => self.start_load(load),
             Effect::Note(note) => self.note(note),
         }

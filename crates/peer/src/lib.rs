@@ -6,6 +6,7 @@
 
 pub mod access;
 mod address;
+pub mod answer;
 mod autopsy;
 mod background;
 mod chronicle;

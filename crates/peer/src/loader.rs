@@ -93,13 +93,6 @@ impl Loaded {
         Some(shown_edges(instance, instance.stated_edges_of_start()?))
     }
 
-    /// What a solution costs in the file's own numbers, if they were rounded.
-    pub fn unrounded_cost(&self, solution: &Solution) -> Option<Amount> {
-        let Self::Steiner(instance) = self else { return None };
-        instance.rounded_to()?;
-        Some(shown_cost(instance, &instance.stated_edges_of(&solution.bytes)?))
-    }
-
     /// A fleet tells which of two trees is cheaper by a number of fixed length.
     pub fn check_for_fleet(&self) -> Result<(), Failure> {
         let most = steiner::Instance::MOST_DROPPED_DECIMALS;
@@ -231,6 +224,13 @@ pub struct JobSettings {
 impl JobSettings {
     pub fn decode(text: &str) -> Result<Self, Failure> {
         serde_json::from_str(text).map_err(|error| Failure(format!("unreadable settings: {error}")))
+    }
+
+    /// With what comes of them once the file is read.
+    #[must_use]
+    pub fn for_file(self, loaded: &Loaded, notes: Vec<String>) -> Self {
+        let (assurance, units) = (loaded.assurance(self.assurance), loaded.units());
+        Self { assurance, units, rounded_to: loaded.rounded_to(), start: loaded.start(), notes, ..self }
     }
 
     pub fn encode(&self) -> String {

@@ -134,11 +134,11 @@ impl Machines {
 /// A wiped machine returns with a new identity. It is known by its name, or else by its address.
 fn retire_the_replaced(entries: &mut Entries, alive: BTreeMap<Identity, PeerId>, now: u64) {
     let name_of = |identity| Some(entries.get(identity)?.name()?.to_owned());
-    let heirs: HashMap<_, _> = alive.iter().map(|(identity, &peer)| (peer, name_of(identity))).collect();
+    let successors: HashMap<_, _> = alive.iter().map(|(identity, &peer)| (peer, name_of(identity))).collect();
     for (_, entry) in entries.iter_mut().filter(|(identity, _)| !alive.contains_key(identity)) {
         let is_replaced = || match entry.name() {
-            Some(name) => heirs.values().any(|heir| heir.as_deref() == Some(name)),
-            None => heirs.contains_key(&entry.sighting.peer),
+            Some(name) => successors.values().any(|successor| successor.as_deref() == Some(name)),
+            None => successors.contains_key(&entry.sighting.peer),
         };
         if entry.standing.removed.is_none() && is_replaced() {
             entry.standing.removed = Some(now);

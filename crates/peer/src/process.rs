@@ -18,7 +18,7 @@ use crate::workers::Workers;
 use crate::{CompanyCertificate, FleetFile, contacts, http};
 use anyhow::{Context, Result, anyhow};
 use protocol::{Config, Event, PREVIOUS_VERSION, Peer, PeerId, Site, Timing, Version};
-use search::local::WORKER_STACK_BYTES;
+use search::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
@@ -31,7 +31,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 /// When a queue is full, its senders wait.
 const QUEUE_LENGTH: usize = 1024;
 /// For the disk and for looking up names. They end when they are idle.
-const BLOCKING_THREADS: usize = 16;
+const BLOCKING_THREADS: usize = crate::store::MOST_THREADS + 16;
 
 /// Before a restart, neighbours get this long to fetch the reason.
 const TIME_TO_TELL: Duration = Duration::from_millis(500);

@@ -1,30 +1,22 @@
-//! The search threads.
+//! The search threads, and each one's line to its peer.
 
 use crate::autopsy::Worklog;
-use crate::background::catching;
 use crate::proofs::Shelf;
 use crate::sickness::Sickness;
 use crate::trace::{Meter, Trace};
+use local::{Orders, Threads};
 use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
-use search::local::WORKER_STACK_BYTES;
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::mpsc;
 
 /// How far below the protocol's thread they run, so that a saturated peer never looks dead.
 const NICENESS: i32 = 5;
-/// An idle thread keeps its last cursor for this long, and then frees it.
-const KEEP_CURSOR: Duration = Duration::from_secs(10);
-
-/// `None` tells it to free its cursor.
-type Thread = Sender<Option<(Task, ThreadLine)>>;
 
 pub struct Workers {
-    /// The last to finish is the first to be used, since its cursor is the most likely to fit.
-    idle: Vec<Thread>,
-    running: HashMap<WorkerId, (Thread, Sender<Order>)>,
+    pub threads: Threads,
+    trace: Option<Arc<Trace>>,
+    worklog: Arc<Worklog>,
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
@@ -33,7 +25,7 @@ pub struct Workers {
 
 struct ThreadLine {
     id: WorkerId,
-    orders: Receiver<Order>,
+    orders: Orders,
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
@@ -51,55 +43,18 @@ impl Workers {
         worklog: &Arc<Worklog>,
         sickness: Sickness,
     ) -> std::io::Result<Self> {
-        let spawn = |number| {
-            let (thread, tasks) = channel();
-            let (trace, worklog) = (trace.clone(), worklog.clone());
-            let builder = std::thread::Builder::new().name("search".into()).stack_size(WORKER_STACK_BYTES);
-            builder.spawn(move || serve(number, &tasks, trace, &worklog)).map(|_| thread)
-        };
-        Ok(Self {
-            idle: (0..count).map(spawn).collect::<Result<_, _>>()?,
-            running: HashMap::new(),
-            events,
-            booted,
-            shelf,
-            sickness,
-        })
+        let (threads, worklog) = (Threads::reserved(count, be_nice)?, worklog.clone());
+        Ok(Self { threads, trace, worklog, events, booted, shelf, sickness })
     }
 
     pub fn start(&mut self, id: WorkerId, task: Task) {
-        let thread = self.idle.pop().expect("the protocol never runs more than `most_workers` tasks");
-        let (sender, orders) = channel();
-        let _ = thread.send(Some((
-            task,
-            ThreadLine {
-                id,
-                orders,
-                events: self.events.clone(),
-                booted: self.booted,
-                shelf: self.shelf.clone(),
-                meter: None,
-                sickness: self.sickness.clone(),
-            },
-        )));
-        self.running.insert(id, (thread, sender));
-    }
-
-    pub fn order(&self, id: WorkerId, order: Order) {
-        if let Some((_, orders)) = self.running.get(&id) {
-            let _ = orders.send(order);
-        }
-    }
-
-    /// Running threads do so once their tasks have ended.
-    pub fn free_cursors(&self) {
-        for thread in self.idle.iter().chain(self.running.values().map(|(thread, _)| thread)) {
-            let _ = thread.send(None);
-        }
-    }
-
-    pub fn ended(&mut self, id: WorkerId) {
-        self.idle.extend(self.running.remove(&id).map(|(thread, _)| thread));
+        let (trace, worklog, booted) = (self.trace.clone(), self.worklog.clone(), self.booted);
+        let (events, shelf, sickness) = (self.events.clone(), self.shelf.clone(), self.sickness.clone());
+        self.threads.start(id, task, move |number, worker: &mut Worker, task: Task, orders| {
+            let meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
+            let line = ThreadLine { id, orders, events, booted, shelf, meter, sickness };
+            worklog.during(task.assignment(), || worker.run(task, &line, || line.sickness.strike()));
+        });
     }
 }
 
@@ -111,39 +66,13 @@ pub fn be_nice() {
     }
 }
 
-fn serve(
-    number: usize,
-    tasks: &Receiver<Option<(Task, ThreadLine)>>,
-    trace: Option<Arc<Trace>>,
-    worklog: &Worklog,
-) {
-    be_nice();
-    for first in tasks.iter().flatten() {
-        let mut worker = Worker::default();
-        let more = std::iter::from_fn(|| tasks.recv_timeout(KEEP_CURSOR).ok()?);
-        for (task, mut line) in std::iter::once(first).chain(more) {
-            line.meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
-            let assignment = task.assignment();
-            worker.start(task);
-            let work = || {
-                line.sickness.strike();
-                while worker.step(&line) {}
-            };
-            if let Err(failure) = worklog.during(assignment, || catching(work)) {
-                worker = Worker::default();
-                line.report(Report::Ended(Err(failure)));
-            }
-        }
-    }
-}
-
 impl Line for ThreadLine {
     fn now(&self) -> Time {
         self.booted.elapsed()
     }
 
     fn order(&self) -> Option<Order> {
-        self.orders.try_recv().ok()
+        self.orders.next()
     }
 
     fn keep(&self, piece: ProofPiece) {

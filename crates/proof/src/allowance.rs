@@ -45,14 +45,17 @@ fn for_step(step: &Step) -> u64 {
         }
         Step::Gather { .. }
         | Step::Continue { .. }
+        | Step::Serve { .. }
         | Step::Survey
         | Step::Perturb { .. }
         | Step::Profits(_)
         | Step::Price { .. } => BYTES_PER_PASS,
         Step::Prune { moves, .. } | Step::Close { moves, .. } => BYTES_PER_PASS + for_moves(moves),
         Step::Leaves(leaves) => for_leaves(leaves),
-        Step::Root(rooting) => for_leaves(&rooting.leaves) + for_leaves(std::slice::from_ref(&rooting.hub)),
-        Step::Keep(listing) => for_work(listing.work),
+        Step::Root(rooting) => BYTES_PER_PASS + for_leaves(std::slice::from_ref(&rooting.hub)),
+        Step::Keep(listing) => {
+            BYTES_PER_PASS + listing.windows.iter().map(|window| for_work(window.work)).sum::<u64>()
+        }
         // These visit only the vertices that they list, and their edges.
         Step::Delete { .. }
         | Step::Bypass { .. }
@@ -60,7 +63,6 @@ fn for_step(step: &Step) -> u64 {
         | Step::Merge { .. }
         | Step::Trim { .. }
         | Step::Dominate { .. }
-        | Step::Add(_)
         | Step::Renumber { .. }
         | Step::Detach { .. } => 0,
     }

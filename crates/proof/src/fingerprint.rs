@@ -19,6 +19,12 @@ impl Fingerprint {
         Self(edges.chain(terminals).fold(0, u64::wrapping_add).to_le_bytes())
     }
 
+    /// The name of the same graph, given that these are leaves. With none it is the same.
+    pub(crate) fn with_leaves(self, leaves: impl Iterator<Item = Vertex>) -> Self {
+        let leaves = leaves.map(|leaf| hash(u64::MAX - 1, leaf.into()));
+        Self(leaves.fold(self.number(), u64::wrapping_add).to_le_bytes())
+    }
+
     pub fn root(self) -> Place {
         Place::root(self.number())
     }

@@ -2,7 +2,7 @@
 
 use crate::rejection::{ensure, rejection};
 use crate::units::Ends;
-use crate::{Checked, Cost, MAX_COST, Vertex};
+use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 
 /// So many are read as quickly as it can be seen whether another vertex has fewer.
 const FEW_LINKS: usize = 8;
@@ -18,6 +18,8 @@ pub struct Graph {
     numbers: Vec<Vertex>,
     is_terminal: Vec<bool>,
     terminal_count: usize,
+    /// Terminals whose edges all cost something, and that no optimal tree has two edges at.
+    is_leaf: Vec<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,7 +43,8 @@ impl Graph {
             (span.start, size) = (size, size + span.room as usize);
         }
         let (links, twins, is_terminal) = (vec![(0, 0); size], vec![0; size], vec![false; vertex_count]);
-        let mut graph = Self { spans, links, twins, is_terminal, ..Self::default() };
+        let mut graph =
+            Self { spans, links, twins, is_leaf: is_terminal.clone(), is_terminal, ..Self::default() };
         edges.into_iter().for_each(|(ends, cost)| graph.attach(ends, cost));
         terminals.into_iter().for_each(|terminal| graph.set_terminal(terminal, true));
         graph
@@ -58,6 +61,30 @@ impl Graph {
         edges.sort_unstable();
         edges.dedup_by_key(|&mut (ends, _)| ends);
         Self::new(vertex_count, edges, terminals)
+    }
+
+    /// Whatever is shown of it then holds only if these are leaves, so its [name](Graph::name) says which they are.
+    #[must_use]
+    pub fn with_leaves(mut self, leaves: impl IntoIterator<Item = Vertex>) -> Self {
+        self.is_leaf.fill(false);
+        for leaf in leaves {
+            if self.is_terminal(leaf) && self.links(leaf).iter().all(|&(_, cost)| cost > 0) {
+                self.is_leaf[leaf as usize] = true;
+            }
+        }
+        self
+    }
+
+    pub(crate) fn name(&self) -> Fingerprint {
+        Fingerprint::of(self.edges(), self.terminals()).with_leaves(self.leaves())
+    }
+
+    pub fn is_leaf(&self, vertex: Vertex) -> bool {
+        self.is_leaf.get(vertex as usize) == Some(&true)
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = Vertex> {
+        self.terminals().filter(|&terminal| self.is_leaf(terminal))
     }
 
     pub fn vertex_count(&self) -> usize {
@@ -95,10 +122,11 @@ impl Graph {
         self.cost(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))
     }
 
+    /// It is no leaf afterwards.
     pub(crate) fn set_terminal(&mut self, vertex: Vertex, wanted: bool) {
         if let Some(flag) = self.is_terminal.get_mut(vertex as usize) {
             self.terminal_count = self.terminal_count + usize::from(wanted) - usize::from(*flag);
-            *flag = wanted;
+            (*flag, self.is_leaf[vertex as usize]) = (wanted, false);
         }
     }
 
@@ -150,8 +178,10 @@ impl Graph {
                 }
             }
         }
-        let terminals = (0..).zip(vertices).filter(|&(_, &vertex)| self.is_terminal(vertex));
-        Ok(Self::new(vertices.len(), edges, terminals.map(|(number, _)| number)))
+        let those = |has: fn(&Self, Vertex) -> bool| {
+            Vec::from_iter((0..).zip(vertices).filter(|pair| has(self, *pair.1)).map(|(number, _)| number))
+        };
+        Ok(Self::new(vertices.len(), edges, those(Self::is_terminal)).with_leaves(those(Self::is_leaf)))
     }
 
     /// `change` is given each edge with its lower end first.

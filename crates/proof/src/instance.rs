@@ -23,6 +23,8 @@ pub struct Instance {
     /// Sorted, lower end first, without loops, and only the cheapest of parallel edges.
     pub(crate) edges: Vec<(Ends, Cost)>,
     pub(crate) terminals: Vec<Vertex>,
+    /// Those that stand for groups and prizes.
+    pub(crate) leaves: Vec<Vertex>,
     /// The file as it is written, unless it is plain, with the graph's offset and toll.
     written: Option<(Sites, Cost, Cost)>,
     places: i64,
@@ -196,15 +198,16 @@ impl<'a> Listing<'a> {
                 vertex_count,
                 edges,
                 terminals,
+                leaves: Vec::new(),
                 written: None,
                 places,
                 kept,
                 fingerprint,
             });
         }
-        let Plain { vertex_count, edges, terminals, offset, toll } = sites.as_plain();
+        let Plain { vertex_count, edges, terminals, leaves, offset, toll } = sites.as_plain();
         let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
-        Ok(Instance { hash, vertex_count, edges, terminals, written, places, kept, fingerprint })
+        Ok(Instance { hash, vertex_count, edges, terminals, leaves, written, places, kept, fingerprint })
     }
 
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {

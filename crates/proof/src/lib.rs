@@ -28,7 +28,7 @@ mod sites;
 mod stop;
 mod units;
 
-pub use argument::components::measure_listing;
+pub use argument::components::check_window;
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};
 pub use fingerprint::Fingerprint;
@@ -38,5 +38,5 @@ pub use nesting::{check_argument, start_search};
 pub use outline::{Outline, Summary};
 pub use receipts::{PieceReceipt, Receipts};
 pub use rejection::{Checked, Rejection};
-pub use stop::{NEVER, Stop};
+pub use stop::{NEVER, Poll, Stop};
 pub use units::{Cost, MAX_COST, Vertex};

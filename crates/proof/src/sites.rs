@@ -1,7 +1,8 @@
 //! Roots, prizes and groups, and the plain graph whose optimum bounds theirs.
 //!
-//! Only one direction needs trust: every plan makes a tree of that graph, which costs `offset` more. So a bound on the
-//! trees is a bound on the plans, whatever the tolls are. A plan itself is priced without the graph.
+//! Every plan makes a tree of that graph, which costs `offset` more. So a bound on the trees is a bound on the plans.
+//! A second edge at a site costs a toll, which is more than the simplest plan, so the sites are leaves of every optimum.
+//! A plan itself is priced without the graph.
 
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
@@ -27,6 +28,7 @@ pub(crate) struct Plain {
     pub vertex_count: usize,
     pub edges: Vec<(Ends, Cost)>,
     pub terminals: Vec<Vertex>,
+    pub leaves: Vec<Vertex>,
     pub offset: Cost,
     /// On each edge of a group.
     pub toll: Cost,
@@ -112,7 +114,14 @@ impl Sites {
         let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
 
         let terminals = self.required.iter().copied().collect();
-        let mut plain = Plain { vertex_count: self.vertex_count, edges: lines, terminals, offset: 0, toll };
+        let mut plain = Plain {
+            vertex_count: self.vertex_count,
+            edges: lines,
+            terminals,
+            leaves: Vec::new(),
+            offset: 0,
+            toll,
+        };
         needed.iter().for_each(|&group| plain.add_leaf(Some(group), toll, ways(group)));
         let hub = root.unwrap_or_else(|| {
             let sites =
@@ -127,7 +136,7 @@ impl Sites {
                 places.insert((nowhere, 0));
                 plain.add_leaf(None, toll, places.iter().copied());
             }
-            plain.add_leaf(Some(hub), MAX_COST.min(4 * far), places);
+            plain.hang(hub, MAX_COST.min(4 * far), places);
             hub
         });
         for (&site, &prize) in prizes() {
@@ -147,8 +156,13 @@ impl Plain {
     /// It is a new vertex, unless one is given.
     fn add_leaf(&mut self, leaf: Option<Vertex>, toll: Cost, ways: impl IntoIterator<Item = (Vertex, Cost)>) {
         let leaf = leaf.unwrap_or_else(|| self.add_vertex());
-        self.terminals.push(leaf);
+        self.leaves.push(leaf);
+        self.hang(leaf, toll, ways);
+    }
+
+    fn hang(&mut self, terminal: Vertex, toll: Cost, ways: impl IntoIterator<Item = (Vertex, Cost)>) {
+        self.terminals.push(terminal);
         self.offset = total([self.offset, toll]);
-        self.edges.extend(ways.into_iter().map(|(place, cost)| ([place, leaf], total([toll, cost]))));
+        self.edges.extend(ways.into_iter().map(|(place, cost)| ([place, terminal], total([toll, cost]))));
     }
 }

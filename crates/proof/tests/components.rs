@@ -3,10 +3,10 @@
 mod common;
 
 use common::{optimum, tiny_graph};
-use gridwise_proof::format::{Ends, Listing, Step};
+use gridwise_proof::format::{Ends, Listing, Step, Window};
 use gridwise_proof::reduce::{Piece, Sequel};
-use gridwise_proof::{Checked, Graph, MAX_COST, NEVER, measure_listing};
-use rand::seq::{IndexedRandom, SliceRandom};
+use gridwise_proof::{Checked, Graph, MAX_COST, NEVER, check_window};
+use rand::seq::{IndexedMutRandom, IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
 
@@ -18,9 +18,14 @@ fn after(graph: &Graph, step: Step) -> Checked<Graph> {
     Ok(piece.graph().clone())
 }
 
-fn keeping(mut kept: Vec<Ends>, shift: u32) -> Listing {
-    kept.sort_unstable();
-    Listing { shift, kept, work: u64::MAX }
+fn keeping(graph: &Graph, kept: Vec<Ends>, shift: u32) -> Listing {
+    let window = Window {
+        vertices: (0..graph.vertex_count() as u32).collect(),
+        kept,
+        work: u64::MAX,
+        ..Window::default()
+    };
+    Listing { shift, windows: vec![window], ..Listing::default() }
 }
 
 fn all_edges(graph: &Graph) -> Vec<Ends> {
@@ -35,16 +40,20 @@ fn no_edges_that_it_accepts_have_lost_the_optimum() {
         let graph = tiny_graph(random, 15);
         let (truth, shift) = (optimum(&graph), *[0, 3, 20].choose(random).unwrap());
         let mut kept = all_edges(&graph);
-        let is_fit = truth < MAX_COST && graph.edges().all(|(_, cost)| cost > 0);
-        assert_eq!(after(&graph, Step::Keep(keeping(kept.clone(), shift))).is_ok(), is_fit, "seed {seed}");
-        if !is_fit {
+        let is_fit = graph.edges().all(|(_, cost)| cost > 0);
+        assert_eq!(
+            after(&graph, Step::Keep(keeping(&graph, kept.clone(), shift))).is_ok(),
+            is_fit,
+            "seed {seed}"
+        );
+        if !is_fit || truth == MAX_COST {
             continue;
         }
         kept.shuffle(random);
         before += kept.len();
         for edge in kept.clone() {
             let fewer: Vec<_> = kept.iter().copied().filter(|&other| other != edge).collect();
-            if let Ok(smaller) = after(&graph, Step::Keep(keeping(fewer.clone(), shift))) {
+            if let Ok(smaller) = after(&graph, Step::Keep(keeping(&graph, fewer.clone(), shift))) {
                 assert_eq!(optimum(&smaller), truth, "seed {seed}");
                 kept = fewer;
             }
@@ -54,41 +63,98 @@ fn no_edges_that_it_accepts_have_lost_the_optimum() {
     assert!(2 * left < before, "it lets {left} of {before} edges stay");
 }
 
+/// Three streets side by side, so that one end knows nothing of the other.
+fn strip(random: &mut Random) -> Graph {
+    let ends = (0..27).flat_map(|from| [Some([from, from + 3]), (from % 3 < 2).then_some([from, from + 1])]);
+    let edges: Vec<_> = ends.flatten().map(|ends| (ends, random.random_range(4..9))).collect();
+    Graph::simplified(30, edges.into_iter(), (0..6).map(|stretch| 5 * stretch + random.random_range(0..5)))
+}
+
+/// The attacker narrows the windows too, and takes back what they share.
 #[test]
-fn a_listing_takes_no_more_work_than_it_states() {
+fn no_windows_that_it_accepts_have_lost_the_optimum() {
+    let (mut before, mut left) = (0, 0);
+    for seed in 0..150 {
+        let random = &mut Random::seed_from_u64(seed);
+        let graph = strip(random);
+        let (terminals, count) = (Vec::from_iter(graph.terminals()), random.random_range(2..=3));
+        let mut listing = keeping(&graph, all_edges(&graph), *[0, 20].choose(random).unwrap());
+        let (first, shared) = (listing.windows[0].clone(), vec![(1 << count) - 1; graph.vertex_count()]);
+        listing.windows =
+            (0..count).map(|number| Window { number, shared: shared.clone(), ..first.clone() }).collect();
+        listing.homes = first
+            .vertices
+            .iter()
+            .map(|&vertex| (vertex * u32::from(count) / first.vertices.len() as u32) as u8)
+            .collect();
+        let added = terminals.windows(2).map(|pair| ([pair[0], pair[1]], random.random_range(1..40)));
+        listing.added = added.take(seed as usize % 3).collect();
+        let relaxed = after(&graph, Step::Keep(listing.clone())).unwrap();
+        let truth = optimum(&relaxed);
+        assert!(truth <= optimum(&graph));
+        before += usize::from(count) * graph.vertex_count();
+        for turn in 0..900 {
+            let mut bolder = listing.clone();
+            let window = bolder.windows.choose_mut(random).unwrap();
+            let place = random.random_range(0..window.vertices.len().max(1));
+            match random.random_range(if turn < 500 { 0..3 } else { 3..4 }) {
+                0 if place < window.vertices.len() => {
+                    _ = (window.vertices.remove(place), window.shared.remove(place))
+                }
+                1 | 2 if place < window.vertices.len() => window.shared[place] = 0,
+                3 if !window.kept.is_empty() => {
+                    _ = window.kept.remove(random.random_range(0..window.kept.len()))
+                }
+                _ => continue,
+            }
+            if after(&graph, Step::Keep(bolder.clone())).is_ok() {
+                listing = bolder;
+            }
+        }
+        left += listing.windows.iter().map(|window| window.vertices.len()).sum::<usize>();
+        assert_eq!(optimum(&after(&graph, Step::Keep(listing)).unwrap()), truth, "seed {seed}");
+    }
+    assert!(25 * left < 24 * before, "it lets {left} of {before} vertices stay");
+}
+
+#[test]
+fn a_window_takes_no_more_work_than_it_states_and_its_receipt_is_for_it_alone() {
     let graph = Graph::simplified(4, (0..3).map(|end| ([end, 3], 1)), 0..3);
-    let listing = keeping(all_edges(&graph), 8);
-    let work = measure_listing(&listing, &graph, NEVER);
-    assert!(after(&graph, Step::Keep(Listing { work, ..listing.clone() })).is_ok());
-    assert!(after(&graph, Step::Keep(Listing { work: work - 1, ..listing })).is_err());
+    let listing = keeping(&graph, all_edges(&graph), 8);
+    let window = &listing.windows[0];
+    let (receipt, work) = check_window(&graph, &listing, window, NEVER).unwrap();
+    let passes =
+        |window| after(&graph, Step::Keep(Listing { windows: vec![window], ..listing.clone() })).is_ok();
+    assert!(passes(Window { work, ..window.clone() }));
+    assert!(!passes(Window { work: work - 1, ..window.clone() }));
+    assert!(passes(Window { work: 0, receipt: Some(receipt), ..window.clone() }));
+    assert!(!passes(Window { kept: window.kept[1..].into(), receipt: Some(receipt), ..window.clone() }));
 }
 
 #[test]
 fn malformed_steps_are_rejected() {
     let graph = Graph::simplified(3, [([0, 1], 1), ([1, 2], 1 << 50)].into_iter(), [0, 2].into_iter());
-    let keep = |kept: &[Ends], shift| Step::Keep(Listing { shift, kept: kept.into(), work: u64::MAX });
-    assert!(after(&graph, keep(&[[0, 1], [1, 2]], 7)).is_ok());
-    for step in [
-        keep(&[[0, 1], [1, 2]], 8),
-        keep(&[[0, 1], [1, 2]], 200),
-        keep(&[[0, 1], [0, 1], [1, 2]], 0),
-        keep(&[[0, 1], [1, 2], [2, 1]], 0),
-        keep(&[[0, 1], [0, 2], [1, 2]], 0),
-        keep(&[[0, 1], [1, 2], [1, 9]], 0),
-        Step::Add(vec![([1, 1], 1)]),
-        Step::Add(vec![([0, 3], 1)]),
-        Step::Add(vec![([0, 2], MAX_COST + 1)]),
-    ] {
-        assert!(after(&graph, step.clone()).is_err(), "{step:?}");
-    }
-}
-
-#[test]
-fn added_edges_never_raise_the_optimum() {
-    for seed in 0..300 {
-        let random = &mut Random::seed_from_u64(seed);
-        let graph = tiny_graph(random, 10);
-        let edges = all_edges(&graph).into_iter().map(|ends| (ends, random.random_range(0..20)));
-        assert!(optimum(&after(&graph, Step::Add(edges.collect())).unwrap()) <= optimum(&graph));
+    let proper = keeping(&graph, all_edges(&graph), 7);
+    assert!(after(&graph, Step::Keep(proper.clone())).is_ok());
+    let mistakes: [fn(&mut Listing); 14] = [
+        |listing| listing.shift = 8,
+        |listing| listing.shift = 200,
+        |listing| listing.homes = vec![1],
+        |listing| listing.homes = vec![200],
+        |listing| listing.windows.clear(),
+        |listing| listing.windows[0].number = 64,
+        |listing| listing.windows[0].kept.push([0, 2]),
+        |listing| listing.windows[0].kept.push([1, 9]),
+        |listing| listing.windows[0].vertices.push(1),
+        |listing| listing.windows[0].vertices.push(3),
+        |listing| listing.windows[0].shared = vec![2],
+        |listing| listing.added = vec![([0, 0], 1)],
+        |listing| listing.added = vec![([0, 1], 1)],
+        |listing| listing.added = vec![([0, 2], MAX_COST + 1)],
+    ];
+    for mistake in mistakes {
+        let mut listing = proper.clone();
+        mistake(&mut listing);
+        assert!(after(&graph, Step::Keep(listing.clone())).is_err(), "{listing:?}");
     }
 }

@@ -279,6 +279,40 @@ fn no_step_that_passes_raises_the_optimum() {
 }
 
 #[test]
+fn no_serving_that_passes_changes_the_optimum() {
+    let (mut served, mut chained) = (0, 0);
+    for seed in 0..20_000 {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let mut case = case_of(tiny_piece(random).graph());
+        let places = case.vertices as Vertex;
+        case.terminals = vec![0];
+        for site in places..places + 4 {
+            let ways = [(random.random_range(1..places), 3), (0, random.random_range(3..9))];
+            let more =
+                random.random_ratio(1, 4).then(|| (random.random_range(0..site), random.random_range(3..9)));
+            case.edges.extend(ways.into_iter().chain(more).map(|(other, cost)| (site, other, cost)));
+            case.terminals.push(site);
+        }
+        case.vertices += 4;
+        let piece = Piece::whole(&Instance::parse(case.stp().as_bytes()).unwrap());
+        let (truth, mut paths) = (optimum(&piece), Vec::new());
+        let sites = Vec::from_iter((places..places + 4).filter(|_| random.random_ratio(9, 10)));
+        for _ in 0..40 {
+            let (mut after, dice) = (piece.clone(), &mut Dice(random, piece.graph()));
+            let from = dice.vertex();
+            paths.push(dice.walk(from));
+            if after.apply(Step::Serve { sites: sites.clone(), paths: paths.clone() }).is_err() {
+                paths.pop();
+            } else if let gained @ 1.. = after.graph().terminal_count() - piece.graph().terminal_count() {
+                assert_eq!(optimum(&after), truth, "seed {seed}: {sites:?} {paths:?} on {case:?}");
+                (served, chained) = (served + 1, chained + u32::from(gained > 1));
+            }
+        }
+    }
+    assert!(served > 3000 && chained > 500, "{served} {chained}");
+}
+
+#[test]
 fn no_gathering_that_passes_changes_the_optimum() {
     let mut moved = 0;
     for seed in 0..30_000 {

@@ -5,7 +5,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `peer`, `requests` | The wiring, and the order of its steps |
+//! | `peer`, `requests`, `lone` | The wiring, the order of its steps, and a peer that is all of its fleet |
 //! | `schedule` | Who searches what: the queue, workers, stealing, rescue, failures |
 //! | `answers` | What clients are told: the register, and changes of its keepers |
 //! | `spread` | How jobs, files, ledgers and solutions reach other peers |
@@ -23,6 +23,7 @@ mod formats;
 pub mod inspect;
 #[cfg(test)]
 mod layering;
+mod lone;
 mod overlay;
 mod peer;
 mod requests;
@@ -46,6 +47,7 @@ pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Wa
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
 pub use conversion::{convert, sites_of_writer, without_hearsay};
+pub use lone::Lone;
 pub use peer::Peer;
 pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;

@@ -17,21 +17,22 @@ use crate::{
     MemberView, PeerId, RunningJob, Stats, Status, Time, WriteId,
 };
 use search::Ledger;
+use std::collections::BTreeSet;
 
 /// One peer of a fleet.
 ///
 /// The host calls [`handle`](Self::handle) with each event and [`tick`](Self::tick) at
 /// [`next_tick`](Self::next_tick). After either it carries out [`take_effects`](Self::take_effects) in order.
 pub struct Peer {
-    out: Outbox,
+    pub(crate) out: Outbox,
     overlay: Overlay,
-    jobs: Jobs,
+    pub(crate) jobs: Jobs,
     answers: Answers,
     spread: Spread,
     passes: Passes,
     readiness: Readiness,
     schedule: Schedule,
-    requests: Requests,
+    pub(crate) requests: Requests,
     next_beat: Time,
     has_left: bool,
 }
@@ -192,8 +193,19 @@ impl Peer {
         Some((search.offer().id, search.ledgers().collect()))
     }
 
+    /// Those whose results it holds, by their rounds.
+    pub fn tiles_held(&self) -> impl Iterator<Item = (BlobId, u32)> {
+        let rounds = self.jobs.running().filter_map(|job| job.plans.round());
+        rounds.flat_map(|(round, results)| results.after(0).iter().map(move |&(tile, _)| (round, tile)))
+    }
+
     pub fn options(&self, job: JobId) -> Option<&crate::JobOptions> {
         self.jobs.get(job).map(|job| &job.spec.options)
+    }
+
+    /// The one that it writes its messages in.
+    pub fn version(&self) -> crate::Version {
+        self.out.version()
     }
 
     pub fn identity(&self) -> Identity {
@@ -204,10 +216,14 @@ impl Peer {
         self.answers.view(&self.overlay, &self.out)
     }
 
-    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows,
-    /// and for any that may yet come with a ticket of these `foundings`.
-    pub fn would_suffice(&self, identities: &[Identity], foundings: &[Founding]) -> bool {
-        self.answers.would_suffice(identities, foundings, &self.jobs)
+    /// Of every job that needs its keepers, as far as this peer knows.
+    pub fn foundings(&self) -> BTreeSet<Founding> {
+        self.answers.foundings(&self.jobs)
+    }
+
+    /// Whether the peers with these identities are enough to answer for the jobs of these foundings.
+    pub fn would_suffice(&self, identities: &[Identity], foundings: &BTreeSet<Founding>) -> bool {
+        foundings.iter().all(|&founding| self.answers.would_suffice(identities, founding))
     }
 
     /// Whether this peer has lately heard from a second site, or in a fleet of one site from a quorum of any keepers.
@@ -251,7 +267,7 @@ impl Peer {
     fn beat(&mut self) {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         // The roles come first, since a gateway has duties.
-        overlay.beat(digests(spread, answers), out);
+        overlay.beat(digests(spread, answers), answers.look_reachable(overlay, out), out);
         schedule.beat(jobs, answers, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));

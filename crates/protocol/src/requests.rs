@@ -38,6 +38,11 @@ impl Requests {
         }
     }
 
+    /// For a job that carries on from another's progress.
+    pub fn start_when_ready(&mut self, job: JobId) {
+        self.resumed.push(job);
+    }
+
     pub fn advance(
         &mut self,
         jobs: &mut Jobs,

@@ -2,13 +2,14 @@
 
 use super::Delay;
 use anyhow::{Context, Result, bail, ensure};
+use local::Outcome;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use search::local::{self, Outcome};
 use search::synthetic::Synthetic;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -119,7 +120,7 @@ pub fn submissions(groups: &[Jobs], folder: &Path, seed: u64) -> Result<Vec<Subm
 /// A tree that prunes is searched once without its pace, to count one core's nodes.
 fn paced_seconds(file: &str) -> Option<f64> {
     let tree = Synthetic::parse(file.as_bytes()).ok().filter(|tree| tree.pace_us > 0)?;
-    let unpaced = || local::solve(&Synthetic { pace_us: 0, tiles: 0, ..tree }, &Default::default(), |_| true);
+    let unpaced = || local::solve(Arc::new(Synthetic { pace_us: 0, tiles: 0, ..tree }), &Default::default());
     let nodes = match tree.is_pruned().then(unpaced) {
         None => tree.nodes,
         Some(Ok(Outcome::Optimal { nodes, .. })) => nodes,

@@ -18,6 +18,8 @@ pub enum Step {
     ExpectRunning(JobName),
     /// Fails the scenario unless new clients are shown the job in time, at peers of every site that runs.
     ExpectReadable(JobName),
+    /// The same without the tree's edges, which a peer that is too small for the job cannot list.
+    ExpectStatus(JobName),
     /// Fails the scenario unless a new job is acknowledged in time.
     ExpectAccepting,
     /// Fails the scenario unless the picked peers fail `/readyz` in time.
@@ -97,6 +99,8 @@ pub enum Symptom {
     NoMemory,
     /// Its syncs return only once it is cured.
     HungDisk,
+    /// Each of its syncs takes half a second, as on a disk that is saturated.
+    SlowDisk,
     /// It reaches others, and nothing that they send reaches it, as with a wrong `--advertise`.
     Unreachable,
 }
@@ -119,6 +123,7 @@ impl Step {
             ["until", name, ref rest @ ..] => Self::Until(name.into(), job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),
             ["expect", "readable", ref rest @ ..] => Self::ExpectReadable(job(rest)),
+            ["expect", "status", ref rest @ ..] => Self::ExpectStatus(job(rest)),
             ["expect", "accepting"] => Self::ExpectAccepting,
             ["expect", "unready"] => Self::ExpectUnready,
             ["expect", "margin", count] => Self::ExpectMargin(count.parse()?),
@@ -138,6 +143,7 @@ impl Step {
             ["sicken", "threads"] => Self::Act(Action::Sicken(Some(Symptom::NoThreads))),
             ["sicken", "memory"] => Self::Act(Action::Sicken(Some(Symptom::NoMemory))),
             ["sicken", "disk"] => Self::Act(Action::Sicken(Some(Symptom::HungDisk))),
+            ["sicken", "syncs"] => Self::Act(Action::Sicken(Some(Symptom::SlowDisk))),
             ["sicken", "reach"] => Self::Act(Action::Sicken(Some(Symptom::Unreachable))),
             ["cure"] => Self::Act(Action::Sicken(None)),
             ["upgrade"] => Self::Act(Action::Upgrade),
@@ -157,7 +163,10 @@ impl Step {
             Ok(())
         };
         match self {
-            Self::Until(_, job) | Self::ExpectRunning(job) | Self::ExpectReadable(job) => {
+            Self::Until(_, job)
+            | Self::ExpectRunning(job)
+            | Self::ExpectReadable(job)
+            | Self::ExpectStatus(job) => {
                 let name = job.as_deref().or(jobs.first().copied()).unwrap_or("to wait for");
                 ensure!(jobs.contains(&name), "there is no job {name}");
             }

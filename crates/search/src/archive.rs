@@ -1,11 +1,12 @@
 //! Keeps the fragments of a proof, and knows which nodes they cover.
 //!
 //! A proof is whole when its fragments finish every part's root by themselves. What a ledger says does not
-//! count, since a fragment may have been lost. [`crate::local::fill_gaps`] searches the rest again.
+//! count, since a fragment may have been lost. The [`Gaps`](crate::Gaps) are searched again.
 
 use crate::Trie;
+use serde::{Deserialize, Serialize};
 use std::io::Write;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A piece of a part's proof that stands by itself, given the plan.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +16,16 @@ pub struct Fragment {
 }
 
 /// A certificate is a plan's preamble, followed by what an archive without gaps has written from its [start](Self::start).
-pub struct Archive(Mutex<Shelves>);
+#[derive(Clone)]
+pub struct Archive(Arc<Mutex<Shelves>>);
+
+/// What an archive has written whole, for another to go on from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub written: u64,
+    start: u64,
+    covered: Vec<Vec<u8>>,
+}
 
 struct Shelves {
     output: Box<dyn Write + Send>,
@@ -39,14 +49,14 @@ pub enum ArchiveError {
 impl Archive {
     /// It writes at most `limit` bytes. Each fragment is one write, so `output` needs no buffer.
     pub fn new(output: impl Write + Send + 'static, limit: u64) -> Self {
-        Self(Mutex::new(Shelves {
+        Self(Arc::new(Mutex::new(Shelves {
             output: Box::new(output),
             written: 0,
             start: 0,
             limit,
             covered: Vec::new(),
             trouble: None,
-        }))
+        })))
     }
 
     /// After an error nothing more is kept, and the search goes on without. Returns whether it was kept as news.
@@ -68,19 +78,19 @@ impl Archive {
     }
 
     /// For a new plan, of which the fragments so far prove nothing.
-    pub(crate) fn begin_again(&self) {
+    pub fn begin_again(&self) {
         let mut shelves = self.shelves();
         (shelves.start, shelves.covered) = (shelves.written, Vec::new());
     }
 
-    /// How many bytes it has written whole, and what those cover of each part.
-    pub(crate) fn contents(&self) -> (u64, Vec<Trie>) {
-        let shelves = self.shelves();
-        (shelves.written, shelves.covered.clone())
+    pub fn contents(&self) -> Contents {
+        let Shelves { written, start, ref covered, .. } = *self.shelves();
+        Contents { written, start, covered: covered.iter().map(Trie::to_bytes).collect() }
     }
 
-    /// For an output that holds an earlier archive's [contents](Self::contents) already.
-    pub(crate) fn restore(&self, start: u64, written: u64, covered: Vec<Trie>) {
+    /// For an output that holds them already.
+    pub fn restore(&self, Contents { written, start, covered }: Contents) {
+        let covered = covered.iter().map(|bytes| Trie::from_bytes(bytes).unwrap_or_default()).collect();
         let mut shelves = self.shelves();
         (shelves.start, shelves.written, shelves.covered) = (start, written, covered);
     }

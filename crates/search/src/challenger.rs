@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The most that a challenger gets: of the search's effort so far, and of all that the search is expected to take.
 const SHARE_SO_FAR: f64 = 0.5;
 const SHARE_OF_ALL: f64 = 0.125;
-/// A turn disturbs a worker, so it must be this long, and half as long as all before it.
+/// A turn disturbs a worker, so it must be this long, and a quarter as long as all before it.
 const SHORTEST_TURN: Duration = Duration::from_millis(250);
 /// The search is expected to take at most this many times its effort so far.
 const BELIEVED: f64 = 256.0;
@@ -74,7 +74,7 @@ pub struct Turns {
 
 impl Turns {
     pub fn is_due(self, rival: Rival) -> bool {
-        let least = if self.was_cut_short { Duration::ZERO } else { self.used / 2 };
+        let least = if self.was_cut_short { Duration::ZERO } else { self.used / 4 };
         rival.allowance() >= self.used + least.max(SHORTEST_TURN)
     }
 

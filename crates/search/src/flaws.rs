@@ -15,10 +15,10 @@ pub enum Flaw {
     GapIsStoredAsExact,
     /// Rule 5: a search that was finished within a gap counts as a proof.
     GapProves,
-    /// Rule 2: what a lift finished under its low cutoff counts as finished.
-    LiftFinishes,
-    /// Rule 6: a lift claims the bound that it aimed at, though it found a cheaper solution or gave up.
-    LiftClaimsItsAim,
+    /// Rule 2: what deepening finished under its low cutoff counts as finished.
+    DeepeningFinishes,
+    /// Rule 6: deepening claims the bound that it aimed at, though it found a cheaper solution or gave up.
+    DeepeningClaimsItsAim,
     /// Rule 3: each run breaks ties in an order of its own.
     PrivateTieBreaks,
     /// Rule 3: a peer searches another graph than the one that presolve left.
@@ -37,6 +37,10 @@ pub enum Flaw {
     ResultsMergeTwice,
     /// Rule 5: a presolve that is paused within a round takes the tiles that others hold for done.
     RoundsEndEarly,
+    /// Rule 3: a window of a map is listed without the cells from which its neighbours' subtrees come.
+    WindowsStayNarrow,
+    /// Rule 3: edges that only virtual ones have made needless are deleted from the map itself.
+    PricedListingReduces,
     /// Rule 4: a decision of one task leaks into the next.
     LeakyCursor,
     /// Rule 5: a subtree that was given away counts as finished.

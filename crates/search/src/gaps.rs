@@ -28,12 +28,18 @@ impl Gaps {
 
     /// Searching it gives the fragments that the archive lacks.
     pub fn in_place_of(self, original: Arc<dyn Instance>) -> Arc<dyn Instance> {
-        Arc::new(GapsInstance { original, gaps: self })
+        Arc::new(GapsInstance { original, opened: None, gaps: self })
+    }
+
+    /// The same for a caller that has opened the plan, whose bytes then do not matter.
+    pub fn in_open_plan(self, original: Arc<dyn Instance>, plan: Arc<dyn Plan>) -> Arc<dyn Instance> {
+        Arc::new(GapsInstance { original, opened: Some(plan), gaps: self })
     }
 }
 
 struct GapsInstance {
     original: Arc<dyn Instance>,
+    opened: Option<Arc<dyn Plan>>,
     gaps: Gaps,
 }
 
@@ -51,7 +57,7 @@ impl Instance for GapsInstance {
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
-        let original = self.original.open(plan)?;
+        let original = self.opened.clone().map_or_else(|| self.original.open(plan), Ok)?;
         if plan != &self.gaps.plan[..] || original.parts().len() != self.gaps.parts.len() {
             return Err(Failure("the gaps are those of another plan".into()));
         }

@@ -1,7 +1,7 @@
 //! Branch-and-bound over path codes. This crate knows nothing of graphs or networks.
 //!
 //! A [`Problem`] is searched depth first by a [`Walk`], which reports what it finished as a [`Trie`].
-//! A [`Ledger`] merges those reports with the best solution. [`local`] does all that on one machine.
+//! A [`Ledger`] merges those reports with the best solution.
 
 mod archive;
 mod challenger;
@@ -11,13 +11,13 @@ mod excerpt;
 pub mod flaws;
 mod gaps;
 mod ledger;
-pub mod local;
 mod mix;
 pub mod outlook;
 mod presolver;
 mod problem;
 mod round;
 pub mod synthetic;
+mod threads;
 mod tiles;
 mod tolerance;
 mod trie;
@@ -25,19 +25,20 @@ mod trie_codec;
 mod vetting;
 mod walk;
 
-pub use archive::{Archive, ArchiveError, Fragment};
+pub use archive::{Archive, ArchiveError, Contents, Fragment};
 pub use challenger::{Challenge, Challenger, Rival, Turns};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use gaps::Gaps;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
-pub use presolver::{Presolved, Presolver, Seat, Slice};
+pub use presolver::{Presolved, Presolver, Racer, Slice};
 pub use problem::{
-    Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded, Unrounded,
-    sum_of_bounds,
+    Cheapest, Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded,
+    Unrounded, sum_of_bounds,
 };
 pub use receipt::{Place, Receipt};
 pub use round::{Round, Tiler};
+pub use threads::{WORKER_STACK_BYTES, catching, on_deep_stack};
 pub use tiles::Tiles;
 pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};

@@ -26,16 +26,16 @@ pub enum Slice {
 
 /// Which of those who presolve one instance at the same time this is. The others race the first with seeds of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat(pub u32);
+pub struct Racer(pub u32);
 
-impl Seat {
+impl Racer {
     /// It counts on nobody else.
     pub const FIRST: Self = Self(0);
 }
 
 /// Simplifies an instance and splits it into parts. Two runs need not agree.
 pub trait Presolver: Send {
-    fn run(&mut self, seat: Seat, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure>;
+    fn run(&mut self, racer: Racer, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure>;
 
     /// Tells it of the draft that all others go by now, which may be its own. It keeps whatever it has that is better.
     fn follow(&mut self, _draft: &[u8]) -> Result<(), Failure> {
@@ -48,9 +48,32 @@ pub trait Presolver: Send {
     }
 }
 
+pub(crate) fn run_to_end(
+    presolver: &mut dyn Presolver,
+    threads: usize,
+    context: &mut dyn Context,
+) -> Result<Presolved, Failure> {
+    loop {
+        match presolver.run(Racer::FIRST, threads, context)? {
+            Slice::Paused if context.interrupted() => {
+                return Err(Failure("presolve was stopped before it had a plan".into()));
+            }
+            Slice::Paused | Slice::Draft(_) => {}
+            Slice::Round(round) => {
+                let mut tiler = round.clone().tiler();
+                for tile in 0..round.tiles() {
+                    let Some(result) = tiler.run(tile, context)? else { break };
+                    presolver.merge(tile, &result)?;
+                }
+            }
+            Slice::Done(presolved) => return Ok(presolved),
+        }
+    }
+}
+
 /// For a problem whose presolve takes no time.
 impl Presolver for Presolved {
-    fn run(&mut self, _: Seat, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _: Racer, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
         Ok(Slice::Done(self.clone()))
     }
 }

@@ -3,7 +3,7 @@
 //! An [`Instance`] is presolved into a [`Plan`] of independent [`Problem`]s, and a [`Cursor`] walks
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
-use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt, Round, local};
+use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt, Round};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -50,6 +50,11 @@ pub trait Context {
     fn wants_pause(&self) -> bool {
         false
     }
+
+    /// About how many threads of other machines would take tiles of a presolve's rounds.
+    fn helpers(&self) -> usize {
+        0
+    }
 }
 
 /// A context that holds no solution and keeps none. It is interrupted once its function says so.
@@ -73,6 +78,40 @@ impl<F: Fn() -> bool> Context for Unheeded<F> {
     }
 }
 
+/// A context that keeps the cheapest solution that it is offered, and takes its cost on trust. It serves tests.
+#[derive(Default)]
+pub struct Cheapest {
+    pub best: Option<Arc<Solution>>,
+    pub is_interrupted: bool,
+    pub helpers: usize,
+}
+
+impl Context for Cheapest {
+    fn cutoff(&self) -> Cost {
+        self.best.as_ref().map_or(Cost::MAX, |best| best.cost)
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.best.clone()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        if solution.cost < self.cutoff() {
+            self.best = Some(Arc::new(solution));
+        }
+    }
+
+    fn raise_bound(&mut self, _bound: Cost) {}
+
+    fn interrupted(&self) -> bool {
+        self.is_interrupted
+    }
+
+    fn helpers(&self) -> usize {
+        self.helpers
+    }
+}
+
 /// What a user submitted.
 pub trait Instance: Send + Sync {
     /// The cost of a whole solution, or `None` if the bytes, which may be anything, are not one.
@@ -91,10 +130,9 @@ pub trait Instance: Send + Sync {
     /// It does no work until it is run.
     fn presolver(&self, seed: u64) -> Box<dyn Presolver>;
 
-    /// The whole of presolve at once. If interrupted, it still returns a valid plan.
+    /// The whole of presolve at once, with its tiles on this thread. If interrupted, it still returns a valid plan.
     fn presolve(&self, threads: usize, seed: u64, context: &mut dyn Context) -> Result<Presolved, Failure> {
-        local::presolve(&mut *self.presolver(seed), threads, context, &Default::default())?
-            .ok_or_else(|| Failure("presolve was stopped before it had a plan".into()))
+        crate::presolver::run_to_end(&mut *self.presolver(seed), threads, context)
     }
 
     /// The round whose [draft](Round::draft) this is, from this process or another.

@@ -40,6 +40,9 @@ impl Tolerance {
 
     /// It never rises as `best` falls, so what was finished stays finished.
     pub fn cutoff(self, best: Cost) -> Cost {
+        if self.is_none() {
+            return best;
+        }
         let slack = (i128::from(best) + self.base).max(0) * i128::from(self.gap_ppm).min(MILLION) / MILLION;
         Cost::try_from(i128::from(best) - slack).unwrap_or(0).max(best.min(1))
     }

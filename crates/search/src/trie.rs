@@ -97,11 +97,11 @@ impl Trie {
         matches!(self, Self::Finished { .. })
     }
 
-    /// Blank unless it is finished.
+    /// An open node's is for no node at all. A blank one would pass for a stored bound's, in a search with a gap.
     pub fn receipt(&self) -> Receipt {
         match self {
             Self::Finished { receipt, .. } => *receipt,
-            Self::Open { .. } => Receipt::default(),
+            Self::Open { .. } => Receipt::from_parts(1, 0),
         }
     }
 

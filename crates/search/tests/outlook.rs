@@ -2,7 +2,7 @@
 
 use gridwise_search::flaws::{Flaw, plant};
 use gridwise_search::outlook::{Allowance, Findings, Outlook};
-use gridwise_search::synthetic::OnePart;
+use gridwise_search::synthetic::Parts;
 use gridwise_search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Ledger, NeedsSolution, Problem, Solution,
     Step, Trie, Walk, mix,
@@ -93,7 +93,7 @@ impl Context for Held {
 }
 
 fn ledger(seed: u64, gap_ppm: u32) -> Ledger {
-    Ledger::of_parts(&OnePart([Arc::new(Paths(seed))]), gap_ppm, 0).remove(0)
+    Ledger::of_parts(&Parts(vec![Arc::new(Paths(seed))]), gap_ppm, 0).remove(0)
 }
 
 /// Searches what is open, for at most so many nodes. Returns how many it took.
@@ -118,26 +118,26 @@ fn solved_and_fresh(seed: u64, gap_ppm: u32) -> (Ledger, Ledger) {
 }
 
 /// One turn, in which each node takes a second.
-fn look(ledger: &Ledger, survey: u64, lift: u64) -> Findings {
+fn look(ledger: &Ledger, survey: u64, deepening: u64) -> Findings {
     let (mut outlook, mut clock) = (Outlook::new(1), (0..).map(Duration::from_secs));
-    let earned = Allowance { survey: Duration::from_secs(survey), lift: Duration::from_secs(lift) };
+    let earned = Allowance { survey: Duration::from_secs(survey), deepening: Duration::from_secs(deepening) };
     outlook.begin(vec![ledger.clone()], earned, Duration::ZERO, Duration::ZERO);
     let end = clock.find(|&now| !outlook.step(now, &|| false)).unwrap();
-    assert!(end <= earned.survey + earned.lift);
+    assert!(end <= earned.survey + earned.deepening);
     outlook.end(end)
 }
 
 #[test]
-fn lifts_raise_the_bound_towards_the_optimum_and_never_past_it() {
+fn deepening_raises_the_bound_towards_the_optimum_and_never_past_it() {
     for seed in 0..4 {
         let (solved, _) = solved_and_fresh(seed, 0);
         let (mut begun, optimum) = (ledger(seed, 0), solved.best().cost);
         search(&mut begun, 100);
         let bound_after = |nodes| {
-            let mut lifted = begun.clone();
-            look(&begun, 0, nodes).bounds.iter().for_each(|(_, trie)| _ = lifted.merge(trie, Cost::MAX));
-            assert_eq!(lifted.trie().frontier(&[]), begun.trie().frontier(&[]));
-            lifted.lower_bound()
+            let mut raised = begun.clone();
+            look(&begun, 0, nodes).bounds.iter().for_each(|(_, trie)| _ = raised.merge(trie, Cost::MAX));
+            assert_eq!(raised.trie().frontier(&[]), begun.trie().frontier(&[]));
+            raised.lower_bound()
         };
         let bounds = [0, 300, 5000, 500_000].map(bound_after);
         assert!(
@@ -147,9 +147,9 @@ fn lifts_raise_the_bound_towards_the_optimum_and_never_past_it() {
     }
 }
 
-/// The simulator's trees are too small for a lift to give up, or to come upon the optimum.
+/// The simulator's trees are too small for deepening to give up, or to come upon the optimum.
 #[test]
-fn no_lift_shuts_out_the_optimum_unless_it_claims_its_aim() {
+fn no_deepening_shuts_out_the_optimum_unless_it_claims_its_aim() {
     let shuts_out = |seed| {
         let (solved, mut begun) = (solved_and_fresh(seed, 0).0, ledger(seed, 0));
         search(&mut begun, 100);
@@ -161,7 +161,7 @@ fn no_lift_shuts_out_the_optimum_unless_it_claims_its_aim() {
         })
     };
     assert!(!(0..4).any(shuts_out));
-    plant(Some(Flaw::LiftClaimsItsAim));
+    plant(Some(Flaw::DeepeningClaimsItsAim));
     assert!((0..4).any(shuts_out));
 }
 

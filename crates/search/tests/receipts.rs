@@ -1,7 +1,8 @@
 //! A checked ledger takes a finished node only with its receipt.
 
 use gridwise_search::flaws::{Flaw, plant};
-use gridwise_search::{Cost, Cursor, Decision, Ledger, Place, Plan, Problem, Receipt, Solution, Trie};
+use gridwise_search::synthetic::Parts;
+use gridwise_search::{Cost, Cursor, Decision, Ledger, Place, Problem, Receipt, Solution, Trie};
 use std::sync::Arc;
 
 const BEST: Cost = 100;
@@ -58,29 +59,23 @@ fn a_false_claim_is_refused_and_costs_no_finished_work() {
     assert_eq!((ledger.take_refusal(), ledger.trie().receipt().bound_at(Place::root(1))), (None, BEST));
 }
 
-struct OnePart(Vec<Arc<dyn Problem>>);
-
-impl Plan for OnePart {
-    fn parts(&self) -> &[Arc<dyn Problem>] {
-        &self.0
-    }
-
-    fn fixed_cost(&self) -> Cost {
-        0
-    }
-
-    fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
-        Vec::new()
-    }
-}
-
 #[test]
 fn a_search_within_a_gap_refuses_a_false_receipt_too() {
-    let mut ledger = Ledger::of_parts(&OnePart(vec![Arc::new(Checked)]), 100_000, 0).remove(0);
+    let mut ledger = Ledger::of_parts(&Parts(vec![Arc::new(Checked)]), 100_000, 0).remove(0);
     assert_eq!(ledger.merge(&claim(&[1], &[1], 90), 90), Ok(true));
     for false_claim in [claim(&[-1], &[-1, 2], 90), claim(&[-1], &[-1], 89)] {
         assert_eq!((ledger.merge(&false_claim, 90), ledger.searched_bound()), (Ok(false), 0));
     }
+}
+
+#[test]
+fn a_search_within_a_gap_refuses_half_a_node() {
+    let mut ledger = Ledger::of_parts(&Parts(vec![Arc::new(Checked)]), 100_000, 0).remove(0);
+    plant(Some(Flaw::HalfFinishes));
+    let half = claim(&[1], &[1], 90);
+    plant(None);
+    assert!(half.is_finished());
+    assert_eq!((ledger.merge(&half, 90), ledger.searched_bound()), (Ok(false), 0));
 }
 
 #[test]

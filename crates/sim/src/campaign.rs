@@ -148,7 +148,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
                 .clients
                 .jobs
                 .iter()
-                .filter(|job| job.errand.resumes.is_some() && job.acknowledged)
+                .filter(|job| job.intent.resumes.is_some() && job.acknowledged)
                 .count() as u64,
             jobs_destroyed: run.clients.jobs.iter().filter(|job| job.lost).count() as u64,
             jobs_given_up: run.clients.jobs.iter().filter(|job| job.given_up && job.cancel_sent).count()

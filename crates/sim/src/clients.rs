@@ -14,9 +14,9 @@ use std::time::Duration;
 const PATIENCE_BEATS: u32 = 4;
 const MOST_CANCELS_IN_A_ROW: u32 = 8;
 
-/// What the planners mean to do with one subject. Errands and subjects share their numbers.
+/// What the planners mean to do with one subject. Intents and subjects share their numbers.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Errand {
+pub(crate) struct Intent {
     pub options: JobOptions,
     pub submit_at: Time,
     pub cancel_at: Option<Time>,
@@ -28,20 +28,20 @@ pub(crate) struct Errand {
     pub endless: bool,
     /// It is only there to have been held. Once one peer has said that it ended, nobody asks again.
     pub is_backdrop: bool,
-    /// Once that errand's job has stopped unproved, resume it. That takes the place of submitting.
+    /// Once that intent's job has stopped unproved, resume it. That takes the place of submitting.
     pub resumes: Option<usize>,
 }
 
-impl Errand {
+impl Intent {
     pub fn may_stop(&self) -> bool {
         self.options.time_limit.is_some() || self.options.gap_ppm.is_some() || self.cancel_at.is_some()
     }
 }
 
-/// How far an errand has come. All clients share it, as colleagues would.
+/// How far an intent has come. All clients share it, as colleagues would.
 #[derive(Default)]
 pub(crate) struct Job {
-    pub errand: Errand,
+    pub intent: Intent,
     pub ticket: Option<Ticket>,
     pub id: Option<JobId>,
     pub acknowledged: bool,
@@ -110,12 +110,12 @@ pub(crate) fn has_ended(status: Status) -> bool {
 }
 
 impl Clients {
-    pub fn new(count: usize, rest: Duration, errands: Vec<Errand>, world: &mut World, dice: Dice) -> Self {
+    pub fn new(count: usize, rest: Duration, intents: Vec<Intent>, world: &mut World, dice: Dice) -> Self {
         let client =
             |index| Client { due: Time::ZERO, waiting_for: None, seen: (index % 2 == 1).then(BTreeMap::new) };
         world.set_alarm(Time::ZERO);
         Self {
-            jobs: errands.into_iter().map(|errand| Job { errand, ..Job::default() }).collect(),
+            jobs: intents.into_iter().map(|intent| Job { intent, ..Job::default() }).collect(),
             calls: BTreeMap::new(),
             loss_percent: 0,
             site_is_alone: false,
@@ -131,7 +131,7 @@ impl Clients {
         let live: Vec<usize> = world.live().collect();
         for job in &mut self.jobs {
             let witnesses = (0..4).map(|_| self.dice.pick(&live)).chain(live.last().copied());
-            let can_end = !job.errand.endless || job.errand.cancel_at.is_some();
+            let can_end = !job.intent.endless || job.intent.cancel_at.is_some();
             // A lone site can acknowledge nothing, so all that it owes is the end of the search.
             let is_owed = can_end && (!self.site_is_alone || (job.acknowledged && job.runs_to_its_proof()));
             job.unsettled = Some(witnesses.filter(|_| is_owed).collect());
@@ -165,14 +165,14 @@ impl Clients {
     fn choose(&mut self, client: usize, world: &World) -> Option<Call> {
         let now = world.now();
         let index = self.dice.one_of((0..self.jobs.len()).filter(|&job| self.jobs[job].is_open(now)))?;
-        let is_needed = self.jobs.iter().any(|next| next.errand.resumes == Some(index) && !next.acknowledged);
+        let is_needed = self.jobs.iter().any(|next| next.intent.resumes == Some(index) && !next.acknowledged);
         let job = &self.jobs[index];
         let machine = match &job.unsettled {
             Some(unsettled) if job.acknowledged => self.dice.one_of(unsettled.iter().copied())?,
             _ => self.dice.one_of(world.live())?,
         };
         let ended = job.latest.is_some_and(has_ended);
-        let wants_cancel = !ended && job.errand.cancel_at.is_some_and(|time| time <= now);
+        let wants_cancel = !ended && job.intent.cancel_at.is_some_and(|time| time <= now);
         let retry_percent = if job.acknowledged {
             3
         } else if wants_cancel {
@@ -188,13 +188,13 @@ impl Clients {
             Ask::Submit
         } else if wants_cancel {
             Ask::Cancel
-        } else if ended && job.errand.forget && !is_needed && self.dice.percent(20) {
+        } else if ended && job.intent.forget && !is_needed && self.dice.percent(20) {
             Ask::Forget
         } else if self.dice.percent(4) {
             self.dice.pick(&[Ask::File, Ask::List])
         } else if self.dice.percent(5) {
             Ask::StatusWithoutQuorum
-        } else if let Some(&(_, priority)) = job.errand.priorities.last().filter(|&&(time, _)| time <= now) {
+        } else if let Some(&(_, priority)) = job.intent.priorities.last().filter(|&&(time, _)| time <= now) {
             Ask::SetPriority(priority)
         } else {
             Ask::Status {
@@ -205,7 +205,7 @@ impl Clients {
     }
 
     fn send(&mut self, call: Call, world: &mut World) -> RequestId {
-        let resumed = self.jobs[call.job].errand.resumes.and_then(|stopped| self.jobs[stopped].id);
+        let resumed = self.jobs[call.job].intent.resumes.and_then(|stopped| self.jobs[stopped].id);
         let job = &mut self.jobs[call.job];
         job.cancel_sent |= call.ask == Ask::Cancel;
         job.cancels_since_submission += u32::from(call.ask == Ask::Cancel);
@@ -214,17 +214,17 @@ impl Clients {
         let request = match (call.ask, job.ticket.clone().zip(job.id)) {
             (Ask::Ticket, _) | (_, None) => Request::Ticket,
             (Ask::Submit, _) if let Some(stopped) = resumed => {
-                let JobOptions { time_limit, gap_ppm, .. } = job.errand.options;
+                let JobOptions { time_limit, gap_ppm, .. } = job.intent.options;
                 Request::Resume { job: stopped, time_limit, gap_ppm }
             }
             (Ask::Submit, Some((ticket, _))) => {
                 let file = world.library.subjects[call.job].file.clone();
-                Request::Submit { ticket, options: job.errand.options.clone(), file }
+                Request::Submit { ticket, options: job.intent.options.clone(), file }
             }
             (Ask::Status { seen }, Some((_, job))) => Request::Status { job, seen },
             (Ask::StatusWithoutQuorum, Some((_, job))) => Request::StatusWithoutQuorum { job },
             (Ask::SetPriority(priority), Some((_, id))) => {
-                job.errand.priorities.pop();
+                job.intent.priorities.pop();
                 Request::SetPriority {
                     job: id,
                     priority,
@@ -255,7 +255,7 @@ impl Clients {
     pub fn end_call(&mut self, id: RequestId, world: &mut World) -> Option<Call> {
         let call = self.calls.remove(&id)?;
         if self.clients[call.client].waiting_for == Some(id) {
-            let hurries = self.dice.percent(30) || self.jobs[call.job].errand.is_backdrop;
+            let hurries = self.dice.percent(30) || self.jobs[call.job].intent.is_backdrop;
             let rest = if hurries { self.rest / 100 } else { self.rest };
             let rest = self.dice.up_to(rest);
             self.rest(call.client, None, rest, world);
@@ -272,7 +272,7 @@ impl Clients {
             Reply::Ticket(ticket) if job.ticket.is_none() => {
                 let file = BlobId::of(&world.library.subjects[call.job].file);
                 job.id =
-                    Some(Spec { ticket: ticket.clone(), options: job.errand.options.clone(), file }.id());
+                    Some(Spec { ticket: ticket.clone(), options: job.intent.options.clone(), file }.id());
                 job.ticket = Some(ticket.clone());
             }
             Reply::Withheld(Obstacle::AwaitingSecondSite, _) if self.site_is_alone => {
@@ -283,7 +283,7 @@ impl Clients {
                 job.latest = Some(view.status);
                 job.nodes = job.nodes.max(view.nodes);
                 if !self.site_is_alone && world.library.subjects[call.job].is_hopeless(job.nodes) {
-                    job.errand.cancel_at = Some(world.now());
+                    job.intent.cancel_at = Some(world.now());
                     job.given_up = true;
                 }
                 if let (Some(seen), Some(best)) = (&mut self.clients[call.client].seen, &view.best) {
@@ -304,7 +304,7 @@ impl Clients {
     fn follow_up(&mut self, ended: usize, view: &JobView) {
         let ticket = self.jobs[ended].ticket.clone();
         let is_next =
-            |next: &&mut Job| next.errand.resumes == Some(ended) && next.id.is_none() && !next.is_moot;
+            |next: &&mut Job| next.intent.resumes == Some(ended) && next.id.is_none() && !next.is_moot;
         if let Some(next) = self.jobs.iter_mut().find(is_next) {
             next.is_moot = !matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
             if !next.is_moot {
@@ -317,7 +317,7 @@ impl Clients {
     /// A job that is lost, or was never made, cannot be resumed.
     pub fn drop_moot_resumptions(&mut self) {
         for index in 0..self.jobs.len() {
-            let Some(stopped) = self.jobs[index].errand.resumes.map(|stopped| &self.jobs[stopped]) else {
+            let Some(stopped) = self.jobs[index].intent.resumes.map(|stopped| &self.jobs[stopped]) else {
                 continue;
             };
             let (lost, is_moot, job) = (stopped.lost, stopped.is_moot, &mut self.jobs[index]);
@@ -329,17 +329,17 @@ impl Clients {
 
 impl Job {
     fn runs_to_its_proof(&self) -> bool {
-        !self.errand.may_stop() && !self.errand.forget
+        !self.intent.may_stop() && !self.intent.forget
     }
 
     fn is_open(&self, now: Time) -> bool {
-        self.errand.submit_at <= now
+        self.intent.submit_at <= now
             && !self.is_settled()
-            && (self.errand.resumes.is_none() || self.id.is_some())
+            && (self.intent.resumes.is_none() || self.id.is_some())
     }
 
     pub fn is_settled(&self) -> bool {
-        let is_past = self.errand.is_backdrop && self.latest.is_some_and(has_ended);
+        let is_past = self.intent.is_backdrop && self.latest.is_some_and(has_ended);
         self.lost || self.is_moot || is_past || self.unsettled.as_ref().is_some_and(BTreeSet::is_empty)
     }
 }

@@ -21,7 +21,9 @@ impl Operator {
     pub fn look(&mut self, world: &mut World) -> bool {
         let peers = || world.live().filter_map(|machine| Some((machine, world.peer(machine)?)));
         let disks: Vec<_> = peers().map(|(_, peer)| peer.identity()).collect();
-        let stuck = peers().find(|(_, peer)| !peer.would_suffice(&disks, &[])).map(|(machine, _)| machine);
+        let stuck = peers()
+            .find(|(_, peer)| !peer.would_suffice(&disks, &peer.foundings()))
+            .map(|(machine, _)| machine);
         self.beats_without_quorum =
             if stuck.is_some() && !self.is_waiting { self.beats_without_quorum + 1 } else { 0 };
         let Some(machine) = stuck.filter(|_| self.beats_without_quorum >= PATIENCE_BEATS) else {

@@ -60,8 +60,8 @@ impl<'a> Run<'a> {
         }
         (0..count).for_each(|machine| world.boot(machine));
         let nemesis = Nemesis::new(setup.faults, contact, &mut world, dice.fork());
-        let endless = setup.errands[0].endless;
-        let mut clients = Clients::new(setup.clients, setup.rest, setup.errands, &mut world, dice.fork());
+        let endless = setup.intents[0].endless;
+        let mut clients = Clients::new(setup.clients, setup.rest, setup.intents, &mut world, dice.fork());
         clients.loss_percent = dice.pick(&[0, 10, 40]);
         Self {
             world,
@@ -96,7 +96,7 @@ impl<'a> Run<'a> {
         }
         self.finish()?;
         if self.endless {
-            self.clients.jobs[0].errand.cancel_at = Some(self.world.now());
+            self.clients.jobs[0].intent.cancel_at = Some(self.world.now());
             self.finish()?;
         }
         self.fall_quiet()?;
@@ -136,10 +136,12 @@ impl<'a> Run<'a> {
     }
 
     /// A fault may have destroyed the only record of some work. What a live peer holds is still owed.
-    fn excuse_lost_work(&self) {
+    fn excuse_lost_work(&mut self) {
         let library = &self.world.library;
         library.excuse_repeats();
+        self.checks.recovery.tiles.clear();
         for peer in self.world.live().filter_map(|machine| self.world.peer(machine)) {
+            self.checks.recovery.tiles.extend(peer.tiles_held());
             for (subject, job) in self.clients.jobs.iter().enumerate() {
                 let Some((_, ledgers)) = job.id.and_then(|id| peer.ledgers(id)) else { continue };
                 for ledger in ledgers {
@@ -189,7 +191,7 @@ impl<'a> Run<'a> {
         let (world, mut all_are_new) = (&self.world, true);
         let is_stored =
             |id| world.live().any(|machine| world.machines[machine].disk.get(Key::Job(id)).is_some());
-        let is_open = |job: &Job| !job.is_settled() && (job.errand.resumes.is_none() || job.id.is_some());
+        let is_open = |job: &Job| !job.is_settled() && (job.intent.resumes.is_none() || job.id.is_some());
         for (job, arrival) in self.clients.jobs.iter().zip(arrivals).filter(|(job, _)| is_open(job)) {
             *arrival = arrival.or_else(|| job.id.is_some_and(is_stored).then_some(world.now()));
             all_are_new &= arrival.is_some_and(|arrival| world.now() < arrival + LEAST_FOR_A_JOB);
@@ -221,11 +223,20 @@ impl<'a> Run<'a> {
     fn recover(&mut self) -> Checked {
         let job = &self.clients.jobs[0];
         if self.endless && job.acknowledged && !job.lost {
-            while !self.checks.recovery.has_recovered(self.calm_at, &self.world)? {
+            while !self.checks.recovery.has_recovered(self.recovery_begins(), &self.world)? {
                 self.step()?;
             }
         }
         Ok(())
+    }
+
+    /// The previous version has no tiles, so one thread runs them all. Promise 5 leaves that presolve out.
+    fn recovery_begins(&self) -> Time {
+        let steps = self.world.library.subjects[0].presolve_steps();
+        let latest = self.calm_at + self.world.physics.node_time.mul_f64(steps as f64);
+        let unshared_until =
+            self.checks.recovery.last_tile.min(self.checks.reads.mixed_until.unwrap_or_default());
+        unshared_until.clamp(self.calm_at, latest)
     }
 
     /// Once every job has ended, every worker must stop and every request must be answered.
@@ -348,7 +359,7 @@ impl<'a> Run<'a> {
         self.checks.sighting(machine, sighting, &self.clients.jobs, &self.world)?;
         match sighting {
             Sighting::Searched { time, .. } if !time.is_zero() => self.last_search = self.world.now(),
-            Sighting::RanTile => self.last_search = self.world.now(),
+            Sighting::RanTile(..) => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
             Sighting::Replied(id, reply) => {

@@ -1,6 +1,6 @@
 //! Everything about a run that is decided before it starts.
 
-use crate::clients::Errand;
+use crate::clients::Intent;
 use crate::dice::Dice;
 use crate::faults::{Fault, blows, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover};
 use crate::workload::Subject;
@@ -19,7 +19,7 @@ pub(crate) struct Setup {
     /// Of each machine, or of none if all have enough. The one that all others join always has.
     pub memory: Vec<Mib>,
     pub subjects: Vec<Subject>,
-    pub errands: Vec<Errand>,
+    pub intents: Vec<Intent>,
     pub clients: usize,
     /// The longest that a client rests between two calls.
     pub rest: Duration,
@@ -64,11 +64,11 @@ impl Setup {
     pub fn with_tiles(mut self, mut dice: Dice) -> Self {
         let most = self.calm_at.div_duration_f64(self.physics.node_time) as usize / self.subjects.len();
         let is_on = dice.percent(33);
-        for (index, errand) in self.errands.iter().enumerate().filter(|_| is_on) {
+        for (index, intent) in self.intents.iter().enumerate().filter(|_| is_on) {
             let (rounds, subject) =
-                (dice.within(1..=4), self.subjects[errand.resumes.unwrap_or(index)].clone());
+                (dice.within(1..=4), self.subjects[intent.resumes.unwrap_or(index)].clone());
             let tiles = dice.within(1..=(most / rounds).clamp(1, 300));
-            self.subjects[index] = if errand.resumes.is_some() {
+            self.subjects[index] = if intent.resumes.is_some() {
                 subject
             } else {
                 subject.with_tiles(tiles as u64, rounds as u64)
@@ -96,7 +96,7 @@ impl Setup {
 
     /// In one run in twelve the faults give way to a few blows, with calm between them.
     pub fn with_blows(mut self, mut dice: Dice) -> Self {
-        if !dice.percent(8) || self.errands[0].endless {
+        if !dice.percent(8) || self.intents[0].endless {
             return self;
         }
         let sizes = [1, 2, 3, 3, 3, 4, 5, 5, 7];
@@ -110,8 +110,8 @@ impl Setup {
         let (faults, calm_at) = blows(&mut dice);
         // The jobs are spread over the longer run.
         let stretch = calm_at.div_duration_f64(self.calm_at);
-        for errand in self.errands.iter_mut().skip(1) {
-            errand.submit_at = errand.submit_at.mul_f64(stretch).min(calm_at);
+        for intent in self.intents.iter_mut().skip(1) {
+            intent.submit_at = intent.submit_at.mul_f64(stretch).min(calm_at);
         }
         self.physics.node_time = self.physics.node_time.mul_f64(stretch).min(Duration::from_secs(1));
         Self { faults, calm_at, clients: 2, rest: Duration::from_secs(4), ..self }
@@ -121,20 +121,20 @@ impl Setup {
     pub fn with_unequal_memory(mut self, mut dice: Dice) -> Self {
         const SMALL: Mib = 100;
         // An endless run is about keeping every thread busy.
-        if !dice.percent(10) || self.errands[0].endless {
+        if !dice.percent(10) || self.intents[0].endless {
             return self;
         }
         self.memory =
             self.machines.iter().map(|_| dice.pick(&[SMALL, SMALL, 3 * SMALL, AMPLE_MEMORY])).collect();
-        for index in 0..self.errands.len() {
-            let (worker, needs) = match self.errands[index].resumes {
-                Some(stopped) => (self.subjects[stopped].worker_memory, self.errands[stopped].options.needs),
+        for index in 0..self.intents.len() {
+            let (worker, needs) = match self.intents[index].resumes {
+                Some(stopped) => (self.subjects[stopped].worker_memory, self.intents[stopped].options.needs),
                 None => {
                     let (to_read, to_work) = dice.pick(&[(20, 60), (0, 0), (2 * SMALL, 4 * SMALL)]);
                     (dice.pick(&[0, 60, 2 * SMALL]), Needs { to_read, to_work })
                 }
             };
-            (self.subjects[index].worker_memory, self.errands[index].options.needs) = (worker, needs);
+            (self.subjects[index].worker_memory, self.intents[index].options.needs) = (worker, needs);
         }
         if dice.percent(8) && self.physics.sites > 1 && !self.has_large_site() {
             let cut = long_cut(self.calm_at, &mut dice);
@@ -150,10 +150,10 @@ impl Setup {
     pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
         let nodes = |setup: &Self| setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() as f64;
         let before = nodes(&self);
-        for (index, errand) in self.errands.iter_mut().enumerate() {
-            errand.endless = false;
+        for (index, intent) in self.intents.iter_mut().enumerate() {
+            intent.endless = false;
             self.subjects[index] =
-                errand.resumes.map_or_else(&mut draw, |stopped| self.subjects[stopped].clone());
+                intent.resumes.map_or_else(&mut draw, |stopped| self.subjects[stopped].clone());
         }
         self.physics.node_time =
             self.physics.node_time.mul_f64(before / nodes(&self)).min(Duration::from_secs(1));
@@ -164,9 +164,9 @@ impl Setup {
         self.machines.chunk_by(|(one, _), (other, _)| one == other).any(|site| site.len() > 16)
     }
 
-    /// Most trees are too small to earn a lift or a survey, so in one run in eight those get far more than their share.
+    /// Most trees are too small to earn deepening or a survey, so in one run in eight those get far more than their share.
     pub fn with_eager_outlook(mut self, mut dice: Dice) -> Self {
-        if dice.percent(12) && self.errands.iter().all(|errand| !errand.endless) {
+        if dice.percent(12) && self.intents.iter().all(|intent| !intent.endless) {
             self.physics.timing.outlook_share = 0.5;
         }
         self
@@ -182,8 +182,8 @@ impl Setup {
         let endless = dice.percent(4);
         let mut subjects: Vec<Subject> =
             (0..dice.pick(&[1, 1, 1, 2, 3])).map(|_| subject(theme, dice)).collect();
-        let mut errands: Vec<Errand> =
-            (0..subjects.len()).map(|index| errand(index, calm_at, dice)).collect();
+        let mut intents: Vec<Intent> =
+            (0..subjects.len()).map(|index| intent(index, calm_at, dice)).collect();
 
         // The search should last about as long as the faults do.
         let nodes: u64 = subjects.iter().map(|subject| subject.nodes).sum();
@@ -191,14 +191,14 @@ impl Setup {
             (calm_at * dice.pick(&[1, 2, 4, 8, 16]) / 2 / nodes as u32).min(Duration::from_secs(1));
         if endless {
             subjects[0] = Subject::synthetic(Synthetic::new(ENDLESS_NODES, dice.number()), 1, 0);
-            errands[0] = Errand { options: options(0), endless: true, ..Errand::default() };
+            intents[0] = Intent { options: options(0), endless: true, ..Intent::default() };
             node_time = dice.millis(50.0, 200.0);
         }
         if theme == Theme::SplitBrain && !endless {
             node_time = dice.millis(250.0, 1000.0);
         }
-        add_resumptions(&mut subjects, &mut errands, calm_at);
-        add_priority_changes(&mut errands, calm_at);
+        add_resumptions(&mut subjects, &mut intents, calm_at);
+        add_priority_changes(&mut intents, calm_at);
         let disk_time = dice.millis(1.0, 256.0);
         Self {
             physics: Physics {
@@ -212,7 +212,7 @@ impl Setup {
             machines,
             memory: Vec::new(),
             subjects,
-            errands,
+            intents,
             clients: if theme == Theme::Keepers { 6 } else { dice.within(1..=4) },
             rest: dice.millis(250.0, 2000.0),
             faults: match theme {
@@ -227,9 +227,9 @@ impl Setup {
 
 /// Most jobs that may be stopped are then resumed, and some of those are stopped and resumed again.
 /// It has dice of its own, so that a seed's other choices do not depend on it.
-fn add_resumptions(subjects: &mut Vec<Subject>, errands: &mut Vec<Errand>, calm_at: Time) {
+fn add_resumptions(subjects: &mut Vec<Subject>, intents: &mut Vec<Intent>, calm_at: Time) {
     let (dice, mut index) = (&mut Dice::new(calm_at.as_nanos() as u64), 0);
-    while let Some(stopped) = errands.get(index) {
+    while let Some(stopped) = intents.get(index) {
         if stopped.may_stop() && dice.percent(80) {
             let options = JobOptions {
                 time_limit: dice.percent(10).then(|| dice.up_to(calm_at / 2)),
@@ -240,13 +240,13 @@ fn add_resumptions(subjects: &mut Vec<Subject>, errands: &mut Vec<Errand>, calm_
             let submit_at = calm_at.min(earliest + dice.up_to(calm_at / 2));
             let cancel_at = dice.percent(20).then(|| submit_at + dice.up_to(calm_at - submit_at));
             let forget = dice.percent(10);
-            errands.push(Errand {
+            intents.push(Intent {
                 options,
                 submit_at,
                 cancel_at,
                 forget,
                 resumes: Some(index),
-                ..Errand::default()
+                ..Intent::default()
             });
             subjects.push(subjects[index].clone());
         }
@@ -255,12 +255,12 @@ fn add_resumptions(subjects: &mut Vec<Subject>, errands: &mut Vec<Errand>, calm_
 }
 
 /// One job in four has its priority changed now and then, to anything. This too has dice of its own.
-fn add_priority_changes(errands: &mut [Errand], calm_at: Time) {
+fn add_priority_changes(intents: &mut [Intent], calm_at: Time) {
     let dice = &mut Dice::new(!(calm_at.as_nanos() as u64));
-    for errand in errands {
+    for intent in intents {
         let changes = if dice.percent(25) { dice.within(1..=6) } else { 0 };
-        errand.priorities = (0..changes).map(|_| (dice.up_to(calm_at), dice.below(17) as i8 - 8)).collect();
-        errand.priorities.sort_by(|a, b| b.cmp(a));
+        intent.priorities = (0..changes).map(|_| (dice.up_to(calm_at), dice.below(17) as i8 - 8)).collect();
+        intent.priorities.sort_by(|a, b| b.cmp(a));
     }
 }
 
@@ -299,7 +299,7 @@ pub(crate) fn options(subject: usize) -> JobOptions {
     JobOptions { name: format!("job {subject}"), settings: subject.to_string(), ..JobOptions::default() }
 }
 
-fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
+fn intent(subject: usize, calm_at: Time, dice: &mut Dice) -> Intent {
     let options = JobOptions {
         priority: dice.pick(&[0, 0, 0, 1, -1]),
         time_limit: dice.percent(4).then(|| dice.up_to(calm_at)),
@@ -307,11 +307,11 @@ fn errand(subject: usize, calm_at: Time, dice: &mut Dice) -> Errand {
         ..options(subject)
     };
     let submit_at = dice.up_to(if subject == 0 { calm_at / 8 } else { calm_at });
-    Errand {
+    Intent {
         options,
         submit_at,
         cancel_at: dice.percent(12).then(|| dice.up_to(calm_at)),
         forget: dice.percent(5),
-        ..Errand::default()
+        ..Intent::default()
     }
 }

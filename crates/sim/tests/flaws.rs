@@ -24,7 +24,7 @@ caught! {
     rule_2_codes_that_outlive_their_bound: CodesOutliveBound breaks NoSubtreeLost;
     rule_2_codes_within_a_gap_stored_as_exact: GapIsStoredAsExact breaks NoSubtreeLost | Optimum;
     rule_5_a_gap_that_counts_as_a_proof: GapProves breaks Optimum;
-    rule_2_a_lift_that_finishes_its_leaf: LiftFinishes breaks NoSubtreeLost | Optimum;
+    rule_2_deepening_that_finishes_its_leaf: DeepeningFinishes breaks NoSubtreeLost | Optimum;
     rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
     rule_3_codes_that_outlive_their_plan: CodesOutlivePlan breaks NoSubtreeLost | Optimum;
     rule_3_reports_that_outlive_their_plan: ReportsOutlivePlan breaks NoSubtreeLost | Optimum;

@@ -3,7 +3,7 @@
 //! Usage: cargo run --release --example first_tree -- FILE [THREADS [SECONDS [TECHNIQUE_TO_SWITCH_OFF...]]]
 
 use gridwise_steiner::{Instance, Settings};
-use search::local::{self, Options, Outcome};
+use local::{Options, Outcome};
 use search::{Cost, Failure, Plan, Presolver};
 use std::error::Error;
 use std::sync::{Arc, Mutex};
@@ -56,8 +56,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let started = Instant::now();
     let instance = Instance::parse(&std::fs::read(path)?, settings)?;
-    let watched = Watched { instance, started, trees: Mutex::default() };
-    let outcome = local::solve(&watched, &Options { threads, seed: 0, time_limit }, |_| true)?;
+    let watched = Arc::new(Watched { instance, started, trees: Mutex::default() });
+    let outcome = local::solve(watched.clone(), &Options { threads, seed: 0, time_limit })?;
     print!(
         "good {:.3} seconds {:.3} ",
         watched.seconds_to_good_tree().unwrap_or(f64::NAN),

@@ -2,7 +2,7 @@
 
 use crate::branch::Engine;
 use crate::evidence::Evidence;
-use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::graph::{Edge, EdgeId, Graph, Role, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::tuning::MOST_PARTS;
 use crate::{Assurance, Settings};
@@ -28,6 +28,9 @@ pub(crate) struct PartBlueprint {
     pub vertex_count: u32,
     pub edges: Vec<Edge>,
     pub terminals: Vec<Vertex>,
+    /// Those of all the parts follow the plan, where 0.2 does not look. Its own plans have `None`.
+    #[serde(skip)]
+    pub roles: Option<Vec<(Vertex, Role)>>,
     pub first_tree: Vec<EdgeId>,
     /// The instance's edges that each edge stands for.
     pub origins: Vec<Vec<EdgeId>>,
@@ -69,8 +72,13 @@ impl Blueprint {
         let [FORMAT, bytes @ ..] = bytes else {
             return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
         };
-        let plan: Self = postcard::from_bytes(bytes)
-            .map_err(|error| Failure(format!("cannot decode the plan: {error}")))?;
+        let damaged = |error| Failure(format!("cannot decode the plan: {error}"));
+        let (mut plan, mut rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        for part in &mut plan.parts {
+            if !rest.is_empty() {
+                (part.roles, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            }
+        }
         if !are_edges_of(graph, &plan.fixed) || !plan.parts.iter().all(|part| part.fits(graph)) {
             return Err(Failure("the plan is not for this instance".to_owned()));
         }
@@ -79,7 +87,8 @@ impl Blueprint {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
-        postcard::to_stdvec(&(FORMAT, self))
+        let plan = postcard::to_stdvec(&(FORMAT, self));
+        (self.parts.iter().fold(plan, |plan, part| postcard::to_extend(&part.roles, plan?)))
             .map_err(|error| Failure(format!("cannot encode the plan: {error}")))
     }
 }
@@ -87,11 +96,12 @@ impl Blueprint {
 impl PartBlueprint {
     pub fn graph(&self) -> Graph {
         Graph::new(self.vertex_count as usize, self.edges.clone(), self.terminals.clone())
+            .with_roles(self.roles.iter().flatten().copied())
     }
 
     /// The same for two parts only if whatever is shown of one holds for the other.
     pub fn identity(&self) -> impl Hash + Eq + use<'_> {
-        (self.vertex_count, &self.edges, &self.terminals, &self.origins)
+        (self.vertex_count, &self.edges, &self.terminals, &self.roles, &self.origins)
     }
 
     /// Two graphs that share just one terminal have the sum of their optima.
@@ -104,6 +114,9 @@ impl PartBlueprint {
         self.first_tree.extend(other.first_tree.iter().map(|edge| edge + self.edges.len() as EdgeId));
         self.edges.extend(other.edges.iter().map(|edge| Edge { ends: edge.ends.map(place), ..*edge }));
         self.terminals.extend(other.terminals[1..].iter().copied().map(place));
+        let roles = self.roles.get_or_insert_default();
+        roles.extend(other.roles.iter().flatten().map(|&(vertex, role)| (place(vertex), role)));
+        roles.retain(|&(vertex, role)| vertex != hinge || role.is_hub());
         self.origins.extend(other.origins);
         self.bound += other.bound;
         self.is_handed_over &= other.is_handed_over;

@@ -97,6 +97,25 @@ impl Bottlenecks {
     }
 }
 
+/// A forest on just the members, cheapest first, with the bottlenecks that the `edges` give between them.
+pub(crate) fn among(
+    mut edges: Vec<Edge>,
+    vertex_limit: usize,
+    is_member: impl Fn(Vertex) -> bool,
+) -> Vec<Edge> {
+    edges.sort_unstable_by_key(|edge| (edge.cost, edge.ends));
+    let mut sets = DisjointSets::new(vertex_limit);
+    // A set that has a member is represented by one.
+    let join = |Edge { ends, cost }| {
+        let roots = ends.map(|end| sets.find(end));
+        let [a, b] =
+            [0, 1].map(|side| [ends[side], roots[side]].into_iter().find(|&vertex| is_member(vertex)));
+        let is_new = sets.join(if is_member(roots[0]) { roots } else { [roots[1], roots[0]] });
+        Some(Edge { ends: [a?, b?], cost }).filter(|_| is_new)
+    };
+    edges.into_iter().filter_map(join).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,42 +4,16 @@
 
 use crate::blueprint::{Blueprint, FORMAT};
 use crate::branch::Engine;
-use crate::{Instance, Settings, Technique};
-use search::{Context, Cost, Cursor, Decision, Expansion, Instance as _, Presolved, Solution};
+use crate::graph::Role;
+use crate::{Assurance, Instance, Settings, Technique};
+use search::{Cheapest, Cursor, Decision, Expansion, Instance as _, Presolved};
 use serde_reflection::{Tracer, TracerConfig};
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
 
 /// Three terminals in a triangle of ties, and two stars between them: through 2 for 9, and through 5 for 6.
 const FILE: &str = "SECTION Graph\nNodes 5\nEdges 9\nE 3 4 5\nE 1 3 5\nE 1 4 5\nE 1 2 3\nE 2 3 3\nE 2 4 3\n\
                     E 1 5 2\nE 3 5 2\nE 4 5 2\nEND\nSECTION Terminals\nTerminals 3\nT 1\nT 3\nT 4\nEND\nEOF\n";
-
-/// Keeps the cheapest that it is offered.
-#[derive(Default)]
-struct Cheapest(Option<Arc<Solution>>);
-
-impl Context for Cheapest {
-    fn cutoff(&self) -> Cost {
-        self.0.as_ref().map_or(Cost::MAX, |best| best.cost)
-    }
-
-    fn best(&self) -> Option<Arc<Solution>> {
-        self.0.clone()
-    }
-
-    fn offer(&mut self, solution: Solution) {
-        if solution.cost < self.cutoff() {
-            self.0 = Some(Arc::new(solution));
-        }
-    }
-
-    fn raise_bound(&mut self, _: Cost) {}
-
-    fn interrupted(&self) -> bool {
-        false
-    }
-}
 
 fn search(cursor: &mut dyn Cursor, code: &[Decision], found: &mut Cheapest) {
     cursor.jump(code);
@@ -75,7 +49,7 @@ fn samples() -> Vec<String> {
     for (second, fifth) in [(false, false), (true, false), (false, true)] {
         let mut found = Cheapest::default();
         search(&mut *cursor, &[Decision::new(1, second), Decision::new(4, fifth)], &mut found);
-        let whole = found.0.map(|best| (plan.assemble(&[&best.bytes]), best.bytes.clone()));
+        let whole = found.best.map(|best| (plan.assemble(&[&best.bytes]), best.bytes.clone()));
         lines.push(format!(
             "below the code (1, {second}), (4, {fifth}) the whole and the part's best are {whole:?}"
         ));
@@ -96,4 +70,26 @@ fn plans_solutions_and_codes_change_only_with_the_format() {
         "{} no longer holds: see \"A format\" in CONTRIBUTING.md. Now:\n{text}",
         file.display()
     );
+}
+
+/// Three groups round a triangle, and a root.
+const GROUPS: &str = "SECTION Graph\nNodes 7\nEdges 10\nE 1 2 1\nE 2 3 1\nE 1 3 1\nE 7 1 1\nE 4 1 90\nE 4 2 90\nE 5 2 90\n\
+                      E 5 3 90\nE 6 3 90\nE 6 1 90\nEND\nSECTION Terminals\nTerminals 4\nT 4\nT 5\nT 6\nT 7\nEND\nEOF\n";
+
+#[test]
+fn roles_follow_a_plan_and_one_without_them_is_still_opened() {
+    use Role::{Group, HangingHub, Hub, Prize, Relay};
+    assert_eq!(postcard::to_stdvec(&[Group, Prize, Relay, HangingHub, Hub]).unwrap(), [2, 3, 4, 5, 6]);
+    let settings =
+        Settings::default().without(Technique::ALL.iter().copied()).with_assurance(Assurance::Verify);
+    let instance = Instance::parse(GROUPS.as_bytes(), settings).unwrap();
+    let Ok(Presolved::Plan(mut plan)) = instance.presolve(1, 0, &mut Cheapest::default()) else {
+        panic!("no plan")
+    };
+    let roles = postcard::take_from_bytes::<Blueprint>(&plan[1..]).unwrap().1.to_vec();
+    assert_eq!(roles, [1, 3, 3, 2, 4, 2, 5, 2]);
+    assert!(instance.open(&plan).is_ok() && instance.open(&plan[..plan.len() - roles.len()]).is_ok());
+    // The checker has not been shown that the root is a leaf.
+    plan.splice(plan.len() - 2.., [6, 2]);
+    assert!(instance.open(&plan).is_err());
 }

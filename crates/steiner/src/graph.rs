@@ -30,12 +30,58 @@ pub struct Neighbour {
     pub cost: Cost,
 }
 
+/// What a vertex stands for. It is settled as the file is read, and lasts until the vertex is merged with another.
+///
+/// All but a junction are terminals. The edges of a site carry a *toll*, so whatever ignores roles is sound as it stands.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum Role {
+    #[default]
+    Junction,
+    Terminal,
+    /// A site that any of its neighbours serves. Every optimum has it as a leaf.
+    Group,
+    /// The same, or it is left out: its edge to the hub costs its prize.
+    Prize,
+    /// A site with a prize, in a plain file whose toll is so low that a tree may pass through it.
+    Relay,
+    /// The hub of a plan that has no root. It hangs from that by one edge, which carries a toll too.
+    HangingHub,
+    /// The root of a plan with prizes.
+    Hub,
+}
+
+impl Role {
+    pub fn is_leaf(self) -> bool {
+        matches!(self, Self::Group | Self::Prize)
+    }
+
+    pub fn is_site(self) -> bool {
+        self.is_leaf() || self == Self::Relay
+    }
+
+    pub fn is_hub(self) -> bool {
+        self >= Self::HangingHub
+    }
+
+    /// Of a vertex that has taken over the edges of another. Only a site leaves a hanging hub as it was.
+    pub fn merged(self, other: Self) -> Self {
+        match (self.max(other), self.min(other)) {
+            (Self::Junction, _) => Self::Junction,
+            (Self::HangingHub, Self::Prize | Self::Relay) => Self::HangingHub,
+            (Self::HangingHub | Self::Hub, _) => Self::Hub,
+            _ => Self::Terminal,
+        }
+    }
+}
+
 /// An undirected graph with terminals, in adjacency arrays. Vertices count from 0.
 #[derive(Clone, Debug)]
 pub struct Graph {
     edges: Vec<Edge>,
     terminals: Vec<Vertex>,
-    is_terminal: Vec<bool>,
+    roles: Vec<Role>,
     first: Vec<u32>,
     neighbours: Vec<Neighbour>,
 }
@@ -45,9 +91,9 @@ impl Graph {
     pub fn new(vertices: usize, edges: Vec<Edge>, mut terminals: Vec<Vertex>) -> Self {
         terminals.sort_unstable();
         terminals.dedup();
-        let mut is_terminal = vec![false; vertices];
+        let mut roles = vec![Role::Junction; vertices];
         for &terminal in &terminals {
-            is_terminal[terminal as usize] = true;
+            roles[terminal as usize] = Role::Terminal;
         }
         let mut first = vec![0u32; vertices + 1];
         for end in edges.iter().flat_map(|edge| edge.ends) {
@@ -64,13 +110,56 @@ impl Graph {
                 next[from as usize] += 1;
             }
         }
-        Self { edges, terminals, is_terminal, first, neighbours }
+        Self { edges, terminals, roles, first, neighbours }
+    }
+
+    /// Gives these terminals their roles. Any other vertex, or role, is passed over.
+    #[must_use]
+    pub fn with_roles(mut self, roles: impl IntoIterator<Item = (Vertex, Role)>) -> Self {
+        for (vertex, role) in roles.into_iter().filter(|&(_, role)| role != Role::Junction) {
+            if let Some(own) = self.roles.get_mut(vertex as usize).filter(|own| **own != Role::Junction) {
+                *own = role;
+            }
+        }
+        self
+    }
+
+    /// The terminals that are not plain ones.
+    pub fn roles(&self) -> impl Iterator<Item = (Vertex, Role)> {
+        self.terminals.iter().map(|&at| (at, self.role(at))).filter(|&(_, role)| role != Role::Terminal)
+    }
+
+    /// A case of the same problem: the same vertices and roles, with some of the edges, and perhaps more terminals.
+    pub fn restricted(&self, edges: Vec<Edge>, terminals: Vec<Vertex>) -> Self {
+        Self::new(self.vertex_count(), edges, terminals).with_roles(self.roles())
     }
 
     /// The same vertices and terminals, with only these edges, which are numbered afresh.
     pub fn with_edges(&self, edges: impl IntoIterator<Item = EdgeId>) -> Self {
         let edges = edges.into_iter().map(|edge| self.edges[edge as usize]).collect();
-        Self::new(self.vertex_count(), edges, self.terminals.clone())
+        self.restricted(edges, self.terminals.clone())
+    }
+
+    /// Just these vertices, numbered in their order, and the edges among them. Also returns the numbers that those have here.
+    pub(crate) fn induced(&self, vertices: &[Vertex]) -> (Self, Vec<EdgeId>) {
+        let (edges, origins) = self.edges_among(vertices).unzip();
+        let terminals =
+            (0..).zip(vertices).filter_map(|(number, &vertex)| self.is_terminal(vertex).then_some(number));
+        (Self::new(vertices.len(), edges, terminals.collect()), origins)
+    }
+
+    /// Each with its ends' places among the vertices, and its number.
+    pub(crate) fn edges_among(&self, vertices: &[Vertex]) -> impl Iterator<Item = (Edge, EdgeId)> {
+        // One that is not among them comes after none.
+        let mut numbers = vec![0; self.vertex_count()];
+        (0..).zip(vertices).for_each(|(number, &vertex)| numbers[vertex as usize] = number);
+        let links = (0..)
+            .zip(vertices)
+            .flat_map(|(from, &vertex)| self.neighbours(vertex).iter().map(move |next| (from, next)));
+        links.filter_map(move |(from, next)| {
+            let to = numbers[next.vertex as usize];
+            (from < to).then_some((Edge { ends: [from, to], cost: next.cost }, next.edge))
+        })
     }
 
     /// The same, but each vertex lists only these of its neighbours, in their order.
@@ -80,12 +169,12 @@ impl Graph {
             neighbours.extend(self.neighbours(vertex).iter().filter(|link| is_kept(vertex, link)));
             first.push(neighbours.len() as u32);
         }
-        let (terminals, is_terminal) = (self.terminals.clone(), self.is_terminal.clone());
-        Self { edges: self.edges.clone(), terminals, is_terminal, first, neighbours }
+        let (terminals, roles) = (self.terminals.clone(), self.roles.clone());
+        Self { edges: self.edges.clone(), terminals, roles, first, neighbours }
     }
 
     pub fn vertex_count(&self) -> usize {
-        self.is_terminal.len()
+        self.roles.len()
     }
 
     pub fn edges(&self) -> &[Edge] {
@@ -116,7 +205,24 @@ impl Graph {
     }
 
     pub fn is_terminal(&self, vertex: Vertex) -> bool {
-        self.is_terminal[vertex as usize]
+        self.role(vertex) != Role::Junction
+    }
+
+    pub fn role(&self, vertex: Vertex) -> Role {
+        self.roles[vertex as usize]
+    }
+
+    pub fn is_leaf(&self, vertex: Vertex) -> bool {
+        self.role(vertex).is_leaf()
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = Vertex> {
+        self.terminals.iter().copied().filter(|&terminal| self.is_leaf(terminal))
+    }
+
+    /// The cost of a vertex's cheapest edge. Every tree pays that for a terminal.
+    pub fn toll(&self, vertex: Vertex) -> Cost {
+        self.neighbours(vertex).iter().map(|link| link.cost).min().unwrap_or(0)
     }
 
     pub fn neighbours(&self, vertex: Vertex) -> &[Neighbour] {

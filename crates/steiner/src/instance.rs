@@ -7,7 +7,7 @@ use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Si
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
-use crate::{Assurance, Settings, Start, Technique, bitmap, plan, presolve};
+use crate::{Assurance, Settings, Start, Technique, bitmap, plan, presolve, tiles};
 use search::{Challenger, Cost, Failure, Presolver, Unrounded};
 use std::sync::Arc;
 
@@ -33,6 +33,7 @@ pub struct Instance {
     /// Kept only for the checker, which reads it for itself.
     file: Option<Arc<Reading>>,
     slice: Option<u64>,
+    shelf: Arc<tiles::Shelf>,
 }
 
 /// Why a list of edges is not a tree of the stated cost.
@@ -64,6 +65,7 @@ impl Instance {
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
         let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
         let instance = Self {
+            shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
             name,
             graph,
             sites,
@@ -262,7 +264,16 @@ impl Instance {
     fn source(&self) -> Source {
         let start = self.start.as_ref().and_then(|start| start.solution.clone());
         let file = self.file.clone();
-        Source { graph: self.model.graph.clone(), settings: self.settings, start, slice: self.slice, file }
+        let (graph, leaves) = (self.model.graph.clone(), self.model.witnesses.clone());
+        Source {
+            graph,
+            leaves,
+            settings: self.settings,
+            start,
+            slice: self.slice,
+            file,
+            shelf: self.shelf.clone(),
+        }
     }
 
     /// Its ends in the graph.
@@ -300,6 +311,10 @@ impl search::Instance for Instance {
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
         Box::new(presolve::Presolver::new(self.source(), seed))
+    }
+
+    fn round(&self, draft: &[u8]) -> Result<Arc<dyn search::Round>, Failure> {
+        Ok(Arc::new(tiles::Round::open(self.shelf.clone(), draft)?))
     }
 
     fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {

@@ -6,13 +6,13 @@ const LAYERS: &[&str] = &[
     // Tools
     "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside", "allowance",
     // Graphs, trees and files
-    "graph", "hub", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "start", "leaves",
+    "graph", "hub", "frontier", "bottlenecks", "heuristic", "bitmap", "format", "settings", "ladder", "start",
     // Bounds, and their witnesses
     "evidence", "bound", "lp", "components",
     // The methods
     "nested", "part", "method", "exact", "separator", "virtual_edges", "branch", "blueprint", "reduce",
     // What runs them
-    "schedule", "presolve", "plan", "instance", "formats",
+    "schedule", "tiles", "presolve", "plan", "instance", "formats",
 ];
 
 #[test]

@@ -24,9 +24,9 @@ pub mod graph;
 pub mod heuristic;
 mod hub;
 mod instance;
+mod ladder;
 #[cfg(test)]
 mod layering;
-pub mod leaves;
 pub mod lp;
 mod method;
 mod nested;
@@ -40,6 +40,7 @@ mod separator;
 pub mod settings;
 mod share;
 mod start;
+mod tiles;
 mod tuning;
 mod virtual_edges;
 

@@ -9,7 +9,7 @@ use search::Cost;
 use std::sync::atomic::AtomicBool;
 
 /// The graph's terminals must be connected. Only a tree below the cutoff is wanted, with as much evidence as the
-/// settings ask for. The last number is a seed.
+/// settings ask for. The last number is a seed. If they ask for any, the graph must have no roles.
 pub(crate) type NewSolver = fn(&Graph, Cost, Settings, u64) -> Box<dyn NestedSolver>;
 
 /// It can be paused and continued, but not after an interruption.

@@ -101,8 +101,7 @@ impl Part {
         let required =
             (0..).zip(statuses).filter(|&(_, &status)| status == Status::In).map(|(vertex, _)| vertex);
         let edges = self.graph.edges().iter().copied().filter(is_left).collect();
-        let dual =
-            noted_dual_ascent(&Graph::new(statuses.len(), edges, required.collect()), root, stop, notes);
+        let dual = noted_dual_ascent(&self.graph.restricted(edges, required.collect()), root, stop, notes);
         let (bound, work) = dual.map_or((Cost::MAX, 0), |dual| (dual.bound, dual.work));
         (bound, work + 30 * self.graph.edges().len() as u64)
     }

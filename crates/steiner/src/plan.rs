@@ -40,21 +40,22 @@ impl Plan {
     ) -> Result<Self, Failure> {
         let Blueprint { fixed_cost, fixed, parts, evidence } =
             Blueprint::decode(&model.graph, bytes, *settings)?;
-        let mut pieces = Vec::new();
+        let (mut pieces, mut names) = (Vec::new(), Vec::new());
         let open = |mut part: PartBlueprint| {
             if is_planted(Flaw::DamagedPlan) {
                 part.edges.iter_mut().step_by(2).for_each(|edge| edge.cost += 1);
             }
-            let graph = Graph::new(part.vertex_count as usize, part.edges, part.terminals);
+            let graph = part.graph();
             let auditor = part.piece.map(|piece| Auditor::new(&graph, piece, settings));
             pieces.extend(part.piece.zip(auditor.as_ref().map(Auditor::fingerprint)));
+            names.extend(auditor.as_ref().map(Auditor::name));
             let saved_root = saved_root(&part.forecasts).into();
             let own = Part { saved_root, ..Part::new(graph, part.first_tree, *settings, new_solver) };
             (Arc::new(SharedSearch::new(own, part.engine, part.bound, auditor)), part.origins)
         };
         let parts: Vec<_> = parts.into_iter().map(open).collect();
-        let (evidence, graphs) = (evidence.zip(file), pieces.iter().map(|piece| piece.1).collect::<Vec<_>>());
-        evidence.iter().try_for_each(|(evidence, file)| evidence.check(file, &graphs))?;
+        let evidence = evidence.zip(file);
+        evidence.iter().try_for_each(|(evidence, file)| evidence.check(file, &names))?;
         let problems = parts.iter().map(|(part, _)| part.clone() as Arc<dyn Problem>).collect();
         Ok(Self {
             model,

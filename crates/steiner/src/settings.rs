@@ -41,7 +41,7 @@ techniques! {
     ShortLinks = "short-links",
     /// Merging leaves that can hang from one vertex, and deleting vertices and edges that others can stand in for.
     Dominance = "dominance",
-    /// The tests by distances around each vertex, which the next five strengthen.
+    /// The tests by distances around each vertex, which the next few strengthen.
     Distances = "distances",
     /// Letting a path earn what a tree would save at the terminals beside it.
     Profits = "profits",
@@ -49,14 +49,14 @@ techniques! {
     Replacement = "replacement",
     /// Ruling out an edge or a star by following every way that a tree could go on from it.
     Extension = "extension",
-    /// Ending those ways early by reduced costs.
-    ExtensionBounds = "extension-bounds",
+    /// Keeping only the edges of the full components that an optimal tree may have.
+    Components = "components",
     /// Perturbing costs, so that strict tests can choose between equal trees.
     TieBreaking = "tie-breaking",
     /// Dual ascent from several roots in presolve, and deleting what its reduced costs rule out.
     RootBounds = "root-bounds",
-    /// Solving what lies behind a separator of a few vertices for each way of crossing, and keeping only those forests.
-    Sides = "sides",
+    /// Splitting off a cluster of terminals that are nearer to each other than any way round outside. It goes with `bottleneck`.
+    Clusters = "clusters",
 
     /// The directed-cut LP, in presolve and for the search of sparse parts.
     CutLp = "cut-lp",
@@ -100,16 +100,16 @@ techniques! {
     /// Going on with presolve and the other methods beside a long search, whose plan they may replace.
     Challenger = "challenger",
 
-    /// Splitting off a cluster of terminals that are nearer to each other than any way round outside. It goes with `bottleneck`.
-    Clusters = "clusters",
     /// Rounding the LP's values a little at a time, in all places at once.
     Diving = "diving",
     /// Ruling out the places at which a plan with no root could start.
     Rooting = "rooting",
-    /// Keeping only the edges of the full components that an optimal tree may have.
-    Components = "components",
     /// Adding edges between terminals at the LP's prices, so that few full components are left to choose from.
     VirtualEdges = "virtual-edges",
+    /// Making plain terminals of the sites that surely pay.
+    Serving = "serving",
+    /// Dividing the listing and the virtual edges by place, among threads and peers.
+    Tiles = "tiles",
 }
 
 /// How much evidence comes with an answer.
@@ -186,6 +186,8 @@ impl FromStr for Technique {
         let name = match name {
             "restarts" => "challenger",
             "exploring" => "rounding",
+            "extension-bounds" => "components",
+            "sides" => "clusters",
             name => name,
         };
         let known = Self::ALL.iter().copied().find(|technique| technique.name() == name);
@@ -210,7 +212,11 @@ mod tests {
             let off: Vec<_> = Technique::ALL.iter().filter(|&&other| !settings.uses(other)).collect();
             assert_eq!(off, [&technique]);
         }
-        assert!(Settings::default().without_named(&["restarts", "exploring"]).is_ok());
+        assert!(
+            Settings::default()
+                .without_named(&["restarts", "exploring", "sides", "extension-bounds"])
+                .is_ok()
+        );
         assert!(Settings::default().without_named(&["magic"]).is_err());
     }
 }

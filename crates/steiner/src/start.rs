@@ -97,31 +97,7 @@ fn in_order([a, b]: [Vertex; 2]) -> [Vertex; 2] {
 #[cfg(test)]
 mod tests {
     use crate::{Instance, Settings, Technique};
-    use search::{Context, Cost, Instance as _, Presolved, Solution};
-    use std::sync::Arc;
-
-    /// It asks for a stop at once.
-    struct Held(Option<Arc<Solution>>);
-
-    impl Context for Held {
-        fn cutoff(&self) -> Cost {
-            self.0.as_ref().map_or(Cost::MAX, |held| held.cost)
-        }
-
-        fn best(&self) -> Option<Arc<Solution>> {
-            self.0.clone()
-        }
-
-        fn offer(&mut self, solution: Solution) {
-            self.0 = self.0.take().filter(|held| held.cost <= solution.cost).or(Some(solution.into()));
-        }
-
-        fn raise_bound(&mut self, _: Cost) {}
-
-        fn interrupted(&self) -> bool {
-            true
-        }
-    }
+    use search::{Cheapest, Instance as _, Presolved};
 
     #[test]
     fn the_search_begins_with_the_start_for_its_cutoff() {
@@ -130,7 +106,8 @@ mod tests {
         for (start, cutoff) in [("", 10), ("SECTION Start\nE 1 4\nE 2 4\nE 3 4\nEND\n", 9)] {
             let settings = Settings::default().without([Technique::Presolve]);
             let instance = Instance::parse([start, file].concat().as_bytes(), settings).unwrap();
-            let Ok(Presolved::Plan(plan)) = instance.presolve(1, 0, &mut Held(None)) else { panic!() };
+            let stopped = &mut Cheapest { is_interrupted: true, ..Cheapest::default() };
+            let Ok(Presolved::Plan(plan)) = instance.presolve(1, 0, stopped) else { panic!() };
             assert_eq!(instance.open(&plan).unwrap().parts()[0].first_solution().cost, cutoff);
         }
     }

@@ -7,14 +7,22 @@ use std::time::Duration;
 
 use search::Cost;
 
-// ---- work and threads
+// ---- work, memory and threads
 
+/// The work of reading an entry of a list, of looking one up, and of visiting one by way of a queue.
+pub(crate) const WORK_PER_READ: u64 = 4;
+pub(crate) const WORK_PER_LOOKUP: u64 = 25;
+pub(crate) const WORK_PER_VISIT: u64 = 100;
+/// Presolve pauses after about this much work, half a second. No turn is longer, and no draft has less behind it.
+pub(crate) const SLICE_WORK: u64 = 150_000_000;
+/// A dynamic program or a listing gives up before it takes more memory than this.
+pub(crate) const METHOD_MOST_BYTES: usize = 1 << 30;
+/// So many small items, such as vertices, outweigh handing them to a thread or looking for a stop.
+pub(crate) const ITEMS_PER_TASK: usize = 128;
 /// How much work passes between two looks at the interruption flag.
 pub(crate) const WORK_PER_POLL: u64 = 1 << 19;
 /// How often a thread that waits for a pool looks for an interruption.
 pub(crate) const POOL_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A graph has work for one more thread for each so many vertices.
-pub(crate) const VERTICES_PER_THREAD: usize = 128;
 /// The rounds that threads make in lockstep between two looks for an interruption.
 pub(crate) const LOCKSTEP_ROUNDS_PER_POLL: usize = 8;
 /// A thread that waits for another spins and then yields this often. By then the other has lost its core, so it naps.
@@ -24,9 +32,7 @@ pub(crate) const BACKOFF_NAP: Duration = Duration::from_micros(100);
 
 // ---- presolve: drafts and plans
 
-/// The least work behind a draft: about half a second.
-pub(crate) const LEAST_DRAFT_WORK: u64 = 150_000_000;
-/// And for each of its bytes, since every peer gets a copy.
+/// The work behind a draft for each of its bytes, since every peer gets a copy.
 pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 /// A guess at the size of the first.
 pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
@@ -36,45 +42,32 @@ pub(crate) const DRAFT_SHRINKING: usize = 16;
 pub(crate) const WORK_BETWEEN_SAVED_ROOTS: f64 = 2e9;
 /// An LP that has taken less is not saved.
 pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
-/// A whole solution takes some passes over the instance. With this much work between two, for each of its edges,
-/// they take a few percent.
-pub(crate) const WORK_BETWEEN_WHOLE_SOLUTIONS: u64 = 2_000;
 /// A new plan must be smaller, or have a stronger bound's gap, by this factor at least, so that a job changes plans only a few times.
 pub(crate) const CHALLENGER_SHRINKING: f64 = 0.75;
 /// Each part costs every peer a ledger.
 pub(crate) const MOST_PARTS: usize = 256;
 
+// ---- the scheduler: its rules
+
+/// Whatever has not yet paid gets one part in this many of the work: a bound that trails, a look for cuts or for a
+/// separator, a heuristic, a check that only shows a bound. One that gave up waits until the rest have done as much more.
+pub(crate) const UNPAID_RATIO: u64 = 32;
+/// A rival must look this many times cheaper, since measures are noisy and a change loses work.
+pub(crate) const SWITCH_MARGIN: u64 = 2;
+
 // ---- the scheduler: guesses, which decide only what is tried first
 
-/// For each reduction, its work for each edge and the share of the edges that it removes.
-pub(crate) const GUESS_CHEAP: (f64, f64) = (300.0, 0.5);
-/// It costs next to nothing where there is no hub, and where there is one it gives the first bound.
-pub(crate) const GUESS_PRIZES: (f64, f64) = (250.0, 0.5);
-pub(crate) const GUESS_DOMINANCE: (f64, f64) = (1_500.0, 0.05);
-/// The listing counts each vertex as so many edges.
-pub(crate) const GUESS_COMPONENTS: (f64, f64) = (600.0, 0.25);
-pub(crate) const LISTING_EDGES_PER_VERTEX: usize = 10;
-pub(crate) const GUESS_LIGHT: (f64, f64) = (1_500.0, 0.1);
-pub(crate) const GUESS_SHALLOW: (f64, f64) = (5_000.0, 0.1);
-pub(crate) const GUESS_DEEP: (f64, f64) = (15_000.0, 0.1);
-pub(crate) const GUESS_SMALL_SIDES: (f64, f64) = (15_500.0, 0.1);
+/// The work for each edge on the lowest rung of [`crate::ladder`], and the factor from one rung to the next.
+pub(crate) const LADDER_FOOT: f64 = 9_000.0;
+pub(crate) const LADDER_RATIO: f64 = 1.65;
 /// For each edge, the work of the program over subsets: a constant, and so much for each cube of the terminals.
 pub(crate) const GUESS_SUBSETS: [f64; 2] = [2_000.0, 0.3];
-pub(crate) const GUESS_TREEWIDTH: f64 = 70_000.0;
-/// The work of the virtual edges' listings for each edge, and that of their LP and solvers for each terminal.
-pub(crate) const GUESS_VIRTUAL_EDGES: [f64; 2] = [12_000.0, 700_000.0];
-/// A listing leaves several edges for each terminal, so it can shrink only a graph that has at least this many.
-pub(crate) const VIRTUAL_LEAST_EDGES_PER_TERMINAL: usize = 10;
-/// Each case costs a root of its own, so regions wait until the roots have failed.
-pub(crate) const GUESS_REGIONS: f64 = 300_000.0;
-/// For each edge, the work of a bound's root. The cover's is also for each vertex that a terminal has.
-pub(crate) const GUESS_COVER: f64 = 4_000.0;
-pub(crate) const GUESS_STARS: f64 = 10_000.0;
-pub(crate) const GUESS_CUTS: f64 = 60_000.0;
+/// For each terminal, the work of the virtual edges' LP and solvers.
+pub(crate) const GUESS_VIRTUAL_PER_TERMINAL: f64 = 1e6;
+/// They wait for this much more, since the cut LP is quick on a small graph, and slows faster as it grows.
+pub(crate) const GUESS_VIRTUAL_START: f64 = 4e8;
 /// However many rim points there are, each round passes over all the edges a few times.
 pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
-/// Dual ascent's is far less, but it is the weakest, and so is tried last.
-pub(crate) const GUESS_ASCENT: f64 = 10_000_000.0;
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
 pub(crate) const GUESS_FLOW: [f64; 3] = [1_000.0, 48.0, 16.0];
 /// The parents' root is quick, but their bound nears the flow's only with this many edges for each vertex.
@@ -86,9 +79,6 @@ pub(crate) const GUESS_PARENTS_DENSITY: f64 = 10.0;
 pub(crate) const REDUCTION_GRACE: f64 = 0.5;
 /// What any step costs, however small the piece.
 pub(crate) const PRESOLVE_STEP_WORK: u64 = 20_000;
-/// A pass at the next scale takes about this many times the work, and may find this share where the last found none.
-pub(crate) const NEXT_SCALE_WORK: f64 = 6.0;
-pub(crate) const NEXT_SCALE_LEAST_HOPE: f64 = 0.02;
 /// The rate that is hoped for on a piece that has changed altogether.
 pub(crate) const FRESH_REDUCTION_RATE: f64 = 0.1;
 /// A cluster is tried if the next terminal is this fraction of its level further away. Each try reads all its edges,
@@ -100,113 +90,76 @@ pub(crate) const PASS_WORK_PER_EDGE: u64 = 150;
 // ---- presolve: the reductions
 
 /// A terminal with more edges than this is a hub. Every change beside it brings it up again, and a look at all of
-/// its edges each time would take quadratic time. So hubs share an allowance, of so many looks for each edge.
+/// its edges each time would take quadratic time. So hubs share an allowance, of as many looks for each edge.
 pub(crate) const HUB_DEGREE: usize = 256;
-pub(crate) const HUB_LOOKS_PER_EDGE: usize = 256;
-/// In a dense graph each of a terminal's many searches sees every edge. So a terminal is given up after this many passes
-/// over the graph, and the rest are once this many terminals have been.
-pub(crate) const LEAF_TEST_MOST_PASSES: u64 = 8;
-/// The work of setting up the dominance tests, which count only their comparisons.
-pub(crate) const DOMINANCE_WORK_PER_EDGE: u64 = 400;
+/// The searches that show no leaf may take so many passes over the graph in all.
+pub(crate) const LEAF_TEST_MOST_PASSES: u64 = 3;
+/// Leaves are sought and checked as a file is read, which nothing stops. So each must take well under a second.
+pub(crate) const LEAF_TEST_MOST_WORK: u64 = 200_000_000;
 /// The terminals that each vertex knows. Each one more sharpens the bottleneck distances, and slows every look-up.
 pub(crate) const NEAREST_TERMINALS: usize = 3;
 /// In a dense graph, a search stops following edges after this many for each vertex that it may list.
 pub(crate) const NEIGHBOURHOOD_EDGES_PER_ENTRY: usize = 20;
-/// What a thread takes at a time: enough to outweigh the handing out.
-pub(crate) const NEIGHBOURHOODS_PER_TASK: usize = 32;
-pub(crate) const BOTTLENECK_EDGES_PER_TASK: usize = 1024;
-pub(crate) const COMPACTED_VERTICES_PER_TASK: usize = 2048;
 /// The roots that one pass ascends from. They are drawn at random, so the next pass tries others.
 pub(crate) const ASCENT_ROOTS_PER_PASS: usize = 2;
-/// A side gets this many times its share of the waiting method's forecast.
-pub(crate) const SIDE_ALLOWANCE: f64 = 4.0;
-/// What sides save of that forecast counts this many times, since it would be lost, and a root's forecast is low.
-pub(crate) const SIDE_EAGERNESS: f64 = 8.0;
 
 // ---- presolve: extended reductions
 
-/// A vertex with more edges is not replaced by edges between its neighbours: it has too many sets of them to rule out.
-pub(crate) const MOST_REPLACED_DEGREE: usize = 8;
-/// So few items are not worth sharing among threads.
-pub(crate) const EXTENSION_FEWEST_SHARED: usize = 128;
+/// The most edges of a vertex that is replaced, or arms of a subtree that are joined anew. All their pairs or sets are tried.
+pub(crate) const MOST_ARMS: usize = 8;
 /// The most vertices of a subtree, so that its tables have a fixed size and a set of its edges fits in a word.
 pub(crate) const MOST_SUBTREE_SIZE: usize = 16;
-/// The most arms of a subtree that are joined anew, since every pair of them takes a distance.
-pub(crate) const MOST_REJOINED_ARMS: usize = 8;
 /// A leaf with more edges than this is not looked at.
 pub(crate) const EXTENSION_MOST_DEGREE: usize = 48;
 /// The most subtrees that one question may look at.
 pub(crate) const EXTENSION_MOST_SUBTREES: u32 = 3_000;
 /// The bits of an index into the table of recent distances, which is to stay in the cache.
 pub(crate) const DISTANCE_MEMO_BITS: u32 = 12;
-/// Verdicts are applied once any thread has passed this many items.
-pub(crate) const EXTENSION_ITEMS_PER_ROUND: usize = 128;
-/// For every so many tests in a row that fail, one more item is skipped between two that are tried.
-pub(crate) const EXTENSION_FAILURES_PER_SKIP: usize = 200;
-pub(crate) const EXTENSION_MOST_SKIPPED: usize = 15;
 
 // ---- listing full components
 
-/// The sets that a thread takes at a time.
-pub(crate) const LISTING_SETS_PER_TASK: usize = 128;
-/// The work of settling a label, and of trying each edge from there.
-pub(crate) const LISTING_WORK_PER_LABEL: u64 = 80;
-pub(crate) const LISTING_WORK_PER_NEIGHBOUR: u64 = 8;
-/// The work for each label of a set's halves.
-pub(crate) const LISTING_WORK_PER_HALF_LABEL: u64 = 8;
-/// The work of comparing two labels at a vertex, of the first such comparison for two sets, and of filing a split.
-pub(crate) const LISTING_WORK_PER_MEETING: u64 = 3;
-pub(crate) const LISTING_WORK_PER_PARTNER: u64 = 20;
+/// The work of filing a split.
 pub(crate) const LISTING_WORK_PER_SPLIT: u64 = 300;
-/// A vertex is within a bottleneck of two or three terminals. Where terminals carry tolls, it is of dozens.
-pub(crate) const LISTING_MOST_PATHS_PER_VERTEX: f64 = 5.0;
-/// Before a size has its labels, each split counts as so many. On a map it has ten times that, and at a hub hardly any.
-pub(crate) const LISTING_LEAST_LABELS_PER_SPLIT: usize = 3;
-/// A listing that ends has up to this much more labels of size 2 than of size 1. Roads have twice as many.
-pub(crate) const LISTING_FIRST_GROWTH: f64 = 0.6;
-/// What is left of that for each further size.
-pub(crate) const LISTING_GROWTH_DECAY: f64 = 0.35;
-/// The most work of a listing, in searches for shortest paths. It bounds its memory too.
-pub(crate) const LISTING_MOST_PASSES: u64 = 100;
+/// No size of subtree may have so many times more labels than those before it. On a map a vertex is within a bottleneck of
+/// two or three terminals, and each size has up to four times as many. With tolls or hubs it is dozens.
+pub(crate) const LISTING_MOST_RISE: f64 = 5.0;
+/// A listing's growth is carried forward over so many sizes.
+pub(crate) const LISTING_SIZES_AHEAD: i32 = 4;
+
+// ---- tiles
+
+/// A home has at least so many terminals and edges. Its window reaches five or six terminals beyond it.
+pub(crate) const TILE_LEAST_SIZE: (usize, usize) = (250, 10_000);
+/// The rings of cells around a home that its advice looks at, and how many times its own cells that may be.
+pub(crate) const TILE_ADVICE_RINGS: u32 = 3;
+pub(crate) const TILE_MOST_WIDENING: usize = 4;
+/// The rings that a window gets beyond what it is known to need. One that is too narrow costs a round.
+pub(crate) const TILE_SPARE_RINGS: u32 = 2;
 
 // ---- virtual edges
 
 /// The LP gets the components whose subtrees have up to so many terminals. Their union holds most larger ones too.
 pub(crate) const VIRTUAL_SAMPLE_SIZE: usize = 3;
-/// Each size may have this many times the labels of the one before. Roads and grids have about 2, and where there
-/// are 3 or more the extended reductions do better.
-pub(crate) const VIRTUAL_MOST_GROWTH: f64 = 2.6;
-/// The LP is ended once its value is known to within this share, which is well below the first margin.
+/// The LP is ended once its value is known to within this share, which is below the first margin.
 pub(crate) const VIRTUAL_LP_ERROR: f64 = 2e-4;
 pub(crate) const VIRTUAL_LP_MOST_ROUNDS: u32 = 30;
 /// What a virtual edge costs beyond its price at first, as a share of the mean price.
-pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.003;
+pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.0005;
 /// The margin of one that an optimum has used is doubled, and gains this.
 pub(crate) const VIRTUAL_LEAST_RAISE: f64 = 0.05;
-/// The most work of one of its listings, in searches for shortest paths: at first, and once one has ended.
-pub(crate) const VIRTUAL_MOST_PASSES: [u64; 2] = [300, 1200];
+/// After a raise, prices are first tried within so many edges of the places where the tree has to change.
+pub(crate) const VIRTUAL_TRIAL_RADIUS: usize = 14;
 
 // ---- the scheduler: the race between methods
 
 /// A turn is this share of the forecast.
 pub(crate) const TURN_SHARE: f64 = 0.125;
-/// But presolve can pause only between turns.
-pub(crate) const LONGEST_TURN: f64 = 2e8;
-/// The forecast of a search that does not lead counts this many times, at its root and below.
-pub(crate) const TRAILING_AT_ROOT: f64 = 32.0;
-pub(crate) const TRAILING_BELOW_ROOT: f64 = 2.0;
-/// The same for one that has not begun.
+/// Once a search leads, the guess of a prover that has not begun counts this many times.
 pub(crate) const TRAILING_UNBEGUN: f64 = 4.0;
 /// A dynamic program has taken up to 100 MB by the time that it has done this much work.
 pub(crate) const HEAVY_PROGRAM_WORK: u64 = 400_000_000;
 /// For each edge, about the least work in which a node can have the bound of a dual ascent.
 pub(crate) const ASCENT_WORK_PER_EDGE: f64 = 2_000.0;
-/// For each edge, what even a method that gave up at once is remembered to have done.
-pub(crate) const LEAST_TRY_PER_EDGE: u64 = 2_000;
-/// A method that gave up is remembered as needing this many times the work that it did.
-pub(crate) const GAVE_UP_FACTOR: f64 = 1000.0;
-/// The shallow reductions nearly always repay their work, so a search starts after them.
-pub(crate) const SEARCH_WAIT_PER_EDGE: f64 = 50_000.0;
 /// A root that is not finished is expected to take this many times its work so far.
 pub(crate) const UNFINISHED_ROOT_FACTOR: f64 = 2.0;
 /// An estimate is believed up to this many times the work behind it, so that the other methods get no more.
@@ -220,20 +173,12 @@ pub(crate) const LONG_SEARCH_FACTOR: f64 = 8.0;
 
 /// The roots from which dual ascent is tried, since its bound varies with the root.
 pub(crate) const ASCENT_ROOTS_TRIED: usize = 4;
-/// The table over all sets of terminals has at most this many costs: half a gigabyte.
-pub(crate) const ALL_SUBSETS_MOST_ENTRIES: f64 = (1u64 << 26) as f64;
-/// With their sets, these take under a gigabyte.
-pub(crate) const MOST_SUBSET_LABELS: usize = 16 << 20;
 /// With several threads, each takes about this many sets between two meetings.
 pub(crate) const SUBSETS_PER_THREAD: usize = 32;
 /// What a set takes, in labels.
 pub(crate) const LABELS_PER_SUBSET: usize = 6;
 /// Looking for a separator takes a pass over the graph, so a set must cover one in this many vertices.
 pub(crate) const SUBSET_SEPARATOR_SHARE: usize = 20;
-/// What is remembered takes at most this many bytes.
-pub(crate) const TREEWIDTH_MOST_BYTES: usize = 512 << 20;
-/// Equal eliminations are free, so the weights are believed only up to this many times the work so far.
-pub(crate) const TREEWIDTH_BELIEVED_FACTOR: f64 = 64.0;
 /// The sweeps that the search for a short border follows at once.
 pub(crate) const BORDER_BEAM: usize = 16;
 /// A border counts as if it stayed for so many steps, since a longer one tends to stay longer.
@@ -254,39 +199,17 @@ pub(crate) const SEPARATOR_MOST_TRIES: usize = 64;
 pub(crate) const SEPARATOR_FIRST_GUESS: f64 = 1e10;
 /// But no more than doubles with every 20 edges, which is what random covers do.
 pub(crate) const SEPARATOR_MOST_GROWTH: f64 = std::f64::consts::LN_2 / 20.0;
-/// It must gain this factor then, since the search that it competes with could be shared.
-pub(crate) const SEPARATOR_LEAST_GAIN: f64 = 30.0;
-/// Halves must look this many times cheaper, since the region's table is lost.
-pub(crate) const HALVING_MARGIN: f64 = 2.0;
 /// A cut is also kept if the next of its size lies beyond one part in this many of the graph, as in a ring of districts.
 pub(crate) const SEPARATOR_LEAP: usize = 16;
-/// The share of a region's work that goes into looking for cuts.
-pub(crate) const SEPARATOR_LOOKING_SHARE: f64 = 0.02;
 /// For each crossing, the work of taking in a search's result.
 pub(crate) const WORK_PER_CROSSING: f64 = 1_000.0;
-/// What a region takes if it proves easy.
-pub(crate) const EASY_REGION_WORK_PER_EDGE: f64 = 30_000.0;
-/// The work of a join, for each pair of entries.
-pub(crate) const JOIN_WORK_PER_PAIR: u64 = 40;
 /// A case is tried on this many of the latest samples.
 pub(crate) const CASE_SAMPLES_TRIED: usize = 4;
-/// The work of looking up the bound that a region's other cases imply for one.
-pub(crate) const IMPLIED_BOUND_WORK: u64 = 120;
-/// The way out of a core costs over this many times as much as any edge that holds it together.
-pub(crate) const OUTSKIRTS_LEAST_STEP: u64 = 2;
-/// A ball that shows no side rules out as centres the nearest of its vertices, one in this many.
-pub(crate) const SIDE_CENTRES_SKIPPED: usize = 16;
 
 // ---- the search: choosing its bound
 
 /// The leading bound's work grows this many times from one round of trials to the next.
 pub(crate) const TRIAL_GROWTH: u64 = 4;
-/// A round's subtree takes one part in this many of the leader's work so far.
-pub(crate) const TRIAL_SAMPLE: u64 = 16;
-/// A challenger must be this many times faster there, since one subtree is a noisy measure.
-pub(crate) const TRIAL_MARGIN: u64 = 2;
-/// A bound is tried once the guess at its root is within this many allowances. An unfinished root is kept, so that is cheap.
-pub(crate) const TRIAL_ROOT_GUESSES: f64 = 16.0;
 /// While a round lasts, it gets this many times the leader's work.
 pub(crate) const TRIAL_PACE: u64 = 8;
 /// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
@@ -294,26 +217,22 @@ pub(crate) const TRIAL_FEWEST_NODES: u64 = 5;
 /// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many
 /// times the nodes so far.
 pub(crate) const NEAREST_END_BY_LEVELS: f64 = 32.0;
-/// About how many bytes the ancestors' states of a relaxation may take.
+/// The most rounds of a bound at a node that cannot start from its parent.
+pub(crate) const MOST_WARMING_ROUNDS: usize = 100;
+/// About how many bytes the ancestors' states may take in one thread's search.
 pub(crate) const ANCESTOR_STATE_BYTES: usize = 64 << 20;
+/// The LP of a cover or of the parents is as good as whole if its shares are this far from 0 and 1, all together.
+pub(crate) const WHOLE_DISTANCE: f32 = 0.5;
 
 // ---- dual ascent
 
 /// A turn stops scanning its frontier, and keeps a heap, once the scans have cost this much for each arc.
 pub(crate) const ASCENT_SCANS_PER_ARC: usize = 24;
-/// A turn may visit every edge, so large graphs look at `stop` more often than this.
-pub(crate) const ASCENT_MOST_TURNS_PER_POLL: usize = 64;
-pub(crate) const ASCENT_EDGES_PER_POLL: usize = 1 << 20;
-/// A round of heuristics runs whenever a thread's count of nodes is this times a square: 0, 100, 400 and so on.
-pub(crate) const ASCENT_HEURISTICS_GAP: u64 = 100;
-/// The most edges that the graphs on the path may have in all, at about 50 bytes each.
-pub(crate) const ASCENT_MOST_KEPT_EDGES: usize = 4 << 20;
 
 // ---- what the flow and star bounds share
 
-/// The rounds that a node gets at most, once it is warm, and the most that warming may take.
+/// The rounds that a node gets at most, once it is warm.
 pub(crate) const RELAXED_MOST_ROUNDS: usize = 30;
-pub(crate) const RELAXED_MOST_WARMING_ROUNDS: usize = 100;
 /// The penalty that finds the relaxation's value fastest, as a share of the cost of a tree's mean edge.
 pub(crate) const HOT_PENALTY: f32 = 0.4;
 /// While a node looks closed, each round multiplies the penalty by the first, down to the second times the hot one.
@@ -374,13 +293,8 @@ pub(crate) const PARENTS_STEP_GROWTH: f32 = 1.55;
 /// A price is damped as if this many more shares moved with it than do, since more may start to.
 pub(crate) const PARENTS_PRICE_DAMPING: f32 = 3.0;
 pub(crate) const PARENTS_BONUS_DAMPING: f32 = 8.0;
-/// A node without a parent's prices is run until it gains less than this share of a typical price, or this often.
+/// A node without a parent's prices is run until it gains less than this share of a typical price.
 pub(crate) const PARENTS_CALM_GAIN: f32 = 0.005;
-pub(crate) const PARENTS_MOST_WARMING_RUNS: usize = 40;
-/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
-pub(crate) const PARENTS_WHOLE_DISTANCE: f32 = 0.5;
-/// The search does this many times the work of the ascents that fail.
-pub(crate) const PARENTS_ASCENT_PATIENCE: u64 = 16;
 
 // ---- the cover bound
 
@@ -420,14 +334,8 @@ pub(crate) const MOST_LOOSE_SETS: usize = 64;
 pub(crate) const COVER_WARMING_RUNS: usize = 6;
 /// A subtree is taken to shrink by e to this power when its bound gains one typical price.
 pub(crate) const COVER_SUBTREE_SHRINKAGE: f32 = 2.5;
-/// The LP's solution is as good as whole if its shares are this far from 0 and 1, all together.
-pub(crate) const COVER_WHOLE_DISTANCE: f32 = 0.5;
 /// Cuts are looked for between the vertices that have more than each of these shares.
 pub(crate) const COVER_CUT_SUPPORTS: [f32; 4] = [0.05, 0.25, 0.5, 0.75];
-/// Unless the LP's solution is whole, the search does this many times the work of looking for cuts.
-pub(crate) const COVER_CUT_PATIENCE: u64 = 16;
-/// New rows cost the ancestors their states, so it also waits for its work to grow by one part in this many.
-pub(crate) const COVER_CUT_WORK_GROWTH: u64 = 32;
 
 // ---- the cut LP: rounds and branching
 
@@ -494,8 +402,9 @@ pub(crate) const DUAL_SHARE_BIAS: f64 = 0.6;
 pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
 /// So many times that, if there are no first duals to go by.
 pub(crate) const COLD_TYPICAL_DUAL: f64 = 10.0;
-/// A shard has rows of at least this size in all, so that an iteration takes far longer than a meeting of threads.
-pub(crate) const LEAST_SHARD_SIZE: usize = 12000;
+/// A shard has rows of at least the first size in all, so that an iteration takes far longer than a meeting of threads.
+/// Up to the second, the vectors that it looks things up in stay in a core's own cache.
+pub(crate) const SHARD_SIZES: [usize; 2] = [12_000, 100_000];
 /// What it costs, in entries, to write a row as a difference from another.
 pub(crate) const ROW_LINK_COST: usize = 3;
 /// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
@@ -516,18 +425,19 @@ pub(crate) const CREEP_REACH: f64 = 0.2;
 pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
 /// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
 pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
-/// The last two again, for the walk that goes from each sink to the next.
+/// The most cuts again, for the walk that goes from each sink to the next.
 pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
-pub(crate) const TOUR_MOST_STRETCHES: usize = 512;
+/// After so many relabels for each junction that its last search reached, its flow searches again.
+pub(crate) const TOUR_RELABELS_PER_JUNCTION: f64 = 0.3;
+/// A vertex has its feeds from the start if at most so many arcs enter it.
+pub(crate) const PLAIN_JUNCTION_MOST_WAYS: usize = 6;
 /// A group with no row gets one if it falls short by this many times what the others do, within these limits.
-pub(crate) const SPARE_MARGIN: f64 = 3.0;
+pub(crate) const SPARE_MARGIN: f64 = 0.5;
 pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];
-/// While the others fall short by more than this, only a share of those are tested.
-pub(crate) const SPARE_TESTS_SHORTFALL: f64 = 0.05;
-/// A test then gives up after so many junctions. It looks further as the others come to fall short by less.
-pub(crate) const SPARE_JUNCTIONS_PER_INLET: f64 = 10.0;
+/// Its test gives up after so many junctions, over the share by which it may fall short.
+pub(crate) const SPARE_JUNCTIONS_PER_INLET: f64 = 2.0;
 /// The most groups along one chain that get their first row in one round.
-pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 3;
+pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 6;
 
 // ---- the cut LP: zero-half cuts
 
@@ -565,19 +475,15 @@ pub(crate) const PARITY_MOST_USES: usize = 3;
 pub(crate) const FIRST_TREE_MOST_ROUNDS: usize = 3;
 /// Where terminals lie close together, the reductions finish in about the time of a few rounds.
 pub(crate) const FIRST_TREE_EDGES_PER_TERMINAL: usize = 12;
-/// A round that gains less than this share of the cost is the last.
-pub(crate) const FIRST_TREE_LEAST_GAIN: f64 = 0.001;
 /// The work of removing a key vertex grows with the square of the pieces, and a hub of more is hardly ever needless.
 pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
-/// The key vertices that are tried between two looks at `stop`.
-pub(crate) const KEY_VERTICES_PER_POLL: usize = 256;
 
 // ---- finding trees: beside a search
 
 /// After a find, a heuristic goes on until it has done this many times the work that the find took.
 pub(crate) const HEURISTIC_PATIENCE: f64 = 1.5;
-/// The least and the most that it does beside a proof, as shares of the proof's work.
-pub(crate) const HEURISTIC_SHARES: [f64; 2] = [0.04, 0.3];
+/// The most that it does beside a proof, as a share of the proof's work.
+pub(crate) const HEURISTIC_MOST_SHARE: f64 = 0.3;
 /// Before the proof has begun, its finds earn it at most this many times its first work again.
 pub(crate) const HEURISTIC_HEAD_START: f64 = 3.0;
 /// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
@@ -588,9 +494,8 @@ pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
 pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
 /// A search of it that the LP must wait for gets this share of that work.
 pub(crate) const SUPPORT_SHARE: f64 = 0.3;
-/// A dive begins once the cuts fall short by less than this, if the best tree is this much above the LP.
+/// A dive begins once the cuts fall short by less than this.
 pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
-pub(crate) const DIVE_LEAST_GAP: f64 = 0.003;
 pub(crate) const DIVE_MOST_STEPS: usize = 30;
 /// A fork is in doubt if so much of a tree enters it. It is taken from this much on, or if none has far more.
 pub(crate) const DIVE_DOUBTS: std::ops::Range<f64> = 0.1..0.97;
@@ -599,8 +504,6 @@ pub(crate) const DIVE_LEAST_INFLOW: f64 = 0.45;
 pub(crate) const DIVE_FORKS_PER_PLACE: f64 = 200.0;
 /// Shortest paths follow the LP once it has done this many times their work.
 pub(crate) const LP_WORK_PER_ROUNDING: u64 = 8;
-/// These count no work themselves, so they are charged for each edge.
-pub(crate) const SHORTEST_PATHS_WORK_PER_EDGE: u64 = 100;
 pub(crate) const LOCAL_SEARCH_WORK_PER_EDGE: u64 = 600;
 
 // ---- finding trees: the weighting search
@@ -613,8 +516,6 @@ pub(crate) const WEIGHTING_FEE_FALL: f64 = 0.97;
 pub(crate) const WEIGHTING_TENURE: u64 = 3;
 /// The most ways to join a stray tree that are compared.
 pub(crate) const WEIGHTING_CANDIDATES: usize = 16;
-/// One of the forest's steps, in units of work.
-pub(crate) const WEIGHTING_STEP_WORK: u64 = 4;
 /// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
 pub(crate) const WEIGHTING_TRIAL_WORK: f64 = 12_000.0;
 /// A shorter turn would do little but fill the cache.
@@ -630,17 +531,12 @@ pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
 pub(crate) const NUMBERS_PER_STEP: usize = 8;
 /// About the work of checking a bound: for each edge, and for each number in its notes.
 pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
-pub(crate) const CHECK_WORK_PER_NUMBER: u64 = 20;
 /// The checker follows each sink's potential along every arc of the chains that the LP passes over.
 pub(crate) const CHAINS_CHECK_WORK_PER_EDGE: u64 = 1_200;
-/// A bound that is only to be shown is checked after so many times that work, so that showing costs a few percent.
-pub(crate) const WORK_PER_CHECKED_BOUND: f64 = 32.0;
 /// Notes are condensed once they hold this many numbers. Tests have small graphs, and must get there too.
 pub(crate) const NUMBERS_BEFORE_CONDENSING: usize = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 23 };
-/// Steps are compressed once they have about this many numbers.
+/// Steps are compressed, and a fragment is cut, at about this many numbers, so that threads can share a check in little memory.
 pub(crate) const NUMBERS_PER_RECORD: usize = 1 << 20;
-/// A fragment is cut once it has this many numbers, so that threads can share its check in little memory.
-pub(crate) const NUMBERS_PER_FRAGMENT: usize = 1 << 21;
 /// Each fragment repeats the duals of its first node's ancestors. It is cut only once it outweighs them so.
 pub(crate) const FRAGMENT_NEW_PER_REPEATED: usize = 8;
 /// A certificate states this many times the work that it took to check, since another checker's may differ.
@@ -648,7 +544,7 @@ pub(crate) const STATED_WORK_MARGIN: u64 = 2;
 
 // ---- prizes
 
-/// A hub's neighbour is taken for a site if its cheapest edge costs so many times what most lines do.
+/// A plain file's terminal may be a site if its cheapest edge costs so many times what most lines do.
 pub(crate) const SITE_LEAST_TOLL: u64 = 4;
 
 /// With fewer sites than this share of the terminals, the graph is as good as plain.
@@ -656,9 +552,6 @@ pub(crate) const HUB_MOST_TERMINALS_PER_SITE: usize = 64;
 
 /// Each step by which an ascent makes a hanging hub's places dearer is so many times the last.
 pub(crate) const HANGING_STEP_GROWTH: u64 = 4;
-
-/// An ascent leaves out the arcs from a terminal that cost so many times what most lines do.
-pub(crate) const HOPELESS_TOLL: u64 = 128;
 
 /// A group's cut takes in no more than this many vertices that it encloses.
 pub(crate) const GROUP_MOST_ENCLOSED: usize = 2048;

@@ -1,16 +1,16 @@
 //! The whole solver, from a file's text to its edges, against brute force.
 
 use gridwise_steiner::{Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
+use std::sync::Arc;
 
 fn agrees(case: &Case, settings: Settings, threads: usize, seed: u64) {
-    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+    let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
     let in_case_units = |cost| case.parse_cost(&instance.format_cost(cost)).unwrap();
-    let found = match local::solve(&instance, &Options { threads, seed, time_limit: None }, |_| true).unwrap()
-    {
+    let found = match local::solve(instance.clone(), &Options { threads, seed, time_limit: None }).unwrap() {
         Outcome::Optimal { best, .. } => {
             let edges = instance.edges_of(&best.bytes).unwrap().into_iter();
             let edges: Vec<_> = edges.map(|(from, to, cost)| (from, to, in_case_units(cost))).collect();

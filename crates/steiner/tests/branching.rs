@@ -12,7 +12,7 @@ use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, Step, Walk, local};
+use search::{Code, Context, Cost, Cursor, Decision, Expansion, Problem, Solution, Step, Walk};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -198,8 +198,8 @@ fn every_optimum_survives_on_its_own_path() {
 
 fn verifies(case: &Case, settings: Settings) {
     let settings = settings.without([Technique::Presolve]).with_assurance(Assurance::Verify);
-    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-    local::solve(&instance, &local::Options::default(), |_| true).unwrap();
+    let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
+    local::solve(instance.clone(), &local::Options::default()).unwrap();
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Clusters of terminals at every scale, which presolve splits off.
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
 use search::{Instance as _, Presolved, Unheeded};
+use std::sync::Arc;
 
 /// Districts of a few vertices with cheap edges, and roads between them that are mostly dearer, and often tie.
 fn districts(seed: u64) -> Case {
@@ -35,8 +36,9 @@ fn only(techniques: &[Technique]) -> Settings {
 #[test]
 fn splitting_them_off_keeps_the_optimum() {
     for (seed, case) in (0..3000).map(|seed| (seed, districts(seed))) {
-        let instance = Instance::parse(case.stp().as_bytes(), only(&[Technique::Clusters])).unwrap();
-        let outcome = local::solve(&instance, &Options { threads: 1, ..Options::default() }, |_| true);
+        let instance =
+            Arc::new(Instance::parse(case.stp().as_bytes(), only(&[Technique::Clusters])).unwrap());
+        let outcome = local::solve(instance.clone(), &Options { threads: 1, ..Options::default() });
         let Ok(Outcome::Optimal { best, .. }) = outcome else { panic!("seed {seed}: {outcome:?}") };
         assert_eq!(Some(best.cost), case.optimum(), "seed {seed}");
     }

@@ -10,12 +10,12 @@ use common::{
     Ends, LIMIT, bounds, cover, grid, hubs_and_towns, hypercube, priced_cover, streets_with_rims, tangle,
 };
 use gridwise_steiner::{Assurance, Settings, Technique};
+use local::Options;
 use oracle::Case;
 use rand::seq::{IndexedRandom, SliceRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
 use search::Cost;
-use search::local::Options;
 use std::ops::Range;
 use std::time::Duration;
 

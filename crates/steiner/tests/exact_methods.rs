@@ -5,10 +5,11 @@ use gridwise_steiner::graph::{Edge, Graph};
 use gridwise_steiner::lp::CutLp;
 use gridwise_steiner::lp::digraph::Digraph;
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
+use std::sync::Arc;
 
 fn only(techniques: &[Technique]) -> Settings {
     Settings::default().without(Technique::ALL.iter().copied().filter(|other| !techniques.contains(other)))
@@ -16,8 +17,8 @@ fn only(techniques: &[Technique]) -> Settings {
 
 /// The optimum, and the nodes that it took after presolve.
 fn solve(case: &Case, settings: Settings, threads: usize) -> (u64, u64) {
-    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-    match local::solve(&instance, &Options { threads, ..Options::default() }, |_| true).unwrap() {
+    let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
+    match local::solve(instance.clone(), &Options { threads, ..Options::default() }).unwrap() {
         Outcome::Optimal { best, nodes } => (best.cost, nodes),
         other => panic!("{other:?}"),
     }

@@ -7,12 +7,12 @@ use common::{Ends, LIMIT, bounds, cover, grid, hubs, hypercube, tangle};
 use gridwise_steiner::graph::{Edge, Graph, TOO_DEAR};
 use gridwise_steiner::heuristic::quick_tree;
 use gridwise_steiner::{Assurance, Settings, Technique};
+use local::Options;
 use oracle::Case;
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg as Random;
 use search::Cost;
-use search::local::Options;
 use std::fmt::Write;
 use std::time::Duration;
 

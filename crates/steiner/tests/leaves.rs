@@ -2,14 +2,13 @@
 
 mod common;
 
-use gridwise_steiner::graph::{Edge, Graph};
-use gridwise_steiner::leaves::Leaves;
+use gridwise_steiner::format::parse;
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::Options;
 use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::Options;
 use search::{Cost, Instance as _, Presolved, Unheeded};
 
 /// Streets, and sites that are joined to the corners near some corner. Their edges cost from about as much as a
@@ -109,9 +108,8 @@ fn the_lp_with_groups_finds_the_optimum() {
     for seed in 0..1500 {
         let case = small_city(seed);
         agrees_with_brute_force(&case, settings, seed);
-        let edges = case.edges.iter().map(|&(from, to, cost)| Edge { ends: [from, to], cost }).collect();
-        let graph = Graph::new(case.vertices, edges, case.terminals.clone());
-        with_leaves += u32::from(Leaves::find(&graph, &|| false).count() > 0);
+        let file = parse(case.stp().as_bytes(), settings.rounding).unwrap();
+        with_leaves += u32::from(file.model.graph.leaves().count() > 0);
     }
     assert!(with_leaves > 750, "{with_leaves}");
 }

@@ -1,11 +1,11 @@
 //! Presolve's techniques, each alone against brute force and mixed against the plain search.
 
 use gridwise_steiner::{Instance, Settings, Technique, WrongAnswer};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
 use search::{Cost, Failure, Instance as _, Plan, Presolved, Presolver, Solution, Unheeded};
 use std::sync::Arc;
 
@@ -18,26 +18,20 @@ const REDUCTIONS: &[Technique] = &[
     Technique::Distances,
     Technique::RootBounds,
     Technique::Components,
-    Technique::Sides,
 ];
 
 /// These only strengthen [`Technique::Distances`].
-const AIDS: &[Technique] = &[
-    Technique::Profits,
-    Technique::Replacement,
-    Technique::ExtensionBounds,
-    Technique::Extension,
-    Technique::TieBreaking,
-];
+const AIDS: &[Technique] =
+    &[Technique::Profits, Technique::Replacement, Technique::Extension, Technique::TieBreaking];
 
-fn solve(text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
+fn solve(text: &str, settings: Settings, seed: u64) -> (Arc<Instance>, Option<Solution>) {
     solve_on(1 + usize::from(seed.is_multiple_of(7)), text, settings, seed)
 }
 
-fn solve_on(threads: usize, text: &str, settings: Settings, seed: u64) -> (Instance, Option<Solution>) {
-    let instance = Instance::parse(text.as_bytes(), settings).unwrap();
+fn solve_on(threads: usize, text: &str, settings: Settings, seed: u64) -> (Arc<Instance>, Option<Solution>) {
+    let instance = Arc::new(Instance::parse(text.as_bytes(), settings).unwrap());
     let options = Options { threads, seed, time_limit: None };
-    match local::solve(&instance, &options, |_| true).unwrap() {
+    match local::solve(instance.clone(), &options).unwrap() {
         Outcome::Optimal { best, .. } => (instance, Some(best)),
         Outcome::Infeasible => (instance, None),
         Outcome::Stopped { .. } => panic!("nothing asked for a stop"),
@@ -156,9 +150,9 @@ fn an_interrupted_presolve_gives_a_plan_that_works() {
 }
 
 /// An instance whose presolve answers with these bytes.
-struct Forger<'a>(&'a Instance, Vec<u8>);
+struct Forger(Arc<Instance>, Vec<u8>);
 
-impl search::Instance for Forger<'_> {
+impl search::Instance for Forger {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
         self.0.cost_of(solution)
     }
@@ -177,13 +171,15 @@ fn a_forged_plan_never_causes_a_panic() {
     let mut random = Pcg64Mcg::seed_from_u64(0);
     let mut searched = 0;
     for seed in 0..200 {
-        let instance = Instance::parse(Case::any(seed).stp().as_bytes(), Settings::default()).unwrap();
+        let instance =
+            Arc::new(Instance::parse(Case::any(seed).stp().as_bytes(), Settings::default()).unwrap());
         let Ok(Presolved::Plan(bytes)) = instance.presolve(1, 0, &mut Unheeded(|| true)) else { continue };
         for _ in 0..20 {
             let mut forged = bytes.clone();
             forged[random.random_range(0..bytes.len())] = random.random_range(0..12);
-            searched +=
-                u32::from(local::solve(&Forger(&instance, forged), &Options::default(), |_| true).is_ok());
+            searched += u32::from(
+                local::solve(Arc::new(Forger(instance.clone(), forged)), &Options::default()).is_ok(),
+            );
         }
     }
     assert!(searched > 500);

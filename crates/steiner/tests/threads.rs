@@ -1,14 +1,15 @@
 //! Graphs that are large enough for the methods to share their work among threads.
 
 use gridwise_steiner::{Assurance, Instance, Settings};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
+use std::sync::Arc;
 
 const BOUNDS: [&str; 5] = ["flow-bound", "parent-bound", "star-bound", "cover-bound", "dual-ascent"];
-const OTHERS: [&str; 6] = ["distances", "root-bounds", "sides", "regions", "all-subsets", "treewidth"];
+const OTHERS: [&str; 5] = ["distances", "root-bounds", "regions", "all-subsets", "treewidth"];
 
 fn grid(side: u32, terminals: usize, seed: u64) -> Case {
     let (mut random, vertices) = (Pcg64Mcg::seed_from_u64(seed), side * side);
@@ -22,8 +23,8 @@ fn grid(side: u32, terminals: usize, seed: u64) -> Case {
 /// The checker passes every step.
 fn optimum(case: &Case, without: &[&str], threads: usize) -> u64 {
     let settings = Settings::default().without_named(without).unwrap().with_assurance(Assurance::Verify);
-    let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-    match local::solve(&instance, &Options { threads, ..Options::default() }, |_| true) {
+    let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
+    match local::solve(instance.clone(), &Options { threads, ..Options::default() }) {
         Ok(Outcome::Optimal { best, .. }) => {
             case.check_tree(&instance.edges_of(&best.bytes).unwrap()).unwrap()
         }

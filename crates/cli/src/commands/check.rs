@@ -144,5 +144,14 @@ fn judge(instance: &Instance, claim: &Claim) -> Result<String> {
             "it says optimal, with a lower bound of {bound}"
         );
     }
-    Ok(format!("a tree of {} edges joins every terminal at a cost of {stated}", edges.len()))
+    let count = edges.len();
+    Ok(match instance.forgone(&edges).len() {
+        _ if instance.sites().are_plain() => {
+            format!("a tree of {count} edges joins every terminal at a cost of {stated}")
+        }
+        0 => format!("a plan of {count} edges serves every site at a cost of {stated}"),
+        left => {
+            format!("a plan of {count} edges, with the prizes of the sites left out ({left}), costs {stated}")
+        }
+    })
 }

@@ -3,9 +3,7 @@ use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
 use maps::gis::{Crs, Dataset, Fields, write};
-use maps::import::{Import, Imported, Routes};
-use maps::roads::{RoadImport, Rules};
-use maps::{Budget, DecimalMark, Hints};
+use maps::{Budget, DecimalMark, Hints, Import, Imported, Rules};
 use std::path::{Path, PathBuf};
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
@@ -135,25 +133,7 @@ pub fn run(args: Args) -> Result<Exit> {
     ];
     let inputs: Vec<_> = inputs.into_iter().flatten().map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
-    let name = output.file_stem().unwrap_or_default().to_string_lossy();
-    let crs = args.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
-    let plan = |path: &Path| {
-        Opened::plan(path)?.with_context(|| {
-            format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
-        })
-    };
-    let (existing, avoid) = (args.existing.as_deref().map(plan).transpose()?, open(&args.avoid)?);
-    let common = Common {
-        name: &name,
-        existing: existing.as_ref().map(Opened::dataset),
-        avoid: avoid.as_ref().map(Opened::dataset),
-        hints: Hints { crs, decimal_mark: args.decimal_mark },
-        attribution: args.attribution.as_deref(),
-    };
-    let imported = match roads.roads {
-        Some(_) => roads.import(common)?,
-        None => towns.import(common)?,
-    };
+    let imported = args.import()?;
     output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
@@ -172,53 +152,34 @@ pub fn run(args: Args) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// What both kinds of import take.
-struct Common<'a> {
-    name: &'a str,
-    existing: Option<Dataset<'a>>,
-    avoid: Option<Dataset<'a>>,
-    hints: Hints,
-    attribution: Option<&'a str>,
-}
-
-fn open(path: &Option<PathBuf>) -> Result<Option<Opened>> {
-    path.as_deref().map(Opened::new).transpose()
-}
-
-impl Roads {
-    fn import(&self, Common { name, existing, avoid, hints, attribution }: Common) -> Result<Imported> {
-        let (roads, sites) = open(&self.roads)?.zip(open(&self.sites)?).context("--roads needs --sites")?;
-        let (tariffs, barriers) = (open(&self.tariffs)?, open(&self.barriers)?);
-        let &Self { reach, drops, longest_drop, snap, transit, .. } = self;
-        let import = RoadImport {
-            name,
-            roads: roads.dataset(),
-            sites: sites.dataset(),
-            tariffs: tariffs.as_ref().map(Opened::dataset),
-            existing,
-            avoid,
-            barriers: barriers.as_ref().map(Opened::dataset),
-            rules: Rules { reach, drops, longest_drop, snap, transit },
-            hints,
-            attribution,
+impl Args {
+    fn import(&self) -> Result<Imported> {
+        fn dataset(opened: &Option<Opened>) -> Option<Dataset<'_>> {
+            opened.as_ref().map(Opened::dataset)
+        }
+        let open = |path: &Option<PathBuf>| path.as_deref().map(Opened::new).transpose();
+        let plan = |path: &Path| {
+            Opened::plan(path)?.with_context(|| {
+                format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
+            })
         };
-        Ok(import.run(&Budget::unlimited())?)
-    }
-}
-
-impl Towns {
-    fn import(&self, Common { name, existing, avoid, hints, attribution }: Common) -> Result<Imported> {
-        let (towns, routes) = (open(&self.towns)?.context("--towns is missing")?, open(&self.routes)?);
-        let routes = Routes::new(routes.as_ref().map(Opened::dataset), self.junctions);
+        let crs = self.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
+        let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
         Ok(Import {
-            name,
-            towns: towns.dataset(),
-            routes,
-            price_per_km: self.price_per_km,
-            existing,
-            avoid,
-            hints,
-            attribution,
+            name: &self.output.file_stem().unwrap_or_default().to_string_lossy(),
+            attribution: self.attribution.as_deref(),
+            hints: Hints { crs, decimal_mark: self.decimal_mark },
+            existing: dataset(&self.existing.as_deref().map(plan).transpose()?),
+            avoid: dataset(&open(&self.avoid)?),
+            roads: dataset(&open(&self.roads.roads)?),
+            sites: dataset(&open(&self.roads.sites)?),
+            tariffs: dataset(&open(&self.roads.tariffs)?),
+            barriers: dataset(&open(&self.roads.barriers)?),
+            rules: Rules { reach, drops, longest_drop, snap, transit },
+            towns: dataset(&open(&self.towns.towns)?),
+            routes: dataset(&open(&self.towns.routes)?),
+            junctions: self.towns.junctions,
+            price_per_km: self.towns.price_per_km,
         }
         .run(&Budget::unlimited())?)
     }

@@ -6,19 +6,25 @@ use crate::progress::Line;
 use crate::saves::{Saves, Saving};
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
-use api::{Answer, Assurance, Rounded, Status, TimeLeft};
+use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
+use local::{Options, Run};
 use maps::Atlas;
-use peer::loader::fall_back_on_start;
-use search::local::{Options, Outcome, Progress, Run};
-use search::outlook::Share;
-use search::{ArchiveError, Failure, Solution};
+use peer::answer::{outline, with_edges};
+use peer::loader::{JobSettings, fall_back_on_start};
+use protocol::JobView;
+use search::{ArchiveError, Failure, WORKER_STACK_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
-use steiner::format::Amount;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+/// After a stop, how long the file, a first tree and the workers' last reports may take together. Freeing a large map
+/// takes the rest of a second.
+const PATIENCE: Duration = Duration::from_millis(600);
 
 /// Prove an instance's optimum on this machine
 ///
@@ -75,216 +81,194 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
-/// The run's saves are kept unless `deliver` succeeds.
+/// The run's saves are kept unless `deliver` succeeds. It is not called if the run is stopped before the file is read.
 pub(super) fn prove(
     args: &Args,
     file: &Path,
     start: Option<&Path>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
 ) -> Result<Exit> {
-    let started = Instant::now();
-    let interrupted = catch_interrupts()?;
+    let stop = Stop::new(args.solving.time_limit)?;
     let mut settings = args.solving.settings();
     if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let input = Input::read_with_start(file, settings.solver()?, start)?;
+    let Some(input) = read_unless_stopped(file, start, &settings, &stop)? else {
+        let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
+        let answer = Answer { name, status: stop.status(), seconds, ..Answer::default() };
+        if args.json { show::json(&answer) } else { show::answer(&answer) }?;
+        return Ok(Exit::Unproved);
+    };
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
 
     let hash = blake3::hash(&input.bytes);
-    let (mut saves, mut checkpoint) = Saves::open(&args.saving, file, hash, &settings, started)?;
+    let (mut saves, mut checkpoint) = Saves::open(&args.saving, file, hash, &settings, stop.started)?;
     let draft = args.certificate.as_ref().map(|path| {
         let fragments =
             saves.fragments(path, checkpoint.as_mut()).with_context(|| path.display().to_string())?;
         Draft::new(path, fragments, args.limit.proof_limit)
     });
     let draft = draft.transpose()?;
-    let instance = input.loaded.instance();
-    let mut run = Run::new(&*instance, draft.as_ref().map(|draft| &draft.archive))
-        .within_gap((args.solving.gap.unwrap_or(0.0) * 1e6) as u32);
-    if let Some(checkpoint) = checkpoint {
-        run = run.restore(checkpoint).context("cannot continue the saved run")?;
-    }
+    let options = Options { threads: args.threads.count(), seed: args.seed, time_limit: None };
+    let gap_ppm = args.solving.gap.filter(|&gap| gap > 0.0).map(|gap| (gap * 1e6) as u32);
+    let archive = draft.as_ref().map(|draft| draft.archive.clone());
+    let run = Run::new(input.loaded.instance(), &options, gap_ppm, archive, checkpoint)
+        .context("cannot continue the saved run")?;
 
-    let id = hash.to_hex()[..32].to_owned();
-    let notes = maps::brief_notes(&input.bytes);
-    let least = saves.cheapest.as_ref().and_then(|tree| input.loaded.unrounded_cost(tree));
-    let assurance = input.loaded.assurance(settings.assurance);
-    let mut job = Job { id, input, notes, least, started, saves, assurance, is_done: false };
-    let mut answer =
-        job.solve(args, &run, draft.as_ref(), &interrupted).unwrap_or_else(|failure| job.fail(failure, &run));
-    if fall_back_on_start(&mut answer) {
-        answer.edges = job.input.loaded.edges_of_start();
+    let settings = settings.for_file(&input.loaded, maps::brief_notes(&input.bytes));
+    let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run };
+    let solved = job.solve(args, draft.as_ref(), &mut saves);
+    let mut answer = job.conclude(solved.as_ref().err(), saves.elapsed());
+    if solved.as_ref().is_ok_and(|ending| ending.lacks_certificate) {
+        answer.assurance = Assurance::Verify;
     }
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
-    if job.is_done && answer.status.is_proved() && delivered.is_ok() {
-        job.saves.discard();
+    if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
+        saves.discard();
     } else {
-        job.saves.keep();
+        saves.keep();
     }
     delivered.map(|()| Exit::after(answer.status))
 }
 
-/// A second signal does no more than the first, since `timeout` and shells often send two.
-fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
-    let interrupted = Arc::new(AtomicBool::new(false));
-    signal_hook::flag::register(SIGTERM, interrupted.clone())?;
-    signal_hook::flag::register(SIGINT, interrupted.clone())?;
-    // Once caught, a limit on file sizes is an error of one save, like a full disk.
-    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-    Ok(interrupted)
+/// The time limit and the signals. A second signal does no more than the first, since `timeout` and shells often send two.
+struct Stop {
+    started: Instant,
+    limit: Option<Duration>,
+    interrupted: Arc<AtomicBool>,
+    noticed: OnceCell<Instant>,
+}
+
+impl Stop {
+    fn new(limit: Option<Duration>) -> std::io::Result<Self> {
+        let (started, interrupted) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+        signal_hook::flag::register(SIGTERM, interrupted.clone())?;
+        signal_hook::flag::register(SIGINT, interrupted.clone())?;
+        // Once caught, a limit on file sizes is an error of one save, like a full disk.
+        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+        Ok(Self { started, limit, interrupted, noticed: OnceCell::new() })
+    }
+
+    fn time_left(&self) -> Option<Duration> {
+        self.limit.map(|limit| limit.saturating_sub(self.started.elapsed()))
+    }
+
+    fn is_due(&self) -> bool {
+        self.status() == Status::Cancelled || self.time_left() == Some(Duration::ZERO)
+    }
+
+    /// It begins to run out once a stop is due.
+    fn patience(&self) -> Duration {
+        let overdue = self.is_due().then(|| self.noticed.get_or_init(Instant::now).elapsed());
+        PATIENCE.saturating_sub(overdue.unwrap_or_default())
+    }
+
+    /// Of a run that ends unproved.
+    fn status(&self) -> Status {
+        if self.interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit }
+    }
+}
+
+/// The largest files take seconds.
+fn read_unless_stopped(
+    file: &Path,
+    start: Option<&Path>,
+    settings: &JobSettings,
+    stop: &Stop,
+) -> Result<Option<Input>> {
+    let (file, start, settings) = (file.to_owned(), start.map(Path::to_owned), settings.solver()?);
+    let (sender, read) = channel();
+    let reader = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
+    reader.spawn(move || drop(sender.send(Input::read_with_start(&file, settings, start.as_deref()))))?;
+    loop {
+        match read.recv_timeout(PATIENCE / 20) {
+            Err(RecvTimeoutError::Timeout) if stop.patience().is_zero() => return Ok(None),
+            Err(RecvTimeoutError::Timeout) => {}
+            read => return read.context("the file's reader panicked")?.map(Some),
+        }
+    }
 }
 
 struct Job {
     id: String,
     input: Input,
-    notes: Vec<String>,
-    started: Instant,
-    saves: Saves,
-    /// What the cheapest tree of `saves` costs.
-    least: Option<Amount>,
-    assurance: Assurance,
-    /// Whether continuing could add nothing.
+    settings: JobSettings,
+    stop: Stop,
+    run: Run,
+}
+
+struct Ending {
+    /// Continuing could add nothing.
     is_done: bool,
+    lacks_certificate: bool,
 }
 
 impl Job {
-    fn solve(
-        &mut self,
-        args: &Args,
-        run: &Run,
-        draft: Option<&Draft>,
-        interrupted: &AtomicBool,
-    ) -> Result<Answer, Failure> {
-        let options = Options {
-            threads: args.threads.count(),
-            seed: args.seed,
-            time_limit: args.solving.time_limit.map(|limit| limit.saturating_sub(self.started.elapsed())),
-        };
+    fn solve(&self, args: &Args, draft: Option<&Draft>, saves: &mut Saves) -> Result<Ending, Failure> {
         let line = Line::new(&MultiProgress::new(), &self.input.name);
-        let mut last = Progress::default();
-        let watch = |progress: Progress| {
-            if progress.best != last.best && self.input.loaded.rounded_to().is_some() {
-                run.best_so_far().iter().for_each(|best| self.offer(best));
+        self.run.finish(self.stop.patience(), || {
+            saves.save_if_due(&self.run);
+            match line.is_due().then(|| self.progress(saves.elapsed())) {
+                Some(answer) if args.json_progress => line.update_as_json(&answer),
+                Some(answer) => line.update(show::summary(&answer)),
+                None => {}
             }
-            last = progress;
-            self.saves.save_if_due(run);
-            let mut answer = self.answer(Status::Running, progress);
-            let search = progress.forecast.and_then(|forecast| forecast.seconds_left(progress.nodes));
-            let until_limit = args
-                .solving
-                .time_limit
-                .map(|limit| limit.saturating_sub(self.started.elapsed()).as_secs_f64());
-            answer.time_left = TimeLeft::new(search, until_limit).filter(|_| search.is_some());
-            fall_back_on_start(&mut answer);
-            let shown = self.unrounded(answer.clone());
-            if args.json_progress {
-                line.update_as_json(&shown)
-            } else {
-                line.update(show::summary(&shown))
-            }
-            let is_close =
-                args.solving.gap.zip(answer.gap).is_some_and(|(wanted, gap)| wanted > 0.0 && gap <= wanted);
-            !is_close && !interrupted.load(Ordering::Relaxed)
-        };
-        let (outcome, preamble) = run.finish(&options, watch)?;
+            !self.stop.is_due()
+        })?;
         drop(line);
-        self.is_done = !matches!(outcome, Outcome::Stopped { .. });
-        if let Some(Err(error)) = draft.map(|draft| draft.finish(preamble)) {
-            eprintln!("no certificate: {error:#}");
-            self.assurance = Assurance::Verify;
-            // A proof that is over its limit is not left on the disk.
-            self.is_done &= matches!(error.downcast_ref(), Some(ArchiveError::Full(_)));
+        let preamble = self.run.preamble(&|| !self.stop.is_due())?;
+        let error = draft.and_then(|draft| draft.finish(preamble).err());
+        error.iter().for_each(|error| eprintln!("no certificate: {error:#}"));
+        // A proof that is over its limit is not left on the disk.
+        let is_done = self.outline(&self.run.view()).status.is_proved()
+            && error.as_ref().is_none_or(|error| matches!(error.downcast_ref(), Some(ArchiveError::Full(_))));
+        if !is_done {
+            saves.save(&self.run);
         }
-        if let Outcome::Optimal { best, .. } | Outcome::Stopped { best, .. } = &outcome {
-            self.offer(best);
-        }
-        if !self.is_done {
-            self.saves.save(run);
-        }
-        let stopped = if interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit };
-        self.conclude(outcome, stopped, last)
+        Ok(Ending { is_done, lacks_certificate: error.is_some() })
     }
 
-    /// A tree that is better after rounding may be dearer before it, and what is shown never gets worse (rule 9).
-    fn offer(&mut self, tree: &Solution) {
-        let Some(cost) = self.input.loaded.unrounded_cost(tree) else { return };
-        if self.least.as_ref().is_none_or(|least| cost < *least) {
-            (self.saves.cheapest, self.least) = (Some(tree.clone()), Some(cost));
-        }
+    /// With the time of all the processes that this one continues.
+    fn view(&self, elapsed: Duration) -> JobView {
+        let mut view = JobView { elapsed, ..self.run.view() };
+        view.options.time_limit = view.seconds_left.and(self.stop.time_left()).map(|left| elapsed + left);
+        view
     }
 
-    /// For a line of progress.
-    fn unrounded(&self, answer: Answer) -> Answer {
-        let Some(cost) = &self.least else { return answer };
-        let bound = answer.lower_bound.as_ref().and_then(|bound| Amount::parse(bound.as_str()));
-        Answer {
-            cost: cost.to_string().parse().ok(),
-            gap: bound.map(|bound| cost.share_above(&bound)),
-            ..answer
-        }
+    fn outline(&self, view: &JobView) -> Answer {
+        let (job, name) = (self.id.clone(), self.input.name.clone());
+        Answer { job, name, ended_by: None, ..outline(view, &self.settings) }
     }
 
-    fn conclude(&self, outcome: Outcome, stopped: Status, last: Progress) -> Result<Answer, Failure> {
-        match outcome {
-            Outcome::Optimal { best, nodes } => {
-                let progress =
-                    Progress { best: Some(best.cost), lower_bound: best.cost, nodes, ..Progress::default() };
-                self.with_tree(self.answer(Status::Optimal, progress), &best)
-            }
-            Outcome::Stopped { best, lower_bound, nodes } => {
-                let progress = Progress { best: Some(best.cost), lower_bound, nodes, ..last };
-                self.with_tree(self.answer(stopped, progress), &best)
-            }
-            Outcome::Infeasible => {
-                Ok(Answer { lower_bound: None, ..self.answer(Status::Infeasible, Progress::default()) })
-            }
-        }
+    fn progress(&self, elapsed: Duration) -> Answer {
+        let view = self.view(elapsed);
+        let mut answer = Answer { status: Status::Running, ..self.outline(&view) };
+        // After rounding, only the tree itself says what it costs in the file's own numbers.
+        let rounded =
+            answer.rounded.as_ref().and_then(|_| with_edges(answer.clone(), &view, &self.input.loaded));
+        fall_back_on_start(&mut answer);
+        Answer { edges: None, ..rounded.unwrap_or(answer) }
     }
 
     /// A failure costs the bounds. The best tree is checked against the file by itself, and still stands.
-    fn fail(&self, Failure(failure): Failure, run: &Run) -> Answer {
-        let answer = |best| self.answer(Status::Failed, Progress { best, ..Progress::default() });
-        let with_tree =
-            run.best_so_far().and_then(|best| self.with_tree(answer(Some(best.cost)), &best).ok());
-        Answer { failure: Some(failure), ..with_tree.unwrap_or_else(|| answer(None)) }
-    }
-
-    fn with_tree(&self, answer: Answer, best: &Solution) -> Result<Answer, Failure> {
-        let shown = self.saves.cheapest.as_ref().unwrap_or(best);
-        self.input.loaded.with_tree(answer, shown).ok_or(Failure("the solver's tree is not valid".into()))
-    }
-
-    fn answer(&self, status: Status, progress: Progress) -> Answer {
-        let units = self.input.loaded.units();
-        let gap = progress.best.map(|cost| units.gap(cost, progress.lower_bound));
-        Answer {
-            job: self.id.clone(),
-            name: self.input.name.clone(),
-            owner: None,
-            restored: None,
-            status,
-            cost: progress.best.map(|cost| units.format(cost)),
-            lower_bound: Some(units.format(progress.lower_bound)),
-            edges: None,
-            nodes: progress.nodes,
-            seconds: self.saves.elapsed().as_micros() as f64 / 1e6,
-            gap,
-            share_done: match progress.nodes {
-                _ if status.is_proved() => 1.0,
-                0 => gap.map_or(0.0, |gap| Share::of_root(gap, self.saves.elapsed().as_secs_f64())),
-                _ => progress.share.done(),
-            },
-            time_left: None,
-            priority: 0,
-            acknowledged: None,
-            assurance: self.assurance,
-            ended_by: None,
-            failure: None,
-            rounded: self.input.loaded.rounded_to().map(|decimals| Rounded { decimals, cost: None }),
-            notes: self.notes.clone(),
-            start: self.input.loaded.start(),
-            resumes: None,
+    fn conclude(&self, failure: Option<&Failure>, elapsed: Duration) -> Answer {
+        let mut view = self.view(elapsed);
+        if failure.is_some() {
+            (view.lower_bound, view.nodes) = (0, 0);
         }
+        let mut answer =
+            Answer { time_left: None, failure: failure.map(Failure::to_string), ..self.outline(&view) };
+        if failure.is_some() {
+            answer.status = Status::Failed;
+        } else if !answer.status.is_proved() {
+            answer.status = self.stop.status();
+        }
+        let invalid = || Answer {
+            status: Status::Failed,
+            cost: None,
+            failure: Some("the solver's tree is not valid".into()),
+            ..answer.clone()
+        };
+        with_edges(answer.clone(), &view, &self.input.loaded).unwrap_or_else(invalid)
     }
 }

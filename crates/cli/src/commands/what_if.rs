@@ -91,6 +91,7 @@ pub fn run(args: Args) -> Result<Exit> {
             old = Some(OldPlan(draw(input, answer)?.1, answer.edges.clone()));
             Ok(())
         })?;
+        ensure!(old.is_some(), "stopped before the variant was written");
     }
     if let Some(OldPlan(plan, edges)) = old.as_ref().filter(|_| variant.imported.obstacle.is_none()) {
         variant.start_from(plan, edges.as_deref())?;

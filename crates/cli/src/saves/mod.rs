@@ -11,9 +11,8 @@ use anyhow::{Context, Result, ensure};
 use directory::Directory;
 use folder::{Header, Locked};
 use fragments::Fragments;
+use local::{Checkpoint, Run};
 use peer::loader::JobSettings;
-use search::Solution;
-use search::local::{Checkpoint, Run};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -40,8 +39,6 @@ pub struct Saving {
 }
 
 pub struct Saves {
-    /// Where costs were rounded: the best tree in the file's own numbers, which the search does not keep.
-    pub cheapest: Option<Solution>,
     /// `None` if nothing is to be saved.
     directory: Option<Directory>,
     /// Made when it is first needed, unless the run is a continued one.
@@ -74,16 +71,8 @@ impl Saves {
             "--resume needs a --save-dir, and cannot go with --no-save"
         );
         let due = started + SHORTEST_PAUSE;
-        let mut saves = Self {
-            cheapest: None,
-            directory,
-            own: None,
-            earlier: None,
-            fragments: None,
-            started,
-            due,
-            is_failing: false,
-        };
+        let mut saves =
+            Self { directory, own: None, earlier: None, fragments: None, started, due, is_failing: false };
         let checkpoint = saves.look_back(flags.resume)?;
         Ok((saves, checkpoint))
     }
@@ -100,9 +89,7 @@ impl Saves {
                 let (header, checkpoint) = directory.read(&own.folder).context(place)?;
                 say(format!("continuing the saved run, which searched {}", extent(&header)));
                 (self.own, self.earlier) = (Some(own), Some(header));
-                let (checkpoint, cheapest) = postcard::from_bytes(&checkpoint)?;
-                self.cheapest = cheapest;
-                return Ok(Some(checkpoint));
+                return Ok(Some(postcard::from_bytes(&checkpoint)?));
             }
             Some((_, header)) => {
                 say(format!(
@@ -130,11 +117,11 @@ impl Saves {
         }
         let mut fragments = None;
         if let (Some(checkpoint), Some(own), Some(earlier)) = (checkpoint, &self.own, &self.earlier) {
-            let reopen = |path| Fragments::reopen(path, checkpoint.proof_bytes(), earlier.proof);
+            let reopen = |path| Fragments::reopen(path, checkpoint.proof.written, earlier.proof);
             fragments = own.folder.fragments().and_then(reopen);
-            if fragments.is_none() && checkpoint.proof_bytes() > 0 {
+            if fragments.is_none() && checkpoint.proof.written > 0 {
                 say("the saved part of the certificate is lost or damaged, and will be searched again");
-                checkpoint.forget_proof();
+                checkpoint.proof = Default::default();
             }
         }
         let fragments = fragments.map_or_else(|| Fragments::create(certificate), Ok)?;
@@ -155,12 +142,13 @@ impl Saves {
     }
 
     pub fn save(&mut self, run: &Run) {
-        let outcome = self.write(run);
+        let nodes = run.view().nodes;
+        let outcome = self.write(run, nodes);
         if let (Err(error), false) = (&outcome, self.is_failing) {
             say(format!("cannot save the run (see --save-dir): {error:#}"));
         }
         self.is_failing = outcome.is_err();
-        let longest = if run.progress().nodes == 0 { LONGEST_PAUSE_AT_ROOT } else { LONGEST_PAUSE };
+        let longest = if nodes == 0 { LONGEST_PAUSE_AT_ROOT } else { LONGEST_PAUSE };
         self.due = Instant::now() + (self.started.elapsed() / 10).clamp(SHORTEST_PAUSE, longest);
     }
 
@@ -171,19 +159,19 @@ impl Saves {
         Ok(self.own.insert(own.map_or_else(|| directory.create(), Ok)?))
     }
 
-    fn write(&mut self, run: &Run) -> Result<()> {
+    fn write(&mut self, run: &Run, nodes: u64) -> Result<()> {
         if self.directory.is_some() {
             self.own()?;
         }
         let elapsed = self.elapsed();
         let (Some(directory), Some(own)) = (&self.directory, &self.own) else { return Ok(()) };
-        let (nodes, checkpoint) = (run.progress().nodes, run.checkpoint());
+        let checkpoint = run.checkpoint();
         let mut proof = Default::default();
         if let Some(fragments) = &mut self.fragments {
-            proof = fragments.sync(checkpoint.proof_bytes())?;
+            proof = fragments.sync(checkpoint.proof.written)?;
             own.adopt_fragments(&fragments.path)?;
         }
-        own.write(&directory.header(proof, nodes, elapsed)?, &(&checkpoint, &self.cheapest))?;
+        own.write(&directory.header(proof, nodes, elapsed)?, &checkpoint)?;
         directory.tidy();
         Ok(())
     }

@@ -175,3 +175,12 @@ fn a_reader_that_has_gone_causes_no_panic() {
 fn completions_know_the_flags() {
     assert!(Desk::new().run("completions bash").exits(0).stdout.contains("--time-limit"));
 }
+
+#[test]
+fn a_limit_ends_a_solve_that_is_still_reading_its_file() {
+    let desk = Desk::new();
+    let (endless, _writer) = std::io::pipe().unwrap();
+    let mut command = desk.command("solve /dev/stdin --json --time-limit 0");
+    let answer = Ran::from(command.stdin(endless).output().unwrap()).exits(3).answer();
+    assert!(answer["status"] == "time_limit" && answer["cost"].is_null(), "{answer}");
+}

@@ -12,22 +12,27 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     let binds_from = mixed.last().map_or(Seconds::MIN, |(_, until)| until + SPREAD);
     for story in evidence.jobs.values() {
         let histories: Vec<_> = evidence.predecessor(story).into_iter().chain([story]).collect();
-        let highest: Vec<_> =
-            histories.iter().map(|story| highest_so_far(&story.answers, binds_from)).collect();
+        let highest =
+            |from| Vec::from_iter(histories.iter().map(|story| highest_so_far(&story.answers, from)));
+        let (binding, all) = (highest(binds_from), highest(Seconds::MIN));
         let is_bounded = |told: &&Told| !matches!(told.answer.status, Status::Infeasible | Status::Forgotten);
         for told in story.answers.iter().filter(is_bounded) {
-            let before = histories.iter().zip(&highest);
-            let mut before =
-                before.filter_map(|(story, highest)| *highest[..story.before(told).len()].last()?);
             let bound = |told: &Told| told.answer.lower_bound().unwrap_or_default();
-            let fault = before.find(|earlier| bound(earlier) > bound(told)).map(|earlier| {
-                format!(
+            let fault = |highest: &[Vec<Option<&Told>>]| {
+                let before = histories.iter().zip(highest);
+                let mut before =
+                    before.filter_map(|(story, highest)| *highest[..story.before(told).len()].last()?);
+                let earlier = before.find(|earlier| bound(earlier) > bound(told))?;
+                Some(format!(
                     "its lower bound is {}, and before that {earlier} and {}",
                     bound(told),
                     bound(earlier)
-                )
-            });
-            findings.judge_answer(told, fault.map_or(Ok(()), Err));
+                ))
+            };
+            match fault(&binding) {
+                None if fault(&all).is_some() => findings.excuse(),
+                fault => findings.judge_answer(told, fault.map_or(Ok(()), Err)),
+            }
         }
     }
 }

@@ -62,7 +62,7 @@ pub fn check(history: &History) -> Judgement {
     check_with_control(history, None)
 }
 
-/// A control is a run of the same jobs on the same fleet with no faults. It can only raise `throughput`'s standard.
+/// A control is a run of the same jobs on the same fleet with no faults. It can only make `throughput` stricter.
 pub fn check_with_control(history: &History, control: Option<&History>) -> Judgement {
     let evidence = Evidence::gather(history, control);
     let mut verdict = Judgement::default();

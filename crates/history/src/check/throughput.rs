@@ -1,8 +1,9 @@
 //! Promise 5: throughput for each live worker is back to 90% within 60 s of each crash or restart.
 //!
 //! Throughput is the work that the solver counts for the nodes, since one node of a graph may cost ten times another.
+//! But a crash must not make nodes dearer, so each counts for no more than nodes cost a control at that stage.
 
-use super::evidence::{SPREAD, Story, Timeline};
+use super::evidence::{Effort, File, SPREAD, Story, Timeline};
 use super::{Evidence, Findings, quantile, require};
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
@@ -16,6 +17,8 @@ const LAST_PART: Seconds = 20.0;
 const FEWEST_CALM_WINDOWS: usize = 5;
 /// Below this share of the whole search's standard, the job was still in presolve, and only side jobs had nodes.
 const PRESOLVE_SHARE: f64 = 0.1;
+/// Two runs of a graph reach its dear subtrees within this share of its nodes of each other.
+const SAME_STAGE: f64 = 0.1;
 
 type Span = (Seconds, Seconds);
 
@@ -24,6 +27,9 @@ struct Window {
     start: Seconds,
     /// Work a second for each live worker. `None` if there was none.
     rate: Option<f64>,
+    /// The work of a node.
+    price: f64,
+    nodes_before: f64,
 }
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
@@ -34,9 +40,13 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
         let Some((began, ended)) = busy_span(evidence, story) else { continue };
         let (upsets, windows) = (crashes_and_restarts(timeline, began, ended), within(&all, began, ended));
-        let in_control = evidence.control.as_deref().and_then(|control| median_rate(control, story));
-        let standard = upsets.first().and_then(|&first| usual_rate(windows, first, in_control));
+        let in_control = evidence.control.as_deref().and_then(|control| busy_windows(control, story));
+        let median = in_control.as_ref().and_then(|windows| rate_at_quantile(windows, 0.5));
+        let standard = upsets.first().and_then(|&first| usual_rate(windows, first, median));
         let Some((usual, holds_from)) = standard else { continue };
+        let control = in_control.as_deref().filter(|_| matches!(story.file, Ok(File::Graph(_))));
+        let windows =
+            &Vec::from_iter(windows.iter().map(|window| window.at_prices_of(control.unwrap_or(&[]))));
         let has_its_time = |&start: &Seconds| {
             start + LIMIT <= ended
                 && within(windows, start, start + LIMIT).iter().all(|window| window.rate.is_some())
@@ -95,6 +105,16 @@ fn has_recovered(windows: &[Window], (from, to): Span, usual: f64) -> Result<(),
 }
 
 impl Window {
+    fn at_prices_of(self, control: &[Self]) -> Self {
+        let all = control.last().map_or(0.0, |last| last.nodes_before);
+        let is_near =
+            |other: &&Self| (other.nodes_before - self.nodes_before.min(all)).abs() <= SAME_STAGE * all;
+        let dearest = control.iter().filter(is_near).map(|other| other.price).reduce(f64::max);
+        let share =
+            dearest.filter(|&dearest| dearest < self.price).map_or(1.0, |dearest| dearest / self.price);
+        Self { rate: self.rate.map(|rate| rate * share), ..self }
+    }
+
     fn is_good(&self, usual: f64) -> bool {
         self.rate.is_some_and(|rate| rate >= RECOVERED_SHARE * usual)
     }
@@ -102,10 +122,14 @@ impl Window {
 
 fn windows(evidence: &Evidence) -> Vec<Window> {
     let seconds = evidence.work.by_second(&evidence.timeline);
-    let window = |(start, seconds): (usize, &[(f64, Seconds)])| {
-        let (work, time) =
-            seconds.iter().fold((0.0, 0.0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
-        Window { start: start as Seconds, rate: (time >= WINDOW / 2.0).then(|| work / time) }
+    let mut nodes_so_far = 0.0;
+    let window = |(start, seconds): (usize, &[Effort])| {
+        let sum = |of: fn(&Effort) -> f64| seconds.iter().map(of).sum::<f64>();
+        let (work, nodes, time) = (sum(|it| it.work), sum(|it| it.nodes), sum(|it| it.live));
+        let nodes_before = nodes_so_far;
+        nodes_so_far += seconds[0].nodes;
+        let rate = (time >= WINDOW / 2.0).then(|| work / time);
+        Window { start: start as Seconds, rate, price: work / nodes.max(1.0), nodes_before }
     };
     seconds.windows(WINDOW as usize).enumerate().map(window).collect()
 }
@@ -153,9 +177,9 @@ fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: Option<f64>)
 }
 
 /// Of the same job in that run.
-fn median_rate(run: &Evidence, story: &Story) -> Option<f64> {
+fn busy_windows(run: &Evidence, story: &Story) -> Option<Vec<Window>> {
     let (from, to) = busy_span(run, run.jobs.get(story.job.name.as_str())?)?;
-    rate_at_quantile(within(&windows(run), from, to), 0.5)
+    Some(within(&windows(run), from, to).to_vec())
 }
 
 fn rate_at_quantile(windows: &[Window], share: f64) -> Option<f64> {

@@ -23,11 +23,11 @@ pub fn read_everything(shared: &Arc<Shared>, deadline: Instant) {
     });
 }
 
-pub fn read_anywhere(shared: &Arc<Shared>, tracked: &Tracked, deadline: Instant) -> bool {
+pub fn read_anywhere(shared: &Arc<Shared>, tracked: &Tracked, edges: bool, deadline: Instant) -> bool {
     let Some(receipt) = tracked.receipt.get() else { return false };
     let is_shown_at = |peer| {
         let mut client = shared.client();
-        let request = Request::Read { id: receipt.id.clone(), seen: None, edges: true };
+        let request = Request::Read { id: receipt.id.clone(), seen: None, edges };
         while Instant::now() < deadline && client.ask(peer, &tracked.job, request.clone()).is_none() {
             client.pause();
         }

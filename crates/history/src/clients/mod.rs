@@ -128,9 +128,11 @@ impl Clients {
     }
 
     /// Whether a new client is shown the job within this time, at each of a few running peers of every site.
-    pub fn can_read(&self, name: &str, within: Duration) -> bool {
+    pub fn can_read(&self, name: &str, edges: bool, within: Duration) -> bool {
         let tracked = self.0.jobs().into_iter().find(|tracked| tracked.job.name == name);
-        tracked.is_some_and(|tracked| last_reads::read_anywhere(&self.0, &tracked, Instant::now() + within))
+        tracked.is_some_and(|tracked| {
+            last_reads::read_anywhere(&self.0, &tracked, edges, Instant::now() + within)
+        })
     }
 
     /// From now on clients call only these peers, but for the closing reads.

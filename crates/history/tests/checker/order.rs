@@ -71,5 +71,6 @@ fn a_lower_bound_binds_only_once_the_previous_release_is_gone() {
     let old = Event::Started { peer: 0, site: "a".into(), api: String::new(), is_old: true };
     let mixed = Script::star().kill([0]).then(old);
     falls(mixed.clone()).holds();
+    assert_eq!(falls(mixed.clone()).verdict().excused["gap_never_grows"], 1);
     falls(mixed.kill([0]).start([0]).wait(11.0)).breaks(&["gap_never_grows"]);
 }

@@ -28,6 +28,17 @@ fn dearer_nodes_are_no_failure_to_recover_and_hide_none() {
 }
 
 #[test]
+fn nodes_that_only_a_crash_made_dearer_are_a_failure_to_recover() {
+    let control = |later| Script::star().search(30, 0..9, CHEAP).search(200, 0..9, later).ends(optimal());
+    let run = |later| crash_after((20, CHEAP), &[(10, CHEAP), (80, later)]);
+    run(DEAR).against(control(DEAR)).holds();
+    run((370, 1000)).against(control(CHEAP)).holds();
+    run((350, 1000)).against(control(CHEAP)).breaks(&["throughput"]);
+    let dear_at_first = Script::star().search(20, 0..9, DEAR).search(200, 0..9, CHEAP).ends(optimal());
+    run(DEAR).against(dear_at_first).breaks(&["throughput"]);
+}
+
+#[test]
 fn cheaper_nodes_do_not_hide_slow_workers() {
     crash_after((20, DEAR), &[(90, slowed(CHEAP, 85))]).breaks(&["throughput"]);
 }

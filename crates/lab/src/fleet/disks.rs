@@ -1,4 +1,4 @@
-//! Disks that hang. The kernel hands each of a peer's syncs to the lab, which lets it go on or holds it.
+//! Disks that hang or are slow. The kernel hands each of a peer's syncs to the lab, which lets it go on or holds it.
 //!
 //! This takes no help from the peer, so an older build can be tested too. It needs Linux 5.5.
 
@@ -6,16 +6,26 @@ use crate::network::Site;
 use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::libc;
+use scenario::Symptom;
 use std::collections::HashMap;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
+
+const SLOW_SYNC: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub struct Disks {
-    /// The directories that hang, and the syncs that wait there.
-    hung: Arc<Mutex<HashMap<PathBuf, Vec<Call>>>>,
+    /// By directory.
+    troubles: Arc<Mutex<HashMap<PathBuf, Trouble>>>,
+}
+
+enum Trouble {
+    Slow,
+    /// With the syncs that wait.
+    Hung(Vec<Call>),
 }
 
 struct Call {
@@ -27,12 +37,20 @@ impl Disks {
     /// Takes over the syncs of the peers that this site starts from now on.
     pub fn watch(&self, site: &Site) -> Result<()> {
         let listener = Arc::new(site.inside(intercept_syncs)?.context("cannot hang disks without seccomp")?);
-        let disks = self.clone();
+        let (disks, (slow, slow_calls)) = (self.clone(), mpsc::channel::<(Instant, Call)>());
+        // Such a sync is not really made, or the machine's own disk would add a delay that nobody chose.
+        thread::spawn(move || {
+            for (due, call) in slow_calls {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                call.answer(0);
+            }
+        });
         thread::spawn(move || {
             while let Some((id, file)) = next_sync(&listener) {
                 let call = Call { listener: listener.clone(), id };
-                match disks.hung().iter_mut().find(|(directory, _)| file.starts_with(directory)) {
-                    Some((_, waiting)) => waiting.push(call),
+                match disks.troubles().iter_mut().find(|(directory, _)| file.starts_with(directory)) {
+                    Some((_, Trouble::Hung(waiting))) => waiting.push(call),
+                    Some((_, Trouble::Slow)) => _ = slow.send((Instant::now() + SLOW_SYNC, call)),
                     None => call.go_on(),
                 }
             }
@@ -40,15 +58,21 @@ impl Disks {
         Ok(())
     }
 
-    pub fn set_hung(&self, directory: &Path, is_hung: bool) {
-        match is_hung {
-            true => _ = self.hung().entry(directory.into()).or_default(),
-            false => self.hung().remove(directory).into_iter().flatten().for_each(Call::go_on),
+    pub fn set_symptom(&self, directory: &Path, symptom: Option<Symptom>) {
+        let mut troubles = self.troubles();
+        let before = match symptom {
+            Some(Symptom::HungDisk) if matches!(troubles.get(directory), Some(Trouble::Hung(_))) => None,
+            Some(Symptom::HungDisk) => troubles.insert(directory.into(), Trouble::Hung(Vec::new())),
+            Some(Symptom::SlowDisk) => troubles.insert(directory.into(), Trouble::Slow),
+            _ => troubles.remove(directory),
+        };
+        if let Some(Trouble::Hung(waiting)) = before {
+            waiting.into_iter().for_each(Call::go_on);
         }
     }
 
-    fn hung(&self) -> MutexGuard<'_, HashMap<PathBuf, Vec<Call>>> {
-        self.hung.lock().unwrap_or_else(PoisonError::into_inner)
+    fn troubles(&self) -> MutexGuard<'_, HashMap<PathBuf, Trouble>> {
+        self.troubles.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -96,10 +120,13 @@ fn next_sync(listener: &OwnedFd) -> Option<(u64, PathBuf)> {
 }
 
 impl Call {
-    /// It fails only if the caller has died.
-    #[allow(unsafe_code, reason = "no safe wrapper knows this request")]
     fn go_on(self) {
-        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+        self.answer(libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32);
+    }
+
+    /// With no flags, the call returns as if it had succeeded. This fails only if the caller has died.
+    #[allow(unsafe_code, reason = "no safe wrapper knows this request")]
+    fn answer(self, flags: u32) {
         let answer = libc::seccomp_notif_resp { id: self.id, val: 0, error: 0, flags };
         // SAFETY: the kernel only reads `answer`, which outlives the call.
         unsafe { libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw const answer) };

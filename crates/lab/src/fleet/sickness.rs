@@ -27,17 +27,18 @@ impl Machine {
     }
 
     pub fn is_well(&self) -> bool {
-        self.is_running() && self.symptom().is_none()
+        self.is_running() && matches!(self.symptom(), None | Some(Symptom::SlowDisk))
     }
 
     /// `None` cures it. Its reach changes only at its next start.
     pub fn set_sickness(&self, symptom: Option<Symptom>, disks: &Disks) -> Result<()> {
         *self.symptom.lock().unwrap_or_else(PoisonError::into_inner) = symptom;
-        disks.set_hung(&self.data, symptom == Some(Symptom::HungDisk));
+        disks.set_symptom(&self.data, symptom);
         let word = match symptom {
             Some(Symptom::Panics) => "panics",
             Some(Symptom::NoMemory) => "memory",
-            Some(Symptom::NoThreads | Symptom::HungDisk | Symptom::Unreachable) | None => "",
+            Some(Symptom::NoThreads | Symptom::HungDisk | Symptom::SlowDisk | Symptom::Unreachable)
+            | None => "",
         };
         fs::write(self.sickness_file(), word)?;
         let Some(pid) = self.pid() else { return Ok(()) };

@@ -9,26 +9,26 @@ use std::{io, thread};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-type Errand = Box<dyn FnOnce() + Send>;
+type Closure = Box<dyn FnOnce() + Send>;
 
 pub struct Site {
     /// Where the other sites reach this one.
     pub address: IpAddr,
-    errands: mpsc::UnboundedSender<Errand>,
+    closures: mpsc::UnboundedSender<Closure>,
 }
 
 impl Site {
     pub(super) fn on_loopback() -> Result<Self> {
-        let (errands, mut queue) = mpsc::unbounded_channel::<Errand>();
+        let (closures, mut queue) = mpsc::unbounded_channel::<Closure>();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         thread::spawn(move || {
             runtime.block_on(async {
-                while let Some(errand) = queue.recv().await {
-                    errand();
+                while let Some(closure) = queue.recv().await {
+                    closure();
                 }
             });
         });
-        Ok(Self { address: Ipv4Addr::LOCALHOST.into(), errands })
+        Ok(Self { address: Ipv4Addr::LOCALHOST.into(), closures })
     }
 
     pub(super) fn isolated(index: usize) -> Result<(Self, File)> {
@@ -37,10 +37,10 @@ impl Site {
         Ok((site, wire))
     }
 
-    /// Sockets and processes that `errand` makes belong to the site. The thread lives as long as the site.
-    pub fn inside<T: Send + 'static>(&self, errand: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    /// Sockets and processes that `closure` makes belong to the site. The thread lives as long as the site.
+    pub fn inside<T: Send + 'static>(&self, closure: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         let (done, result) = std::sync::mpsc::channel();
-        self.errands.send(Box::new(move || drop(done.send(errand())))).ok();
+        self.closures.send(Box::new(move || drop(done.send(closure())))).ok();
         result.recv().context("a site's thread has ended")
     }
 

@@ -120,9 +120,13 @@ impl<'a> Script<'a> {
                 let over = seen(Moment::Ended) || seen(Moment::Refused(Reason::AwaitingSecondSite));
                 ensure!(!over, "the search of {job} was over too soon");
             }
-            Step::ExpectReadable(job) => {
+            Step::ExpectReadable(job) | Step::ExpectStatus(job) => {
                 let (job, began) = (job.as_deref().unwrap_or(first_job), recorder.now());
-                ensure!(play.clients.can_read(job, PATIENCE), "{job} was not readable in {PATIENCE:?}");
+                let edges = matches!(step, Step::ExpectReadable(_));
+                ensure!(
+                    play.clients.can_read(job, edges, PATIENCE),
+                    "{job} was not readable in {PATIENCE:?}"
+                );
                 self.stage.record(Event::Note {
                     text: format!("{job} was readable in {:.2} s", recorder.now() - began),
                 });

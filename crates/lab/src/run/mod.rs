@@ -92,7 +92,10 @@ impl Run {
         let mut fleet = Fleet::new(scenario.fleet, shape, &self.binary, &session.dir)?;
         fleet.previous.binary.clone_from(&self.previous);
         fleet.memory.clone_from(&scenario.memory);
-        if scenario.steps().any(|step| *step == Step::Act(Action::Sicken(Some(Symptom::HungDisk)))) {
+        let hurts_disks = |step: &Step| {
+            matches!(step, Step::Act(Action::Sicken(Some(Symptom::HungDisk | Symptom::SlowDisk))))
+        };
+        if scenario.steps().any(hurts_disks) {
             fleet.network.sites.iter().try_for_each(|site| fleet.disks.watch(site))?;
         }
         fleet.traces = Some(session.dir.join(evidence::TRACES));

@@ -4,7 +4,7 @@
 //! town's exchange, so each is an independent part of the problem.
 
 use super::places;
-use crate::import::network::{Network, Route, Town};
+use crate::towns::network::{Network, Route, Town};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_distr::StandardNormal;

@@ -5,7 +5,7 @@ mod cores;
 mod places;
 mod roads;
 
-use crate::import::network::{Network, Town};
+use crate::towns::network::{Network, Town};
 use rand::SeedableRng;
 use rand_pcg::Pcg64;
 

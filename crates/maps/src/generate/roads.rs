@@ -1,8 +1,8 @@
 //! The roads along which cable may be laid, and what it costs in euros.
 
 use crate::earth::{self, Position};
-use crate::import::network::{Network, Route};
-use crate::import::propose;
+use crate::towns::network::{Network, Route};
+use crate::towns::propose;
 use disjoint::DisjointSet;
 use rand::Rng;
 use rand_pcg::Pcg64;

@@ -96,6 +96,15 @@ impl Purpose {
         }
     }
 
+    /// A plan holds both its cables and its sites, and may be read for either.
+    pub fn passes_over(self, attributes: &Attributes) -> bool {
+        let kind = attributes.fields().text(&["kind"]);
+        matches!(
+            (self, kind.as_deref()),
+            (Self::Sites, Some("cable")) | (Self::Roads | Self::Cables, Some("site" | "town"))
+        )
+    }
+
     pub fn noun(self) -> &'static str {
         match self {
             Self::Roads => "road",
@@ -184,8 +193,7 @@ impl Reader<'_> {
         let whole = |mut feature: Feature| {
             let fault = match std::mem::replace(&mut feature.geometry, Ok(None)) {
                 Ok(Some(geometry)) if purpose.takes(geometry.shape) => return Some(Ok((geometry, feature))),
-                // A plan holds both its cables and its sites.
-                Ok(_) if crate::legend::is_of_plan(&feature.attributes.fields()) => return None,
+                Ok(_) if purpose.passes_over(&feature.attributes) => return None,
                 Ok(Some(_)) => format!("its shape is not that of any {}", purpose.noun()),
                 Ok(None) => "it has no shape".into(),
                 Err(fault) => fault,
@@ -204,6 +212,22 @@ pub fn facts(bytes: &[u8]) -> Fields {
         _ => None,
     }
     .unwrap_or_default()
+}
+
+/// The layer or sheet that was asked for, or the only one, or the one with the usual name. Beside `sites (2)`, that one
+/// may be half of them.
+pub fn choose(noun: &str, names: &[String], asked: Option<&str>, usual: &str) -> Result<usize, String> {
+    let wanted = asked.unwrap_or(usual).to_lowercase();
+    let fits = |name: String| name == wanted || (asked.is_none() && name.contains(usual));
+    let fitting: Vec<_> = (0..names.len()).filter(|&place| fits(names[place].to_lowercase())).collect();
+    match fitting[..] {
+        _ if asked.is_none() && names.len() == 1 => Ok(0),
+        [only] if names[only].to_lowercase() == wanted => Ok(only),
+        _ => {
+            let names: Vec<_> = names.iter().take(20).map(|name| crate::error::quote(name)).collect();
+            Err(format!("choose a {noun}, as FILE:{}, from {}", noun.to_uppercase(), names.join(", ")))
+        }
+    }
 }
 
 /// Why a whole file cannot be read.
@@ -230,15 +254,12 @@ impl Found<'_> {
         Ok(())
     }
 
-    /// The one that was asked for, or the only one, or the one with the usual name.
     fn choose(&self, layers: &[String]) -> Result<usize, Fault> {
-        let named = |name: &str| layers.iter().position(|layer| layer.eq_ignore_ascii_case(name));
-        let unasked = || (layers.len() == 1).then_some(0).or_else(|| named(self.purpose.usual_layer()));
-        let names: Vec<_> = layers.iter().take(20).map(|layer| crate::error::quote(layer)).collect();
-        Ok(self.layer.map_or_else(unasked, named).ok_or_else(|| match layers {
-            [] => format!("no layer has the right shapes for {}", self.purpose.usual_layer()),
-            _ => format!("choose a layer, as FILE:LAYER, from {}", names.join(", ")),
-        })?)
+        let usual = self.purpose.usual_layer();
+        if layers.is_empty() {
+            Err(format!("no layer has the right shapes for {usual}"))?;
+        }
+        Ok(choose("layer", layers, self.layer, usual)?)
     }
 
     fn add(&mut self, mut feature: Feature) -> Result<(), Fault> {

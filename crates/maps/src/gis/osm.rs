@@ -40,14 +40,31 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes, budget)?)?;
     let wanted = ways(bytes, found.purpose, budget)?;
     let nodes = wanted.iter().flat_map(|wanted| wanted.parts.iter().flatten());
+    let mut points = Vec::new();
     let mut places: HashMap<i64, Option<Position>> = nodes.map(|&node| (node, None)).collect();
     each(bytes, budget, |element| {
-        let (node, at) = match element {
-            Element::Node(node) => (node.id(), [node.nano_lon(), node.nano_lat()]),
-            Element::DenseNode(node) => (node.id(), [node.nano_lon(), node.nano_lat()]),
+        // A building that nobody has outlined is a node.
+        let is_for_sites = found.purpose == Purpose::Sites;
+        let (node, at, tags): (_, _, Vec<_>) = match element {
+            Element::Node(node) => (
+                node.id(),
+                [node.nano_lon(), node.nano_lat()],
+                node.tags().take_while(|_| is_for_sites).collect(),
+            ),
+            Element::DenseNode(node) => (
+                node.id(),
+                [node.nano_lon(), node.nano_lat()],
+                node.tags().take_while(|_| is_for_sites).collect(),
+            ),
             _ => return Ok(()),
         };
-        places.entry(node).and_modify(|place| *place = Some(at.map(|nano| nano as f64 / 1e9)));
+        let at = at.map(|nano| nano as f64 / 1e9);
+        match places.get_mut(&node) {
+            Some(place) => *place = Some(at),
+            None => points.extend(
+                pick("node", node, tags.into_iter(), found.purpose, budget)?.map(|point| (point, at)),
+            ),
+        }
         Ok(())
     })?;
     for Wanted { number, id, fields, parts } in wanted {
@@ -70,7 +87,10 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
             })?;
         }
     }
-    Ok(())
+    points.into_iter().try_for_each(|(Wanted { number, id, fields, .. }, at)| {
+        let geometry = Ok(Some(Geometry { shape, parts: vec![vec![at]] }));
+        found.add(Feature { number, id: Some(id), geometry, attributes: fields.into() })
+    })
 }
 
 fn each(

@@ -44,13 +44,13 @@ pub struct Layer {
 
 pub struct Row {
     /// Empty if it has no place.
-    pub course: Vec<Position>,
+    pub polyline: Vec<Position>,
     pub fields: Fields,
 }
 
 impl Row {
     pub fn plain(fields: Fields) -> Self {
-        Self { course: Vec::new(), fields }
+        Self { polyline: Vec::new(), fields }
     }
 }
 
@@ -63,9 +63,9 @@ pub fn geojson(head: &Fields, layers: &[&Layer], mut out: impl Write) -> io::Res
         properties: &'a Fields,
     }
     let features = layers.iter().flat_map(|layer| {
-        layer.rows.iter().map(|Row { course, fields }| {
-            let geometry = course.first().map(|&first| match layer.shape {
-                Some(Shape::Line) => GeometryValue::new_line_string(course.iter().copied()),
+        layer.rows.iter().map(|Row { polyline, fields }| {
+            let geometry = polyline.first().map(|&first| match layer.shape {
+                Some(Shape::Line) => GeometryValue::new_line_string(polyline.iter().copied()),
                 _ => GeometryValue::new_point(first),
             });
             Feature { geometry: geometry.map(geojson::Geometry::new), properties: fields }
@@ -123,7 +123,7 @@ fn add_table(database: &Connection, layer: &Layer, system: i32) -> rusqlite::Res
     let key = "fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL";
     database.execute(&format!("CREATE TABLE {name} ({key}, {})", typed.join(", ")), [])?;
 
-    let along = |axis: usize| layer.rows.iter().flat_map(|row| &row.course).map(move |at| at[axis]);
+    let along = |axis: usize| layer.rows.iter().flat_map(|row| &row.polyline).map(move |at| at[axis]);
     let [west, south] = [0, 1].map(|axis| along(axis).reduce(f64::min));
     let [east, north] = [0, 1].map(|axis| along(axis).reduce(f64::max));
     let (kind, stated) = if shape.is_some() { ("features", Some(system)) } else { ("attributes", None) };
@@ -148,8 +148,8 @@ fn add_table(database: &Connection, layer: &Layer, system: i32) -> rusqlite::Res
 }
 
 fn blob(row: &Row, shape: Shape, system: i32) -> Value {
-    let geometry = row.course.first().map(|&first| match shape {
-        Shape::Line => geo::Geometry::LineString(row.course.clone().into()),
+    let geometry = row.polyline.first().map(|&first| match shape {
+        Shape::Line => geo::Geometry::LineString(row.polyline.clone().into()),
         _ => geo::Geometry::Point(first.into()),
     });
     geometry

@@ -21,8 +21,9 @@ pub struct Crossings {
 pub fn find(joined: &Joined) -> Crossings {
     let mut segments = Vec::new();
     for Piece { line, ends: [from, to], bends, .. } in &joined.pieces {
-        let course = || [&joined.nodes[*from]].into_iter().chain(bends).chain([&joined.nodes[*to]]).copied();
-        segments.extend(course().zip(course().skip(1)).map(|(from, to)| ([from, to], *line)));
+        let polyline =
+            || [&joined.nodes[*from]].into_iter().chain(bends).chain([&joined.nodes[*to]]).copied();
+        segments.extend(polyline().zip(polyline().skip(1)).map(|(from, to)| ([from, to], *line)));
     }
     segments.retain(|&(ends, _)| !spans_date_line(ends));
     let index = Index::new(segments.iter().map(|&(ends, _)| ends).zip(0..));

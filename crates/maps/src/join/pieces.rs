@@ -33,7 +33,7 @@ pub fn cut(meetings: Meetings) -> Joined {
             let [(from, from_position), (to, to_position)] =
                 [start, end].map(|end| node_of(vertices[end].place));
             let position = |vertex: &Vertex| positions[vertex.place];
-            // An end that was drawn to a distant point stays as a bend, so that the line keeps its course.
+            // An end that was drawn to a distant point stays as a bend, so that the line keeps its polyline.
             let is_at =
                 |index, node| 1e3 * earth::kilometres(position(&vertices[index]), node) < 2.0 * TOUCH_METRES;
             let inner = start + usize::from(is_at(start, from_position))..=end;

@@ -1,7 +1,8 @@
 //! An instance with its legend: what each vertex and edge is on the ground.
 
 use crate::earth::Position;
-use crate::legend::{self, Entry, Finding, Role, Site, Stretch};
+use crate::legend::{self, Entry, Finding, Role, Stretch};
+use crate::sites::Site;
 use api::Decimal;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -114,7 +115,7 @@ impl Atlas {
             Entry::Finding(finding) => self.findings.push(finding),
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(held.insert(vertex, revenue)),
-            Entry::Banned(course) => self.banned.push(course),
+            Entry::Banned(polyline) => self.banned.push(polyline),
             Entry::Recipe(_) => {}
         }
     }
@@ -183,7 +184,7 @@ impl Atlas {
     }
 
     /// Empty if an end has no coordinates.
-    pub(super) fn course(&self, edge: usize, ends: [u32; 2]) -> Vec<Position> {
+    pub(super) fn polyline(&self, edge: usize, ends: [u32; 2]) -> Vec<Position> {
         let [Some(from), Some(to)] = ends.map(|end| self.instance.coordinates(end)) else {
             return Vec::new();
         };
@@ -201,10 +202,12 @@ impl Atlas {
                 .stretch(edge)
                 .map_or(!self.is_of_roads(), |stretch| !matches!(stretch.1, Role::Drop | Role::Link))
             {
-                let course = self.course(edge, ends);
+                let polyline = self.polyline(edge, ends);
                 match lines.last_mut() {
-                    Some(line) if line.last() == course.first() => line.extend(course.into_iter().skip(1)),
-                    _ => lines.extend((!course.is_empty()).then_some(course)),
+                    Some(line) if line.last() == polyline.first() => {
+                        line.extend(polyline.into_iter().skip(1))
+                    }
+                    _ => lines.extend((!polyline.is_empty()).then_some(polyline)),
                 }
             }
         }

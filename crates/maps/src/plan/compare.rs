@@ -55,11 +55,11 @@ impl Drawing {
                         crate::error::quote(&text)
                     )));
                 }
-                for course in geometry.parts {
+                for polyline in geometry.parts {
                     budget.spend(
                         fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum(),
                     )?;
-                    rows.push(Row { course, fields: fields.clone() });
+                    rows.push(Row { polyline, fields: fields.clone() });
                     // The first part bears it all.
                     fields.remove("cost");
                 }
@@ -86,7 +86,7 @@ impl Drawing {
     /// Of its drops, or of the rest. A drop may run beside a road without being that road.
     pub(super) fn cover(&self, of_drops: bool) -> Cover {
         Cover::new(
-            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.course[..]),
+            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.polyline[..]),
         )
     }
 
@@ -132,10 +132,10 @@ impl Comparison {
         for (side, (plan, other, change)) in [(a, b, "dropped"), (b, a, "added")].into_iter().enumerate() {
             let covers = [false, true].map(|of_drops| other.cover(of_drops));
             for cable in &plan.cables {
-                let whole = Item { metres: earth::length(&cable.course), ..Item::of(&cable.fields) };
+                let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
                 let totals = totals.entry(bill::class(&cable.fields)).or_default();
                 totals.all[side].add(&whole);
-                for part in covers[usize::from(is_drop(cable))].split(&cable.course, SAME_METRES)? {
+                for part in covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)? {
                     budget.spend(
                         3 * cable
                             .fields
@@ -143,7 +143,7 @@ impl Comparison {
                             .map(|(name, value)| 100 + name.len() + value.get().len())
                             .sum::<usize>(),
                     )?;
-                    let share = share_of(&whole, &part.course);
+                    let share = share_of(&whole, &part.polyline);
                     if !part.is_covered {
                         totals.own[side].add(&share);
                     }
@@ -154,19 +154,19 @@ impl Comparison {
                             .with("metres", to_centimetres(share.metres))
                             .with("cost", decimal(&share.cost));
                         cables.push(Row {
-                            course: part.course,
+                            polyline: part.polyline,
                             fields: fields.with("change", if part.is_covered { "kept" } else { change }),
                         });
                     }
                 }
             }
             let others: HashSet<_> = other.served().map(|(id, _)| id).collect();
-            for (id, Row { course, fields }) in
+            for (id, Row { polyline, fields }) in
                 plan.served().filter(|(id, _)| side == 1 || !others.contains(id))
             {
                 let fields =
                     fields.clone().with("change", if others.contains(&id) { "kept" } else { change });
-                sites.push(Row { course: course.clone(), fields });
+                sites.push(Row { polyline: polyline.clone(), fields });
             }
         }
         let bills = [a, b].map(Drawing::bill);
@@ -212,8 +212,8 @@ impl Comparison {
     }
 }
 
-fn share_of(whole: &Item, course: &[Position]) -> Item {
-    let metres = earth::length(course);
+fn share_of(whole: &Item, polyline: &[Position]) -> Item {
+    let metres = earth::length(polyline);
     if metres >= whole.metres - 1e-6 {
         return whole.clone();
     }

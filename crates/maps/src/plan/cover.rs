@@ -13,32 +13,32 @@ pub struct Cover {
     segments: Index<[Position; 2]>,
 }
 
-/// A part of a course.
+/// A part of a polyline.
 pub struct Part {
-    pub course: Vec<Position>,
+    pub polyline: Vec<Position>,
     pub is_covered: bool,
 }
 
 impl Cover {
-    pub fn new<'a>(courses: impl Iterator<Item = &'a [Position]>) -> Self {
-        let segments = courses.flat_map(|course| course.windows(2).map(|leg| [leg[0], leg[1]]));
+    pub fn new<'a>(polylines: impl Iterator<Item = &'a [Position]>) -> Self {
+        let segments = polylines.flat_map(|polyline| polyline.windows(2).map(|leg| [leg[0], leg[1]]));
         Self { segments: Index::new(segments.map(|leg| (leg, leg))).for_wide_searches() }
     }
 
-    /// Cuts a course where it joins or leaves the lines. It may be so many metres beside them.
-    pub fn split(&self, course: &[Position], metres: f64) -> Result<Vec<Part>, Crowded> {
+    /// Cuts a polyline where it joins or leaves the lines. It may be so many metres beside them.
+    pub fn split(&self, polyline: &[Position], metres: f64) -> Result<Vec<Part>, Crowded> {
         let mut parts: Vec<Part> = Vec::new();
-        for leg in course.windows(2).map(|leg| [leg[0], leg[1]]).filter(|leg| leg[0] != leg[1]) {
+        for leg in polyline.windows(2).map(|leg| [leg[0], leg[1]]).filter(|leg| leg[0] != leg[1]) {
             let mut reached = 0.0;
             let mut extend = |until: f64, is_covered: bool| {
                 if until > reached {
                     if parts.last().is_none_or(|last| last.is_covered != is_covered) {
-                        let from = parts.last().and_then(|last| last.course.last().copied());
-                        parts.push(Part { course: vec![from.unwrap_or(leg[0])], is_covered });
+                        let from = parts.last().and_then(|last| last.polyline.last().copied());
+                        parts.push(Part { polyline: vec![from.unwrap_or(leg[0])], is_covered });
                     }
                     let at =
                         if until < 1.0 { earth::to_centimetres(earth::between(leg, until)) } else { leg[1] };
-                    parts.iter_mut().rev().take(1).for_each(|last| last.course.push(at));
+                    parts.iter_mut().rev().take(1).for_each(|last| last.polyline.push(at));
                     reached = until;
                 }
             };

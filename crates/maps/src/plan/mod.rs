@@ -62,7 +62,7 @@ fn to_centimetres(metres: f64) -> f64 {
 
 pub(crate) fn report_layer<'a>(findings: impl Iterator<Item = &'a Finding>) -> Layer {
     let row = |Finding { kind, feature, detail, at }: &Finding| Row {
-        course: at.iter().copied().collect(),
+        polyline: at.iter().copied().collect(),
         fields: Fields::default().with("finding", kind).with("feature", feature).with("detail", detail),
     };
     let rows = findings.map(row).collect();
@@ -71,12 +71,12 @@ pub(crate) fn report_layer<'a>(findings: impl Iterator<Item = &'a Finding>) -> L
 
 /// The import marked each drop that would cross. These are the ones that are laid.
 fn crossings(cables: &[Row]) -> Vec<Finding> {
-    let finding = |Row { course, fields }: &Row| {
+    let finding = |Row { polyline, fields }: &Row| {
         let what = fields
             .text(&[crate::roads::CROSSES])
             .filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
         let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
-        let at = earth::to_centimetres(earth::between([*course.first()?, *course.last()?], 0.5));
+        let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
         Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
     };
     cables.iter().filter_map(finding).collect()
@@ -106,8 +106,8 @@ impl Atlas {
             .with("name", &answer.name)
             .with("status", answer.status)
             .with("cost", &answer.cost);
-        let ban = |course: &Vec<earth::Position>| {
-            let at = course.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
+        let ban = |polyline: &Vec<earth::Position>| {
+            let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
             Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
         };
         let (crossings, banned) = (crossings(&cables), Vec::from_iter(self.banned.iter().map(ban)));
@@ -127,16 +127,16 @@ impl Atlas {
     fn route_row(&self, laid: &Laid) -> Row {
         let town =
             |vertex| self.towns.get(&vertex).cloned().unwrap_or_else(|| Town::numbered("junction", vertex));
-        let ([from, to], course) = (laid.ends.map(town), self.course(laid.edge, laid.ends));
-        let km = course.windows(2).map(|leg| earth::kilometres(leg[0], leg[1])).sum::<f64>();
-        let km = (self.is_geographic && !course.is_empty()).then(|| (km * 1e3).round() / 1e3);
+        let ([from, to], polyline) = (laid.ends.map(town), self.polyline(laid.edge, laid.ends));
+        let km = polyline.windows(2).map(|leg| earth::kilometres(leg[0], leg[1])).sum::<f64>();
+        let km = (self.is_geographic && !polyline.is_empty()).then(|| (km * 1e3).round() / 1e3);
         let fields = Fields::default()
             .with("kind", "cable")
             .with("from", from.id)
             .with("to", to.id)
             .with("cost", decimal(&laid.cost));
         let fields = fields.with("from_name", from.name).with("to_name", to.name).with("km", km);
-        Row { course, fields: fields.with("status", self.stretch(laid.edge).map_or("new", |_| "existing")) }
+        Row { polyline, fields: fields.with("status", self.stretch(laid.edge).map_or("new", |_| "existing")) }
     }
 
     fn town_rows(&self, laid: &[Laid], status: impl Fn(Option<u32>) -> &'static str) -> Vec<Row> {
@@ -147,27 +147,30 @@ impl Atlas {
                 .with("town", id)
                 .with("name", name)
                 .with("serve", serve);
-            let course = self.instance.coordinates(*vertex).into_iter().collect();
+            let polyline = self.instance.coordinates(*vertex).into_iter().collect();
             let fields = fields
                 .with("connected", connected.contains(vertex))
                 .with("status", serve.then(|| status(Some(*vertex))));
-            Row { course, fields: fields.with("revenue", revenue).with("source", is_source.then_some(true)) }
+            Row {
+                polyline,
+                fields: fields.with("revenue", revenue).with("source", is_source.then_some(true)),
+            }
         };
         self.towns.iter().map(row).collect()
     }
 
     fn site_rows(&self, status: impl Fn(Option<u32>) -> &'static str) -> Vec<Row> {
-        let row = |site: &crate::legend::Site| {
+        let row = |site: &crate::sites::Site| {
             let status = status(site.vertex);
             let fields =
                 Fields::default().with("kind", "site").with("site", &site.id).with("name", &site.name);
             let fields = fields
                 .with("served", status == bill::SERVED)
                 .with("status", status)
-                .with("revenue", &site.revenue)
-                .with("source", site.source.then_some(true));
+                .with("revenue", site.revenue.as_ref().and_then(decimal))
+                .with("source", site.is_source.then_some(true));
             Row {
-                course: site.at.into_iter().collect(),
+                polyline: site.at.into_iter().collect(),
                 fields: with_attributes(fields, &site.attributes.fields(), SITE_COLUMNS, "site"),
             }
         };

@@ -100,26 +100,26 @@ impl Tree<'_> {
 
 /// `None` for the drop of a site that is on its road.
 fn row(atlas: &Atlas, cables: &[Cable], run: &[(usize, bool)]) -> Option<Row> {
-    let mut course = Vec::new();
+    let mut polyline = Vec::new();
     for &(cable, is_back) in run {
-        let part = atlas.course(cables[cable].laid.edge, cables[cable].laid.ends);
-        if is_back { course.extend(part.into_iter().rev()) } else { course.extend(part) }
+        let part = atlas.polyline(cables[cable].laid.edge, cables[cable].laid.ends);
+        if is_back { polyline.extend(part.into_iter().rev()) } else { polyline.extend(part) }
     }
-    course.dedup();
+    polyline.dedup();
     let cables = || run.iter().map(|&(cable, _)| &cables[cable]);
     let cost: Amount = cables().map(|cable| &cable.laid.cost).sum();
-    if course.len() == 1 {
-        (cost != Amount::default()).then(|| course.push(course[0]))?;
+    if polyline.len() == 1 {
+        (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
     let Stretch(_, role, class, _) = cables().next()?.stretch;
     let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
     let fields = Fields::default().with("kind", "cable").with("class", class).with("status", status);
-    let fields = fields.with("metres", to_centimetres(earth::length(&course))).with("cost", decimal(&cost));
+    let fields = fields.with("metres", to_centimetres(earth::length(&polyline))).with("cost", decimal(&cost));
     let mut attributes = shared(cables().map(|cable| &cable.road.fields).collect());
     if attributes.text(&["class"]).as_ref() == Some(class) {
         attributes.remove("class");
     }
-    Some(Row { course, fields: with_attributes(fields, &attributes, CABLE_COLUMNS, "road") })
+    Some(Row { polyline, fields: with_attributes(fields, &attributes, CABLE_COLUMNS, "road") })
 }
 
 /// Where the roads of a run differ, their values are listed with semicolons, as in OpenStreetMap. An empty one stands for

@@ -32,7 +32,7 @@ impl Atlas {
                     continue;
                 }
                 let is_drop = matches!(role, Some(Role::Drop | Role::ExistingDrop));
-                let parts = covers[usize::from(is_drop)].split(&self.course(edge, ends), beside)?;
+                let parts = covers[usize::from(is_drop)].split(&self.polyline(edge, ends), beside)?;
                 if !parts.iter().any(|part| part.is_covered) {
                     continue;
                 }
@@ -40,7 +40,7 @@ impl Atlas {
                     parts
                         .iter()
                         .filter(|part| part.is_covered == is_covered)
-                        .map(|part| earth::length(&part.course))
+                        .map(|part| earth::length(&part.polyline))
                         .sum::<f64>()
                 };
                 // A second drop would lead cable through a leaf.

@@ -67,7 +67,8 @@ pub fn find(
 ) -> Result<Vec<Access>, ImportError> {
     let most = rules.longest_drop.max(rules.reach.unwrap_or(0.0));
     let (mut sources, mut wanted) = (Vec::new(), Vec::new());
-    for (site, at) in sites.iter().filter(|site| site.serve).filter_map(|site| Some((site, site.at?))) {
+    for (site, at) in sites.iter().filter(|site| !site.is_unwanted).filter_map(|site| Some((site, site.at?)))
+    {
         budget.go_on()?;
         let nearest = |metres| Ok(streets.feet(at, metres, |_| true)?.first().map(|foot| foot.0.piece));
         if site.is_source { &mut sources } else { &mut wanted }.extend(widening(most, nearest)?);
@@ -77,11 +78,11 @@ pub fn find(
     for site in sites {
         budget.go_on()?;
         // Cable starts at an exchange, and must really get there.
-        let access = match (site.at.filter(|_| site.serve), rules.reach.filter(|_| !site.is_source)) {
+        let access = match (site.at.filter(|_| !site.is_unwanted), rules.reach.filter(|_| !site.is_source)) {
             (None, _) => {
-                let (kind, why) = match site.serve {
-                    true => (Kind::Unreachable, "its outline is not in the file"),
-                    false => (Kind::Unwanted, "its `serve` is 0"),
+                let (kind, why) = match site.is_unwanted {
+                    false => (Kind::Unreachable, "its outline is not in the file"),
+                    true => (Kind::Unwanted, "its `serve` is 0"),
                 };
                 report.add(kind, &format!("site {}", site.id), why, site.at);
                 Access::Drops(Vec::new())

@@ -7,7 +7,7 @@ use crate::gis::{Dataset, Fields, Purpose, Reader};
 use crate::join::{Crowded, Index};
 use geo::Intersects;
 
-/// Its kind and its course.
+/// Its kind and its polyline.
 pub type Barrier = (String, Vec<Position>);
 
 pub struct Barriers {
@@ -30,10 +30,9 @@ impl Barriers {
                     || !["bridge", "tunnel"].iter().any(|tag| fields.text(&[tag]).is_some())
                 {
                     lines.extend(
-                        geometry
-                            .parts
-                            .into_iter()
-                            .map(|course| (kind(&fields), course.into_iter().map(to_centimetres).collect())),
+                        geometry.parts.into_iter().map(|polyline| {
+                            (kind(&fields), polyline.into_iter().map(to_centimetres).collect())
+                        }),
                     );
                 }
             }
@@ -42,8 +41,8 @@ impl Barriers {
     }
 
     pub fn new(all: Vec<Barrier>) -> Self {
-        let segments = all.iter().enumerate().flat_map(|(line, (_, course))| {
-            course.windows(2).map(move |leg| ([leg[0], leg[1]], ([leg[0], leg[1]], line)))
+        let segments = all.iter().enumerate().flat_map(|(line, (_, polyline))| {
+            polyline.windows(2).map(move |leg| ([leg[0], leg[1]], ([leg[0], leg[1]], line)))
         });
         Self { segments: Index::new(segments), all }
     }

@@ -9,7 +9,7 @@ use crate::draft::{Draft, Edge};
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::gis::{Attributes, Fields};
-use crate::legend::{self, Entry, Role, Stretch};
+use crate::legend::{Entry, Role, Stretch};
 use crate::sites::Site;
 use crate::{Budget, ImportError};
 use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
@@ -76,7 +76,7 @@ impl Survey {
         let notes = [report.notes(), terms(rules, scale, options > 0), own_notes.clone()].concat();
         let mut vertices = 1..;
         let site = |(site, access): (Site, &Access)| {
-            Entry::Site(legend::Site::new(site, access.is_some().then(|| vertices.next()).flatten()))
+            Entry::Site(Site { vertex: access.is_some().then(|| vertices.next()).flatten(), ..site })
         };
         let Ground { areas, barriers, tariffs } = ground;
         let recipe = Recipe {
@@ -214,9 +214,9 @@ impl Graph<'_> {
 
     /// Only the running total is rounded, so a piece costs the same however it is cut.
     fn add_piece(&mut self, piece: usize, price: f64) -> usize {
-        let (course, metres) = (&self.streets.pieces[piece].course, self.streets.pieces[piece].metres());
+        let (polyline, metres) = (&self.streets.pieces[piece].polyline, self.streets.pieces[piece].metres());
         let stops: Vec<_> = self.streets.stops(piece, 0.0..=metres).collect();
-        let mut bends = course[1..course.len() - 1].iter().peekable();
+        let mut bends = polyline[1..polyline.len() - 1].iter().peekable();
         for pair in stops.windows(2) {
             let ends = [pair[0].0, pair[1].0].map(|node| self.vertex(node));
             let [from, to] = [pair[0].1, pair[1].1].map(|along| self.units(price * along));

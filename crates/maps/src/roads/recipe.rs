@@ -12,7 +12,6 @@ use crate::ImportError;
 use crate::avoid::{Areas, Rings};
 use crate::draft::Draft;
 use crate::legend::{Entry, Role, Stretch};
-use crate::sites::Site;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 
@@ -52,7 +51,7 @@ impl Recipe {
         for entry in &draft.legend {
             match entry {
                 Entry::Finding(finding) => report.carry_over(finding),
-                Entry::Site(site) => sites.push(Site::from(site.clone())),
+                Entry::Site(site) => sites.push(site.clone()),
                 _ => {}
             }
         }

@@ -20,7 +20,7 @@ pub struct Piece {
     pub way: usize,
     pub ends: [usize; 2],
     /// Each position, and how many metres from the start it is.
-    pub course: Vec<(Position, f64)>,
+    pub polyline: Vec<(Position, f64)>,
     /// False on an island.
     pub is_used: bool,
 }
@@ -58,11 +58,11 @@ impl Piece {
             *last = (at, last.1 + if last.0 == at { 0.0 } else { earth::metres(last.0, at) });
             Some(*last)
         };
-        Self { way, ends, course: positions.scan((nodes[ends[0]], 0.0), measure).collect(), is_used: true }
+        Self { way, ends, polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(), is_used: true }
     }
 
     pub fn metres(&self) -> f64 {
-        self.course.last().map_or(0.0, |&(_, along)| along)
+        self.polyline.last().map_or(0.0, |&(_, along)| along)
     }
 }
 
@@ -70,7 +70,7 @@ impl Streets {
     pub fn new(ways: Vec<Way>, nodes: Vec<Position>, pieces: Vec<Piece>) -> Self {
         let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
             piece
-                .course
+                .polyline
                 .windows(2)
                 .enumerate()
                 .map(move |(start, leg)| ([leg[0].0, leg[1].0], (number, start)))
@@ -203,7 +203,7 @@ impl Streets {
                 Way { role: Role::Road, level: 0, .. } => on_cable[node],
                 Way { role: Role::Existing, level: 0, .. } => {
                     on_road[node]
-                        && (piece.course.len() > 2
+                        && (piece.polyline.len() > 2
                             || !piece.ends.iter().all(|&end| on_road.get(end) == Some(&true)))
                 }
                 _ => false,
@@ -246,11 +246,11 @@ impl Streets {
     }
 
     pub fn ends(&self, (piece, start): Segment) -> [Position; 2] {
-        [start, start + 1].map(|index| self.pieces[piece].course[index].0)
+        [start, start + 1].map(|index| self.pieces[piece].polyline[index].0)
     }
 
     pub fn spot(&self, segment @ (piece, start): Segment, share: f64) -> Spot {
-        let [from, to] = [start, start + 1].map(|index| self.pieces[piece].course[index].1);
+        let [from, to] = [start, start + 1].map(|index| self.pieces[piece].polyline[index].1);
         let at = earth::to_centimetres(earth::between(self.ends(segment), share));
         Spot { piece, along: from + share * (to - from), at }
     }

@@ -7,7 +7,7 @@ use crate::avoid::Areas;
 use crate::earth::{self, Position};
 use crate::gis::{Attributes, Dataset, Fields, Format, Purpose, Reader, Shape};
 use crate::join::{Line, spans_date_line};
-use crate::legend::{Role, is_of_plan, strip_plan};
+use crate::legend::{Role, strip_plan};
 use crate::table::yes_or_no;
 use std::collections::HashSet;
 
@@ -58,7 +58,7 @@ impl Ways {
             let name = feature.name(Purpose::Roads);
             let geometry = match feature.geometry {
                 Ok(Some(geometry)) if geometry.shape == Shape::Line => geometry,
-                Ok(_) if is_of_plan(&feature.attributes.fields()) => continue,
+                Ok(_) if Purpose::Roads.passes_over(&feature.attributes) => continue,
                 other => {
                     let at = other.iter().flatten().map(|other| other.parts[0][0]).next();
                     report.add(Kind::Unreadable, &name, other.err().unwrap_or("it is not a line".into()), at);
@@ -72,19 +72,19 @@ impl Ways {
             else {
                 continue;
             };
-            let (mut courses, mut inside) = (Vec::new(), None);
-            for course in tidy(geometry.parts, &name, report) {
-                let (runs, at) = areas.clip(course)?;
+            let (mut polylines, mut inside) = (Vec::new(), None);
+            for polyline in tidy(geometry.parts, &name, report) {
+                let (runs, at) = areas.clip(polyline)?;
                 reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;
-                courses.extend(runs);
+                polylines.extend(runs);
                 inside = inside.or(at);
             }
             if inside.is_some() {
-                let share = if courses.is_empty() { "all" } else { "part" };
+                let share = if polylines.is_empty() { "all" } else { "part" };
                 report.add(Kind::Avoided, &name, format!("{share} of it is in an area to avoid"), inside);
             }
             let (level, attributes) = (level(&fields), feature.attributes);
-            self.add(Way { name, role: Role::Road, class, price, level, attributes }, courses, is_noded);
+            self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_noded);
         }
         if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
     }
@@ -105,19 +105,19 @@ impl Ways {
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
             let role = if class == DROP { Role::ExistingDrop } else { Role::Existing };
             strip_plan(&mut fields);
-            let courses = tidy(geometry.parts, &name, report);
+            let polylines = tidy(geometry.parts, &name, report);
             self.add(
                 Way { name, role, class, price, level: level(&fields), attributes: fields.into() },
-                courses,
+                polylines,
                 true,
             );
         }
         Ok(())
     }
 
-    fn add(&mut self, way: Way, courses: Vec<Vec<Position>>, is_noded: bool) {
-        for course in courses {
-            let positions = course.into_iter().map(earth::to_centimetres).collect();
+    fn add(&mut self, way: Way, polylines: Vec<Vec<Position>>, is_noded: bool) {
+        for polyline in polylines {
+            let positions = polyline.into_iter().map(earth::to_centimetres).collect();
             self.lines.push(Line { positions, may_snap: [false; 2], level: way.level, is_noded });
             self.way_of_line.push(self.ways.len());
         }

@@ -27,8 +27,9 @@ pub fn read(
         Some(geometry) => (geometry.shape == Shape::Line) == (purpose == Purpose::Sites),
         None => false,
     };
-    table.strays =
-        table.rows.extract_if(.., is_other).filter(|row| !is_of_plan(row)).map(|row| row.number).collect();
+    let is_stray =
+        |row: &Row| !row.attributes.as_ref().is_some_and(|attributes| purpose.passes_over(attributes));
+    table.stray = table.rows.extract_if(.., is_other).filter(is_stray).map(|row| row.number).min();
 
     // As in a sheet, a column that is there at all must be filled in.
     let is_used = |index: usize| table.rows.iter().any(|row| !row.cells[index].text.is_empty());
@@ -36,10 +37,6 @@ pub fn read(
     table.headings = COLUMNS.into_iter().enumerate().map(heading).collect();
     (table.is_layer, table.usual_mark) = (true, Some(DecimalMark::Point));
     Ok(())
-}
-
-fn is_of_plan(row: &Row) -> bool {
-    row.attributes.as_ref().is_some_and(|attributes| crate::legend::is_of_plan(&attributes.fields()))
 }
 
 fn row(
@@ -52,6 +49,14 @@ fn row(
     // OpenStreetMap's tags are anybody's words, and say nothing of what a carrier wants.
     let mut fields = attributes.fields();
     [SERVE, REVENUE, SOURCE].iter().filter(|_| is_osm).for_each(|column| fields.remove(column[0]));
+    let is_twice =
+        |column: &&Column| fields.iter().filter(|(name, _)| name.eq_ignore_ascii_case(column[0])).count() > 1;
+    if let Some(twice) = [SERVE, REVENUE, COST].iter().find(is_twice) {
+        return Err(ImportError::in_file(
+            file,
+            format!("feature {number}: two properties are called `{}`", twice[0]),
+        ));
+    }
     if fields.text(ID).is_none() {
         fields.remove(ID[0]);
         fields.set(ID[0], id.unwrap_or_else(|| number.to_string()));

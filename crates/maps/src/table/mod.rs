@@ -32,8 +32,8 @@ pub struct Table<'a> {
     /// In lower case.
     pub headings: Vec<String>,
     pub rows: Vec<Row>,
-    /// The numbers of the features that are no rows: lines among places, or places among lines.
-    pub strays: Vec<usize>,
+    /// The first feature that is no row: a line among places, or a place among lines.
+    stray: Option<usize>,
     /// What was assumed in reading it.
     pub notes: Vec<String>,
     /// What the user says that it is, and what the kind of file suggests.
@@ -81,7 +81,7 @@ impl<'a> Table<'a> {
             is_layer: false,
             headings: Vec::new(),
             rows: Vec::new(),
-            strays: Vec::new(),
+            stray: None,
             notes: Vec::new(),
             given_mark: hints.decimal_mark,
             usual_mark: None,
@@ -125,6 +125,19 @@ impl<'a> Table<'a> {
                 let found = quote(&self.headings.join(","));
                 Err(self.fault(1, column[0], &format!("there is no such heading, only {found}")))
             }
+            None => Ok(()),
+        }
+    }
+
+    /// Unless its file is also read for the `other` shapes, they would be lost.
+    pub fn refuse_strays(
+        &self,
+        own: &Dataset,
+        other: Option<&Dataset>,
+        fault: &str,
+    ) -> Result<(), ImportError> {
+        match self.stray.filter(|_| other.is_none_or(|other| other.file.bytes != own.file.bytes)) {
+            Some(stray) => Err(ImportError::in_file(self.file, format!("feature {stray}: {fault}"))),
             None => Ok(()),
         }
     }

@@ -1,7 +1,7 @@
 //! Numbers as people write them. `1,200` is twelve hundred in London and a little over one in Berlin, so it is read only
 //! where its column, or the user, shows which.
 
-use super::columns::{Column, LATITUDE, LONGITUDE};
+use super::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
 use super::{Cell, Table};
 use crate::error::{ImportError, quote};
 use serde::Deserialize;
@@ -81,6 +81,8 @@ impl Table<'_> {
             self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
         let usual =
             places.any(|cell| cell.text.contains(',')).then_some(DecimalMark::Comma).or(self.usual_mark);
+        // A price or a length may well have three decimals. A revenue hardly has.
+        let usual = usual.filter(|_| column != REVENUE);
         let mut numbers =
             Numbers { is_used: [false; 2], has_thousands: [false; 2], given: self.given_mark, usual };
         for cell in self.rows.iter().map(|row| self.cell(row, column)) {

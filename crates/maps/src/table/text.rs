@@ -7,6 +7,7 @@ use csv::ReaderBuilder;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 
 const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
+const OPEN_QUOTE: &str = "a quote is not closed, so this cell holds the rows after it";
 
 pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), ImportError> {
     if bytes.starts_with(OLD_WORKBOOK) {
@@ -41,7 +42,13 @@ pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), Impo
             record.iter().map(|text| Value { text: text.into(), is_number: false }).collect(),
         );
     }
-    all_or_faults(table.rows.iter().map(|row| check(table, row, delimiter, is_damaged))).map(drop)
+    let sheet = Sheet { table, delimiter: delimiter.into(), is_damaged };
+    if let Some(heading) = table.headings.iter().find(|heading| sheet.holds_rows(heading)) {
+        return Err(table.fault(1, heading, OPEN_QUOTE));
+    }
+    // Some programs end every row with a delimiter, and not the headings.
+    let width = table.rows.iter().map(|row| row.cells.len()).min().unwrap_or(0).max(table.headings.len());
+    all_or_faults(table.rows.iter().map(|row| sheet.check(row, width))).map(drop)
 }
 
 fn encoding(bytes: &[u8]) -> &'static Encoding {
@@ -70,22 +77,41 @@ fn blank_lines_at(bytes: &[u8], start: usize) -> usize {
     gap.filter(|&at| !bytes[..=at].ends_with(b"\r\n")).count()
 }
 
-fn check(table: &Table, row: &Row, delimiter: u8, is_damaged: bool) -> Result<(), ImportError> {
-    for (index, Value { text, .. }) in row.cells.iter().enumerate() {
-        let heading = table.headings.get(index);
-        // A quote that is not closed takes in the rows after it, up to the next one.
-        let lines = text.split(['\r', '\n']).count();
-        let holds_rows = lines > 1 && text.matches(char::from(delimiter)).count() + 1 >= table.headings.len();
-        let fault = if heading.is_none() && !text.trim().is_empty() {
-            "the row has more cells than there are headings; put quotes round a cell with a comma"
-        } else if holds_rows {
-            "a quote is not closed, so this cell holds the rows after it"
-        } else if is_damaged && text.contains(char::REPLACEMENT_CHARACTER) {
-            "this is not in the encoding that the file says it has"
-        } else {
-            continue;
-        };
-        return Err(table.fault(row.number, heading.unwrap_or(&(index + 1).to_string()), fault));
+/// What the reader lets pass, though it may have lost a row or moved a number to another column.
+struct Sheet<'a> {
+    table: &'a Table<'a>,
+    delimiter: char,
+    is_damaged: bool,
+}
+
+impl Sheet<'_> {
+    fn check(&self, row: &Row, width: usize) -> Result<(), ImportError> {
+        for (index, Value { text, .. }) in row.cells.iter().enumerate() {
+            let heading = self.table.headings.get(index);
+            let fault = if index >= width || (heading.is_none() && !text.trim().is_empty()) {
+                "the row has more cells than there are headings; put quotes round a cell with a comma"
+            } else if self.holds_rows(text) {
+                OPEN_QUOTE
+            } else if self.is_damaged && text.contains(char::REPLACEMENT_CHARACTER) {
+                "this is not in the encoding that the file says it has"
+            } else {
+                continue;
+            };
+            return Err(self.table.fault(row.number, heading.unwrap_or(&(index + 1).to_string()), fault));
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// A quote that is not closed takes in the rows after it, up to the next one. A row may leave out its last cells, so
+    /// two numbers are enough, or one among three cells.
+    fn holds_rows(&self, cell: &str) -> bool {
+        let is_number = |text: &&str| text.trim().replace(',', ".").parse::<f64>().is_ok();
+        let is_row = |line: &str| {
+            let cells: Vec<_> = line.split(self.delimiter).collect();
+            cells.iter().copied().filter(is_number).count() >= if cells.len() > 2 { 1 } else { 2 }
+        };
+        let mut later = cell.split(['\r', '\n']).skip(1).peekable();
+        later.peek().is_some()
+            && (cell.split(self.delimiter).count() >= self.table.headings.len() || later.any(is_row))
+    }
 }

@@ -1,8 +1,7 @@
 //! One sheet of an .xlsx file.
 
 use super::{Table, Value};
-use crate::error::quote;
-use crate::gis::Dataset;
+use crate::gis::{self, Dataset};
 use crate::{Budget, ImportError};
 use calamine::{DataRef, Reader, Xlsx};
 use std::io::{Cursor, Read};
@@ -48,19 +47,17 @@ fn unpacked_size(bytes: &[u8]) -> Result<usize, Fault> {
     Ok(size as usize)
 }
 
-/// The one that was asked for, or the only one with cells, or the one with the usual name. The first might be half of it.
+/// Of those that are not known to be empty.
 fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<String, Fault> {
     let mut sheets = workbook.sheet_names();
     sheets.retain(|sheet| {
-        workbook.worksheet_cells_reader(sheet).is_ok_and(|mut cells| !matches!(cells.next_cell(), Ok(None)))
+        !workbook.worksheet_cells_reader(sheet).is_ok_and(|mut cells| matches!(cells.next_cell(), Ok(None)))
     });
-    let named = |name: &str| sheets.iter().find(|sheet| sheet.eq_ignore_ascii_case(name));
-    let unasked = || sheets.first().filter(|_| sheets.len() == 1).or_else(|| named(usual));
-    let names: Vec<_> = sheets.iter().take(20).map(|sheet| quote(sheet)).collect();
-    Ok(asked.map_or_else(unasked, named).cloned().ok_or_else(|| match sheets[..] {
-        [] => "its sheets are empty".into(),
-        _ => format!("choose a sheet, as FILE:SHEET, from {}", names.join(", ")),
-    })?)
+    if sheets.is_empty() {
+        Err("its sheets are empty")?;
+    }
+    let chosen = gis::choose("sheet", &sheets, asked, usual)?;
+    Ok(sheets.swap_remove(chosen))
 }
 
 fn fill(workbook: &mut Workbook, sheet: &str, table: &mut Table, budget: &Budget) -> Result<(), Fault> {

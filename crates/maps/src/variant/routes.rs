@@ -51,7 +51,7 @@ pub fn force_and_ban(
         banned.extend(route.edges);
         words.push(format!("ban {}", route.words));
     }
-    let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.course(edge))).collect();
+    let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.polyline(edge))).collect();
     let held = draft
         .legend
         .iter()
@@ -167,7 +167,7 @@ impl<'a> Routes<'a> {
         self.stretches[edge].is_some_and(|stretch| stretch.1 == Role::Drop)
     }
 
-    fn course(&self, edge: usize) -> Vec<Position> {
+    fn polyline(&self, edge: usize) -> Vec<Position> {
         let [from, to] = self.draft.edges[edge].ends.map(|end| self.draft.positions[end]);
         from.into_iter()
             .chain(self.bends.get(&edge).copied().unwrap_or_default().iter().copied())
@@ -209,7 +209,7 @@ impl<'a> Routes<'a> {
     fn nearest(&self, at: Position) -> Option<Route> {
         let plane = Plane::at(at);
         let metres = |edge| {
-            self.course(edge).windows(2).map(|leg| plane.foot([leg[0], leg[1]]).1).fold(f64::MAX, f64::min)
+            self.polyline(edge).windows(2).map(|leg| plane.foot([leg[0], leg[1]]).1).fold(f64::MAX, f64::min)
         };
         let mut near: Vec<_> = self.all().map(|edge| (metres(edge), edge)).collect();
         near.retain(|&(metres, edge)| {

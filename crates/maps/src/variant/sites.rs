@@ -38,7 +38,8 @@ pub fn change_along_roads(sites: &mut Vec<Site>, text: &str) -> Result<String, I
     sites.extend(known.is_none().then(|| Site { id: id.into(), name: id.into(), ..Site::default() }));
     let place = known.unwrap_or(sites.len() - 1);
     let site = &mut sites[place];
-    (site.at, site.serve, site.is_source) = (at.or(site.at), demand.is_some(), demand == Some(Demand::Root));
+    (site.at, site.is_unwanted, site.is_source) =
+        (at.or(site.at), demand.is_none(), demand == Some(Demand::Root));
     site.revenue = if let Some(Demand::Prize(revenue)) = demand { Some(revenue) } else { None };
     Ok(format!("{} {words}", site.name))
 }

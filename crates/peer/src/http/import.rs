@@ -7,9 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
-use maps::import::{Import, Imported, Routes};
-use maps::roads::{RoadImport, Rules};
-use maps::{Budget, DecimalMark, Hints, ImportError};
+use maps::{Budget, DecimalMark, Hints, Import, ImportError, Imported, Rules};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
@@ -17,6 +15,8 @@ use utoipa::ToSchema;
 
 /// The command has no such limit.
 const MOST_BYTES: usize = 32 << 20;
+/// An instance's legend and its plan take up to this many times its size, with the text.
+pub const ATLAS_GROWTH: u64 = 12;
 
 /// Either `roads` and `sites`, or `towns`. The fields are the flags of `gridwise import`.
 #[derive(Deserialize, ToSchema)]
@@ -115,59 +115,32 @@ impl File {
 
 impl ImportRequest {
     fn run(&self, allowance: &Allowance) -> Result<Imported, api::Error> {
-        let (name, attribution) = (&*self.name, self.attribution.as_deref());
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
-        let hints = Hints { crs, decimal_mark: self.decimal_mark };
-        // An option that does not apply is refused, and not ignored.
-        let is_for_roads = self.tariffs.is_some()
-            || self.barriers.is_some()
-            || self.reach.or(self.longest_drop).or(self.snap).is_some()
-            || self.drops.is_some()
-            || self.transit;
-        let is_for_proposals = self.junctions || self.price_per_km.is_some();
-        let [existing, avoid] = [&self.existing, &self.avoid].map(|file| file.as_ref().map(File::dataset));
-        match (&self.roads, &self.sites, &self.towns) {
-            (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
-                let usual = Rules::default();
-                let import = RoadImport {
-                    name,
-                    roads: roads.dataset(),
-                    sites: sites.dataset(),
-                    tariffs: self.tariffs.as_ref().map(File::dataset),
-                    existing,
-                    avoid,
-                    barriers: self.barriers.as_ref().map(File::dataset),
-                    rules: Rules {
-                        reach: self.reach,
-                        drops: self.drops.unwrap_or(usual.drops),
-                        longest_drop: self.longest_drop.unwrap_or(usual.longest_drop),
-                        snap: self.snap.unwrap_or(usual.snap),
-                        transit: self.transit && !self.no_transit,
-                    },
-                    hints,
-                    attribution,
-                };
-                allowance.run(|budget| import.run(budget))
-            }
-            (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
-                let routes = Routes::new(self.routes.as_ref().map(File::dataset), self.junctions);
-                allowance.run(|budget| {
-                    Import {
-                        name,
-                        towns: towns.dataset(),
-                        routes,
-                        price_per_km: self.price_per_km,
-                        existing,
-                        avoid,
-                        hints,
-                        attribution,
-                    }
-                    .run(budget)
-                })
-            }
-            _ => Err(bad_input("give either `roads` and `sites` or `towns`, with only their own options").0),
-        }
+        let usual = Rules::default();
+        let import = Import {
+            name: &self.name,
+            attribution: self.attribution.as_deref(),
+            hints: Hints { crs, decimal_mark: self.decimal_mark },
+            existing: self.existing.as_ref().map(File::dataset),
+            avoid: self.avoid.as_ref().map(File::dataset),
+            roads: self.roads.as_ref().map(File::dataset),
+            sites: self.sites.as_ref().map(File::dataset),
+            tariffs: self.tariffs.as_ref().map(File::dataset),
+            barriers: self.barriers.as_ref().map(File::dataset),
+            rules: Rules {
+                reach: self.reach,
+                drops: self.drops.unwrap_or(usual.drops),
+                longest_drop: self.longest_drop.unwrap_or(usual.longest_drop),
+                snap: self.snap.unwrap_or(usual.snap),
+                transit: self.transit && !self.no_transit,
+            },
+            towns: self.towns.as_ref().map(File::dataset),
+            routes: self.routes.as_ref().map(File::dataset),
+            junctions: self.junctions,
+            price_per_km: self.price_per_km,
+        };
+        allowance.run(|budget| import.run(budget))
     }
 }
 

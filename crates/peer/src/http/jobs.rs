@@ -1,10 +1,11 @@
 //! Reading, waiting for, cancelling and forgetting jobs, and changing their priority.
 
-use super::answer::{describe, packed_file, resumes, settings, view};
+use super::answer::{describe, packed_file, settings, view};
 use super::audit::Entry;
 use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::access::User;
+use crate::answer::resumes;
 use crate::loader::JobSettings;
 use api::{Answer, Edges, ErrorKind, JobEntry, JobList, PriorityParameters, ReadParameters};
 use axum::{Extension, Json};

@@ -1,8 +1,9 @@
 //! `/metrics`, and the list of peers for Prometheus to scrape. `docs/monitoring.md` describes them.
 
-use super::answer::{settings, status};
+use super::answer::settings;
 use super::{Outcome, Shared, State, news, operations, peers};
 use crate::access::User;
+use crate::answer::status;
 use crate::host::{Health, Question};
 use crate::memory::{self, MIB};
 use api::{ErrorKind, Machine};

@@ -104,16 +104,8 @@ impl Draft {
             }
             loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
             options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
-            let settings = JobSettings {
-                assurance: loaded.assurance(settings.assurance),
-                units: loaded.units(),
-                rounded_to: loaded.rounded_to(),
-                start: loaded.start(),
-                notes,
-                // Workers would search the plan that such a file brings, and its receipts are easy to forge.
-                gaps_of: None,
-                ..settings
-            };
+            // Workers would search the plan that such a file brings, and its receipts are easy to forge.
+            let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
             if options.name.is_empty() {
                 options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }

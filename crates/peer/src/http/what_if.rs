@@ -1,7 +1,7 @@
 //! `gridwise what-if`, for planners who have only the page.
 
 use super::answer::{describe, packed_file, settings, view};
-use super::import::{ImportReply, while_wanted};
+use super::import::{ATLAS_GROWTH, ImportReply, while_wanted};
 use super::{JobPath, Outcome, Shared, bad_input, submit};
 use crate::loader::Loaded;
 use api::{Edges, ErrorKind, job_name};
@@ -10,9 +10,6 @@ use axum::body::Body;
 use maps::Atlas;
 use maps::variant::Change;
 use protocol::Request;
-
-/// The file, its legend and the old plan take up to this many times its size.
-const GROWTH: u64 = 12;
 
 /// Make an instance file of a job's, with one thing changed and its best tree as the start. Nothing is stored
 #[utoipa::path(
@@ -31,7 +28,7 @@ pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcom
         let Loaded::Steiner(instance) = library.open(&packed, &settings)? else {
             return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
         };
-        let (file, _room) = library.unpack(&packed, GROWTH)?;
+        let (file, _room) = library.unpack(&packed, ATLAS_GROWTH)?;
         allowance.run(|budget| {
             let mut variant = change.apply(&file, &instance, [&answer.name; 2], budget)?;
             if let Some(edges) = answer.edges.as_deref().filter(|_| variant.imported.obstacle.is_none()) {

@@ -6,8 +6,7 @@ use crate::lock;
 use crate::network::{Network, Topic};
 use futures_util::{StreamExt, stream};
 use protocol::{Digest, JobId, PeerId};
-use search::local::{self, WORKER_STACK_BYTES};
-use search::{Archive, Failure, Fragment, Gaps, Instance, Ledger, Plan, Trie};
+use search::{Archive, Failure, Fragment, Gaps, Instance, Ledger, Plan, Trie, WORKER_STACK_BYTES};
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -89,13 +88,13 @@ impl Collector<'_> {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
             self.tally.has_fetched_all.store(true, Ordering::Relaxed);
             let options = local::Options { threads: self.threads, ..local::Options::default() };
-            return Ok(local::certify(&**instance, &options, self.archive, |_| true)?.1);
+            return Ok(local::certify(instance.clone(), &options, self.archive)?.1);
         };
         let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
         let id = Digest::of(&bytes);
         let fetch = |mut holdings: Vec<Holding>, patience| {
             holdings.retain(|holding| holding.name.plan == id && holding.name.is_log());
-            self.fetch(&holdings, patience, &ledgers)
+            self.fetch(&holdings, patience, &plan, &ledgers)
         };
         let fetched = fetch(holdings, self.order.took)?;
         tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
@@ -104,7 +103,7 @@ impl Collector<'_> {
             && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
             && let (started, Some(helper)) = (Instant::now(), fleet.search(&gaps))
         {
-            let fetched = self.await_helper(helper, &ledgers).and_then(|()| {
+            let fetched = self.await_helper(helper, &plan, &ledgers).and_then(|()| {
                 if self.wants_more(&ledgers) { fetch(self.list(&[helper]), started.elapsed()) } else { Ok(0) }
             });
             fleet.dismiss(helper);
@@ -118,7 +117,7 @@ impl Collector<'_> {
             fetch(self.list(&fleet.jobs()), Duration::MAX)?;
         }
         let ledgers = std::mem::take(&mut *lock(&ledgers));
-        local::fill_gaps(&**instance, &*plan, ledgers, self.archive, self.threads)
+        local::fill_gaps(instance, &plan, ledgers, self.archive, self.threads, &|| true)
     }
 
     /// Files the logs, and returns how many of their bytes were new to the archive. Those of other sites get only as long
@@ -127,6 +126,7 @@ impl Collector<'_> {
         &self,
         holdings: &[Holding],
         patience: Duration,
+        plan: &Arc<dyn Plan>,
         ledgers: &Mutex<Vec<Ledger>>,
     ) -> Result<u64, Failure> {
         self.tally.listed.fetch_add(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
@@ -144,7 +144,7 @@ impl Collector<'_> {
                 thread.spawn_scoped(scope, move || file(site, patience.max(FIRST_ROUND))).ok()
             };
             let sites: Vec<_> = far.chunk_by(|a, b| a.peer.site == b.peer.site).filter_map(spawn).collect();
-            self.search_while(ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
+            self.search_while(plan, ledgers, &|| !sites.iter().all(|site| site.is_finished()))?;
             Ok(sites.into_iter().filter_map(|site| site.join().ok()).sum::<u64>())
         })?;
         self.tally.has_fetched_all.store(true, Ordering::Relaxed);
@@ -152,7 +152,12 @@ impl Collector<'_> {
     }
 
     /// This peer searches too meanwhile, so a fleet that is cut off or busy holds nothing up.
-    fn await_helper(&self, helper: JobId, ledgers: &Mutex<Vec<Ledger>>) -> Result<(), Failure> {
+    fn await_helper(
+        &self,
+        helper: JobId,
+        plan: &Arc<dyn Plan>,
+        ledgers: &Mutex<Vec<Ledger>>,
+    ) -> Result<(), Failure> {
         let is_over = AtomicBool::new(false);
         std::thread::scope(|scope| {
             let asking = scope.spawn(|| {
@@ -160,7 +165,7 @@ impl Collector<'_> {
                     std::thread::sleep(ASK_EVERY);
                 }
             });
-            let searched = self.search_while(ledgers, &|| !asking.is_finished());
+            let searched = self.search_while(plan, ledgers, &|| !asking.is_finished());
             is_over.store(true, Ordering::Relaxed);
             searched
         })
@@ -174,22 +179,23 @@ impl Collector<'_> {
     /// ever longer intervals, to leave out what has arrived.
     fn search_while(
         &self,
+        plan: &Arc<dyn Plan>,
         ledgers: &Mutex<Vec<Ledger>>,
-        is_fetching: &(dyn Fn() -> bool + Sync),
+        is_fetching: &dyn Fn() -> bool,
     ) -> Result<(), Failure> {
         let started = Instant::now();
         while is_fetching() && self.wants_more(ledgers) {
-            let (stop, due) = (AtomicBool::new(false), Instant::now() + FIRST_ROUND + started.elapsed() / 8);
-            let known = lock(ledgers).clone();
-            let found = std::thread::scope(|scope| {
-                scope.spawn(|| {
-                    while is_fetching() && Instant::now() < due && !stop.load(Ordering::Relaxed) {
-                        std::thread::sleep(FIRST_ROUND / 20);
-                    }
-                    stop.store(true, Ordering::Relaxed);
-                });
-                local::search_gaps(&known, self.archive, self.threads, &stop)
-            })?;
+            let (due, mut found) =
+                (Instant::now() + FIRST_ROUND + started.elapsed() / 8, lock(ledgers).clone());
+            let is_wanted = || is_fetching() && Instant::now() < due;
+            local::search_gaps(
+                &self.order.instance,
+                plan,
+                &mut found,
+                self.archive,
+                self.threads,
+                &is_wanted,
+            )?;
             for (ledger, found) in lock(ledgers).iter_mut().zip(found) {
                 ledger.offer(found.best());
             }

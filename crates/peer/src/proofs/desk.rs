@@ -2,12 +2,11 @@
 
 use super::collect::{Collector, Order, Tally};
 use super::shelf::Shelf;
-use crate::background::catching;
 use crate::lock;
 use crate::network::Network;
 use protocol::{JobId, PeerId};
 use search::Failure;
-use search::local::WORKER_STACK_BYTES;
+use search::{WORKER_STACK_BYTES, catching};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;

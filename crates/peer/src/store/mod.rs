@@ -4,7 +4,7 @@
 
 mod queue;
 
-pub(crate) use queue::{Operation, Queue};
+pub(crate) use queue::{MOST_THREADS, Operation, Queue};
 
 use anyhow::{Context, Result, bail};
 use protocol::{Bytes, Key, MAX_BLOB_BYTES, Version, check_format};

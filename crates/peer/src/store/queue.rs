@@ -1,5 +1,5 @@
 //! Runs the store off the protocol's thread: in order for one key, and side by side for different keys, so
-//! that a vote never waits behind a large file.
+//! that a vote never waits behind a large file. A slow disk does many syncs in about the time of one.
 
 use super::Store;
 use crate::lock;
@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::mpsc;
 
 const MOST_BYTES: usize = 1 << 30;
+/// For the records of jobs. The peer's own few never wait for one, since a change of keepers waits for them.
+pub const MOST_THREADS: usize = 64;
 /// What an operation counts for beyond its value.
 const OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -26,8 +28,10 @@ pub struct Queue {
 
 #[derive(Default)]
 struct Backlog {
-    /// A key is here for as long as a thread is working through it.
+    /// A key is here for as long as a thread is working through it, or it waits for one.
     keys: HashMap<Key, VecDeque<Operation>>,
+    /// The latest goes first, so that a client's job passes a disk's whole refill.
+    waiting: Vec<Key>,
     bytes: usize,
 }
 
@@ -54,8 +58,12 @@ impl Queue {
         }
         backlog.bytes += operation.bytes();
         if !backlog.keys.contains_key(&key) {
-            let queue = self.clone();
-            tokio::task::spawn_blocking(move || queue.work_through(key));
+            if key.job().is_some() && backlog.keys.len() - backlog.waiting.len() >= MOST_THREADS {
+                backlog.waiting.push(key);
+            } else {
+                let queue = self.clone();
+                tokio::task::spawn_blocking(move || queue.work_from(key));
+            }
         }
         backlog.keys.entry(key).or_default().push_back(operation);
         None
@@ -65,8 +73,8 @@ impl Queue {
         lock(&self.backlog).keys.is_empty()
     }
 
-    fn work_through(&self, key: Key) {
-        while let Some(operation) = self.next(key) {
+    fn work_from(&self, mut key: Key) {
+        while let Some(operation) = self.next(&mut key) {
             let event = match operation {
                 Operation::Write(id, value) => {
                     let outcome = self.store.write(key, &value);
@@ -82,13 +90,15 @@ impl Queue {
         }
     }
 
-    fn next(&self, key: Key) -> Option<Operation> {
+    /// Once the key has none left, it moves on to one that waits.
+    fn next(&self, key: &mut Key) -> Option<Operation> {
         let mut backlog = lock(&self.backlog);
-        let next = backlog.keys.get_mut(&key)?.pop_front();
-        match &next {
-            Some(operation) => backlog.bytes -= operation.bytes(),
-            None => drop(backlog.keys.remove(&key)),
+        if backlog.keys.get(key)?.is_empty() {
+            backlog.keys.remove(key);
+            *key = backlog.waiting.pop()?;
         }
-        next
+        let operation = backlog.keys.get_mut(key)?.pop_front()?;
+        backlog.bytes -= operation.bytes();
+        Some(operation)
     }
 }

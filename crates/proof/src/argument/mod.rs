@@ -2,8 +2,8 @@
 
 mod all_subsets;
 pub(crate) mod components;
-mod crew;
 mod crossing;
+mod parallel;
 mod region;
 mod representatives;
 mod rest;
@@ -30,7 +30,7 @@ pub(crate) fn check(argument: &Argument, graph: Graph, follow: Follow, stop: Sto
         }
         // The count of work depends on the order of the sets, so a stated one is held against one thread's.
         _ => {
-            let threads = if argument.work == u64::MAX { crew::threads() } else { 1 };
+            let threads = if argument.work == u64::MAX { parallel::threads() } else { 1 };
             run_program(argument, &graph, threads, &mut Meter::new(argument.work, stop))?
         }
     };

@@ -6,8 +6,8 @@
 //!
 //! A union is larger than its parts, so the sets of one size do not depend on each other, and threads share them.
 
-use super::crew::{Account, Tally, lock, share};
 use super::ones;
+use super::parallel::{Account, Tally, lock, share};
 use super::rest::Rest;
 use crate::graph::Graph;
 use crate::meter::Meter;

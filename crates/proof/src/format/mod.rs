@@ -75,7 +75,7 @@ pub enum Step {
     },
     /// Drops any earlier noise, and then breaks ties: each cost gains `shift` low bits, which hold its noise.
     Perturb { shift: u32, noise: Noise },
-    /// Marks terminals as leaves, for as long as only the next three kinds of step follow.
+    /// Marks terminals as leaves. Each stays one until it is merged with another vertex, or edges are added.
     Leaves(#[serde(with = "items")] Vec<Leaf>),
     /// Removes a leaf that has a cheapest edge to each neighbour of another, whose edges take on that cost.
     Merge { kept: Vertex, gone: Vertex },
@@ -98,12 +98,16 @@ pub enum Step {
     Gather { vertices: Vec<Vertex> },
     /// Deletes a hub's edges to the places at which no tree below the cap can start.
     Root(Box<Rooting>),
-    /// Deletes all but the listing's edges.
+    /// Deletes all but the listing's edges, and gains those that it adds.
     Keep(Listing),
-    /// Adds edges, or makes them cheaper. That can only lower the optimum.
-    Add(Vec<(Ends, Cost)>),
     /// Moves all that is left to a new piece, with the same numbers. A cap on that one leaves the earlier ones alone.
     Continue { piece: PieceId },
+    /// Makes terminals of the places that these paths join to a terminal, each at a cost that the sorted sites repay.
+    Serve {
+        sites: Vec<Vertex>,
+        #[serde(with = "items")]
+        paths: Vec<Vec<Vertex>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,24 +118,46 @@ pub struct Rooting {
     /// A leaf that follows the hub, if it has a cheapest edge to each place that stays.
     pub anchor: Vertex,
     #[serde(with = "items")]
-    pub leaves: Vec<Leaf>,
-    #[serde(with = "items")]
     pub layers: Vec<Layer>,
     /// All the places, and those whose edges stay.
     pub order: Vec<Vertex>,
     pub kept: Vec<Vertex>,
 }
 
+/// A set of windows is a word, with a bit for each.
+pub const MOST_WINDOWS: usize = u64::BITS as usize;
+
 /// Some edges that hold a cheapest tree for each full component that an optimal tree may have.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     /// How many bits of noise each cost gains, to break ties.
     pub shift: u32,
-    /// Sorted, each with its lower end first.
-    pub kept: Vec<Ends>,
-    /// The most that listing the components may take, as [`crate::measure_listing`] counts it.
-    pub work: u64,
+    /// Edges between terminals that the graph gains first. That can only lower the optimum.
+    pub added: Vec<(Ends, Cost)>,
+    /// For each vertex, the window that answers for it. Where the list ends, that is the first.
+    pub homes: Vec<u8>,
+    #[serde(with = "items")]
+    pub windows: Vec<Window>,
 }
+
+/// Some vertices and the edges among them, whose components are listed apart from all others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub number: u8,
+    pub vertices: Vec<Vertex>,
+    /// For each of those, a set of other windows that have it too. Where the list ends, none is claimed.
+    pub shared: Vec<u64>,
+    pub kept: Vec<Ends>,
+    /// The most that listing its components may take, as [`crate::check_window`] counts it.
+    pub work: u64,
+    /// The checker has passed it, on whatever machine. No bytes of a certificate say this.
+    #[serde(skip)]
+    pub receipt: Option<WindowReceipt>,
+}
+
+/// It names a window that has been passed. Like any receipt it guards against bugs and damage, and not against forgery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowReceipt(pub(crate) u64);
 
 /// A terminal with at most one edge in any optimal tree. The distances from these of its neighbours show that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

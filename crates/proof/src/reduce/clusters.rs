@@ -50,6 +50,8 @@ impl Piece {
         for (rim, next, cost) in exits {
             self.graph.remove([rim, next])?;
             self.graph.offer([gate, next], cost)?;
+            // Both are terminals, and neither need be a leaf.
+            [rim, gate].into_iter().for_each(|end| self.graph.set_terminal(end, true));
         }
         Ok(())
     }

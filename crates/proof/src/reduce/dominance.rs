@@ -1,6 +1,4 @@
 //! The steps that move some edges of an optimal tree to another vertex, at no extra cost.
-//!
-//! None changes the optimum, and each optimum after one stands for an optimum before it. So leaves stay leaves.
 
 use super::Piece;
 use crate::format::Leaf;
@@ -11,22 +9,25 @@ use rustc_hash::FxHashMap;
 impl Piece {
     pub(super) fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
         leaves::check(&self.graph, leaves, |_| true)?;
-        self.leaves.extend(leaves.iter().map(|leaf| leaf.terminal));
+        let all = Vec::from_iter(self.graph.leaves().chain(leaves.iter().map(|leaf| leaf.terminal)));
+        self.graph = std::mem::take(&mut self.graph).with_leaves(all);
         Ok(())
     }
 
     /// Wherever `kept` hangs, `gone` can hang too, by one of its cheapest edges.
     pub(super) fn merge(&mut self, kept: Vertex, gone: Vertex) -> Checked {
         ensure!(
-            kept != gone && self.leaves.contains(&kept) && self.leaves.remove(&gone),
+            kept != gone && self.graph.is_leaf(kept) && self.graph.is_leaf(gone),
             "they are not two leaves"
         );
         ensure!(self.graph.terminal_count() > 2, "the last terminal would need no edge");
         let others = self.costs_at(gone);
         let toll = others.values().copied().min().ok_or_else(|| rejection!("vertex {gone} has no edge"))?;
-        for (next, cost) in self.graph.isolate(kept) {
+        for &(next, cost) in self.graph.links(kept) {
             ensure!(others.get(&next) == Some(&toll), "no cheapest edge of {gone} leads to {next}");
             ensure!(cost + toll <= MAX_COST, "a new edge costs too much");
+        }
+        for (next, cost) in self.graph.isolate(kept) {
             self.graph.offer([kept, next], cost + toll)?;
         }
         self.graph.isolate(gone);
@@ -36,17 +37,22 @@ impl Piece {
 
     /// Move the leaf along the tree towards `anchor`. It gets no dearer, and stops at a neighbour that is not listed.
     pub(super) fn trim(&mut self, leaf: Vertex, anchor: Vertex, inner: &[Vertex]) -> Checked {
-        ensure!(self.leaves.contains(&leaf) && self.graph.is_terminal(anchor), "no leaf, or no anchor");
-        let costs = self.costs_at(leaf);
-        let hangs_elsewhere = || self.graph.links(anchor).iter().all(|(next, _)| !costs.contains_key(next));
-        ensure!(!self.leaves.contains(&anchor) || hangs_elsewhere(), "the anchor may hang from a neighbour");
+        ensure!(
+            self.graph.is_leaf(leaf) && self.graph.is_terminal(anchor) && anchor != leaf,
+            "no leaf, or no anchor"
+        );
+        let mut costs = self.costs_at(leaf);
         for &vertex in inner {
-            let cost = self.graph.remove([leaf, vertex])?;
+            let cost = self.graph.existing([leaf, vertex])?;
             let is_covered = |(next, _): &(Vertex, Cost)| {
-                self.leaves.contains(next) || costs.get(next).is_some_and(|&other| other <= cost)
+                self.graph.is_leaf(*next) && *next != anchor
+                    || costs.get(next).is_some_and(|&other| other <= cost)
             };
             ensure!(!self.graph.is_terminal(vertex), "vertex {vertex} is a terminal");
             ensure!(self.graph.links(vertex).iter().all(is_covered), "a way to {vertex} passes no neighbour");
+        }
+        for &vertex in inner.iter().filter(|vertex| costs.remove(vertex).is_some()) {
+            self.graph.remove([leaf, vertex])?;
         }
         Ok(())
     }
@@ -57,11 +63,12 @@ impl Piece {
         let mut others = self.costs_at(by);
         others.insert(by, 0);
         let extra = |(next, cost): (Vertex, Cost)| Some(i128::from(*others.get(&next)?) - i128::from(cost));
-        let extras: Option<Vec<i128>> = self.graph.isolate(vertex).into_iter().map(extra).collect();
+        let extras: Option<Vec<i128>> = self.graph.links(vertex).iter().copied().map(extra).collect();
         let mut extras = extras.ok_or_else(|| rejection!("vertex {by} lacks one of its neighbours"))?;
         extras.sort_unstable();
         // If the two greatest add up to nothing, no other is positive.
         ensure!(extras.last_chunk().is_none_or(|[a, b]| a + b <= 0), "vertex {by} is dearer");
+        self.graph.isolate(vertex);
         Ok(())
     }
 

@@ -1,10 +1,14 @@
 //! The steps that shrink a piece of the graph. After each, the piece's [`Summary`] still holds.
+//!
+//! The summary says nothing unless the optimum is below its cap. Then no step but an added edge changes the optimum,
+//! and each optimum after one stands for an optimum before it. So a leaf stays a leaf, unless the step merges it.
 
 mod cases;
 mod clusters;
 mod dominance;
 mod profits;
 mod rooting;
+mod serving;
 mod sides;
 mod survey;
 mod walks;
@@ -16,7 +20,6 @@ use crate::search::{Detours, Problem, Search};
 use crate::stop::{NEVER, Stop, go_on};
 use crate::{Checked, Cost, Fingerprint, Graph, Instance, MAX_COST, Outline, PieceReceipt, Summary, Vertex};
 use cases::{Goal, Supposition};
-use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use survey::Survey;
@@ -29,8 +32,6 @@ pub struct Piece {
     detached: Vec<Fingerprint>,
     graph: Graph,
     survey: Option<Survey>,
-    /// Terminals that have at most one edge in any optimal tree.
-    leaves: FxHashSet<Vertex>,
     /// How many low bits of each cost are noise.
     shift: u32,
     summary: Summary,
@@ -49,10 +50,10 @@ pub enum Sequel {
 pub struct Lemma(Claim);
 
 enum Claim {
-    Bound(Bounding),
+    Bound(Box<Bounding>),
     Sides(Vec<OpenSide>),
     /// On the graph as it was.
-    Listing(Graph, Listing),
+    Listing(Box<Graph>, Listing),
 }
 
 struct Bounding {
@@ -68,7 +69,11 @@ struct Bounding {
 impl Piece {
     pub fn whole(instance: &Instance) -> Self {
         let terminals = instance.terminals.iter().copied();
-        Self::first(Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals))
+        let graph = Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals);
+        Self {
+            whole: instance.fingerprint(),
+            ..Self::first(graph.with_leaves(instance.leaves.iter().copied()))
+        }
     }
 
     pub fn first(graph: Graph) -> Self {
@@ -78,11 +83,10 @@ impl Piece {
     fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
         Self {
             id,
-            whole: Fingerprint::of(graph.edges(), graph.terminals()),
+            whole: graph.name(),
             detached: Vec::new(),
             graph,
             survey: None,
-            leaves: FxHashSet::default(),
             supposition: Supposition::default(),
             shift: 0,
             summary: Summary { parent, fixed: 0, cap: Cost::MAX, floor: 0 },
@@ -111,10 +115,14 @@ impl Piece {
         let Summary { fixed, cap, floor, .. } = self.summary;
         let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
         let left = (self.graph.terminal_count() > 1).then(|| Fingerprint::of(edges, self.graph.terminals()));
-        let rest = self.detached.iter().copied().chain(left).collect();
+        let named = left.map(|left| left.with_leaves(self.graph.leaves()));
+        let rest = self.detached.iter().copied().chain(named).collect();
+        // A search names what is left without its leaves.
+        let plain = named.zip(left).filter(|(named, left)| named != left);
+        let plain = plain.map(|(named, left)| PieceReceipt::issue(named, Cost::MAX, 0, vec![left]));
         let floor =
             (floor > fixed.min(cap)).then(|| PieceReceipt::issue(self.whole, floor, floor, Vec::new()));
-        floor.into_iter().chain([PieceReceipt::issue(self.whole, cap, fixed, rest)]).collect()
+        plain.into_iter().chain(floor).chain([PieceReceipt::issue(self.whole, cap, fixed, rest)]).collect()
     }
 
     /// Checks a lemma of its own at once, and keeps the bound that it shows on the way.
@@ -146,9 +154,11 @@ impl Piece {
     pub fn problem(&self) -> Problem {
         let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
         Problem::new(self.graph.vertex_count(), edges, self.graph.terminals())
+            .with_leaves(self.graph.leaves())
     }
 
-    /// After a rejection the piece must not be used again, unless it was of a step's cases.
+    /// After a rejection the piece must not be used again, unless the step was a local reduction:
+    /// `Delete`, `Bypass`, `Contract`, `Merge`, `Trim`, `Dominate`, `Gather`, `Serve` or `Root`. Those check before they change it.
     pub fn apply(&mut self, step: Step) -> Checked<Sequel> {
         let keeps_survey =
             matches!(step, Step::Delete { .. } | Step::Bypass { .. } | Step::Profits(_) | Step::Price { .. });
@@ -156,11 +166,6 @@ impl Piece {
         ensure!(allows_noise || self.shift == 0, "the costs have noise");
         if !keeps_survey && !matches!(step, Step::Sides(_)) {
             self.survey = None;
-        }
-        if !matches!(step, Step::Leaves(_) | Step::Merge { .. } | Step::Trim { .. } | Step::Dominate { .. })
-            && !self.leaves.is_empty()
-        {
-            self.leaves = FxHashSet::default();
         }
         match step {
             Step::Leaves(leaves) => self.mark_leaves(&leaves).map_err(|why| why.at("marking leaves"))?,
@@ -216,25 +221,26 @@ impl Piece {
                 }
                 terminals.iter().for_each(|&vertex| self.graph.set_terminal(vertex, true));
                 let conclusion = Some((edges, terminals));
-                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
+                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Box::new(Bounding {
                     before,
                     problem,
                     cap,
                     moves,
                     conclusion,
-                }))));
+                })))));
             }
             Step::Close { cap, moves } => {
                 let (problem, before) = (self.limit_to(cap), (self.whole, self.summary));
                 (self.graph, self.summary.fixed) = (Graph::default(), Cost::MAX);
-                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Bounding {
+                return Ok(Sequel::Lemma(Lemma(Claim::Bound(Box::new(Bounding {
                     before,
                     problem,
                     cap,
                     moves,
                     conclusion: None,
-                }))));
+                })))));
             }
+            Step::Serve { sites, paths } => self.serve(&sites, &paths).map_err(|why| why.at("serving"))?,
             Step::Root(rooting) => self.root(*rooting).map_err(|why| why.at("rooting"))?,
             Step::Sides(sides) => {
                 return self.keep_forests(&sides).map(Sequel::Lemma).map_err(|why| why.at("keeping forests"));
@@ -242,16 +248,7 @@ impl Piece {
             Step::Keep(listing) => {
                 let kept = components::kept_graph(&self.graph, &listing).map_err(|why| why.at("keeping"))?;
                 let whole = std::mem::replace(&mut self.graph, kept);
-                return Ok(Sequel::Lemma(Lemma(Claim::Listing(whole, listing))));
-            }
-            Step::Add(edges) => {
-                for ([a, b], cost) in edges {
-                    ensure!(
-                        a != b && (a.max(b) as usize) < self.graph.vertex_count(),
-                        "no such edge can be added"
-                    );
-                    self.graph.offer([a, b], cost)?;
-                }
+                return Ok(Sequel::Lemma(Lemma(Claim::Listing(whole.into(), listing))));
             }
         }
         Ok(Sequel::Nothing)
@@ -306,8 +303,8 @@ impl Piece {
         if cost > 0 {
             self.check_crossing(edge, side, path)?;
         }
+        ensure!(self.summary.fixed + cost <= MAX_COST, "the fixed edges cost too much");
         self.summary.fixed += cost;
-        ensure!(self.summary.fixed <= MAX_COST, "the fixed edges cost too much");
         self.graph.set_terminal(kept, cost > 0 || edge.iter().any(|&end| self.graph.is_terminal(end)));
         self.graph.set_terminal(gone, false);
         for (next, cost) in self.graph.isolate(gone).into_iter().filter(|&(next, _)| next != kept) {
@@ -344,7 +341,8 @@ impl Piece {
         let place = vertices.iter().position(|&vertex| vertex == gate);
         let place = place.ok_or_else(|| rejection!("the gate is not listed"))?;
         let mut graph = self.graph.extract(vertices, Some(gate))?;
-        if 0 < graph.terminal_count() && graph.terminal_count() < self.graph.terminal_count() {
+        let divides = 0 < graph.terminal_count() && graph.terminal_count() < self.graph.terminal_count();
+        if divides && !self.graph.is_terminal(gate) {
             graph.set_terminal(place as Vertex, true);
             self.graph.set_terminal(gate, true);
         }

@@ -12,17 +12,12 @@ use rustc_hash::FxHashSet;
 
 impl Piece {
     pub(super) fn root(&mut self, rooting: Rooting) -> Checked {
-        let Rooting { cap, hub: witness, anchor, leaves, layers, order, kept } = rooting;
+        let Rooting { cap, hub: witness, anchor, layers, order, kept } = rooting;
         let (graph, hub) = (&self.graph, witness.terminal);
-        leaves::check(graph, &leaves, |_| true)?;
-        let leaves = FxHashSet::from_iter(leaves.iter().map(|leaf| leaf.terminal));
-        leaves::check(graph, &[witness], |vertex| !leaves.contains(&vertex))?;
-        ensure!(
-            !leaves.contains(&hub) && leaves.contains(&anchor),
-            "the hub is a leaf, or the anchor is none"
-        );
+        leaves::check(graph, &[witness], |vertex| !graph.is_leaf(vertex))?;
+        ensure!(!graph.is_leaf(hub) && graph.is_leaf(anchor), "the hub is a leaf, or the anchor is none");
 
-        let places = Vec::from_iter(graph.links(hub).iter().filter(|(vertex, _)| !leaves.contains(vertex)));
+        let places = Vec::from_iter(graph.links(hub).iter().filter(|(vertex, _)| !graph.is_leaf(*vertex)));
         let &&(_, toll) = places.first().ok_or_else(|| rejection!("the hub has no place"))?;
         let (listed, kept) = (FxHashSet::from_iter(order.iter().copied()), FxHashSet::from_iter(kept));
         ensure!(
@@ -35,13 +30,13 @@ impl Piece {
         let is_hanging =
             |[a, b]: [Vertex; 2]| a == hub && listed.contains(&b) || b == hub && listed.contains(&a);
         let edges = graph.edges().map(|(ends, cost)| (ends, if is_hanging(ends) { MAX_COST } else { cost }));
-        let problem = Problem::new(graph.vertex_count(), edges, graph.terminals());
-        let bounds =
-            bounds_by_first_place(&problem, hub, layers, &|vertex| leaves.contains(&vertex), &order)?;
+        let problem =
+            Problem::new(graph.vertex_count(), edges, graph.terminals()).with_leaves(graph.leaves());
+        let bounds = bounds_by_first_place(&problem, hub, layers, &order)?;
         let bounds =
             bounds.iter().map(|bound| (bound - i128::from(MAX_COST - toll)).clamp(0, cap.into()) as Cost);
         // A tree with no place at all is left as it was, but the floor must allow for it.
-        let prize = |terminal| graph.cost([hub, terminal]).filter(|_| leaves.contains(&terminal));
+        let prize = |terminal| graph.cost([hub, terminal]).filter(|_| graph.is_leaf(terminal));
         let prizes: Option<Vec<_>> =
             graph.terminals().filter(|&terminal| terminal != hub).map(prize).collect();
         let mut least =

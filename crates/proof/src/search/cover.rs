@@ -10,7 +10,7 @@ use super::node::Node;
 use super::{Problem, Scaled};
 use crate::format::{Cover, Dual};
 use crate::rejection::{ensure, rejection};
-use crate::stop::NEVER;
+use crate::stop::{Poll, go_on};
 use crate::{Checked, MAX_COST, Vertex};
 
 /// No price is higher, so that they can be added up.
@@ -19,7 +19,7 @@ const DEAREST: Scaled = 1 << 64;
 const MOST_ENTRIES: usize = 256;
 
 /// The constant, and the price of each vertex and then of each bundle.
-pub(super) fn prices(problem: &Problem, cover: &Cover) -> Checked<(Scaled, Vec<Scaled>)> {
+pub(super) fn prices(problem: &Problem, cover: &Cover, stop: Poll) -> Checked<(Scaled, Vec<Scaled>)> {
     let (root, scale, vertices) = (cover.root, cover.scale, problem.is_terminal.len());
     check_shape(problem, cover)?;
     let (known, mut node) = (Known::new(&problem.is_terminal), Node::new(problem));
@@ -30,7 +30,7 @@ pub(super) fn prices(problem: &Problem, cover: &Cover) -> Checked<(Scaled, Vec<S
     let dual =
         Dual { root, scale, layers: cover.layers.clone(), feeds: cover.feeds.clone(), ..Dual::default() };
     let Prices { mut bound, mut reduced, absence } =
-        Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
+        Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), stop)?;
 
     let arcs_of = |bundle: usize| {
         let (head, tails) = (cover.bundles[bundle].head, &cover.bundles[bundle].tails);
@@ -39,6 +39,7 @@ pub(super) fn prices(problem: &Problem, cover: &Cover) -> Checked<(Scaled, Vec<S
     // For each vertex and each arc, the last row to name it.
     let (mut vertex_row, mut arc_row) = (vec![usize::MAX; vertices], vec![usize::MAX; reduced.len()]);
     for (index, row) in cover.rows.iter().enumerate() {
+        go_on(stop)?;
         row.members.iter().chain(&row.choices).for_each(|&vertex| vertex_row[vertex as usize] = index);
         row.bundles.iter().flat_map(|&bundle| arcs_of(bundle as usize)).for_each(|arc| arc_row[arc] = index);
         // The way from the root enters the members from a choice, by a bundle, or by an arc that pays the penalty.

@@ -29,6 +29,7 @@ impl Detours {
         known.ensure_required(root)?;
         node.restrict(&known);
         node.direct_from(root);
+        node.close_arcs_out_of(&problem.is_leaf, root);
         let entries = node.drop_dead_ends(problem);
         let dual = Dual { root, scale: 1, layers, ..Dual::default() };
         let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;

@@ -10,7 +10,7 @@ use super::node::{Entries, Node};
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
 use crate::rejection::ensure;
-use crate::stop::{Stop, go_on};
+use crate::stop::{Poll, go_on};
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -34,11 +34,11 @@ pub(super) fn apply(
     is_leaf: &[bool],
     proved: &mut Vec<Proved>,
     target: Cost,
-    stop: Stop,
+    stop: Poll,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
     node.direct_from(dual.root);
-    node.close_arcs_out_of(|vertex| vertex != dual.root && is_leaf.get(vertex as usize) == Some(&true));
+    node.close_arcs_out_of(is_leaf, dual.root);
     let entries = node.drop_dead_ends(problem);
     let unreachable =
         |vertex: Vertex| vertex != dual.root && !entries.of(vertex).any(|(arc, _)| node.is_open[arc]);
@@ -46,6 +46,7 @@ pub(super) fn apply(
         return Ok(Cost::MAX);
     }
     let prices = Prices::new(problem, node, &entries, dual, proved, stop)?;
+    go_on(stop)?;
     Ok(match problem.slack(prices.bound, dual.scale, target) {
         Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
             problem.round_up(prices.bound, dual.scale)
@@ -61,7 +62,7 @@ impl Prices {
         entries: &Entries,
         dual: &Dual,
         proved: &mut Vec<Proved>,
-        stop: Stop,
+        stop: Poll,
     ) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();

@@ -14,14 +14,13 @@ pub(crate) fn bounds_by_first_place(
     problem: &Problem,
     root: Vertex,
     layers: Vec<Layer>,
-    is_leaf: &dyn Fn(Vertex) -> bool,
     places: &[Vertex],
 ) -> Checked<Vec<Scaled>> {
     let (known, mut node) = (Known::new(&problem.is_terminal), Node::new(problem));
     known.ensure_required(root)?;
     node.restrict(&known);
     node.direct_from(root);
-    node.close_arcs_out_of(is_leaf);
+    node.close_arcs_out_of(&problem.is_leaf, root);
     let entries = node.drop_dead_ends(problem);
     let dual = Dual { root, scale: 1, layers, ..Dual::default() };
     let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
@@ -32,7 +31,7 @@ pub(crate) fn bounds_by_first_place(
     places.iter().enumerate().for_each(|(rank, &place)| ranks[place as usize] = rank);
     // What the leaves add to the bound from each rank on.
     let mut rises = vec![0; places.len() + 2];
-    for leaf in node.vertices().filter(|&vertex| is_leaf(vertex)) {
+    for leaf in node.vertices().filter(|&vertex| problem.is_leaf[vertex as usize]) {
         let mut ways =
             Vec::from_iter(open(leaf).map(|(arc, tail)| (prices.reduced[arc], ranks[tail as usize])));
         ways.sort_unstable();

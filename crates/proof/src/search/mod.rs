@@ -24,7 +24,7 @@ use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};
 use crate::graph::Graph;
 use crate::leaves;
 use crate::rejection::{ensure, rejection};
-use crate::stop::{NEVER, Stop, go_on};
+use crate::stop::{NEVER, Poll, Stop, go_on};
 use crate::{Checked, Cost, Fingerprint, Rejection, Vertex};
 use inequalities::Proved;
 use known::Known;
@@ -44,6 +44,8 @@ pub struct Problem {
     /// Sorted, lower end first.
     edges: Vec<(Ends, Cost)>,
     is_terminal: Vec<bool>,
+    /// Terminals with one edge in every optimal tree.
+    is_leaf: Vec<bool>,
     /// Every tree costs a multiple of this.
     divisor: Cost,
     fingerprint: Fingerprint,
@@ -64,11 +66,24 @@ impl Problem {
         let divisor = edges.iter().fold(0, |divisor, &(_, cost)| common_divisor(cost, divisor)).max(1);
         let terminals = (0..).zip(&is_terminal).filter(|pair| *pair.1).map(|(vertex, _)| vertex);
         let fingerprint = Fingerprint::of(edges.iter().copied(), terminals);
-        Self { edges, is_terminal, divisor, fingerprint, graph: OnceLock::new() }
+        let is_leaf = vec![false; vertex_count];
+        Self { edges, is_terminal, is_leaf, divisor, fingerprint, graph: OnceLock::new() }
     }
 
+    /// They must be in range. What a search then shows counts only for a piece that has left it under this [name](Self::name).
+    #[must_use]
+    pub fn with_leaves(mut self, leaves: impl Iterator<Item = Vertex>) -> Self {
+        leaves.for_each(|leaf| self.is_leaf[leaf as usize] = true);
+        self
+    }
+
+    /// Of its edges and terminals, which is all that the peers of 0.2 know of it.
     pub fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
+    }
+
+    pub fn name(&self) -> Fingerprint {
+        self.fingerprint.with_leaves((0..).zip(&self.is_leaf).filter(|pair| *pair.1).map(|pair| pair.0))
     }
 
     /// Each vertex's links come cheapest first.
@@ -98,7 +113,7 @@ impl Eq for Problem {}
 
 impl PartialEq for Problem {
     fn eq(&self, other: &Self) -> bool {
-        self.edges == other.edges && self.is_terminal == other.is_terminal
+        self.edges == other.edges && self.is_terminal == other.is_terminal && self.is_leaf == other.is_leaf
     }
 }
 
@@ -121,7 +136,7 @@ pub struct Search {
     facts: Vec<Literal>,
     /// The facts, and what bounds have added to them.
     known: Known,
-    /// For each vertex, whether it is a terminal with one edge in the tree. Empty until one is.
+    /// The problem's leaves, and those that moves have shown.
     is_leaf: Vec<bool>,
     /// The inequalities of the current node and its ancestors.
     proved: Vec<Proved>,
@@ -149,11 +164,11 @@ impl Search {
         Self {
             known: Known::new(&problem.is_terminal),
             current: Frame { place: problem.fingerprint.root(), ..Frame::default() },
+            is_leaf: problem.is_leaf.clone(),
             problem,
             target,
             above: Vec::new(),
             facts: Vec::new(),
-            is_leaf: Vec::new(),
             proved: Vec::new(),
             residual: None,
             follow,
@@ -197,8 +212,12 @@ impl Search {
         self.make_unless(next, NEVER)
     }
 
-    fn make_unless(&mut self, next: &Move, stop: Stop) -> Checked {
-        go_on(stop)?;
+    /// A move that is stopped fails. A program's threads cannot share this poll, so a program runs to its end.
+    pub fn make_unless(&mut self, next: &Move, stop: Poll) -> Checked {
+        self.make_polling(next, stop, NEVER)
+    }
+
+    fn make_polling(&mut self, next: &Move, stop: Poll, stop_program: Stop) -> Checked {
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
@@ -207,9 +226,9 @@ impl Search {
                 parents::apply(&search.problem, &mut search.known, offers, search.target)
             }),
             Move::Leaves(leaves) => self.mark_leaves(leaves),
-            Move::Solve(argument) => self.raise_bound(|search| search.solve(argument, stop)),
+            Move::Solve(argument) => self.raise_bound(|search| search.solve(argument, stop_program)),
             Move::Checked(played) => self.resume(played),
-            Move::Cover(cover) => self.state(cover),
+            Move::Cover(cover) => self.state(cover, stop),
             Move::Narrow => self.raise_bound(|search| {
                 let residual = search.residual.as_mut().ok_or_else(no_cover)?;
                 Ok(residual.narrow(&mut search.known, search.above.len()))
@@ -226,9 +245,10 @@ impl Search {
     }
 
     pub(crate) fn play_unless(&mut self, moves: &[Move], stop: Stop) -> Checked {
-        let make =
-            |(index, next)| self.make_unless(next, stop).map_err(|why| why.at(format_args!("move {index}")));
-        moves.iter().enumerate().try_for_each(make)
+        moves.iter().enumerate().try_for_each(|(index, next)| {
+            go_on(stop)?;
+            self.make_polling(next, stop, stop).map_err(|why| why.at(format_args!("move {index}")))
+        })
     }
 
     /// One move that stands for all that it has made.
@@ -317,15 +337,14 @@ impl Search {
     }
 
     fn mark_leaves(&mut self, leaves: &[Leaf]) -> Checked {
-        self.is_leaf.resize(self.problem.is_terminal.len(), false);
         leaves::check(self.problem.graph(), leaves, |_| true)?;
         leaves.iter().for_each(|leaf| self.is_leaf[leaf.terminal as usize] = true);
         Ok(())
     }
 
-    fn state(&mut self, cover: &Arc<Cover>) -> Checked {
+    fn state(&mut self, cover: &Arc<Cover>, stop: Poll) -> Checked {
         if self.residual.as_ref().is_none_or(|residual| residual.cover != *cover) {
-            self.residual = Some(Residual::new(&self.problem, cover.clone())?);
+            self.residual = Some(Residual::new(&self.problem, cover.clone(), stop)?);
         }
         Ok(())
     }
@@ -338,7 +357,7 @@ impl Search {
         Ok(())
     }
 
-    fn apply(&mut self, dual: &Dual, stop: Stop) -> Checked<Cost> {
+    fn apply(&mut self, dual: &Dual, stop: Poll) -> Checked<Cost> {
         self.known.ensure_required(dual.root)?;
         dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
         let mut node = self.node();

@@ -153,9 +153,12 @@ impl Node {
         }
     }
 
-    pub fn close_arcs_out_of(&mut self, is_leaf: impl Fn(Vertex) -> bool) {
+    pub fn close_arcs_out_of(&mut self, is_leaf: &[bool], root: Vertex) {
         let tails = self.edges.iter().flat_map(|&(ends, _)| ends);
-        self.is_open.iter_mut().zip(tails).for_each(|(open, tail)| *open &= !is_leaf(tail));
+        self.is_open
+            .iter_mut()
+            .zip(tails)
+            .for_each(|(open, tail)| *open &= tail == root || !is_leaf[tail as usize]);
     }
 
     /// Closes each arc that no other edge can come before, or after unless it ends at a terminal.

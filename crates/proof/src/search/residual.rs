@@ -4,7 +4,7 @@ use super::known::Known;
 use super::{Problem, Scaled, cover};
 use crate::format::{Cover, Literal, Multipliers, Row};
 use crate::rejection::ensure;
-use crate::{Checked, Cost};
+use crate::{Checked, Cost, Poll};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -61,9 +61,9 @@ enum Fate {
 }
 
 impl Residual {
-    pub fn new(problem: &Problem, cover: Arc<Cover>) -> Checked<Self> {
-        let ((constant, prices), vertex_count) = (cover::prices(problem, &cover)?, problem.is_terminal.len());
-        let mut choices = Vec::new();
+    pub fn new(problem: &Problem, cover: Arc<Cover>, stop: Poll) -> Checked<Self> {
+        let (constant, prices) = cover::prices(problem, &cover, stop)?;
+        let (vertex_count, mut choices) = (problem.is_terminal.len(), Vec::new());
         let line = |row: &Row| {
             let (start, bundles) =
                 (choices.len(), row.bundles.iter().map(|&bundle| vertex_count as u32 + bundle));

@@ -7,10 +7,9 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
-use super::surveys::{Bucket, differing, digests};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::job_set::JobSet;
+use crate::base::job_set::{Bucket, JobSet};
 use crate::base::message::{Buckets, Page, Span, Survey};
 use crate::base::verdict::Mark;
 use crate::{JobId, PeerId, Process};
@@ -64,7 +63,7 @@ impl Handover {
             target,
             survivors: None,
             holders: own.within(Span::ALL).map(|(job, _)| (job, me)).collect(),
-            digests: digests(&own),
+            digests: own.bucket_sums(),
             wanted: own,
             done: BTreeMap::new(),
             alike: BTreeMap::new(),
@@ -179,8 +178,8 @@ impl Handover {
         }
         if self.is_sealing() {
             self.trust = Some(self.seal(is_given_up)?);
-            let raised = differing(&self.wanted, Buckets::MAX, &self.digests);
-            self.digests = digests(&self.wanted);
+            let raised = self.wanted.differing_buckets(Buckets::MAX, &self.digests);
+            self.digests = self.wanted.bucket_sums();
             self.done = std::mem::take(&mut self.alike);
             self.done.values_mut().for_each(|done| *done &= !raised);
             self.round = self.round.wrapping_add(1);

@@ -35,7 +35,8 @@ pub struct Keepers {
     /// The jobs whose records were found damaged at the boot, until the new identity is on the disk.
     damaged: Vec<JobId>,
     last_awake: Time,
-    abstains_until: Time,
+    /// When it last went on after standing still.
+    woke: Time,
 }
 
 struct Saved {
@@ -116,10 +117,12 @@ impl Keepers {
         }
     }
 
-    /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity.
+    /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity, and it has tried
+    /// its disk since it booted or stood still.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
         let is_unable = out.disk_trouble().is_some();
-        (is_unable || self.stored.is_some()).then_some(!is_unable)
+        let has_tried = out.last_write() > self.woke && !self.has_stood_still(out);
+        (is_unable || (self.stored.is_some() && has_tried)).then_some(!is_unable)
     }
 
     pub fn is_synced(&self) -> bool {
@@ -127,10 +130,14 @@ impl Keepers {
     }
 
     /// What to sign a vote with, if it may count. After a blackout the disk must say whose vote it was, and in which
-    /// fleet. And a peer that has stood still listens first, in case an operator has given up on it meanwhile.
+    /// fleet.
     pub fn signature(&self, founding: Founding, out: &mut Outbox) -> Option<Incarnation> {
-        (self.has_stored(founding) && !self.has_stood_still(out) && out.is_due(self.abstains_until))
-            .then_some(out.config().incarnation)
+        (self.has_stored(founding) && self.is_awake(out)).then_some(out.config().incarnation)
+    }
+
+    /// A peer that has stood still listens first. What it then reads is old, and an operator may have given up on it.
+    pub fn is_awake(&self, out: &mut Outbox) -> bool {
+        !self.has_stood_still(out) && out.is_due(self.woke + out.timing.silence())
     }
 
     fn has_stored(&self, founding: Founding) -> bool {
@@ -156,7 +163,7 @@ impl Keepers {
     /// Returns whether there is news for the registers.
     pub fn advance(&mut self, is_surveyed: bool, overlay: &Overlay, out: &mut Outbox) -> bool {
         if self.has_stood_still(out) {
-            self.abstains_until = out.now() + out.timing.silence();
+            self.woke = out.now();
         }
         self.last_awake = out.now();
         if self.is_news {

@@ -185,14 +185,12 @@ impl Answers {
         self.keepers.view(overlay, out)
     }
 
-    /// Whether the peers with these identities are enough to answer for every job, as far as this one knows,
-    /// and for any that may yet come with a ticket of these `foundings`.
-    pub fn would_suffice(&self, identities: &[Identity], foundings: &[Founding], jobs: &Jobs) -> bool {
-        let is_among = |keeper: &Process| identities.contains(&keeper.identity);
-        self.keepers
-            .foundings_with(jobs)
-            .into_iter()
-            .chain(foundings.iter().copied())
-            .all(|one| self.keepers.epochs().has_quorums(one, is_among))
+    /// Of every job that needs its keepers, as far as this peer knows.
+    pub fn foundings(&self, jobs: &Jobs) -> BTreeSet<Founding> {
+        self.keepers.foundings_with(jobs)
+    }
+
+    pub fn would_suffice(&self, identities: &[Identity], founding: Founding) -> bool {
+        self.keepers.epochs().has_quorums(founding, |keeper| identities.contains(&keeper.identity))
     }
 }

@@ -52,6 +52,8 @@ pub struct Register {
     waiters: Vec<Waiter>,
     polling: Option<Polling>,
     last_poll: Time,
+    /// When a poll was last seen to have read a quorum.
+    quorum_heard: Option<Time>,
 }
 
 /// A poll, and when to send for it.
@@ -167,6 +169,9 @@ impl Register {
             out.timer(Duration::from_micros(1));
             return;
         }
+        if !polling.poll.is_reading() {
+            self.quorum_heard = Some(out.now());
+        }
         // A proved answer is no worse than any that was shown, whatever the keepers hold.
         if matches!(polling.progress(out), Progress::ProvedAtTwoSites)
             && out.is_due(polling.started + out.timing.quorum_wait())
@@ -208,7 +213,10 @@ impl Register {
     }
 
     fn refuse_late_waiters(&mut self, job: &Job, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) {
-        let late: Vec<Waiter> = self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline)).collect();
+        // A quorum that has answered is only waiting for its disks. A new request would wait for them all over again.
+        let has_quorum = self.quorum_heard.is_some_and(|heard| out.since(heard) < out.timing.silence());
+        let grace = if has_quorum { out.timing.slow_disks() } else { Duration::ZERO };
+        let late = Vec::from_iter(self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline + grace)));
         for Waiter { request, .. } in late {
             let progress = self.polling.as_ref().map_or(Progress::Unproved, |polling| polling.progress(out));
             let reply =

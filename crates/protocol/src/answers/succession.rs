@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The epoch to hand over to, unless the keepers are as they should be. This peer has heard a quorum throughout
-/// `in_touch`, and an absence counts only then. Otherwise it may be the one that is cut off.
+/// `in_touch`. Before that it may have been the one that was cut off.
 pub fn next_epoch(
     foundings: BTreeSet<Founding>,
     present: Vec<Process>,
@@ -40,8 +40,16 @@ pub fn next_epoch(
         Some(margin) if margin < margin_of_machines(&chosen, overlay, out) => out.timing.fresh(),
         Some(_) => out.timing.short_absence(),
     };
+    // This peer may have only just come on duty or found a quorum. What came before counts once its probes bear it out.
     let is_spared = |old: &Process| {
-        overlay.probes.last_able(old.peer).is_none_or(|last| last.max(in_touch.start) + grace > in_touch.end)
+        let Some(last) = overlay.probes.last_able(old.peer) else { return true };
+        let is_long_gone = overlay.roster.get(old.peer).is_some_and(|one| one.is_useless_for(grace, out));
+        let wait = match (is_long_gone, last + grace <= in_touch.end) {
+            (true, _) => out.timing.probe(),
+            (false, true) => out.timing.patience().min(grace),
+            (false, false) => return true,
+        };
+        last.max(in_touch.start) + wait > in_touch.end
     };
     let lean = last.next_sparing(foundings, &chosen, is_spared);
     let is_better = lean != whole && lean.quorums_among(is_chosen) > whole.quorums_among(is_chosen);

@@ -1,10 +1,10 @@
 //! How a handover finds which verdicts a disk holds. It compares two [`JobSet`]s, so the thousands of old jobs that
-//! every peer has alike cost nothing. A handover is in a hurry, so it splits them only once, into buckets.
+//! every peer has alike cost nothing.
 
 use super::keepers::Keepers;
 use crate::base::epochs::Epochs;
-use crate::base::job_set::{JobSet, Part, Value};
-use crate::base::message::{Body, Buckets, Change, Fingerprint, Page, Span, Survey};
+use crate::base::job_set::{Bucket, JobSet, Value};
+use crate::base::message::{Body, Change, Fingerprint, Page, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_WAITING_SURVEYS, PAGE_MARKS};
 use crate::base::verdict::Mark;
@@ -12,38 +12,6 @@ use crate::truth::Jobs;
 use crate::{JobId, PeerId, Process};
 use search::mix;
 use std::collections::BTreeMap;
-
-/// The jobs whose ids begin with a byte that leaves this remainder.
-#[derive(Clone, Copy)]
-pub struct Bucket(pub u8);
-
-impl Bucket {
-    pub fn of(job: JobId) -> Self {
-        Self(job.0[0] % Buckets::BITS as u8)
-    }
-
-    pub fn all() -> impl Iterator<Item = Self> {
-        (0..Buckets::BITS as u8).map(Self)
-    }
-
-    pub fn bit(self) -> Buckets {
-        1 << self.0
-    }
-
-    pub fn is_in(self, buckets: Buckets) -> bool {
-        buckets & self.bit() != 0
-    }
-}
-
-impl Part for Bucket {
-    fn spans(self) -> impl Iterator<Item = Span> {
-        (self.0..=u8::MAX).step_by(Buckets::BITS as usize).map(|byte| {
-            let Span { mut first, mut last } = Span::ALL;
-            (first.0[0], last.0[0]) = (byte, byte);
-            Span { first, last }
-        })
-    }
-}
 
 impl Value for Mark {
     fn fingerprint(self, job: JobId) -> Fingerprint {
@@ -58,20 +26,10 @@ pub fn on_disk(jobs: &Jobs) -> JobSet<Mark> {
     jobs.all().filter_map(|job| Some((job.id, job.on_disk()?))).collect()
 }
 
-/// As a survey carries them.
-pub fn digests(marks: &JobSet<Mark>) -> BTreeMap<u8, u64> {
-    Bucket::all().map(|bucket| (bucket.0, marks.sum(bucket).into())).filter(|&(_, sum)| sum != 0).collect()
-}
-
-/// Those of the `asked` buckets in which another peer's digests are not those of the marks.
-pub fn differing(marks: &JobSet<Mark>, asked: Buckets, theirs: &BTreeMap<u8, u64>) -> Buckets {
-    let with_sum = |bucket: Bucket| (bucket, theirs.get(&bucket.0).copied().unwrap_or(0).into());
-    marks.differing(Bucket::all().filter(|bucket| bucket.is_in(asked)).map(with_sum)).map(Bucket::bit).sum()
-}
-
 /// The answer of the process `me`, which has these verdicts and `epochs` on its disk.
 pub fn page(held: &JobSet<Mark>, survey: &Survey, me: Process, epochs: &Epochs) -> Page {
-    let (other, mut listed, mut marks) = (differing(held, survey.buckets, &survey.digests), 0, Vec::new());
+    let (other, mut listed, mut marks) =
+        (held.differing_buckets(survey.buckets, &survey.digests), 0, Vec::new());
     for bucket in Bucket::all().filter(|bucket| survey.lists && bucket.is_in(other)) {
         if marks.len() < PAGE_MARKS {
             listed |= bucket.bit();

@@ -49,6 +49,8 @@ struct Progress {
     handover: Handover,
     last_step: Time,
     next_send: Time,
+    /// All that have been present since it began.
+    seen: BTreeSet<Process>,
 }
 
 impl Upkeep {
@@ -90,7 +92,8 @@ impl Upkeep {
     pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.operators.expire(out);
         overlay.probes.ping = Ping { epochs: keepers.digest(), has_quorum: self.last_round.has_quorum };
-        let is_on_duty = overlay.place() == 0 && keepers.epochs().all().next().is_some();
+        let is_on_duty =
+            overlay.place() == 0 && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
             (self.short_since, self.in_touch_since) = (None, None);
@@ -156,15 +159,15 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        match next_epoch(in_reach, present, in_touch, epochs, overlay, out)
-            .filter(|next| next.spans_enough_sites(out))
-        {
-            Some(next) if !is_led => {
-                if self.change.as_ref().is_none_or(|change| *change.handover.target() != next) {
-                    self.change = Some(Progress::new(next, keepers, jobs, out));
-                }
-            }
-            next => (self.change, self.last_round.is_impatient) = (None, next.is_some()),
+        let next = next_epoch(in_reach, present, in_touch, epochs, overlay, out);
+        let Some(next) = next.filter(|next| next.spans_enough_sites(out)) else { return };
+        self.last_round.is_impatient = is_led;
+        // On a bad network each round sees other peers, so only a handover that is getting nowhere gives way.
+        let is_kept = |change: &Progress| {
+            *change.handover.target() == next || out.since(change.last_step) < out.timing.probe()
+        };
+        if !is_led && !self.change.as_ref().is_some_and(is_kept) {
+            self.change = Some(Progress::new(next, keepers, jobs, out));
         }
     }
 
@@ -234,10 +237,10 @@ impl Progress {
     fn new(target: Epoch, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
         keepers.learn(&Epochs::with_pending(target.clone()), out);
         let handover = Handover::new(target, keepers.epochs(), out.me(), on_disk(jobs), out.rng.random());
-        Self { handover, last_step: out.now(), next_send: out.now() }
+        Self { handover, last_step: out.now(), next_send: out.now(), seen: BTreeSet::new() }
     }
 
-    /// Asks the keepers that answered the last ping, wherever they are now, and whoever has taken their addresses.
+    /// Asks the keepers that have answered a ping, wherever they are now, and whoever has taken their addresses.
     fn send(&mut self, present: &[Process], epochs: &Epochs, out: &mut Outbox) {
         if !out.is_due(self.next_send) {
             return;
@@ -246,12 +249,14 @@ impl Progress {
             out.timer((out.since(self.last_step) / 2).clamp(out.timing.survey_retry(), out.timing.beat));
         // Often a quorum holds everything already, and what the others lack need not be listed.
         let lists = self.handover.is_sealing() || self.last_step < out.now();
-        let subjects = self.handover.subjects(present);
+        self.seen.extend(present);
+        let seen = Vec::from_iter(self.seen.iter().copied());
+        let subjects = self.handover.subjects(&seen);
         let is_subject = |one: &&Process| {
             has_disk(&subjects, one) || subjects.iter().any(|keeper| keeper.peer == one.peer)
         };
-        for one in present.iter().filter(is_subject) {
-            self.ask(one.peer, lists, epochs, out);
+        for peer in BTreeSet::from_iter(seen.iter().filter(is_subject).map(|one| one.peer)) {
+            self.ask(peer, lists, epochs, out);
         }
     }
 

@@ -129,6 +129,8 @@ pub struct JobView {
     pub acknowledged: Acknowledged,
     /// Acknowledged like the solution, so it never falls (rule 9).
     pub lower_bound: Cost,
+    /// False if it is only the word of a peer that ended the job in version 9, whose presolve checked no bounds.
+    pub is_bound_checked: bool,
     /// The size of the search tree so far, without repeated work.
     pub nodes: u64,
     /// An estimate, of the search. It is 0 until there is a forecast.

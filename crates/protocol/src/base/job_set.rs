@@ -5,7 +5,7 @@
 //! Neighbours compare their summaries in this way, and a handover the verdicts on the keepers' disks.
 
 use crate::JobId;
-use crate::base::message::{Fingerprint, Sketch, Span};
+use crate::base::message::{Buckets, Fingerprint, Sketch, Span};
 use crate::base::tuning::{MOST_LISTED, SKETCH_PARTS};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,38 @@ pub trait Part: Copy {
 impl Part for Span {
     fn spans(self) -> impl Iterator<Item = Span> {
         [self].into_iter()
+    }
+}
+
+/// The jobs whose ids begin with a byte that leaves this remainder. A handover is in a hurry, and splits only once, into these.
+#[derive(Clone, Copy)]
+pub struct Bucket(u8);
+
+impl Bucket {
+    pub fn of(job: JobId) -> Self {
+        Self(job.0[0] % Buckets::BITS as u8)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Buckets::BITS as u8).map(Self)
+    }
+
+    pub fn bit(self) -> Buckets {
+        1 << self.0
+    }
+
+    pub fn is_in(self, buckets: Buckets) -> bool {
+        buckets & self.bit() != 0
+    }
+}
+
+impl Part for Bucket {
+    fn spans(self) -> impl Iterator<Item = Span> {
+        (self.0..=u8::MAX).step_by(Buckets::BITS as usize).map(|byte| {
+            let Span { mut first, mut last } = Span::ALL;
+            (first.0[0], last.0[0]) = (byte, byte);
+            Span { first, last }
+        })
     }
 }
 
@@ -84,16 +116,25 @@ impl<V: Value> JobSet<V> {
         })
     }
 
-    pub fn sum(&self, part: impl Part) -> Fingerprint {
+    fn sum(&self, part: impl Part) -> Fingerprint {
         self.within(part).fold(Fingerprint::default(), |sum, (job, value)| sum.toggle(value.fingerprint(job)))
     }
 
     /// The parts in which another peer's sum is not this one's.
-    pub fn differing<P: Part>(
-        &self,
-        theirs: impl Iterator<Item = (P, Fingerprint)>,
-    ) -> impl Iterator<Item = P> {
+    fn differing<P: Part>(&self, theirs: impl Iterator<Item = (P, Fingerprint)>) -> impl Iterator<Item = P> {
         theirs.filter(|&(part, sum)| self.sum(part) != sum).map(|(part, _)| part)
+    }
+
+    /// For each that is not empty.
+    pub fn bucket_sums(&self) -> BTreeMap<u8, u64> {
+        Bucket::all().map(|bucket| (bucket.0, self.sum(bucket).into())).filter(|&(_, sum)| sum != 0).collect()
+    }
+
+    pub fn differing_buckets(&self, asked: Buckets, theirs: &BTreeMap<u8, u64>) -> Buckets {
+        let with_sum = |bucket: Bucket| (bucket, theirs.get(&bucket.0).copied().unwrap_or(0).into());
+        self.differing(Bucket::all().filter(|bucket| bucket.is_in(asked)).map(with_sum))
+            .map(Bucket::bit)
+            .sum()
     }
 
     pub fn sketch(&self, span: Span) -> Sketch {

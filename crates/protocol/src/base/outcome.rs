@@ -54,6 +54,7 @@ impl Outcome {
         let Self { lower_bound, nodes, elapsed, failure, .. } = self;
         let failure =
             failure.map(|text| text[..text.floor_char_boundary(super::tuning::MOST_TEXT_BYTES)].to_owned());
+        verdict.raise_bound(Some(lower_bound));
         verdict.end = Some(End { kind, lower_bound, nodes, elapsed, failure, by: None, plan: None });
         Some(Verified(verdict))
     }

@@ -5,8 +5,8 @@ use crate::base::round::TileResult;
 use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
 use search::outlook::{Allowance, Findings, Outlook};
 use search::{
-    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Rival, Round,
-    Seat, Solution, Tiler, Tolerance, Trie,
+    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Racer, Rival,
+    Round, Solution, Tiler, Tolerance, Trie, Turns,
 };
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -24,7 +24,7 @@ pub struct Task {
 impl Task {
     pub fn assignment(&self) -> Assignment {
         let activity = match &self.work {
-            Work::Presolve { seat: Seat::FIRST, .. } => Activity::Presolve,
+            Work::Presolve { racer: Racer::FIRST, .. } => Activity::Presolve,
             Work::Search { plan: (plan, _), part, code, .. } => {
                 Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
             }
@@ -49,8 +49,10 @@ pub(crate) enum Work {
     Presolve {
         instance: Arc<dyn Instance>,
         warm: Option<Warm>,
-        seat: Seat,
+        racer: Racer,
         threads: usize,
+        /// About how many threads of other peers would take its tiles.
+        helpers: usize,
         draft: Option<(BlobId, Bytes)>,
     },
     Tile {
@@ -63,6 +65,7 @@ pub(crate) enum Work {
         instance: Arc<dyn Instance>,
         challenger: Option<Box<dyn Challenger>>,
         rival: Rival,
+        turns: Turns,
     },
     Search {
         problem: Arc<dyn Problem>,
@@ -106,13 +109,15 @@ pub enum Order {
     /// Give away one node, as soon as one has been open for this long. It replaces the last such order.
     Share(Duration),
     /// Put the search aside for a moment.
-    LookAhead(Errand),
+    LookAhead(OutlookTurn),
     /// The fleet goes by this one now.
     Draft(BlobId, Bytes),
     /// Of that draft's round.
     Results(BlobId, Vec<TileResult>),
     /// How the search that is challenged stands now.
     Rival(Rival),
+    /// Say that you are [alive](Report::Alive).
+    Ping,
     /// Stop after the current node, or step of presolve.
     Yield,
     /// Stop at once.
@@ -120,7 +125,7 @@ pub enum Order {
 }
 
 /// One turn of a job's outlook. It need not be the job that the worker is searching.
-pub struct Errand {
+pub struct OutlookTurn {
     pub(crate) job: JobId,
     pub(crate) plan: Digest,
     pub(crate) outlook: Arc<Mutex<Outlook>>,
@@ -136,7 +141,7 @@ pub enum Report {
     Bound(Cost),
     Progress(Progress),
     Needless(Needless),
-    /// The end of an errand for this job and plan.
+    /// The end of an outlook's turn for this job and plan.
     LookedAhead(JobId, Digest, Findings),
     Draft(BlobId, Bytes),
     /// A draft whose tiles others may run.

@@ -60,6 +60,9 @@ in_beats! {
     fresh = 7;
     /// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
     lost = 25;
+    /// A peer that has been unable to store, or cut off, for this long calls itself unfit. Its weight as a keeper may then
+    /// move, so this is the longest absence that promise 4 allows for.
+    lasting_trouble = 12;
     /// A lost member is forgotten after this long, which is longer than a machine takes to reboot.
     forgotten = 600;
     /// A probe is repeated for this long, and a keeper that has still not answered is absent. A parent that has been
@@ -118,8 +121,10 @@ in_beats! {
     unasked_poll_gap = 1;
     /// How long the keepers get before a client that can do without a quorum is answered without one.
     quorum_wait = 1;
+    /// A request waits this much longer for a quorum that has answered. Each keeper may have a write to end before its own.
+    slow_disks = 5 / 2;
     /// A keeper that nobody can replace keeps its weight through an absence of this long, which covers a restart.
-    short_absence = 15;
+    short_absence = 14;
     /// Between rounds of pings while the keepers must change. Otherwise it is a beat.
     hurried_ping_gap = 1 / 4;
     /// The least wait before a survey is repeated: a round trip and a sync.
@@ -178,7 +183,7 @@ in_beats! {
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
-    longest_errand = 1 / 2;
+    longest_outlook_turn = 1 / 2;
     /// A worker that has been silent for this long is taken to be wedged, and its work is queued again. So is a write.
     wedged = 60;
     /// No worker starts for this long after memory ran short, so that the host can measure again.
@@ -363,10 +368,12 @@ pub const THIEVES_PER_HOLDER: f64 = 8.0;
 pub const MOST_SLICES: f64 = 64.0;
 /// Idle peers that race one job's presolve. The best of many more would hardly be faster.
 pub const RACERS: usize = 9;
+/// Searches keep this many peers for each that helps with a root. With fewer, late counts would have peers go to and fro.
+pub const SEARCHERS_PER_HELPER: f64 = 2.0;
 /// A round's holder gives its tiles away in subtrees this deep, a 128th each, so that those who come late find some too.
 pub const GIFT_OF_TILES_DEPTH: usize = 7;
-/// A round draws one helper for so many tiles. Each must parse the file, and with more the last would find nothing left.
-pub const TILES_PER_HELPER: u32 = 2;
+/// A round draws so many helpers for each tile, by a hash. Each must parse the file, and with fewer some tiles would wait.
+pub const HELPERS_PER_TILE: u32 = 2;
 /// Heuristic rounds for each thread and plan, while there is no node to search.
 pub const HEURISTIC_ROUNDS: usize = 2;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.

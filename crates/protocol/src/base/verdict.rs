@@ -13,13 +13,14 @@ pub struct Verdict {
     /// Only where costs were rounded: the best in the user's own numbers, which is the one shown (rule 9).
     pub cheapest: Option<(Unrounded, Arc<Solution>)>,
     pub end: Option<End>,
-    /// No solution costs less.
+    /// No solution costs less. If the job is verified, the checker has passed it (rule 13).
     pub bound: Since<SHOWN_BOUNDS, Cost>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct End {
     pub kind: EndKind,
+    /// The word of the peer that ended it. It is checked only as far as the verdict's own bound goes.
     pub lower_bound: Cost,
     pub nodes: u64,
     pub elapsed: Duration,
@@ -136,7 +137,7 @@ impl Verdict {
     }
 
     pub fn lower_bound(&self) -> Cost {
-        self.bound.0.unwrap_or(0).max(self.end.as_ref().map_or(0, |end| end.lower_bound))
+        self.bound.0.unwrap_or(0)
     }
 
     /// A bound needs no verifying here, so a mark is enough to pass one on.

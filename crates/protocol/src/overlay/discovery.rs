@@ -17,9 +17,9 @@ impl Overlay {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
         // A seed that stays dead must not be dialled by 900 peers at every beat.
         if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(SEED_PROBE_EVERY) {
-            // The first gateway may never have heard of a seed that this peer remembers.
+            // Also one that is remembered, since it may be the only one of many silent addresses that is still in use.
             let detector = self.detector(out);
-            let is_seen_to = |member: &Member| self.place() == 0 || detector.is_alive(member);
+            let is_seen_to = |member: &Member| (beats == 0 && self.place() == 0) || detector.is_alive(member);
             let is_missing =
                 |seed: &&_| !self.roster.all().any(|one| one.peer.address == **seed && is_seen_to(one));
             let seeds: Vec<_> = out.config().join.iter().filter(is_missing).copied().collect();

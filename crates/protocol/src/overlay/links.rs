@@ -43,6 +43,8 @@ pub struct Overlay {
     pub cannot_load: bool,
     /// When a message last came from anyone, or else when this peer booted.
     last_message: Option<Time>,
+    /// Since about when it has not heard of a quorum of keepers.
+    no_quorum_since: Option<Time>,
     /// For each site, the peers that look alive and reachable, in order of rank.
     usable: Vec<Vec<PeerId>>,
     chosen: BTreeMap<PeerId, Link>,
@@ -90,7 +92,8 @@ impl Overlay {
     /// To a peer that was paused every lease looks expired, so it watches afresh before it rescues anything.
     pub fn wake_from_pause(&mut self, out: &Outbox) {
         self.gateway_since = self.gateway_since.map(|_| out.now());
-        self.last_message = Some(out.now());
+        (self.last_message, self.no_quorum_since) = (Some(out.now()), None);
+        self.pulse.asked = out.now();
         self.probes.forget();
     }
 
@@ -160,9 +163,7 @@ impl Overlay {
     pub fn heard_from(&mut self, peer: PeerId, out: &Outbox) {
         self.last_message = Some(out.now());
         self.probes.on_message(peer, out);
-        for links in [&mut self.chosen, &mut self.attached] {
-            links.entry(peer).and_modify(|link| link.heard = out.now());
-        }
+        self.attached.entry(peer).and_modify(|link| link.heard = out.now());
     }
 
     /// A ping keeps no link alive. Keepers get them for ever, even from a peer that does not hear their answers.
@@ -170,7 +171,11 @@ impl Overlay {
         self.pulse.asked = out.now();
     }
 
-    pub fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &Outbox) {
+    /// A peer whose seeds are all dead may still hear of the keepers from a client's ticket, and joins through them.
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &mut Outbox) {
+        if self.roster.len() == 1 && from != out.me() {
+            out.add_seed(from.address);
+        }
         self.probes.on_pong(from, pong, out);
         self.chosen.entry(from).and_modify(|link| link.heard = out.now());
     }
@@ -181,13 +186,23 @@ impl Overlay {
 
     pub fn on_beat(&mut self, from: PeerId, beat: &Beat, digests: Digests, out: &mut Outbox) {
         self.merge_members(from, beat, out);
+        // Only a link's beats and its answers to probes show that it hears this peer.
+        if let Some(link) = self.chosen.get_mut(&from).filter(|_| beat.attachment != Attachment::Probe) {
+            link.heard = out.now();
+        }
         // At once, since the answer may be for an older peer.
         let versions = beat.members.iter().filter(|entry| entry.is_alive).map(|entry| entry.version);
         out.set_version(versions.fold(out.version(), Ord::min));
         self.probes.on_beat(from, beat.attachment == Attachment::Leaving, out);
         let answer = match beat.attachment {
+            // The answer to a call shows that this peer can hear, so it takes back what the call said.
             Attachment::None => {
                 self.attached.remove(&from);
+                let is_fit = self.roster.get(out.me()).is_some_and(|me| !me.is_unfit());
+                if is_fit && beat.members.iter().any(|entry| entry.peer == out.me() && entry.is_unfit) {
+                    self.refresh_me(out);
+                    self.send_beat([from], self.attachment_to(from), Extent::Me, digests, out);
+                }
                 false
             }
             Attachment::Probe => true,
@@ -253,10 +268,12 @@ impl Overlay {
         }
     }
 
-    pub fn beat(&mut self, digests: Digests, out: &mut Outbox) {
+    pub fn beat(&mut self, digests: Digests, has_quorum: bool, out: &mut Outbox) {
         self.last_message.get_or_insert(out.now());
+        let last_heard = out.now() - out.timing.fresh().min(out.timing.beat * self.beats as u32);
+        self.no_quorum_since = (!has_quorum).then(|| self.no_quorum_since.unwrap_or(last_heard));
         self.pulse.beat(self.beats, out);
-        self.probes.beat(out);
+        self.probes.forget_the_old(out);
         self.attached.retain(|_, link| out.since(link.heard) <= out.timing.silence());
         self.echoed.retain(|_, last| out.since(*last) < out.timing.echo_lasts());
         if self.relay_heard.take_if(|heard| out.since(*heard) > out.timing.relay_silence()).is_some() {
@@ -277,11 +294,16 @@ impl Overlay {
         self.beats += 1;
     }
 
+    /// A peer that hears nobody, or only a few others like it, is heard of by these calls alone. They must not win it a role.
     fn look_for_the_rest(&self, digests: Digests, out: &mut Outbox) {
         let addresses = self.addresses_to_try(self.beats, out);
         if !addresses.is_empty() {
-            let probe = Body::Beat(self.new_beat(Attachment::Probe, Extent::Me, digests, out));
-            addresses.into_iter().for_each(|address| out.send_to_address(address, &probe));
+            let mut absences = self.last_message.into_iter().chain(self.no_quorum_since);
+            let is_cut_off = absences.any(|since| out.since(since) > out.timing.lasting_trouble());
+            let mut call = self.new_beat(Attachment::Probe, Extent::Me, digests, out);
+            call.members.iter_mut().for_each(|me| me.is_unfit |= is_cut_off);
+            let call = Body::Beat(call);
+            addresses.into_iter().for_each(|address| out.send_to_address(address, &call));
         }
     }
 
@@ -296,6 +318,10 @@ impl Overlay {
                 self.probes.ask_quiet(peer, link.heard, out);
             }
         }
+        // Or one that is heard of and hears nobody would keep getting its role back.
+        let (detector, mut overdue) = (self.detector(out), self.probes.overdue(out));
+        overdue.retain(|&peer| self.roster.get(peer).is_some_and(|member| detector.is_alive(member)));
+        self.probes.ask(overdue, out);
         if self.place == 0 {
             let detector = self.detector(out);
             let unfit =
@@ -306,10 +332,9 @@ impl Overlay {
         }
     }
 
-    /// A peer asks others to take its roles if it cannot load a job, cannot store, or hears nobody.
+    /// A peer asks others to take its roles if it cannot load a job, or cannot store.
     fn refresh_me(&mut self, out: &Outbox) {
-        let is_deaf = self.last_message.is_some_and(|last| out.since(last) > out.timing.fresh());
-        self.roster.refresh_me(self.cannot_load || self.pulse.has_long_failed(out) || is_deaf, out);
+        self.roster.refresh_me(self.cannot_load || self.pulse.has_long_failed(out), out);
     }
 
     fn choose(&mut self, digests: Digests, out: &mut Outbox) {

@@ -96,12 +96,16 @@ impl Probes {
         self.contacts.clear();
     }
 
-    /// Once a beat. A peer that speaks again gets another chance to answer.
-    pub(super) fn beat(&mut self, out: &mut Outbox) {
+    /// Once a beat.
+    pub(super) fn forget_the_old(&mut self, out: &Outbox) {
         self.contacts.retain(|_, contact| out.since(contact.asked) < out.timing.probe_memory());
-        let has_spoken =
-            |contact: &Contact| contact.unanswered_since.is_some() && contact.heard > contact.asked;
-        self.ask(self.select(has_spoken), out);
+    }
+
+    /// Those that have not answered, and that nobody has just asked again.
+    pub(super) fn overdue(&self, out: &Outbox) -> Vec<PeerId> {
+        self.select(|contact| {
+            contact.unanswered_since.is_some() && out.since(contact.asked) > out.timing.retry()
+        })
     }
 
     /// Call it after anything that may have asked.
@@ -138,14 +142,14 @@ impl Probes {
     }
 
     /// Whether it has missed two pings, and sent nothing else either. Under load, an answer can be stuck behind
-    /// seconds of other messages.
+    /// seconds of other messages. But a peer that hears nobody still sends some, so they do not count for long.
     pub(super) fn is_silent(&self, peer: PeerId, out: &Outbox) -> bool {
         self.contacts.get(&peer).is_some_and(|contact| {
             let last_sign = contact.answer.map_or(contact.heard, |answer| answer.at.max(contact.heard));
-            let is_overdue =
-                contact.unanswered_since.is_some_and(|since| out.since(since) >= out.timing.retry() * 2);
-            peer != out.me()
-                && (contact.has_left || (is_overdue && out.since(last_sign) >= out.timing.silence()))
+            let is_quiet = out.since(last_sign) >= out.timing.silence();
+            let wait = if is_quiet { out.timing.retry() * 2 } else { out.timing.silence() * 2 };
+            let is_overdue = contact.unanswered_since.is_some_and(|since| out.since(since) >= wait);
+            peer != out.me() && (contact.has_left || is_overdue)
         })
     }
 

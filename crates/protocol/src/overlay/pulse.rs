@@ -21,6 +21,7 @@ impl Pulse {
         let is_wanted = out.since(self.asked) < out.timing.silence()
             || self.troubled_since.is_some()
             || !out.is_synced()
+            || beats == 0
             || beats.wrapping_add(out.me().rank()).is_multiple_of(IDLE_PULSE_EVERY);
         if is_wanted && out.since(out.last_write()) > out.timing.retry() && !out.is_writing(Key::Pulse) {
             out.write(Key::Pulse, seal(&()));
@@ -29,6 +30,6 @@ impl Pulse {
 
     /// Roles do not move for a passing trouble, since a disk that many peers share would set them all moving.
     pub fn has_long_failed(&self, out: &Outbox) -> bool {
-        self.troubled_since.is_some_and(|since| out.since(since) > out.timing.lost())
+        self.troubled_since.is_some_and(|since| out.since(since) > out.timing.lasting_trouble())
     }
 }

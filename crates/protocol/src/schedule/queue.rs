@@ -6,6 +6,7 @@ use crate::base::tuning::{GIFT_OF_TILES_DEPTH, LARGEST_GIFT, MOST_QUEUED};
 use crate::truth::{Job, Jobs};
 use crate::{Digest, JobId};
 use search::Decision;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// One job's subtrees, each with the generation of its claim.
@@ -42,6 +43,16 @@ impl Queue {
             && backlog.and_then(|it| it.subtrees.keys().next_back()).is_some_and(|last| last.part.is_some())
     }
 
+    /// The parts that have subtrees here, each with its [`effort`]. A plan of one part has none to compare.
+    pub fn efforts(&self, job: &Job) -> BTreeMap<Option<u32>, u32> {
+        let backlog = self.jobs.get(&job.id).filter(|_| job.search().is_some_and(|it| it.part_count() > 1));
+        let mut efforts = BTreeMap::new();
+        for Subtree { part, .. } in backlog.into_iter().flat_map(|backlog| backlog.subtrees.keys()) {
+            efforts.entry(*part).or_insert_with(|| effort(job, *part));
+        }
+        efforts
+    }
+
     /// How many subtrees a thief gets.
     pub fn half_of(&self, job: &Job) -> usize {
         if self.has_tiles(job) { 1 } else { self.len_of(job.id).div_ceil(2).min(LARGEST_GIFT) }
@@ -68,6 +79,7 @@ impl Queue {
     /// A thief gets a run of tiles, and a worker one.
     pub fn pop(&mut self, job: &mut Job, end: End, out: &Outbox) -> Option<(Subtree, u32)> {
         self.drop_if_stale(job);
+        let efforts = self.efforts(job);
         loop {
             let has_tiles = self.has_tiles(job);
             let subtrees = &mut self.jobs.get_mut(&job.id)?.subtrees;
@@ -80,7 +92,7 @@ impl Queue {
                 }
                 // The presolve runs tiles too, from the first upwards.
                 _ if has_tiles => among.max(),
-                _ => among.max_by_key(|subtree| subtree.code.len()),
+                _ => among.max_by_key(|subtree| (Reverse(efforts.get(&subtree.part)), subtree.code.len())),
             };
             let (subtree, generation) = subtrees.remove_entry(&chosen?.clone())?;
             let is_a_gift =
@@ -139,6 +151,11 @@ impl Backlog {
         }
         !self.subtrees.is_empty()
     }
+}
+
+/// How far a part has been searched, in powers of four. Those behind go first, so that a hard part starves no other.
+pub fn effort(job: &Job, part: Option<u32>) -> u32 {
+    job.trie(part).map_or(0, |trie| trie.nodes().max(1).ilog(4))
 }
 
 /// Whether the subtree is no longer wanted, or another peer is working in it.

@@ -3,22 +3,25 @@
 //! Once a beat a busy peer compares its job with one other, and with some chance steals from the one that has too
 //! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
 //! that job anyway. A presolve can use only one thread to begin with, and is handed to a peer that has none.
+//! Its tiles and its racers are taken from the searches at once, since they cannot wait for the luck of the draw.
 
 use super::Pool;
 use super::setbacks::has_memory;
 use super::thief::{ask, claimant, readiness};
 use super::victim::give;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{LARGEST_GIFT, LEAST_SHARE_GAP, THIEVES_PER_HOLDER};
+use crate::base::tuning::{LARGEST_GIFT, LEAST_SHARE_GAP, SEARCHERS_PER_HELPER, THIEVES_PER_HOLDER};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use search::Racer;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    leave_searches_for_root(pool, jobs, overlay, out);
     if pool.free_threads(out) == 0 && !pool.is_leaving() {
         hand_out_presolves(pool, jobs, overlay, out);
         join_poorer_job(pool, jobs, overlay, out);
@@ -33,6 +36,38 @@ pub fn make_way_for_challenger(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overl
     {
         give(receiver, job, LARGEST_GIFT, pool, out);
     }
+}
+
+/// A search can use any number of peers, however hopeless it is, and would leave none to help with a root.
+fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let is_rich = place_among_helpers(pool, jobs, overlay, out).is_some_and(|(root, place)| {
+        let searches = jobs.running().filter(|job| job.search().is_some());
+        let searchers: f64 = searches.map(|job| job.holders(out) as f64 / job.weight()).sum();
+        searchers * root.weight() > SEARCHERS_PER_HELPER * place as f64
+    });
+    jobs.for_each_running(|job| {
+        job.hints.is_left_to_others = is_rich && job.search().is_some();
+        if job.hints.is_left_to_others && pool.holds(job.id) {
+            pool.yield_all(job.id, out);
+            other_holder(job, overlay, out).map(|receiver| give(receiver, job, LARGEST_GIFT, pool, out));
+        }
+    });
+}
+
+/// The root that this peer would help with if it were idle, and about how many of the fleet would have to go for it to be
+/// among them. A race lasts long, so only leaves go to one: the others have duties in the searches.
+fn place_among_helpers<'a>(
+    pool: &Pool,
+    jobs: &'a Jobs,
+    overlay: &Overlay,
+    out: &Outbox,
+) -> Option<(&'a Job, usize)> {
+    if let Some(root) = jobs.running().find(|job| job.hints.runs_tiles) {
+        let from_last = overlay.usable(out.me().site).len().saturating_sub(overlay.place()).max(1);
+        return Some((root, from_last * usize::from(out.config().sites)));
+    }
+    let (root, Racer(number)) = overlay.is_leaf().then(|| pool.drawn_race(jobs, overlay, out))??;
+    Some((jobs.get(root)?, number as usize * jobs.running().filter(|job| job.search().is_none()).count()))
 }
 
 /// Only idle peers come to steal, and a search may have left none. Those of this site get a new file soonest.
@@ -66,10 +101,9 @@ fn hand_out_presolves(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: 
 }
 
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let lacking: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && !pool.holds(job.id)).collect();
-    // A round is soon over, so it cannot wait for the luck of the draw.
-    let round = lacking.iter().find(|job| job.hints.runs_tiles && job.open_round().is_some());
-    let Some(&job) = round.or_else(|| lacking.choose(&mut out.rng)) else { return };
+    let lacking: Vec<&Job> =
+        jobs.running().filter(|job| job.is_worth_asking_about() && !pool.holds(job.id)).collect();
+    let Some(&job) = lacking.choose(&mut out.rng) else { return };
     // Only the poorest job held here counts, or every peer would come to hold every job.
     let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
     let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);

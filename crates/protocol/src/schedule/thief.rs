@@ -114,8 +114,9 @@ impl Thief {
 
     pub fn advance(&mut self, pool: &mut Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let (free, task_time) = (pool.free_threads(out), pool.take_task_time());
-        let is_ready = |job| jobs.get(job).is_some_and(Job::is_ready);
-        if free == 0 || pool.is_leaving() || pool.queue.jobs().any(is_ready) {
+        let is_ready = |job| jobs.get(job).is_some_and(|job| job.is_ready() && !job.hints.is_left_to_others);
+        if free == 0 || pool.is_leaving() || pool.queue.jobs().any(is_ready) || !out.is_due(pool.steals_from)
+        {
             return self.stop(out);
         }
         if let Some(task_time) = task_time {

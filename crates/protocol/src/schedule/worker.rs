@@ -2,13 +2,13 @@
 
 use super::hindsight::Hindsight;
 use crate::base::round::{self, TileResult};
-use crate::base::task::{Collecting, Errand, Warm, Work};
+use crate::base::task::{Collecting, OutlookTurn, Warm, Work};
 use crate::{
     BlobId, Bytes, Ending, JobId, Line, MAX_BLOB_BYTES, Order, Progress, ProofPiece, Report, Task, Time,
 };
 use search::flaws::{Flaw, is_planted};
 use search::{
-    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Rival, Round, Seat, Slice,
+    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Racer, Rival, Round, Slice,
     Solution, Step, Tiler, Tolerance, Walk,
 };
 use std::cell::{Cell, RefCell};
@@ -36,6 +36,8 @@ struct Running {
     walk: Option<Walk>,
     started: Option<Time>,
     reported: Option<Time>,
+    /// After its last node. Reading the clock takes as long as the cheapest nodes do.
+    clock: Option<Time>,
     nodes: u64,
     /// Of those nodes.
     spent: u64,
@@ -46,6 +48,7 @@ struct Running {
 struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
     tolerance: Tolerance,
+    helpers: usize,
     draft: RefCell<Option<(BlobId, Bytes)>>,
     results: RefCell<Vec<(BlobId, TileResult)>>,
     /// The one that a presolve is running itself. It gives up if the result comes first.
@@ -53,33 +56,55 @@ struct Inbox {
     rival: Cell<Option<Rival>>,
     share: Cell<Option<Duration>>,
     /// With when it began, if it has.
-    errand: Cell<Option<(Errand, Option<Time>)>>,
+    outlook_turn: Cell<Option<(OutlookTurn, Option<Time>)>>,
     yielding: Cell<bool>,
     aborted: Cell<bool>,
     report_every: Duration,
-    said_alive: Cell<Option<Time>>,
 }
 
 impl Worker {
     pub fn start(&mut self, Task { job, work, best, report_every, .. }: Task) {
         let tolerance =
             if let Work::Search { tolerance, .. } = work { tolerance } else { Tolerance::default() };
-        let inbox = Inbox { best: RefCell::new(best), tolerance, report_every, ..Inbox::default() };
-        self.task =
-            Some(Running { job, work, inbox, walk: None, started: None, reported: None, nodes: 0, spent: 0 });
+        let helpers = if let Work::Presolve { helpers, .. } = work { helpers } else { 0 };
+        let inbox = Inbox { best: RefCell::new(best), tolerance, helpers, report_every, ..Inbox::default() };
+        self.task = Some(Running {
+            job,
+            work,
+            inbox,
+            walk: None,
+            started: None,
+            reported: None,
+            clock: None,
+            nodes: 0,
+            spent: 0,
+        });
+    }
+
+    /// Runs a task to its end on this thread, after `before`. A panic in either is the task's failure.
+    pub fn run(&mut self, task: Task, line: &dyn Line, before: impl FnOnce()) {
+        self.start(task);
+        let work = || {
+            before();
+            while self.step(line) {}
+        };
+        if let Err(failure) = search::catching(work) {
+            *self = Self::default();
+            line.report(Report::Ended(Err(failure)));
+        }
     }
 
     /// Expands one node, or runs one tile or slice of presolve. Returns false once the task has ended.
     pub fn step(&mut self, line: &dyn Line) -> bool {
         let Some(task) = &mut self.task else { return false };
         let ending = match &mut task.work {
-            Work::Presolve { instance, warm, seat, threads, draft } => {
+            Work::Presolve { instance, warm, racer, threads, draft, .. } => {
                 let inbox = &task.inbox;
                 let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
                 let draft = inbox.draft.take().or(draft.take());
                 let slice = warm
                     .as_mut()
-                    .map(|warm| presolve(&**instance, warm, draft, *seat, *threads, &mut window));
+                    .map(|warm| presolve(&**instance, warm, draft, *racer, *threads, &mut window));
                 match slice.unwrap_or(Ok(None)) {
                     Ok(None) if inbox.aborted.get() => Ok(Ending::Nothing),
                     Ok(None) if inbox.yielding.get() => {
@@ -106,17 +131,19 @@ impl Worker {
                     Ending::Nothing
                 })
             }
-            Work::Challenge { instance, challenger, rival } => {
-                let inbox = &task.inbox;
+            Work::Challenge { instance, challenger, rival, turns } => {
+                let (started, inbox) = (*task.started.get_or_insert_with(|| line.now()), &task.inbox);
                 let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
                 let rival = inbox.rival.get().unwrap_or(*rival);
                 let turn = challenger.as_mut().map_or(Ok(Challenge::Idle), |it| it.run(rival, &mut window));
                 let was_idle = matches!(turn, Ok(Challenge::Idle));
+                let is_over =
+                    inbox.yielding.get() || turns.is_over(line.now().saturating_sub(started), rival);
                 match turn {
                     Err(failure) => Err(failure),
                     _ if window.interrupted() => Ok(Ending::Nothing),
                     Ok(Challenge::Won(plan)) => open(task.job, &**instance, Presolved::Plan(plan), line),
-                    _ if !was_idle && !inbox.yielding.get() => return true,
+                    _ if !was_idle && !is_over => return true,
                     _ => Ok(challenger.take().map_or(Ending::Nothing, |it| Ending::Challenged(it, was_idle))),
                 }
             }
@@ -127,28 +154,28 @@ impl Worker {
                 Ok(Ending::Nothing)
             }
             Work::Search { problem, code, .. } => {
-                let kept = self.cursor.take().filter(|(last, _)| Arc::ptr_eq(last, problem));
-                if kept.is_none() {
+                self.cursor.take_if(|(last, _)| !Arc::ptr_eq(last, problem));
+                if self.cursor.is_none() {
                     (self.had_short_task, self.hindsight) = Default::default();
                     self.cold_start = (line.now(), None);
                 } else if self.cold_start.1.is_none() {
                     self.cold_start.1 = Some(line.now().saturating_sub(self.cold_start.0));
                 }
-                let fresh = || (problem.clone(), problem.clone().cursor());
-                let (_, cursor) = self.cursor.insert(kept.unwrap_or_else(fresh));
+                let (_, cursor) =
+                    self.cursor.get_or_insert_with(|| (problem.clone(), problem.clone().cursor()));
                 let started = *task.started.get_or_insert_with(|| line.now());
                 let begin = if self.had_short_task { Walk::spine_first } else { Walk::new };
                 let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
                 let inbox = &task.inbox;
                 let mut context = Window { line, inbox, cost_of: &|bytes| problem.cost_of(bytes) };
-                let step = if self.cold_start.1.is_some_and(|cold_start| context.run_errand(cold_start)) {
+                let step = if self.cold_start.1.is_some_and(|cold_start| context.look_ahead(cold_start)) {
                     Ok(Step::Expanded)
                 } else {
                     let needless = self.hindsight.review(
                         walk.inherited_bound(),
                         inbox.held(),
                         inbox.cutoff(),
-                        line.now(),
+                        task.clock.unwrap_or(started),
                     );
                     needless.into_iter().for_each(|needless| line.report(Report::Needless(needless)));
                     walk.step(&mut **cursor, &mut context).inspect(|&step| task.count(step, &**cursor))
@@ -202,8 +229,9 @@ impl Running {
         if is_over {
             return Some(progress(walk, None));
         }
-        let now = line.now();
-        if let Some((min_age, age)) = inbox.share.get().zip(walk.age_of_next_gift())
+        let now = *self.clock.insert(line.now());
+        if let Some(min_age) = inbox.share.get()
+            && let Some(age) = walk.age_of_next_gift()
             && now.saturating_sub(self.started?).mul_f64(age) >= min_age
             && let Some(gift) = walk.give_away()
         {
@@ -223,7 +251,7 @@ fn presolve(
     instance: &dyn Instance,
     warm: &mut Warm,
     draft: Option<(BlobId, Bytes)>,
-    seat: Seat,
+    racer: Racer,
     threads: usize,
     window: &mut Window,
 ) -> Result<Option<Presolved>, Failure> {
@@ -231,7 +259,7 @@ fn presolve(
     if collect(warm, window)? {
         return Ok(None);
     }
-    match warm.presolver.run(seat, threads, window)? {
+    match warm.presolver.run(racer, threads, window)? {
         Slice::Draft(bytes) if bytes.len() <= MAX_BLOB_BYTES => {
             let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
             window.line.report(Report::Draft(id, bytes.clone()));
@@ -318,12 +346,13 @@ impl Inbox {
                 Order::Solution(best) if best.cost < self.held() => *self.best.borrow_mut() = Some(best),
                 Order::Solution(_) => {}
                 Order::Share(min_age) => self.share.set(Some(min_age)),
-                Order::LookAhead(errand) => self.errand.set(Some((errand, None))),
+                Order::LookAhead(turn) => self.outlook_turn.set(Some((turn, None))),
                 Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
                 Order::Results(round, results) => {
                     self.results.borrow_mut().extend(results.into_iter().map(|result| (round, result)))
                 }
                 Order::Rival(rival) => self.rival.set(Some(rival)),
+                Order::Ping => line.report(Report::Alive),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
             }
@@ -347,20 +376,20 @@ struct Window<'a> {
 }
 
 impl Window<'_> {
-    /// Expands one node of an errand, if there is one to expand. Returns whether it did.
-    fn run_errand(&self, cold_start: Duration) -> bool {
-        let Some((mut errand, began)) = self.inbox.errand.take() else { return false };
-        let (shared, now) = (errand.outlook.clone(), self.line.now());
+    /// Expands one node of an outlook's turn, if there is one to expand. Returns whether it did.
+    fn look_ahead(&self, cold_start: Duration) -> bool {
+        let Some((mut turn, began)) = self.inbox.outlook_turn.take() else { return false };
+        let (shared, now) = (turn.outlook.clone(), self.line.now());
         let Ok(mut outlook) = shared.lock() else { return false };
         if began.is_none() {
-            outlook.begin(std::mem::take(&mut errand.ledgers), errand.earned, cold_start, now);
+            outlook.begin(std::mem::take(&mut turn.ledgers), turn.earned, cold_start, now);
         }
         let began = began.unwrap_or(now);
-        let has_worked = now < began + errand.longest && outlook.step(now, &|| self.interrupted());
+        let has_worked = now < began + turn.longest && outlook.step(now, &|| self.interrupted());
         if has_worked {
-            self.inbox.errand.set(Some((errand, Some(began))));
+            self.inbox.outlook_turn.set(Some((turn, Some(began))));
         } else {
-            self.line.report(Report::LookedAhead(errand.job, errand.plan, outlook.end(now)));
+            self.line.report(Report::LookedAhead(turn.job, turn.plan, outlook.end(now)));
         }
         has_worked
     }
@@ -391,15 +420,13 @@ impl Context for Window<'_> {
     }
 
     fn interrupted(&self) -> bool {
-        let (now, said) = (self.line.now(), &self.inbox.said_alive);
-        if said.get().is_none_or(|said| now >= said + self.inbox.report_every)
-            && said.replace(Some(now)).is_some()
-        {
-            self.line.report(Report::Alive);
-        }
         self.inbox.collect(self.line);
         let has_come = |tile| self.inbox.results.borrow().iter().any(|(_, (other, _))| *other == tile);
         self.inbox.aborted.get() || self.inbox.tile.get().is_some_and(has_come)
+    }
+
+    fn helpers(&self) -> usize {
+        self.inbox.helpers
     }
 
     fn wants_pause(&self) -> bool {

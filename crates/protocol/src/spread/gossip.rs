@@ -141,7 +141,7 @@ impl Gossip {
     ) -> Option<JobGossip> {
         let scope = gossip.scope;
         job.hints.set_disturbed(true);
-        job.raise_bound(gossip.bound);
+        job.raise_bound(gossip.bound.0.unwrap_or(0));
         if gossip.hurry && scope.is_from_below() {
             job.hints.hurry();
         }
@@ -151,7 +151,8 @@ impl Gossip {
                 .loser_of_root(&gossip.presolve_claims, out)
                 .and_then(|loser| overlay.roster.peer_of(loser));
             claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
-            if let Some(loser) = loser.filter(|&loser| loser != out.me() && !overlay.is_leaf()) {
+            // What the loser is told is in no hurry, so two peers never answer each other without end.
+            if let Some(loser) = loser.filter(|&it| gossip.hurry && it != out.me() && !overlay.is_leaf()) {
                 tell_all(loser, job, overlay, out);
             }
         }
@@ -165,10 +166,7 @@ impl Gossip {
         }
         match scope {
             Scope::Whole => job.plans.shared_mut()?.set_totals(Totals::default()),
-            Scope::Sample(totals) => {
-                job.raise_bound(totals.lower_bound);
-                job.plans.shared_mut()?.set_totals(totals);
-            }
+            Scope::Sample(totals) => job.plans.shared_mut()?.set_totals(totals),
             Scope::Paths if gossip.parts.iter().any(|part| !part.claims.is_empty()) => {
                 job.hints.leaves_at_work.insert(from, out.now());
             }
@@ -208,13 +206,16 @@ fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbo
 }
 
 fn blank(job: &Job, scope: Scope) -> JobGossip {
-    let (plan, bound, (presolve_claims, parts)) = (job.stage(), job.bound(), Default::default());
+    let (plan, (presolve_claims, parts)) = (job.stage(), Default::default());
+    let bound =
+        if let Scope::Sample(totals) = scope { totals.lower_bound } else { job.held_verdict().heard_bound() };
     JobGossip {
         job: job.id,
         plan,
         scope,
         hurry: false,
-        bound,
+        unchecked_bound: bound,
+        bound: Since(Some(bound)),
         presolve_claims,
         parts,
         forecast: job.hints.forecast(),

@@ -2,6 +2,7 @@
 
 use super::Search;
 use super::file::File;
+use super::held_verdict::HeldVerdict;
 use super::kept::{Kept, Progress};
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
@@ -103,8 +104,7 @@ pub struct SavePoint {
 pub(super) struct Contents<'a> {
     pub job: JobId,
     pub spec: &'a Spec,
-    pub verdict: &'a Verdict,
-    pub is_unread: bool,
+    pub verdict: &'a HeldVerdict,
     pub settled: bool,
     pub priority: Option<PriorityChange>,
     pub elapsed: Duration,
@@ -171,17 +171,23 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, is_unread, settled, priority, elapsed, file, search, kept } =
-            contents;
+        let Contents { job, spec, verdict, settled, priority, elapsed, file, search, kept } = contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
 
-        let unread = Since(is_unread.then_some(()));
-        let record =
-            || seal(&JobRecord { spec: spec.clone(), verdict: verdict.clone(), settled, priority, unread });
+        let unread = Since(verdict.is_unread().then_some(()));
+        let record = || {
+            seal(&JobRecord {
+                spec: spec.clone(),
+                verdict: Verdict::clone(verdict),
+                settled,
+                priority,
+                unread,
+            })
+        };
         let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);

@@ -31,6 +31,8 @@ pub struct Hints {
     /// Whether other jobs are running too.
     pub has_rivals: bool,
     pub restrictions: Restrictions,
+    /// This peer stays out of its search, to help with another job's root.
+    pub is_left_to_others: bool,
     /// This peer has tiles of the job's round, or will ask for some.
     pub runs_tiles: bool,
     /// The peer that was last sent the round's results, in which of its lives, and how many.
@@ -70,6 +72,7 @@ impl Hints {
             leaves_at_work: BTreeMap::new(),
             has_rivals: false,
             restrictions: Restrictions::default(),
+            is_left_to_others: false,
             runs_tiles: false,
             results_sent: None,
             is_history: false,

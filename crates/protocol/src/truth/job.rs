@@ -7,6 +7,7 @@ use super::acknowledged::Acknowledgement;
 use super::disk::{Contents, Disk};
 use super::file::File;
 use super::fit::Fit;
+use super::held_verdict::{Basis, HeldVerdict};
 use super::hints::Hints;
 use super::kept::{Kept, Progress};
 use super::plans::Plans;
@@ -17,6 +18,7 @@ use crate::base::message::PlanOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
+use crate::base::snapshot::Snapshot;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Note, Spec, Time};
@@ -36,16 +38,21 @@ pub struct Job {
     pub kept: Kept,
     pub acknowledged: Acknowledgement,
     pub hints: Hints,
-    verdict: Verdict,
-    /// Its solutions may have been taken on another peer's word.
-    is_unread: bool,
+    pub alone: Option<Alone>,
+    verdict: HeldVerdict,
     priority_change: Option<PriorityChange>,
-    /// The greatest that this peer has heard of. The verdict takes it in only when someone will look.
-    bound: Cost,
     submitted: Time,
     disk: Disk,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
+}
+
+/// What only the job of a peer that is all of its fleet has.
+pub struct Alone {
+    /// The user's, for its presolve.
+    pub seed: u64,
+    /// It outlasts the job's end, since a certificate or a checkpoint is made of it.
+    pub last_search: Option<Search>,
 }
 
 /// How it stands.
@@ -59,10 +66,9 @@ impl Job {
             kept: Kept::default(),
             acknowledged: Acknowledgement::default(),
             hints: Hints::new(out),
-            verdict: Verdict::default(),
-            is_unread: false,
+            alone: None,
+            verdict: HeldVerdict::default(),
             priority_change: None,
-            bound: 0,
             submitted: out.now(),
             disk: Disk::default(),
             failures: Vec::new(),
@@ -71,6 +77,10 @@ impl Job {
     }
 
     pub fn verdict(&self) -> &Verdict {
+        &self.verdict
+    }
+
+    pub fn held_verdict(&self) -> &HeldVerdict {
         &self.verdict
     }
 
@@ -112,13 +122,9 @@ impl Job {
         seen.max(self.search().map_or(0, |search| search.totals().holders as usize))
     }
 
-    /// What is known of the optimum apart from the present ledgers.
-    pub fn bound(&self) -> Cost {
-        self.bound.max(self.verdict.lower_bound())
-    }
-
+    /// It must have been checked, if the job's steps are (rule 13).
     pub fn raise_bound(&mut self, bound: Cost) {
-        self.bound = self.bound.max(bound);
+        self.verdict.hear_bound(bound);
     }
 
     pub fn submitted(&self) -> Time {
@@ -136,7 +142,7 @@ impl Job {
 
     /// Whether to ask others for work on it. A peer that catches up holds many old jobs whose verdicts are on their way.
     pub fn is_worth_asking_about(&self) -> bool {
-        self.is_ready() && self.hints.ended_at.is_none()
+        self.is_ready() && self.hints.ended_at.is_none() && !self.hints.is_left_to_others
     }
 
     /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
@@ -202,8 +208,14 @@ impl Job {
 
     pub fn standing(&self) -> Standing {
         let mut standing = self.search().map(Search::standing).unwrap_or_default();
-        standing.lower_bound = standing.lower_bound.max(self.bound());
+        standing.lower_bound = standing.lower_bound.max(self.verdict.heard_bound());
         standing
+    }
+
+    /// Of the verdict, or of the parts' solutions together if that is less.
+    pub fn best_cost(&self) -> Option<Cost> {
+        let searched = self.search().map(|search| search.standing().upper_bound);
+        searched.into_iter().chain(self.verdict.best.as_ref().map(|best| best.cost)).min()
     }
 
     pub fn nodes(&self) -> u64 {
@@ -225,7 +237,7 @@ impl Job {
         let (gap_ppm, offset) = self.spec.options.gap_ppm.zip(offset).unwrap_or_default();
         let mut search = Search::new(offer, bytes, plan.clone(), Ledger::of_parts(&*plan, gap_ppm, offset));
         // Solutions and bounds outlive their plan. Finished codes do not (rule 3).
-        self.bound = self.standing().lower_bound;
+        self.raise_bound(self.standing().lower_bound);
         for (part, solution) in search.project(self.verdict.best.as_deref()) {
             search.improve(part, &solution);
         }
@@ -278,40 +290,32 @@ impl Job {
 
     /// Merges a verdict, and returns whether all of it could be verified.
     pub fn merge(&mut self, other: &Verdict, out: &mut Outbox) -> bool {
-        self.merge_or_trust(other, self.file.lacks_memory(), out)
+        self.merge_else(
+            other,
+            if self.file.lacks_memory() { Basis::SendersWord } else { Basis::Nothing },
+            out,
+        )
     }
 
     /// It is verified only if the file is parsed already.
     pub fn merge_on_trust(&mut self, other: &Verdict, out: &mut Outbox) {
-        self.merge_or_trust(other, true, out);
+        self.merge_else(other, Basis::SendersWord, out);
     }
 
-    /// The best whole solution, for a worker to prune with (rule 2).
-    pub fn verified_best(&self) -> Option<&Arc<Solution>> {
-        let is_valid = |best: &Solution| {
-            self.file.instance().is_some_and(|it| it.cost_of(&best.bytes) == Some(best.cost))
-        };
-        self.verdict.best.as_ref().filter(|best| !self.is_unread || is_valid(best))
-    }
-
-    fn merge_or_trust(&mut self, other: &Verdict, may_trust: bool, out: &mut Outbox) -> bool {
+    fn merge_else(&mut self, other: &Verdict, if_unparsed: Basis, out: &mut Outbox) -> bool {
         if self.is_running() && other.end.is_some() {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
-        match self.file.instance().map(|instance| &**instance) {
-            None if may_trust => {
-                self.is_unread |= other.mark().is_cheaper_than(before);
-                self.verdict.merge_unread(other)
-            }
-            instance => self.verdict.merge(other, instance),
-        }
+        self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
         let after = self.verdict.mark();
-        debug_assert!(after.covers(before), "a verdict only grows (rule 9)");
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
-            if let Some(search) = self.plans.end().filter(|_| !matches!(end, EndKind::Optimal)) {
-                self.kept
-                    .keep(Progress { ledgers: search.snapshot(), plan: search.plan_bytes().clone() }, out);
+            match (self.plans.end(), &mut self.alone) {
+                (search @ Some(_), Some(alone)) => alone.last_search = search,
+                (Some(search), None) if end != EndKind::Optimal => self
+                    .kept
+                    .keep(Progress { ledgers: search.snapshot(), plan: search.plan_bytes().clone() }, out),
+                _ => {}
             }
             self.hints.on_end();
             out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
@@ -325,6 +329,7 @@ impl Job {
 
     pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
         let Standing { lower_bound, nodes, .. } = self.standing();
+        self.verdict.raise_bound(Some(lower_bound));
         let end = End {
             kind,
             lower_bound,
@@ -340,9 +345,24 @@ impl Job {
 
     /// The host has verified the solutions, so the job need not run for even a moment while its file is parsed.
     pub fn restore(&mut self, verdict: &Verdict, out: &mut Outbox) {
-        self.verdict.merge_unread(&Verdict { end: None, ..verdict.clone() });
+        self.verdict.take_findings(&HeldVerdict::new(verdict.clone(), false));
         self.merge(verdict, out);
         self.acknowledged.owe();
+    }
+
+    /// Carries on from what another process found, with a file that the host has parsed.
+    pub fn take_up(
+        &mut self,
+        instance: Arc<dyn Instance>,
+        verdict: &Verdict,
+        progress: Option<(Snapshot, Bytes)>,
+        out: &mut Outbox,
+    ) {
+        self.file.need_instance(out);
+        self.file.on_loaded(Some(instance), out);
+        self.fit.admission = Admission::Admitted;
+        self.merge(verdict, out);
+        progress.into_iter().for_each(|(ledgers, plan)| self.plans.take_up(ledgers, plan, &self.fit, out));
     }
 
     /// Reports a failure of this peer's own.
@@ -405,11 +425,10 @@ impl Job {
         if mine.is_unbeatable() || theirs.is_forgotten() {
             return;
         }
-        if theirs.is_cheaper_than(mine) {
-            self.is_unread |= predecessor.is_unread;
-            self.verdict.merge_unread(&Verdict { end: None, ..predecessor.verdict.clone() });
+        self.verdict.take_findings(&predecessor.verdict);
+        if let Some(instance) = self.file.instance().filter(|_| theirs.is_cheaper_than(mine)) {
+            self.verdict.read(&**instance);
         }
-        self.take_bound_of(theirs);
         if theirs.is_final() {
             self.merge(&predecessor.verdict, out);
         }
@@ -418,9 +437,11 @@ impl Job {
     pub fn stop_at_limits(&mut self, out: &mut Outbox) {
         let options = &self.spec.options;
         let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
-        let close_enough = options.gap_ppm.filter(|_| self.search().is_some()).is_some_and(|gap| {
-            let Standing { lower_bound, upper_bound, .. } = self.standing();
-            let offset = self.file.instance().map_or(0, |instance| instance.offset());
+        let close_enough = options.gap_ppm.is_some_and(|gap| {
+            let (Some(upper_bound), lower_bound) = (self.best_cost(), self.standing().lower_bound) else {
+                return false;
+            };
+            let Some(offset) = self.file.instance().map(|instance| instance.offset()) else { return false };
             u128::from(upper_bound.saturating_sub(lower_bound.max(offset))) * 1_000_000
                 <= u128::from(upper_bound.saturating_sub(offset)) * u128::from(gap)
         });
@@ -435,7 +456,7 @@ impl Job {
         if search.take_improved() {
             let instance: &dyn Instance = &**instance;
             match search.assemble(instance) {
-                Ok(best) => self.verdict.merge(&Verdict::of(Arc::new(best)), Some(instance)),
+                Ok(best) => self.verdict.merge(&Verdict::of(Arc::new(best)), Basis::Instance(instance)),
                 Err(failure) => out.note(Note::trouble(self.id, failure)),
             }
         }
@@ -451,8 +472,8 @@ impl Job {
         let record = unseal(bytes).filter(is_sound)?;
         let (disk, JobRecord { spec, verdict, settled, priority, unread }) =
             (Disk::with_record(&record), record);
+        let verdict = HeldVerdict::new(verdict, unread.0.is_some());
         let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
-        job.is_unread = unread.0.is_some();
         job.priority_change = priority;
         if settled {
             job.acknowledged.raise(job.verdict.mark());
@@ -494,7 +515,6 @@ impl Job {
             priority: self.priority_change,
             spec: &self.spec,
             verdict: &self.verdict,
-            is_unread: self.is_unread,
             file: &self.file,
             search: self.plans.search_to_save(),
             kept: &mut self.kept,
@@ -587,7 +607,10 @@ impl Job {
 
     pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
         match output {
-            Ok(Output::Instance(instance)) => self.file.on_loaded(instance, out),
+            Ok(Output::Instance(instance)) => {
+                instance.iter().for_each(|instance| self.verdict.read(&**instance));
+                self.file.on_loaded(instance, out);
+            }
             Ok(Output::Plan(id, bytes, plan)) => {
                 self.plans.on_opened(Some(id));
                 self.adopt(id, bytes, plan, out);

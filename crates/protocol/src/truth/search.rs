@@ -110,6 +110,10 @@ impl Search {
         self.offer = self.offer.max(offer);
     }
 
+    pub fn plan(&self) -> &Arc<dyn Plan> {
+        &self.plan
+    }
+
     pub fn plan_bytes(&self) -> &Bytes {
         &self.bytes
     }
@@ -259,7 +263,7 @@ impl Search {
         (self.offer, self.unsaved) = (self.offer_now(), false);
     }
 
-    pub(super) fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&self) -> Snapshot {
         let mut snapshot = Snapshot::of(self.offer_now(), self.ledgers().filter(|_| self.results.is_none()));
         snapshot.results = Since(self.results().map(Results::to_save));
         snapshot

@@ -4,15 +4,11 @@ use super::Job;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::{EndKind, Mark, Verdict};
 use crate::{Acknowledged, JobSample, JobView, Status};
-use search::Standing;
 use search::flaws::{Flaw, is_planted};
 
 pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
-    let Standing { upper_bound, lower_bound, .. } = job.standing();
-    let share_done = job.hints.share.done();
-    let costs = job.search().map(|_| upper_bound).into_iter();
-    let cost = costs.chain(job.verdict().best.as_ref().map(|best| best.cost)).min();
-    JobSample { elapsed: job.elapsed(out), cost, lower_bound, share_done }
+    let (cost, lower_bound) = (job.best_cost(), job.standing().lower_bound);
+    JobSample { elapsed: job.elapsed(out), cost, lower_bound, share_done: job.hints.share.done() }
 }
 
 pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
@@ -26,7 +22,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         // No quorum is asked for this one, so its successor need not have it.
         0
     } else {
-        shown.lower_bound()
+        shown.lower_bound().max(shown.end.as_ref().map_or(0, |end| end.lower_bound))
     };
     let proved = matches!(end, Some(EndKind::Optimal | EndKind::Infeasible));
     let forecast = job.hints.forecast();
@@ -40,6 +36,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
         acknowledged,
         lower_bound: lower_bound.min(cost),
+        is_bound_checked: shown.mark().is_final() || lower_bound.min(cost) <= shown.lower_bound(),
         nodes: nodes.max(proved.into()),
         share_done: if proved { 1.0 } else { job.hints.share.done() },
         seconds_left: forecast.and_then(|forecast| forecast.seconds_left(nodes)),

@@ -4,7 +4,6 @@ pub(crate) mod held;
 pub(crate) mod probe;
 mod sampler;
 
-use crate::local::{panicked, spawn};
 use crate::{Context, Cost, Failure, Instance, Presolved, Problem};
 use held::Held;
 use sampler::Sampler;
@@ -48,9 +47,7 @@ pub struct Estimate {
 
 /// `None` if the instance has no solution.
 pub fn estimate(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
-    std::thread::scope(|scope| {
-        spawn(scope, || sample_instance(instance, options))?.join().map_err(|_| panicked())?
-    })
+    crate::on_deep_stack(|| sample_instance(instance, options))
 }
 
 fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {

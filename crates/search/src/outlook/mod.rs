@@ -1,11 +1,11 @@
 //! What a long search tells those who wait for it. It takes a small share of the work, and finishes nothing.
 //!
 //! A depth-first search leaves its largest subtrees for last, so its lower bound stands still and its ledger says little of
-//! what is left. A [`lift`] raises the bounds of the open subtrees, and a [`survey`] samples their sizes. Both need only the
+//! what is left. Iterative [`deepening`] raises the bounds of the open subtrees, and a [`survey`] samples their sizes. Both need only the
 //! ledgers, so they serve one machine and a fleet alike.
 
+mod deepening;
 mod forecast;
-mod lift;
 mod share;
 mod survey;
 
@@ -14,7 +14,7 @@ pub use share::Share;
 
 use crate::estimate::held::Held;
 use crate::{Context, Cost, Cursor, Ledger, Solution, Trie};
-use lift::Lift;
+use deepening::Deepening;
 use std::sync::Arc;
 use std::time::Duration;
 use survey::Survey;
@@ -27,7 +27,7 @@ pub const SHARE: f64 = 0.01;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Allowance {
     pub survey: Duration,
-    pub lift: Duration,
+    pub deepening: Duration,
 }
 
 /// It works in turns: [`begin`](Self::begin), some [`step`](Self::step)s, and then [`end`](Self::end).
@@ -35,7 +35,7 @@ pub struct Allowance {
 pub struct Outlook {
     ledgers: Vec<Ledger>,
     survey: Survey,
-    lift: Lift,
+    deepening: Deepening,
     /// What each may still do in this turn.
     credit: Allowance,
     spent: Allowance,
@@ -47,7 +47,7 @@ pub struct Outlook {
 #[derive(Clone, Copy)]
 enum Duty {
     Survey,
-    Lift,
+    Deepening,
 }
 
 /// Each solution and trie is for the part with that index.
@@ -62,7 +62,15 @@ pub struct Findings {
 impl Outlook {
     pub fn new(seed: u64) -> Self {
         let (ledgers, credit, spent, running, findings) = Default::default();
-        Self { ledgers, survey: Survey::new(seed), lift: Lift::new(seed), credit, spent, running, findings }
+        Self {
+            ledgers,
+            survey: Survey::new(seed),
+            deepening: Deepening::new(seed),
+            credit,
+            spent,
+            running,
+            findings,
+        }
     }
 
     /// The `ledgers` are always of the same plan, and `earned` is all that it has been allowed so far. A cursor's first
@@ -73,24 +81,24 @@ impl Outlook {
         };
         self.credit = Allowance {
             survey: credit(earned.survey, self.spent.survey),
-            lift: credit(earned.lift, self.spent.lift),
+            deepening: credit(earned.deepening, self.spent.deepening),
         };
         (self.ledgers, self.running) = (ledgers, None);
         if !earned.survey.is_zero() {
             self.survey.follow(&self.ledgers, now);
         }
-        self.lift.follow(&self.ledgers);
+        self.deepening.follow(&self.ledgers);
     }
 
     /// Expands one node, unless nothing more is due. Returns whether it did.
     pub fn step(&mut self, now: Duration, stop: &dyn Fn() -> bool) -> bool {
         self.charge(now);
-        let Self { ledgers, survey, lift, credit, findings, .. } = self;
+        let Self { ledgers, survey, deepening, credit, findings, .. } = self;
         let mut scene = Scene { ledgers, findings, stop };
-        while self.running.is_none() && credit.survey + credit.lift > Duration::ZERO {
-            let (duty, credit, has_worked) = match credit.survey >= credit.lift {
+        while self.running.is_none() && credit.survey + credit.deepening > Duration::ZERO {
+            let (duty, credit, has_worked) = match credit.survey >= credit.deepening {
                 true => (Duty::Survey, &mut credit.survey, survey.step(&mut scene)),
-                false => (Duty::Lift, &mut credit.lift, lift.step(&mut scene)),
+                false => (Duty::Deepening, &mut credit.deepening, deepening.step(&mut scene)),
             };
             if has_worked { self.running = Some((duty, now)) } else { *credit = Duration::ZERO }
         }
@@ -107,7 +115,7 @@ impl Outlook {
         let Some((duty, since)) = self.running.take() else { return };
         let (credit, spent) = match duty {
             Duty::Survey => (&mut self.credit.survey, &mut self.spent.survey),
-            Duty::Lift => (&mut self.credit.lift, &mut self.spent.lift),
+            Duty::Deepening => (&mut self.credit.deepening, &mut self.spent.deepening),
         };
         let time = now.saturating_sub(since);
         (*credit, *spent) = (credit.saturating_sub(time), *spent + time);

@@ -229,14 +229,14 @@ impl Instance for Synthetic {
     }
 
     fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
-        Ok(Arc::new(OnePart([Arc::new(*self)])))
+        Ok(Arc::new(Parts(vec![Arc::new(*self)])))
     }
 }
 
-/// The plan of any problem that has no presolve.
-pub struct OnePart(pub [Arc<dyn Problem>; 1]);
+/// The plan of any problems that have no presolve.
+pub struct Parts(pub Vec<Arc<dyn Problem>>);
 
-impl Plan for OnePart {
+impl Plan for Parts {
     fn parts(&self) -> &[Arc<dyn Problem>] {
         &self.0
     }

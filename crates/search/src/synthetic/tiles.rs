@@ -2,7 +2,7 @@
 //! one or a missing one it gives a wrong answer, which is that there is no solution.
 
 use super::{Synthetic, noise};
-use crate::{Context, Failure, Presolved, Presolver, Round, Seat, Slice, Tiler, mix};
+use crate::{Context, Failure, Presolved, Presolver, Racer, Round, Slice, Tiler, mix};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ impl Tiled {
 }
 
 impl Presolver for Tiled {
-    fn run(&mut self, _: Seat, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _: Racer, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let SyntheticRound { tree, number, author } = self.round;
         match self.merged.take() {
             Some(merged) if merged.len() as u64 == tree.tiles => {

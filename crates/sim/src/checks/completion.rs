@@ -14,7 +14,7 @@ pub(super) fn note(note: &Note, jobs: &[Job], world: &World) -> Checked {
 }
 
 pub(super) fn status(status: Status, subject: usize, job: &Job, world: &World) -> Checked {
-    let options = &job.errand.options;
+    let options = &job.intent.options;
     let has_limit = options.time_limit.is_some() || options.gap_ppm.is_some();
     let is_searched = || world.library.is_searched(subject);
     let has_reason = match status {

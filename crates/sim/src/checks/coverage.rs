@@ -34,7 +34,7 @@ impl Coverage {
                     let truth = world.library.part(subject, ledger.problem());
                     let truth =
                         truth.ok_or_else(|| blame((NoSubtreeLost, "the ledger is another job's".into())))?;
-                    check(ledger, &open, &truth, job.errand.options.gap_ppm.is_some()).map_err(blame)?;
+                    check(ledger, &open, &truth, job.intent.options.gap_ppm.is_some()).map_err(blame)?;
                 }
             }
         }

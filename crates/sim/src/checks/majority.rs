@@ -5,7 +5,7 @@
 
 use super::{Checked, Promise::QuorumKept, require};
 use crate::world::{Sighting, World};
-use protocol::{Founding, Reply, Time};
+use protocol::{Founding, Peer, Reply, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub(crate) struct Majority {
     last_well: BTreeMap<usize, Time>,
     last_change: Time,
     /// Of every ticket. A fleet that was destroyed long ago still needs an operator when one of its tickets turns up.
-    foundings: Vec<Founding>,
+    foundings: BTreeSet<Founding>,
     /// `None` unless the fleet had a quorum in the last calm.
     blow: Option<Blow>,
     pub blows_outlived: u64,
@@ -33,6 +33,8 @@ struct Blow {
     /// Those, the ones that were well not long before, and the ones that have been since.
     fleet: BTreeSet<usize>,
     hit: BTreeSet<usize>,
+    /// Those that had a quorum before it. Another is owed nothing until it has been taken over.
+    foundings: BTreeSet<Founding>,
 }
 
 impl Majority {
@@ -42,11 +44,9 @@ impl Majority {
             self.look(world);
         }
         if let Sighting::Replied(_, Reply::Ticket(ticket)) = sighting
-            && !self.foundings.contains(&ticket.founding)
+            && self.foundings.insert(ticket.founding)
         {
-            // It is owed nothing until it has been taken over, which is a change like any other.
-            self.foundings.push(ticket.founding);
-            (self.blow, self.last_change) = (None, world.now());
+            self.last_change = world.now();
         }
         if let (Sighting::Stopped, Some(blow)) = (sighting, &mut self.blow) {
             blow.hit.insert(machine);
@@ -83,29 +83,47 @@ impl Majority {
         } else if world.now() < self.last_change + CALM {
             return Ok(());
         }
-        let was_struck = self.blow.as_ref().is_none_or(|blow| !blow.hit.is_empty());
-        let has_quorum = !was_struck || self.have_quorum(world);
-        if let Some(blow) = self.blow.take().filter(|blow| was_struck && blow.spared_a_majority(world)) {
-            require(has_quorum, QuorumKept, || blow.complaint("those that are well make no quorum"))?;
+        let is_unchanged = |blow: &Blow| blow.hit.is_empty() && self.foundings.is_subset(&blow.foundings);
+        let has_quorum = self.blow.as_ref().is_some_and(is_unchanged) || self.have_quorum(None, world);
+        if let Some(blow) =
+            self.blow.take().filter(|blow| !blow.hit.is_empty() && blow.spared_a_majority(world))
+        {
+            let holds = has_quorum || self.only_new_foundings_lack_one(&blow, world);
+            require(holds, QuorumKept, || blow.complaint("those that are well make no quorum"))?;
             self.blows_outlived += 1;
         }
         let lately = self.last_well.iter().filter(|&(_, &time)| world.now() < time + WRITTEN_OFF);
-        let fleet = lately.map(|(&machine, _)| machine).collect();
-        self.blow = has_quorum.then(|| Blow { well_before: self.well.clone(), fleet, hit: BTreeSet::new() });
+        let (fleet, foundings) = (lately.map(|(&machine, _)| machine).collect(), self.foundings.clone());
+        self.blow = has_quorum.then(|| Blow {
+            well_before: self.well.clone(),
+            fleet,
+            hit: BTreeSet::new(),
+            foundings,
+        });
         Ok(())
     }
 
     /// An operator has had to step in.
     pub fn recovering(&mut self, world: &World) -> Checked {
-        let blow = self.blow.take().filter(|blow| blow.spared_a_majority(world));
+        let blow = self.blow.take();
+        let blow = blow
+            .filter(|blow| blow.spared_a_majority(world) && !self.only_new_foundings_lack_one(blow, world));
         blow.map_or(Ok(()), |blow| Err((QuorumKept, blow.complaint("an operator is needed"))))
     }
 
-    fn have_quorum(&self, world: &World) -> bool {
+    fn only_new_foundings_lack_one(&self, blow: &Blow, world: &World) -> bool {
+        !self.foundings.is_subset(&blow.foundings) && self.have_quorum(Some(&blow.foundings), world)
+    }
+
+    /// For `only` these foundings, or else for all that any ticket or peer has named.
+    fn have_quorum(&self, only: Option<&BTreeSet<Founding>>, world: &World) -> bool {
         let peers = || self.well.iter().filter_map(|&machine| world.peer(machine));
         let disks: Vec<_> = peers().map(|peer| peer.identity()).collect();
-        !disks.is_empty()
-            && peers().all(|peer| peer.would_suffice(&disks, &self.foundings) && peer.keepers().is_some())
+        let is_content = |peer: &Peer| {
+            let foundings = only.cloned().unwrap_or_else(|| &peer.foundings() | &self.foundings);
+            peer.would_suffice(&disks, &foundings) && peer.keepers().is_some()
+        };
+        !disks.is_empty() && peers().all(is_content)
     }
 }
 
@@ -131,7 +149,7 @@ impl Blow {
     }
 
     fn complaint(&self, what: &str) -> String {
-        let Self { well_before, fleet, hit } = self;
+        let Self { well_before, fleet, hit, .. } = self;
         format!("{what}, though {well_before:?} of {fleet:?} were well, and only {hit:?} were hit")
     }
 }

@@ -87,6 +87,7 @@ impl Checks {
         self.majority.see(machine, sighting, world);
         match sighting {
             Sighting::Acted => {
+                self.reads.acted(machine, world);
                 self.coverage.ledgers(machine, jobs, world)?;
             }
             Sighting::Damaged(damage) => {
@@ -102,11 +103,12 @@ impl Checks {
             }
             &Sighting::Searched { time, job, repeated, repeated_exactly: false } => {
                 // What a predecessor finished only within its gap is new to a job that has none (rule 2).
-                let is_exact = |known: &Job| known.id == job && known.errand.options.gap_ppm.is_none();
+                let is_exact = |known: &Job| known.id == job && known.intent.options.gap_ppm.is_none();
                 if !repeated || jobs.iter().any(is_exact) {
                     self.recovery.searched(time);
                 }
             }
+            &Sighting::RanTile(round, tile) => self.recovery.ran_tile(round, tile, world),
             Sighting::Misbehaved(how) => {
                 return Err((Promise::Contract, format!("machine {machine}: {how}")));
             }

@@ -29,7 +29,7 @@ impl Progress {
     /// What must come true once every job has ended.
     pub fn at_rest(&self, jobs: &[Job], world: &World) -> Checked {
         for (index, id) in jobs.iter().enumerate().filter_map(|(index, job)| Some((index, job.id?))) {
-            let next = |&index: &usize| jobs.iter().position(|job| job.errand.resumes == Some(index));
+            let next = |&index: &usize| jobs.iter().position(|job| job.intent.resumes == Some(index));
             let line: Vec<JobId> =
                 std::iter::successors(Some(index), next).filter_map(|index| jobs[index].id).collect();
             let has = |machine: usize, key| world.machines[machine].disk.get(key).is_some();

@@ -7,16 +7,15 @@ use crate::clients::{Ask, Call, Job};
 use crate::workload::unrounded;
 use crate::world::World;
 use protocol::inspect::Stored;
-use protocol::{Acknowledged, JobView, Reply, Status, Time};
+use protocol::{Acknowledged, JobView, Reply, Status, Time, VERSION};
 use search::Cost;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Shown {
     cost: Cost,
     /// Of the tree that is shown, if the job is rounded.
     unrounded: Cost,
-    /// It is left at 0 where versions mix, since the previous one stores none.
     bound: Cost,
     status: Status,
 }
@@ -25,26 +24,37 @@ struct Shown {
 pub(crate) struct Reads {
     /// For each job, every distinct answer, and when it was first asked for and first given.
     shown: BTreeMap<usize, Vec<(Time, Time, Shown)>>,
+    /// When a peer last spoke the previous version, which stores no bound. None that was asked for by then binds.
+    pub mixed_until: Option<Time>,
+    /// The jobs that the previous version stopped with a bound that nobody checked. A successor must not take that.
+    unchecked: BTreeSet<usize>,
     pub lost_disks: LostDisks,
     /// The pairs of answers that went back within the stated limit.
     pub back_after_lost_disks: u64,
 }
 
 impl Reads {
+    pub fn acted(&mut self, machine: usize, world: &World) {
+        if world.peer(machine).is_some_and(|peer| peer.version() < VERSION) {
+            self.mixed_until = Some(world.now());
+        }
+    }
+
     pub fn reply(&mut self, call: Call, reply: &Reply, jobs: &[Job], world: &World) -> Checked {
         let job = &jobs[call.job];
         let view = match reply {
             Reply::Job(view) => view,
             // A peer that has not heard of the end refuses to forget the job.
             Reply::Refused(_) if call.ask == Ask::Forget => return Ok(()),
-            Reply::Refused(_) if job.errand.resumes.is_some_and(|stopped| jobs[stopped].forget_sent) => {
+            Reply::Refused(_) if job.intent.resumes.is_some_and(|stopped| jobs[stopped].forget_sent) => {
                 return Ok(());
             }
             Reply::Refused(why) => return Err((NeverWorse, format!("{call:?} was refused: {why}"))),
             _ => return Ok(()),
         };
         require(Some(view.job) == job.id, NeverWorse, || "a retry made a second job".into())?;
-        let now = Shown::of(view, world);
+        let now = Shown::of(view);
+        self.unchecked.extend((!view.is_bound_checked && self.mixed_until.is_some()).then_some(call.job));
         if let Ask::Status { seen: Some(seen) } = call.ask {
             require(now.keeps(seen), NeverWorse, || {
                 format!("a client that had seen {seen} was shown {now:?}")
@@ -56,10 +66,12 @@ impl Reads {
             format!("{call:?} was shown {now:?} without a quorum")
         })?;
         // A resumed job must also keep the tree and the bound that the stopped job showed.
-        let histories = [call.job].into_iter().chain(job.errand.resumes);
+        let histories = [call.job].into_iter().chain(job.intent.resumes);
         let answers =
             histories.flat_map(|of| self.shown.get(&of).into_iter().flatten().map(move |shown| (of, shown)));
         for (of, &(asked, given, earlier)) in answers.filter(|(_, (_, given, _))| *given < call.sent_at) {
+            let is_void = Some(asked) <= self.mixed_until || (of != call.job && self.unchecked.contains(&of));
+            let earlier = if is_void { Shown { bound: 0, ..earlier } } else { earlier };
             if now.follows(&earlier) || (of != call.job && now.keeps_bounds_of(&earlier)) {
                 continue;
             }
@@ -71,26 +83,28 @@ impl Reads {
         }
         // Such an answer is not acknowledged. It must not go back itself, but binds no later one.
         // And one that has been forgotten within the limit is promised again once it is shown again.
-        let binds = |(asked, _, earlier): &(_, _, Shown)| {
-            let has_it = |stored: &_| Shown::stored(stored).follows(earlier);
-            *earlier == now && !self.lost_disks.may_have_forgotten(job, *asked, has_it)
-        };
+        let has_it = |stored: &_| Shown::stored(stored).follows(&now);
         let shown = self.shown.entry(call.job).or_default();
-        if !lacks_quorum && !shown.iter().any(binds) {
-            shown.retain(|(_, _, earlier)| *earlier != now);
-            shown.push((call.sent_at, world.now(), now));
+        if !lacks_quorum {
+            shown.retain(|&(asked, _, it)| {
+                it != now || !self.lost_disks.may_have_forgotten(job, asked, has_it)
+            });
+            let is_as_binding =
+                |asked| Some(asked) > self.mixed_until || Some(call.sent_at) <= self.mixed_until;
+            if !shown.iter().any(|&(asked, _, it)| it == now && is_as_binding(asked)) {
+                shown.push((call.sent_at, world.now(), now));
+            }
         }
         Ok(())
     }
 }
 
 impl Shown {
-    fn of(view: &JobView, world: &World) -> Self {
+    fn of(view: &JobView) -> Self {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let shown = view.cheapest.as_ref();
         let unrounded = shown.map_or(Cost::MAX, |tree| unrounded(tree.cost, &tree.bytes));
-        let bound = if world.physics.mixes_versions { 0 } else { view.lower_bound };
-        Self { cost, unrounded, bound, status: view.status }
+        Self { cost, unrounded, bound: view.lower_bound, status: view.status }
     }
 
     fn stored(stored: &Stored) -> Self {

@@ -1,8 +1,9 @@
-//! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes.
+//! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes or tiles.
 
 use super::{Checked, Promise, require};
 use crate::world::World;
-use protocol::Time;
+use protocol::{BlobId, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -14,6 +15,9 @@ const WINDOW: Duration = Duration::from_secs(5);
 pub(crate) struct Recovery {
     window_start: Time,
     useful: Duration,
+    /// Those that have been run, by their rounds.
+    pub tiles: BTreeSet<(BlobId, u32)>,
+    pub last_tile: Time,
     /// The last live peer has stopped while its disk was full, so no record may be left of what it did meanwhile.
     pub lost_unsaved_work: bool,
 }
@@ -21,6 +25,13 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub fn searched(&mut self, time: Duration) {
         self.useful += time;
+    }
+
+    pub fn ran_tile(&mut self, round: BlobId, tile: u32, world: &World) {
+        self.last_tile = world.now();
+        if self.tiles.insert((round, tile)) {
+            self.searched(world.physics.node_time);
+        }
     }
 
     pub fn stopped(&mut self, machine: usize, world: &World) {

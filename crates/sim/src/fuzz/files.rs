@@ -5,13 +5,13 @@ use crate::dice::Dice;
 use crate::workload::reference::{part_size, presolve};
 use crate::workload::weak_settings;
 use maps::gis::Source;
-use maps::import::{Import, Imported, Routes};
-use maps::{Atlas, Budget};
+use maps::{Atlas, Budget, Import, Imported};
 use oracle::Case;
 use proof::{Proved, frame};
 use search::synthetic::Synthetic;
-use search::{Archive, Instance, local};
+use search::{Archive, Instance};
 use std::io::{Read, Seek};
+use std::sync::Arc;
 use steiner::{Assurance, Settings};
 
 const INPUTS: u64 = 500;
@@ -83,8 +83,10 @@ pub(super) fn maps(dice: &mut Dice) -> u64 {
         let which = dice.below(2);
         files[which] = mutate(&files[which], &files[which], &words, dice);
         let [towns, routes] = files.each_ref().map(|bytes| Source { name: "file", bytes }.into());
-        let routes = Routes::new((which == 1 || dice.percent(50)).then_some(routes), dice.percent(50));
-        if let Ok(Imported { file, .. }) = Import::new("map", towns, routes).run(&Budget::unlimited()) {
+        let routes = (which == 1 || dice.percent(50)).then_some(routes);
+        let junctions = dice.percent(50) && routes.is_none();
+        let import = Import { name: "map", towns: Some(towns), routes, junctions, ..Import::default() };
+        if let Ok(Imported { file, .. }) = import.run(&Budget::unlimited()) {
             let loaded = steiner::Instance::parse(file.as_bytes(), Settings::default());
             Atlas::new(file.as_bytes(), loaded.unwrap_or_else(|error| panic!("{error}:\n{file}")).into());
         }
@@ -99,7 +101,7 @@ pub(super) fn certificates(dice: &mut Dice) -> u64 {
     let solver = steiner::Instance::parse(&file, settings).expect("the oracle's files load");
     let checker = proof::Instance::parse(&file).expect("the oracle's files load");
     let truth = case.optimum().and_then(|cost| checker.parse_cost(&case.format_cost(cost)).ok());
-    let records = certify(&solver);
+    let records = certify(solver);
     for _ in 0..INPUTS {
         let (mut records, which) = (records.clone(), dice.below(records.len()));
         let plain = zstd::decode_all(&records[which][..]).expect("a fresh record unpacks");
@@ -118,11 +120,11 @@ pub(super) fn certificates(dice: &mut Dice) -> u64 {
 }
 
 /// A certificate's records, compressed.
-fn certify(instance: &steiner::Instance) -> Vec<Vec<u8>> {
+fn certify(instance: steiner::Instance) -> Vec<Vec<u8>> {
     let mut fragments = tempfile::tempfile().unwrap();
     let archive = Archive::new(fragments.try_clone().unwrap(), u64::MAX);
     let options = local::Options { threads: 1, ..Default::default() };
-    let preamble = local::certify(instance, &options, &archive, |_| true).unwrap().1.unwrap();
+    let preamble = local::certify(Arc::new(instance), &options, &archive).unwrap().1.unwrap();
     fragments.rewind().unwrap();
     let mut certificate = preamble[frame::MAGIC.len()..].chain(fragments);
     std::iter::from_fn(|| frame::read(&mut certificate).unwrap()).collect()

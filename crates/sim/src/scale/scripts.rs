@@ -60,6 +60,7 @@ impl Script {
                     scenario::Symptom::NoThreads => sick(Symptom::NoThreads),
                     scenario::Symptom::NoMemory => sick(Symptom::NoMemory),
                     scenario::Symptom::HungDisk => Harm::HungDisk,
+                    scenario::Symptom::SlowDisk => bail!("only the lab can slow a disk down"),
                     scenario::Symptom::Unreachable => Harm::Unreachable,
                 })?;
             }

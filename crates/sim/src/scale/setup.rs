@@ -1,7 +1,7 @@
 //! A scenario's fleet, jobs and faults, as the simulator's own.
 
 use super::scripts;
-use crate::clients::Errand;
+use crate::clients::Intent;
 use crate::faults::{Fault, Trigger};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
@@ -47,21 +47,21 @@ pub(super) fn of(scenario: &Scenario, seed: u64) -> Result<Setup> {
     }
 
     let start = timing.beat * (BOOT_BEATS + simulator.earlier_jobs as u32 * 5 / 4 / EARLIER_JOBS_PER_BEAT);
-    let errand = |(index, job): (usize, &Submission)| Errand {
+    let intent = |(index, job): (usize, &Submission)| Intent {
         options: JobOptions { priority: job.options.priority, ..options(index) },
         submit_at: start + job.at,
-        ..Errand::default()
+        ..Intent::default()
     };
-    let mut errands: Vec<_> = submissions.iter().enumerate().map(errand).collect();
+    let mut intents: Vec<_> = submissions.iter().enumerate().map(intent).collect();
     let mut calm_at =
         start + submissions.last().map_or(Duration::ZERO, |job| job.at).max(shortest).max(scenario.hold.0);
     for earlier in 1..=simulator.earlier_jobs as u32 {
         let submit_at = timing.beat * BOOT_BEATS / 2 + timing.beat * earlier / EARLIER_JOBS_PER_BEAT;
-        errands.push(Errand {
+        intents.push(Intent {
             options: options(subjects.len()),
             submit_at,
             is_backdrop: true,
-            ..Errand::default()
+            ..Intent::default()
         });
         subjects.push(Subject::synthetic(Synthetic::new(1, earlier.into()), 1, 0));
     }
@@ -89,7 +89,7 @@ pub(super) fn of(scenario: &Scenario, seed: u64) -> Result<Setup> {
         memory: (0..fleet.peers()).map(memory).collect(),
         faults,
         subjects,
-        errands,
+        intents,
         clients: scenario.clients.count,
         rest: timing.beat,
         calm_at,

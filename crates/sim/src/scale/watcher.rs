@@ -107,7 +107,7 @@ impl Onlooker for Watcher<'_> {
 
 impl<'a> Watcher<'a> {
     pub fn new(setup: &Setup, seed: u64, progress: Progress<'a>) -> Self {
-        let measured = || setup.errands.iter().zip(&setup.subjects).filter(|(errand, _)| !errand.is_backdrop);
+        let measured = || setup.intents.iter().zip(&setup.subjects).filter(|(intent, _)| !intent.is_backdrop);
         let cuts = setup.faults.iter().filter(|fault| scripts::is_cut(fault.harm)).filter_map(setup::time_of);
         let beat_seconds = setup.physics.timing.beat.as_secs_f64();
         Self {
@@ -120,10 +120,10 @@ impl<'a> Watcher<'a> {
                 beat_seconds,
                 ..Report::default()
             },
-            submitted: setup.errands[0].submit_at,
+            submitted: setup.intents[0].submit_at,
             first_node: None,
             answered: None,
-            jobs: measured().map(|(errand, _)| (errand.options.name.clone(), Default::default())).collect(),
+            jobs: measured().map(|(intent, _)| (intent.options.name.clone(), Default::default())).collect(),
             cuts: cuts.map(|time| time.start.as_secs_f64()..time.end.as_secs_f64()).collect(),
             boots: Vec::new(),
             lives: BTreeMap::new(),

@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::Damage;
-use protocol::{JobId, Reply, Request};
+use protocol::{JobId, JobView, PREVIOUS_VERSION, Reply, Request};
 use search::Cost;
 use std::time::Duration;
 
@@ -64,4 +64,27 @@ fn a_cancellation_at_a_peer_that_lags_keeps_the_bound() {
     reader.read(first);
     reader.fleet.ask(last, Request::Cancel { job: reader.job });
     reader.read(last);
+}
+
+#[test]
+fn a_bound_from_the_previous_release_is_never_shown_as_checked() {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(10), vec![job(1, 0).with_rising_bound(100_000)]);
+    let (old, new) = (fleet.ranked[0], fleet.ranked[1]);
+    fleet.world.physics.mixes_versions = true;
+    (0..).find(|_| {
+        fleet.world.crash(old, Damage::None);
+        fleet.world.boot(old);
+        fleet.world.physics.version_of(fleet.world.machines[old].incarnation) == PREVIOUS_VERSION
+    });
+    fleet.wait(20.0);
+    let job = fleet.submit(old, 0..1)[0];
+    let mut ask = |machine, request| -> JobView {
+        fleet.wait(5.0);
+        let Reply::Job(view) = fleet.ask(machine, request) else { panic!("no answer") };
+        *view
+    };
+    assert_eq!(ask(new, Request::Status { job, seen: None }).lower_bound, 0);
+    let said = ask(old, Request::Cancel { job }).lower_bound;
+    let shown = ask(new, Request::Status { job, seen: None });
+    assert!(said > 0 && shown.lower_bound == said && !shown.is_bound_checked, "{shown:?}");
 }

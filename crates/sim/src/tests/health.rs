@@ -30,6 +30,12 @@ impl Stage {
         )
     }
 
+    /// Well or not.
+    fn all_keepers(&self) -> Vec<usize> {
+        let keepers = self.world.peer(self.well()[0]).and_then(|peer| peer.keepers()).unwrap().keepers;
+        keepers.iter().filter_map(|keeper| self.world.machine_at(keeper.peer.address)).collect()
+    }
+
     fn kill(&mut self, machines: impl IntoIterator<Item = usize>) {
         machines.into_iter().for_each(|machine| self.world.crash(machine, Damage::None));
     }
@@ -80,6 +86,14 @@ fn a_quorum_whose_disks_hang_at_once_is_shown_as_lost_and_can_be_recovered() {
 }
 
 #[test]
+fn slow_disks_delay_a_submission_and_do_not_refuse_it() {
+    let mut fleet = Stage::new(3, 3, Duration::from_millis(200), (0..18).map(|_| job(3, 0)).collect());
+    fleet.submit(0, 0..1);
+    fleet.world.physics.disk_time = Duration::from_millis(2500);
+    assert!((1..18).all(|subject| fleet.accepts_a_job_at(subject % 9, subject)));
+}
+
+#[test]
 fn an_idle_peer_finds_that_its_disk_hangs_and_that_it_is_mended() {
     let mut fleet = Stage::new(1, 8, Duration::from_millis(200), Vec::new());
     let victim = fleet.ranked[7];
@@ -116,6 +130,43 @@ fn a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die() {
         trial.lose(&keepers[..3]);
         trial.is_soon_readable_everywhere();
     }
+}
+
+/// Promise 4 gives the weight 25 s to move, whoever has the duty meanwhile.
+#[test]
+fn an_absence_does_not_begin_again_with_each_new_gateway() {
+    type Harm = fn(&mut Stage, &[usize]);
+    let hang: Harm = |fleet, all| all.iter().for_each(|&one| fleet.world.machines[one].disk.is_hung = true);
+    let kill: Harm = |fleet, all| fleet.kill(all.iter().copied());
+    let deafen: Harm = |fleet, all| {
+        let others = Vec::from_iter(fleet.world.live().filter(|one| !all.contains(one)));
+        fleet.cut_one_way(&others, all);
+    };
+    for (harm, places) in [hang, kill, deafen].into_iter().flat_map(|harm| [(harm, [0, 1]), (harm, [3, 4])]) {
+        let mut fleet = Trial::begin(fleet(5)).fleet;
+        let victims = places.map(|place| fleet.ranked[place]);
+        harm(&mut fleet, &victims);
+        fleet.wait(12.0);
+        for site in fleet.ranked.clone().chunks(5) {
+            let gateway = *site.iter().find(|one| !victims.contains(one)).unwrap();
+            fleet.kill([gateway]);
+            fleet.world.boot(gateway);
+        }
+        fleet.wait(13.0);
+        assert_eq!(fleet.all_keepers().len(), 13, "at {places:?}");
+    }
+}
+
+#[test]
+fn gateways_that_hear_only_each_other_give_way() {
+    let mut fleet = Trial::begin(Stage::new(1, 5, Duration::from_millis(200), vec![job(1 << 20, 0)])).fleet;
+    let (deaf, others) = (fleet.ranked[..2].to_vec(), fleet.ranked[2..].to_vec());
+    fleet.cut_one_way(&others, &deaf);
+    for _ in 0..15 {
+        fleet.submit_with(fleet.ticket.clone().unwrap(), deaf[0], 0..1);
+        fleet.wait(1.0);
+    }
+    assert_eq!(fleet.all_keepers().len(), 3);
 }
 
 #[test]
@@ -155,6 +206,29 @@ fn wipe_two_sites(seed: u64, loss_percent: u32, down_for: f64) {
 }
 
 #[test]
+fn a_handover_outlasts_rounds_that_find_no_quorum() {
+    for seed in 0..8 {
+        let mut dice = Dice::new(seed);
+        let subjects = (0..120).map(|index| job(if index == 0 { 1 << 20 } else { 3 }, 0)).collect();
+        let mut trial = Trial::begin(Stage::new(3, 3, Duration::from_millis(200), subjects));
+        trial.fleet.world.network.weather.loss_percent = 50;
+        trial.lose(&[0, 1, 2]);
+        let (ticket, fleet) = (trial.fleet.ticket.clone().unwrap(), &mut trial.fleet);
+        (0..3).for_each(|machine| fleet.world.boot(machine));
+        let mut load = 1..120;
+        let outlives_site_b = |world: &World| {
+            let disks = [0, 1, 2, 6, 7, 8].map(|machine| world.peer(machine).unwrap().identity());
+            world.peer(8).is_some_and(|peer| peer.would_suffice(&disks, &peer.foundings()))
+        };
+        while !outlives_site_b(&fleet.world) {
+            let subject = load.next().unwrap_or_else(|| panic!("seed {seed}: no handover in two minutes"));
+            fleet.submit_with(ticket.clone(), dice.below(9), subject..subject + 1);
+            fleet.wait(1.0);
+        }
+    }
+}
+
+#[test]
 fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
     let absences: [fn(&mut World, usize); 3] =
         [World::ask_to_leave, World::pause, |world, machine| world.crash(machine, Damage::None)];
@@ -172,6 +246,54 @@ fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
             trial.lose(&[third, 6, 7, 8]);
             trial.is_soon_readable_everywhere();
         }
+    }
+}
+
+#[test]
+fn a_gateway_that_slept_through_a_round_brings_no_dead_keeper_back() {
+    for phase in 0..20 {
+        let mut fleet = Trial::begin(fleet(3)).fleet;
+        let gateway = fleet.ranked[0];
+        // Answers that come after its next timer look like those of the round that it begins as it wakes.
+        fleet.world.network.shape.round_trip_ms = 600;
+        fleet.kill([6]);
+        fleet.wait(3.0 + f64::from(phase) / 20.0);
+        fleet.world.pause(gateway);
+        fleet.wait(1.0);
+        fleet.kill([7, 8]);
+        fleet.wait(20.0);
+        fleet.world.resume(gateway);
+        fleet.wait(6.0);
+        let disks = [3, 4, 5, gateway].map(|machine| fleet.world.peer(machine).unwrap().identity());
+        assert!(
+            fleet.world.peer(3).is_some_and(|peer| peer.would_suffice(&disks, &peer.foundings())),
+            "phase {phase}"
+        );
+    }
+}
+
+#[test]
+fn a_peer_whose_seeds_are_dead_joins_through_the_keepers_of_a_ticket() {
+    let mut fleet = Trial::begin(fleet(3)).fleet;
+    fleet.kill([0]);
+    let newcomer = fleet.world.add_machine(0, 1, vec![0]);
+    fleet.world.boot(newcomer);
+    fleet.submit_with(fleet.ticket.clone().unwrap(), newcomer, 0..1);
+    fleet.wait(5.0);
+    assert!(fleet.world.peer(newcomer).unwrap().members().len() > 8);
+}
+
+#[test]
+fn a_peer_that_restarts_or_wakes_on_a_hung_disk_is_never_a_keeper() {
+    for go in [World::pause, |world: &mut World, machine| world.crash(machine, Damage::None)] {
+        let mut fleet = Trial::begin(fleet(3)).fleet;
+        go(&mut fleet.world, 8);
+        fleet.wait(25.0);
+        fleet.world.machines[8].disk.is_hung = true;
+        fleet.world.resume(8);
+        fleet.world.boot(8);
+        fleet.wait(5.0);
+        assert!(!fleet.all_keepers().contains(&8));
     }
 }
 

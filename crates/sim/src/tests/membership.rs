@@ -1,5 +1,6 @@
 //! Tests of what every peer of a large idle fleet believes about the others, and of what that costs.
 
+use super::stage::Stage;
 use super::steady;
 use crate::dice::Dice;
 use crate::workload::Library;
@@ -98,4 +99,24 @@ fn a_wave_of_restarts_does_not_double_the_traffic_between_sites() {
     victims.for_each(|victim| world.boot(victim));
     let wave = wait(&mut world, 10);
     assert!(wave < 2 * calm, "{wave} bytes against {calm}");
+}
+
+#[test]
+fn a_peer_that_has_moved_finds_its_seed_among_any_number_of_dead_addresses() {
+    let mut fleet = Stage::new(1, 3, Duration::from_millis(1), Vec::new());
+    let replace = |fleet: &mut Stage, machine, damage| {
+        fleet.world.crash(machine, damage);
+        fleet.world.relocate(&[machine], false);
+        fleet.world.boot(machine);
+        fleet.wait(0.2);
+    };
+    (0..150).for_each(|_| replace(&mut fleet, 2, Damage::Wiped));
+    fleet.world.crash(2, Damage::None);
+    fleet.wait(10.0);
+    fleet.cut_off(&[1]);
+    replace(&mut fleet, 1, Damage::None);
+    fleet.world.network.heal();
+    fleet.wait(1.5);
+    let seed = fleet.world.machines[0].id;
+    assert!(fleet.world.peer(1).unwrap().members().iter().any(|member| member.peer == seed && member.alive));
 }

@@ -168,12 +168,12 @@ fn play_with_uneven_memory(seed: u64) -> Option<String> {
     let mut dice = Dice::new(seed);
     let mut setup = Setup::random(&mut dice);
     // That run is about keeping every thread busy.
-    if setup.errands[0].endless {
+    if setup.intents[0].endless {
         return None;
     }
-    for (subject, errand) in setup.subjects.iter_mut().zip(&mut setup.errands) {
+    for (subject, intent) in setup.subjects.iter_mut().zip(&mut setup.intents) {
         subject.worker_memory = dice.pick(&[0, 60, 2 * SMALL]);
-        errand.options.needs = dice.pick(&[Needs { to_read: 20, to_work: 60 }, Needs::default(), UNREADABLE]);
+        intent.options.needs = dice.pick(&[Needs { to_read: 20, to_work: 60 }, Needs::default(), UNREADABLE]);
     }
     let mut nobody = Nobody;
     let mut run = Run::new(setup, &mut nobody, &mut dice);

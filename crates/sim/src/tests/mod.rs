@@ -6,6 +6,7 @@ mod ending;
 mod health;
 mod keepers;
 mod leaves;
+mod maps;
 mod membership;
 mod memory;
 mod pace;

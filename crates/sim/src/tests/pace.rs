@@ -1,14 +1,15 @@
 //! Tests of how soon a job ends, in virtual time.
 
+use super::stage::{Stage, job};
 use super::steady;
-use crate::clients::Errand;
+use crate::clients::Intent;
 use crate::dice::Dice;
 use crate::faults::{Cut, Fault, Harm, Moment, Trigger, Victims};
 use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
-use crate::world::{Sighting, World};
-use protocol::{JobId, JobOptions, Note, Time, Timing};
+use crate::world::{Sighting, Weather, World};
+use protocol::{Event, JobId, JobOptions, Note, Request, Time, Timing};
 use search::synthetic::Synthetic;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -70,7 +71,7 @@ fn setup(seed: u64, nodes: u64, node_millis: u64) -> Setup {
         physics: steady(3, Duration::from_millis(node_millis)),
         machines: (0..3).cycle().take(9).map(|site| (site, 1)).collect(),
         subjects: vec![Subject::synthetic(Synthetic::new(nodes, seed), 1, 0)],
-        errands: vec![Errand { options: options(0), submit_at: SUBMITTED, ..Errand::default() }],
+        intents: vec![Intent { options: options(0), submit_at: SUBMITTED, ..Intent::default() }],
         clients: 1,
         rest: Duration::from_millis(50),
         faults: Vec::new(),
@@ -91,17 +92,17 @@ fn watch(setup: Setup, seed: u64) -> (Stopwatch, Vec<JobId>) {
 /// The shares of the nodes that three long jobs of priorities 0, 1 and 2 get in a minute.
 fn shares(seed: u64) -> [f64; 3] {
     let end = SUBMITTED + Duration::from_secs(60);
-    let errand = |index: usize| Errand {
+    let intent = |index: usize| Intent {
         options: JobOptions { priority: index as i8, ..options(index) },
         submit_at: SUBMITTED + Duration::from_secs((index as u64 + seed) % 3),
         cancel_at: Some(end),
-        ..Errand::default()
+        ..Intent::default()
     };
     let setup = Setup {
         subjects: (0..3)
             .map(|index| Subject::synthetic(Synthetic::new(900_000, 3 * seed + index), 1, 0))
             .collect(),
-        errands: (0..3).map(errand).collect(),
+        intents: (0..3).map(intent).collect(),
         calm_at: end,
         ..setup(seed, 1, 50)
     };
@@ -171,4 +172,27 @@ fn a_cut_that_heals_before_work_runs_short_wastes_little() {
     };
     let mean = SEEDS.map(seconds).sum::<f64>() / SEEDS.count() as f64;
     assert!(mean < 63.5, "{mean} s for 60 s of work");
+}
+
+#[test]
+fn peers_that_cannot_start_a_job_do_not_pass_it_to_and_fro_at_the_speed_of_the_network() {
+    let mut fleet = Stage::new(1, 2, Duration::from_secs(100), (0..7).map(|_| job(3, 0)).collect());
+    // Every thread is left with a worker that is slow to stop.
+    for (subject, machine) in (0..6).zip([0, 1].repeat(3)) {
+        let job = fleet.submit(machine, subject..subject + 1)[0];
+        fleet.wait(1.0);
+        fleet.world.machines[machine].slowdown = 1_000_000;
+        fleet.world.tell(machine, Event::Request(0, Request::Cancel { job }));
+        fleet.world.machines[machine].slowdown = 1;
+    }
+    let delay = Duration::from_millis(10);
+    fleet.world.network.weather = Weather { duplicate_percent: 30, delay, ..Weather::default() };
+    fleet.submit(0, 6..7);
+    let end = fleet.world.now() + Duration::from_secs(2);
+    while fleet.world.now() < end && fleet.log.len() < 100_000 {
+        fleet.step();
+    }
+    let steals =
+        fleet.log.iter().filter(|(.., it)| matches!(it, Sighting::Noted(Note::Stole { .. }))).count();
+    assert!((1..200).contains(&steals), "{steals} steals");
 }

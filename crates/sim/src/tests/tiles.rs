@@ -43,6 +43,15 @@ fn a_fleet_shares_a_round() {
 }
 
 #[test]
+fn a_round_gets_its_share_from_a_search_that_has_the_whole_fleet() {
+    let mut fleet = Stage::new(3, 20, TILE, vec![job(1 << 30, 0), job(1, 0).with_tiles(1200, 1)]);
+    fleet.submit(fleet.ranked[0], 0..1);
+    fleet.wait(10.0);
+    fleet.submit(fleet.ranked[19], 1..2);
+    assert!(fleet.seconds_to_optimum() < 10.0);
+}
+
+#[test]
 fn short_rounds_follow_each_other_without_a_pause() {
     // Each is half a second of the fleet's work.
     assert!(tiled(3, 8, 120, 10).0.seconds_to_optimum() < 15.0);

@@ -11,12 +11,12 @@ mod watched;
 pub(crate) use watched::{Meter, WatchedPart};
 
 use crate::dice::Dice;
+use local::Outcome;
 use oracle::Case;
 use protocol::{Bytes, Loader};
-use search::local::{self, Outcome};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Problem, Solution};
-use slices::Course;
+use slices::Pacing;
 use std::sync::Arc;
 use steiner::{Assurance, Settings, Technique};
 use table::Tables;
@@ -39,7 +39,7 @@ pub(crate) struct Subject {
     pub worker_memory: protocol::Mib,
     /// Its solutions then have a second cost, [`unrounded`].
     pub is_rounded: bool,
-    presolve: Course,
+    presolve: Pacing,
     instance: Arc<dyn Instance>,
     kind: Kind,
 }
@@ -95,7 +95,7 @@ impl Subject {
                     file: file.into(),
                     worker_memory: 0,
                     is_rounded: false,
-                    presolve: Course::AtOnce,
+                    presolve: Pacing::AtOnce,
                     optimum,
                     nodes,
                     instance,
@@ -105,6 +105,22 @@ impl Subject {
         }
     }
 
+    /// A map that a fleet divides into tiles. Its optimum is what one thread finds without listing any components.
+    #[cfg(test)]
+    pub fn map(dice: &mut Dice) -> Self {
+        let case = Case::map(dice.number());
+        let parse = |settings| {
+            steiner::Instance::parse(case.stp().as_bytes(), settings).expect("the oracle's files load")
+        };
+        let unlisted = parse(Settings::default().without([Technique::Components, Technique::VirtualEdges]));
+        let alone =
+            Self::solved_alone(case.stp().into_bytes(), Arc::new(unlisted)).expect("a map is connected");
+        let settings = Settings::default().with_assurance(dice.pick(&[Assurance::Plain, Assurance::Verify]));
+        // Any slice has the solver divide small maps too. This one is too long for any other draft.
+        let solver = Arc::new(parse(settings).with_slice(1 << 40));
+        Self { instance: solver.clone(), kind: Kind::Steiner(case, solver, settings), ..alone }
+    }
+
     pub fn tables(dice: &mut Dice) -> Self {
         let (seed, parts, variables) = (dice.number(), dice.pick(&[1, 1, 2, 3]), dice.within(3..=7) as u32);
         let tables = Tables::new(seed, parts, variables);
@@ -112,7 +128,7 @@ impl Subject {
             file: format!("TABLES seed={seed} parts={parts} variables={variables}").into_bytes().into(),
             worker_memory: 0,
             is_rounded: false,
-            presolve: Course::AtOnce,
+            presolve: Pacing::AtOnce,
             optimum: Some(tables.optimum()),
             nodes: reference::tree_size(&tables, u64::MAX).unwrap_or(1),
             instance: Arc::new(tables),
@@ -122,8 +138,7 @@ impl Subject {
 
     /// For measurements. Its optimum and its size are what one thread finds, so they check only the fleet.
     pub fn solved_alone(file: Vec<u8>, instance: Arc<dyn Instance>) -> Result<Self, Failure> {
-        let Outcome::Optimal { best, nodes } = local::solve(&*instance, &Default::default(), |_| true)?
-        else {
+        let Outcome::Optimal { best, nodes } = local::solve(instance.clone(), &Default::default())? else {
             return Err(Failure("it has no solution".into()));
         };
         let (file, optimum) = (file.into(), Some(best.cost));
@@ -131,7 +146,7 @@ impl Subject {
             file,
             worker_memory: 0,
             is_rounded: false,
-            presolve: Course::AtOnce,
+            presolve: Pacing::AtOnce,
             optimum,
             nodes,
             instance,
@@ -146,7 +161,7 @@ impl Subject {
             file: file.into(),
             worker_memory: 0,
             is_rounded: false,
-            presolve: Course::AtOnce,
+            presolve: Pacing::AtOnce,
             optimum: Some(Synthetic::OPTIMUM),
             nodes: tree.nodes,
             instance: Arc::new(tree),
@@ -169,16 +184,16 @@ impl Subject {
         }
         let is_real = matches!(self.kind, Kind::Steiner(..));
         self.presolve = if is_real {
-            Course::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
+            Pacing::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
         } else {
-            Course::Delayed { steps, slice, rise: 0 }
+            Pacing::Delayed { steps, slice, rise: 0 }
         };
     }
 
     /// A presolve of so many steps and no draft, each of which raises the lower bound by 1.
     #[cfg(test)]
     pub fn with_rising_bound(self, steps: u32) -> Self {
-        Self { presolve: Course::Delayed { steps, slice: steps, rise: 1 }, ..self }
+        Self { presolve: Pacing::Delayed { steps, slice: steps, rise: 1 }, ..self }
     }
 
     /// For a synthetic tree: presolve finds the optimum, as it does on most maps.
@@ -191,7 +206,7 @@ impl Subject {
 
     /// Each takes as long as a node.
     pub fn presolve_steps(&self) -> u64 {
-        if let Course::Delayed { steps, .. } = self.presolve { steps.into() } else { self.tiles() }
+        if let Pacing::Delayed { steps, .. } = self.presolve { steps.into() } else { self.tiles() }
     }
 
     /// Only a synthetic tree can be given any.
@@ -290,7 +305,7 @@ impl Library {
             let synthetic =
                 if let Kind::Synthetic { tree, grain } = subject.kind { Some((tree, grain)) } else { None };
             let instance = match (&subject.kind, subject.presolve) {
-                (&Kind::Steiner(.., settings), Course::Stepwise { .. }) => {
+                (&Kind::Steiner(.., settings), Pacing::Stepwise { .. }) => {
                     let solver = steiner::Instance::parse(&subject.file, settings);
                     Arc::new(solver.expect("it has loaded before").with_slice(1))
                 }

@@ -1,6 +1,6 @@
 //! A synthetic tree that a challenger can replace by a smaller one, after a known number of steps.
 
-use search::synthetic::{OnePart, Synthetic};
+use search::synthetic::{Parts, Synthetic};
 use search::{Challenge, Challenger, Context, Cost, Failure, Instance, Plan, Presolved, Presolver, Rival};
 use std::sync::Arc;
 
@@ -29,7 +29,7 @@ impl Instance for Shrinking {
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
-        Ok(Arc::new(OnePart([Arc::new(self.trees[usize::from(!plan.is_empty())])])))
+        Ok(Arc::new(Parts(vec![Arc::new(self.trees[usize::from(!plan.is_empty())])])))
     }
 }
 

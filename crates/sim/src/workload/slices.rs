@@ -1,15 +1,15 @@
 //! A presolve that takes many of the simulator's steps, and replays whatever the real clock does.
 
 use search::{
-    Challenge, Challenger, Context, Cost, Failure, Instance, Presolved, Presolver, Rival, Seat, Slice,
-    Solution, Unheeded, mix,
+    Challenge, Challenger, Context, Cost, Failure, Instance, Presolved, Presolver, Racer, Rival, Round,
+    Slice, Solution, Tiler, Unheeded, mix,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// How a subject's presolve goes.
 #[derive(Clone, Copy)]
-pub(super) enum Course {
+pub(super) enum Pacing {
     AtOnce,
     /// The solver's own steps, so many at a time, with its own drafts.
     Stepwise {
@@ -26,47 +26,51 @@ pub(super) enum Course {
 
 pub(super) struct Sliced {
     inner: Box<dyn Presolver>,
-    course: Course,
+    pacing: Pacing,
     seed: u64,
     done: u32,
     drafted: u32,
 }
 
 impl Sliced {
-    pub fn new(inner: Box<dyn Presolver>, course: Course, seed: u64) -> Self {
-        Self { inner, course, seed, done: 0, drafted: 0 }
+    pub fn new(inner: Box<dyn Presolver>, pacing: Pacing, seed: u64) -> Self {
+        Self { inner, pacing, seed, done: 0, drafted: 0 }
     }
 }
 
 impl Presolver for Sliced {
     /// Always on one thread, since real threads would not replay.
-    fn run(&mut self, seat: Seat, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, racer: Racer, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let (interrupted, best) = (context.interrupted(), context.best());
-        match self.course {
-            Course::Delayed { steps, slice, rise } if self.done < steps && !interrupted => {
+        let slice = match self.pacing {
+            Pacing::Delayed { steps, slice, rise } if self.done < steps && !interrupted => {
                 self.done += 1;
                 if rise > 0 {
                     context.raise_bound(rise * Cost::from(self.done));
                 }
                 // Now and then a racer has news too, so that rival drafts cross.
-                let speaks = seat == Seat::FIRST || mix(self.seed ^ u64::from(self.done)).is_multiple_of(8);
+                let speaks = racer == Racer::FIRST || mix(self.seed ^ u64::from(self.done)).is_multiple_of(8);
                 if self.done < self.drafted + slice || !speaks {
                     return Ok(Slice::Paused);
                 }
                 self.drafted = self.done;
                 Ok(Slice::Draft([&self.done.to_le_bytes()[..], &self.seed.to_le_bytes()].concat()))
             }
-            Course::Stepwise { stride } => {
+            Pacing::Stepwise { stride } => {
                 let context = &mut PolledOnce { interrupted, pauses: true, best, context };
-                let mut slices = (0..stride).map(|_| self.inner.run(seat, 1, context));
+                let mut slices = (0..stride).map(|_| self.inner.run(racer, 1, context));
                 slices.find(|slice| !matches!(slice, Ok(Slice::Paused))).unwrap_or(Ok(Slice::Paused))
             }
-            _ => self.inner.run(seat, 1, &mut PolledOnce { interrupted, pauses: false, best, context }),
-        }
+            _ => self.inner.run(racer, 1, &mut PolledOnce { interrupted, pauses: false, best, context }),
+        };
+        slice.map(|slice| match slice {
+            Slice::Round(round) => Slice::Round(Arc::new(Stepped(round))),
+            other => other,
+        })
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let Course::Delayed { .. } = self.course else { return self.inner.follow(draft) };
+        let Pacing::Delayed { .. } = self.pacing else { return self.inner.follow(draft) };
         let done =
             draft.first_chunk().filter(|_| draft.len() == 12).ok_or_else(|| Failure("not a draft".into()))?;
         self.drafted = u32::from_le_bytes(*done);
@@ -79,12 +83,36 @@ impl Presolver for Sliced {
     }
 }
 
+/// A round, or its tiler, each of whose tiles is one step.
+pub(super) struct Stepped<T>(pub T);
+
+impl Round for Stepped<Arc<dyn Round>> {
+    fn tiles(&self) -> u32 {
+        self.0.tiles()
+    }
+
+    fn draft(&self) -> Vec<u8> {
+        self.0.draft()
+    }
+
+    fn tiler(self: Arc<Self>) -> Box<dyn Tiler> {
+        Box::new(Stepped(self.0.clone().tiler()))
+    }
+}
+
+impl Tiler for Stepped<Box<dyn Tiler>> {
+    fn run(&mut self, tile: u32, context: &mut dyn Context) -> Result<Option<Vec<u8>>, Failure> {
+        let (interrupted, best) = (context.interrupted(), context.best());
+        self.0.run(tile, &mut PolledOnce { interrupted, pauses: false, best, context })
+    }
+}
+
 /// How many of its own steps the solver's presolve takes alone.
 pub(super) fn count_steps(instance: &dyn Instance) -> u32 {
     let (mut presolver, context) = (instance.presolver(0), &mut Unheeded(|| false));
     let context = &mut PolledOnce { interrupted: false, pauses: true, best: None, context };
     let is_last =
-        |_: &u32| !matches!(presolver.run(Seat::FIRST, 1, context), Ok(Slice::Paused | Slice::Draft(_)));
+        |_: &u32| !matches!(presolver.run(Racer::FIRST, 1, context), Ok(Slice::Paused | Slice::Draft(_)));
     (1..=u32::MAX).find(is_last).unwrap_or(u32::MAX)
 }
 
@@ -153,5 +181,9 @@ impl Context for PolledOnce<'_> {
 
     fn wants_pause(&self) -> bool {
         self.pauses
+    }
+
+    fn helpers(&self) -> usize {
+        self.context.helpers()
     }
 }

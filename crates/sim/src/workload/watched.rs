@@ -2,7 +2,7 @@
 
 use super::census::Census;
 use super::reference;
-use super::slices::{Course, Fickle, Sliced};
+use super::slices::{Fickle, Pacing, Sliced, Stepped};
 use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
@@ -58,7 +58,7 @@ pub(super) struct WatchedInstance {
     /// The tree, and the size of the subtrees to skip through.
     synthetic: Option<(Synthetic, u64)>,
     is_rounded: bool,
-    course: Course,
+    pacing: Pacing,
     wins_left: Arc<AtomicU32>,
     meter: Arc<Meter>,
     plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
@@ -69,14 +69,14 @@ impl WatchedInstance {
         inner: Arc<dyn Instance>,
         synthetic: Option<(Synthetic, u64)>,
         is_rounded: bool,
-        course: Course,
+        pacing: Pacing,
         meter: Arc<Meter>,
     ) -> Self {
         Self {
             inner,
             synthetic,
             is_rounded,
-            course,
+            pacing,
             wins_left: Arc::new(MOST_WINS.into()),
             meter,
             plans: Mutex::default(),
@@ -125,16 +125,16 @@ impl Instance for WatchedInstance {
     }
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
-        Box::new(Sliced::new(self.inner.presolver(seed), self.course, seed))
+        Box::new(Sliced::new(self.inner.presolver(seed), self.pacing, seed))
     }
 
     fn round(&self, draft: &[u8]) -> Result<Arc<dyn search::Round>, Failure> {
-        self.inner.round(draft)
+        Ok(Arc::new(Stepped(self.inner.round(draft)?)))
     }
 
     /// Only where presolve is slow, so that most runs search one plan to its end.
     fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
-        let is_challenged = !matches!(self.course, Course::AtOnce) && self.synthetic.is_none();
+        let is_challenged = !matches!(self.pacing, Pacing::AtOnce) && self.synthetic.is_none();
         is_challenged.then(|| {
             let (instance, wins_left) = (self.inner.clone(), self.wins_left.clone());
             Box::new(Fickle { real: instance.challenger(plan, seed), instance, mood: seed, wins_left }) as _

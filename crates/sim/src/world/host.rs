@@ -319,7 +319,9 @@ impl World {
         for report in reports {
             match &report {
                 Report::Found(_) => self.sightings.push((machine, Sighting::Found)),
-                Report::Result(..) => self.sightings.push((machine, Sighting::RanTile)),
+                Report::Result(round, (tile, _)) => {
+                    self.sightings.push((machine, Sighting::RanTile(*round, *tile)))
+                }
                 Report::Progress(progress) if progress.gift.is_some() => {
                     self.sightings.push((machine, Sighting::Gave))
                 }

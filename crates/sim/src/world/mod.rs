@@ -50,7 +50,7 @@ pub(crate) struct Physics {
 }
 
 impl Physics {
-    fn version_of(&self, incarnation: protocol::Incarnation) -> protocol::Version {
+    pub fn version_of(&self, incarnation: protocol::Incarnation) -> protocol::Version {
         let is_held_back = self.mixes_versions && incarnation.is_multiple_of(3);
         if is_held_back { protocol::PREVIOUS_VERSION } else { protocol::VERSION }
     }
@@ -85,6 +85,14 @@ pub(crate) struct Process {
     /// While the process is paused: what it will meet on waking.
     backlog: Option<Vec<Input>>,
     tick_due: Option<Time>,
+}
+
+impl Process {
+    /// A racer's thread is at work, though its peer is not busy.
+    #[cfg(test)]
+    pub fn is_racing(&self) -> bool {
+        self.peer.stats(Time::ZERO).busy == 0 && self.threads.iter().any(|thread| thread.task.is_some())
+    }
 }
 
 /// Something that a process must attend to.
@@ -122,7 +130,7 @@ pub(crate) enum Sighting {
     /// A worker found a solution. Its peer has not heard of it yet.
     Found,
     /// A worker finished a tile of a presolve.
-    RanTile,
+    RanTile(protocol::BlobId, u32),
     /// A worker gave a subtree away.
     Gave,
     /// A worker spent this long on nodes of a job, which were or were not searched before, at all or at no gap.
@@ -323,7 +331,7 @@ impl fmt::Display for Sighting {
             Self::Replied(id, reply) => write!(f, "answers #{id}: {reply:?}"),
             Self::Noted(note) => write!(f, "notes {note:?}"),
             Self::Found => write!(f, "finds a solution"),
-            Self::RanTile => write!(f, "finishes a tile"),
+            Self::RanTile(..) => write!(f, "finishes a tile"),
             Self::Gave => write!(f, "gives a subtree up"),
             Self::Searched { .. } => write!(f, "searches"),
         }

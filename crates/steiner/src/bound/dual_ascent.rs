@@ -10,7 +10,7 @@ use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::share::workers_for;
 use crate::tuning::ASCENT_ROOTS_TRIED;
-use crate::tuning::{ASCENT_EDGES_PER_POLL, ASCENT_MOST_TURNS_PER_POLL, ASCENT_SCANS_PER_ARC};
+use crate::tuning::{ASCENT_SCANS_PER_ARC, ITEMS_PER_TASK, WORK_PER_POLL};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -91,16 +91,28 @@ pub(crate) fn ascend_from(
     stop: &dyn Fn() -> bool,
     notes: &Notes,
 ) -> Option<Dual> {
-    if let Some(hub) = Hub::at(graph, root) {
-        let ways = sites::ways(graph, &hub, &costs);
-        let mut ascent = Ascent::new(&ways, root, costs.clone(), notes);
-        let (sites, tolls) = Sites::new(graph, &ways, &hub, &mut ascent.dual.reduced, &mut ascent.raises);
+    if let Some(hub) = sites::hub_at(graph, root) {
+        let (ways, costs) = sites::ways(graph, root, costs.clone());
+        let mut ascent = Ascent::new(&ways, root, costs, notes);
+        let (sites, tolls) =
+            Sites::new(graph, &ways, hub, &mut ascent.dual.reduced, &mut ascent.raises, stop);
         (ascent.sites, ascent.dual.bound) = (Some(sites), tolls);
         // It fails if it needs an arc that it has left out.
         if let Some(dual) = ascent.run(stop, notes) {
             return Some(dual);
         }
     }
+    plain_ascent(costs, graph, root, stop, notes)
+}
+
+/// The same, and it takes no terminal for a leaf.
+pub(crate) fn plain_ascent(
+    costs: Vec<Cost>,
+    graph: &Graph,
+    root: Vertex,
+    stop: &dyn Fn() -> bool,
+    notes: &Notes,
+) -> Option<Dual> {
     let dual = Ascent::new(graph, root, costs, notes).run(stop, notes);
     if dual.is_none() {
         notes.cut_off(root);
@@ -193,8 +205,8 @@ impl<'a> Ascent<'a> {
         let entry = |terminal: Vertex| Reverse((graph.neighbours(terminal).len(), terminal));
         let mut queue: BinaryHeap<_> =
             graph.terminals().iter().copied().filter(|&terminal| terminal != root).map(entry).collect();
-        let turns_per_poll =
-            (ASCENT_EDGES_PER_POLL / (graph.edges().len() + 1)).clamp(1, ASCENT_MOST_TURNS_PER_POLL);
+        // A turn may visit every edge.
+        let turns_per_poll = (WORK_PER_POLL as usize / (graph.edges().len() + 1)).clamp(1, ITEMS_PER_TASK);
         for turn in 1.. {
             if let Some(sites) = self.sites.as_mut().filter(|_| queue.is_empty()) {
                 let Dual { bound, reduced, .. } = &mut self.dual;
@@ -225,7 +237,7 @@ impl<'a> Ascent<'a> {
         }
         self.dual.work += self.sites.as_ref().map_or(0, |sites| sites.work);
         let finish = |sites: Sites| sites.finish(graph, &mut self.dual.bound, &mut self.dual.reduced);
-        let hanging = self.sites.map(finish).transpose().ok()?.flatten();
+        let hanging = self.sites.and_then(finish);
         if let Some(raises) = self.raises {
             notes.dual(|| {
                 let mut dual = raises.into_dual(root, graph.vertex_count());

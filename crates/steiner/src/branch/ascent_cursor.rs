@@ -6,11 +6,11 @@ use crate::bound::dual_ascent::follow_dual;
 use crate::bound::dual_ascent::{Dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
 use crate::evidence::Notes;
-use crate::graph::{Edge, Graph, Vertex};
+use crate::graph::{Edge, Graph, Neighbour, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::part::Part;
 use crate::settings::Technique;
-use crate::tuning::{ASCENT_HEURISTICS_GAP, ASCENT_MOST_KEPT_EDGES};
+use crate::tuning::ANCESTOR_STATE_BYTES;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::{Code, Context, Cost, Decision, Expansion};
@@ -36,7 +36,7 @@ impl AscentCursor {
             part,
             code: Code::new(),
             path: VecDeque::new(),
-            most_kept_edges: ASCENT_MOST_KEPT_EDGES,
+            most_kept_edges: ANCESTOR_STATE_BYTES / (size_of::<Edge>() + 2 * size_of::<Neighbour>()),
             nodes: 0,
             work: 0,
             notes,
@@ -123,11 +123,6 @@ impl Searcher for AscentCursor {
             self.part.offer(&Tree::default().vertices(&self.part.graph), context);
             return Some(Expansion::Closed);
         }
-        let heuristics_are_due =
-            self.nodes == (self.nodes / ASCENT_HEURISTICS_GAP).isqrt().pow(2) * ASCENT_HEURISTICS_GAP;
-        if heuristics_are_due && self.part.settings.uses(Technique::Heuristics) {
-            self.work += self.part.follow_ascent(self.random.random(), context);
-        }
         self.nodes += 1;
         let mut graph = self.path.pop_back().unwrap_or_else(|| decide(&self.part.graph, &self.code));
         let expansion = self.examine(&mut graph, context);
@@ -175,7 +170,7 @@ pub(super) fn decide(graph: &Graph, decisions: &[Decision]) -> Graph {
         }
     }
     let survives = |edge: &Edge| edge.ends.iter().all(|&end| !excluded[end as usize]);
-    Graph::new(graph.vertex_count(), graph.edges().iter().copied().filter(survives).collect(), terminals)
+    graph.restricted(graph.edges().iter().copied().filter(survives).collect(), terminals)
 }
 
 /// Drops the edges that no tree below the `closing` bound can use, and then those that lead to a dead end.
@@ -186,7 +181,7 @@ fn without_dear_edges(graph: &Graph, dual: &Dual, closing: Cost) -> Graph {
     let mut degree = vec![0u32; graph.vertex_count()];
     edges.iter().flat_map(|edge| edge.ends).for_each(|end| degree[end as usize] += 1);
     edges.retain(|edge| edge.ends.iter().all(|&end| degree[end as usize] > 1 || graph.is_terminal(end)));
-    Graph::new(graph.vertex_count(), edges, graph.terminals().to_vec())
+    graph.restricted(edges, graph.terminals().to_vec())
 }
 
 /// The undecided vertex of `smaller` with most edges in `tree`, and then with most arcs that are paid for.

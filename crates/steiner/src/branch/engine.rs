@@ -11,11 +11,8 @@ use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::part::Part;
 use crate::part::Size;
-use crate::tuning::{
-    FLOW_MOST_POTENTIALS, GUESS_ASCENT, GUESS_COVER, GUESS_CUTS, GUESS_FLOW, GUESS_PARENTS_DENSITY,
-    GUESS_STARS,
-};
-use crate::{Settings, Technique};
+use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY};
+use crate::{Settings, Technique, ladder};
 use search::{Context, Decision, Expansion};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -77,15 +74,19 @@ impl Engine {
 
     /// A guess at the work of its root.
     pub fn guess(self, size: Size) -> f64 {
+        let work = ladder::work_per_edge(self.technique()) * size.edges as f64;
+        if self == Self::Cuts { work * size.plain_share() } else { work + self.guess_for_sinks(size) }
+    }
+
+    /// The part of that which goes into a flow for each terminal.
+    pub fn guess_for_sinks(self, size: Size) -> f64 {
         let [vertices, edges, terminals] =
             [size.vertices, size.edges, size.terminals].map(|count| count as f64);
+        let flows = GUESS_FLOW[0] * (terminals + GUESS_FLOW[1]) * (vertices + edges / GUESS_FLOW[2]);
         match self {
-            Self::Cover => GUESS_COVER * edges * vertices / terminals,
-            Self::Parents => Self::Flow.guess(size) * (GUESS_PARENTS_DENSITY * vertices / edges).powi(2),
-            Self::Stars => GUESS_STARS * edges,
-            Self::Flow => GUESS_FLOW[0] * (terminals + GUESS_FLOW[1]) * (vertices + edges / GUESS_FLOW[2]),
-            Self::Cuts => GUESS_CUTS * edges * size.plain_share(),
-            Self::Ascent => GUESS_ASCENT * edges,
+            Self::Flow => flows,
+            Self::Parents => flows * (GUESS_PARENTS_DENSITY * vertices / edges).powi(2),
+            _ => 0.0,
         }
     }
 

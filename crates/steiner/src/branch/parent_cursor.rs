@@ -12,9 +12,7 @@ use crate::evidence::Notes;
 use crate::graph::Vertex;
 use crate::part::Part;
 use crate::settings::Technique;
-use crate::tuning::{
-    PARENTS_ASCENT_PATIENCE, PARENTS_CALM_GAIN, PARENTS_MOST_WARMING_RUNS, PARENTS_WHOLE_DISTANCE,
-};
+use crate::tuning::{MOST_WARMING_ROUNDS, PARENTS_CALM_GAIN, UNPAID_RATIO, WHOLE_DISTANCE};
 use search::{Code, Context, Decision, Expansion};
 use std::sync::Arc;
 
@@ -67,7 +65,7 @@ impl ParentCursor {
             ancestors: Hints::default(),
             family: Family::default(),
             scores: Vec::new(),
-            next_ascent: PARENTS_ASCENT_PATIENCE * 1000 * part.graph.edges().len() as u64,
+            next_ascent: UNPAID_RATIO * 500 * part.graph.edges().len() as u64,
             other_work: 100 * part.graph.edges().len() as u64,
             model,
             part,
@@ -95,7 +93,7 @@ impl ParentCursor {
 
     fn warm_up(&mut self, context: &mut dyn Context) -> bool {
         let mut last = i64::MIN / 2;
-        for _ in (0..PARENTS_MOST_WARMING_RUNS).take_while(|_| !context.interrupted()) {
+        for _ in (0..MOST_WARMING_ROUNDS).take_while(|_| !context.interrupted()) {
             if !self.lookahead.run(&self.model, &self.point, std::iter::empty()) {
                 return false;
             }
@@ -157,7 +155,7 @@ impl ParentCursor {
 
     /// Branches on the vertex that is out in lane `out`.
     fn split(&mut self, out: usize, threshold: i64, context: &mut dyn Context) -> Expansion {
-        if self.point.free().map(|(_, share)| share.min(1.0 - share)).sum::<f32>() < PARENTS_WHOLE_DISTANCE {
+        if self.point.free().map(|(_, share)| share.min(1.0 - share)).sum::<f32>() < WHOLE_DISTANCE {
             self.offer(context);
         }
         if self.closes_by_ascent(context) {
@@ -185,9 +183,9 @@ impl ParentCursor {
         self.other_work += work;
         // One that closes a node earns some more tries.
         self.next_ascent = if is_closed {
-            self.next_ascent.saturating_sub(4 * PARENTS_ASCENT_PATIENCE * work)
+            self.next_ascent.saturating_sub(2 * UNPAID_RATIO * work)
         } else {
-            self.next_ascent + PARENTS_ASCENT_PATIENCE * work
+            self.next_ascent + UNPAID_RATIO * work
         };
         is_closed
     }

@@ -6,8 +6,8 @@ use crate::graph::Vertex;
 use crate::heuristic::shortest_paths;
 use crate::part::Part;
 use crate::tuning::{
-    COLD_PENALTY, EDGE_COUNT_PENALTIES, HOT_PENALTY, PENALTY_COOLING, RELAXED_MOST_ROUNDS,
-    RELAXED_MOST_WARMING_ROUNDS,
+    COLD_PENALTY, EDGE_COUNT_PENALTIES, HOT_PENALTY, MOST_WARMING_ROUNDS, PENALTY_COOLING,
+    RELAXED_MOST_ROUNDS,
 };
 use search::{Context, Cost};
 
@@ -92,7 +92,7 @@ impl<R: Relaxation> Relaxed<R> {
         mut hear: impl FnMut(Cost, u64) -> bool,
     ) -> bool {
         let closing = part.closing_bound(cutoff);
-        while warming.rounds < RELAXED_MOST_WARMING_ROUNDS {
+        while warming.rounds < MOST_WARMING_ROUNDS {
             warming.rounds += 1;
             let Reading { estimate, lag, bound } = self.hot_round();
             let previous = warming.estimate.replace(estimate).unwrap_or(f64::NEG_INFINITY);

@@ -8,7 +8,7 @@ use crate::aside::Aside;
 use crate::evidence::Notes;
 use crate::part::Part;
 use crate::part::Size;
-use crate::tuning::TRIAL_ROOT_GUESSES;
+use crate::tuning::{SWITCH_MARGIN, UNPAID_RATIO};
 use search::{Code, Context};
 use std::sync::Arc;
 
@@ -50,7 +50,9 @@ impl Trial {
 
     pub fn start(&mut self, part: &Part, allowance: u64, code: Code) {
         let size = Size::of(part.graph());
-        let can_afford = |engine: &Engine| engine.guess(size) <= TRIAL_ROOT_GUESSES * allowance as f64;
+        // An unfinished root is kept, so it may take several rounds.
+        let can_afford =
+            |engine: &Engine| engine.guess(size) <= (UNPAID_RATIO / SWITCH_MARGIN * allowance) as f64;
         let challengers =
             Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && engine.can_search(part));
         self.waiting = challengers.filter(can_afford).collect();

@@ -88,7 +88,7 @@ impl Sets {
         Set { members: self.members(index), worth: self.worth(index), labels, splits }
     }
 
-    fn iter(&self) -> impl Iterator<Item = Set<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = Set<'_>> {
         (0..self.count() as u32).map(|index| self.get(index))
     }
 }
@@ -102,10 +102,8 @@ pub(super) struct Level {
 }
 
 impl Level {
-    pub fn new(size: usize, parts: Vec<Sets>, vertices: usize) -> Self {
-        let mut sets = Sets::new(size);
-        sets.labels.reserve_exact(parts.iter().map(|part| part.labels.len()).sum());
-        parts.into_iter().for_each(|part| part.iter().for_each(|set| sets.push(set)));
+    pub fn new(mut sets: Sets, vertices: usize) -> Self {
+        sets.labels.shrink_to_fit();
         let mut starts = vec![0; if sets.labels.is_empty() { 0 } else { vertices + 2 }];
         sets.labels.iter().for_each(|label| starts[label.key as usize + 2] += 1);
         (2..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);

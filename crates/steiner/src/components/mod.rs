@@ -10,45 +10,67 @@
 
 mod level;
 mod pairing;
+mod sharing;
 mod spreading;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
 mod union;
 
-use crate::graph::{EdgeId, Graph};
-use crate::share::{self, share_out};
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::heuristic::pass_work;
 use crate::tuning::{
-    LISTING_LEAST_LABELS_PER_SPLIT, LISTING_MOST_PATHS_PER_VERTEX, LISTING_SETS_PER_TASK,
-    LISTING_WORK_PER_SPLIT,
+    LISTING_MOST_RISE, LISTING_SIZES_AHEAD, LISTING_WORK_PER_SPLIT, METHOD_MOST_BYTES, UNFINISHED_ROOT_FACTOR,
 };
-use level::{Level, Levels, Sets, Split};
+use crate::{Technique, ladder};
+use level::{Label, Level, Levels, Sets, Split};
 use pairing::Pairer;
+use proof::format::Window;
 use rustc_hash::FxHashMap;
 use spreading::Spreader;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use survey::{Place, Survey};
-
-/// It is told the listing's work so far, and says whether to go on.
-pub(crate) type GoesOn<'a> = &'a (dyn Fn(u64) -> bool + Sync);
 
 /// It grows by one size of subtree at a time.
 pub(crate) struct Listing {
     survey: Survey,
     levels: Levels,
-    workers: Vec<(Pairer, Spreader)>,
-    work: AtomicU64,
+    pairer: Pairer,
+    spreader: Spreader,
+    work: u64,
 }
 
 impl Listing {
-    /// The terminals are connected, and the costs positive. `None` if they add up to too much.
-    pub fn new(graph: &Graph) -> Option<Self> {
-        let work = AtomicU64::new(2 * crate::heuristic::pass_work(graph));
-        Some(Self { survey: Survey::new(graph)?, levels: Levels::default(), workers: Vec::new(), work })
+    /// Of the graph with the `added` edges between its terminals. The costs are positive. `None` if they add up to too much.
+    pub fn new(graph: &Graph, added: &[Edge]) -> Option<Self> {
+        Self::within(graph, added, (0..graph.vertex_count() as Vertex).collect())
+    }
+
+    /// It lists only the subtrees that lie on these vertices.
+    pub fn within(graph: &Graph, added: &[Edge], vertices: Vec<Vertex>) -> Option<Self> {
+        let survey = Survey::new(graph, added, vertices)?;
+        let (pairer, spreader, work) =
+            (Pairer::new(&survey), Spreader::new(&survey), 2 * pass_work(&survey.graph));
+        Some(Self { survey, levels: Levels::default(), pairer, spreader, work })
+    }
+
+    /// The work that a technique is guessed to take on what it lists.
+    pub fn guess_of(&self, technique: Technique) -> f64 {
+        ladder::work_per_edge(technique) * self.survey.graph.edges().len() as f64
+    }
+
+    /// Grows it to its end, unless it shows that it has none, as on roads. Returns whether it is complete.
+    pub fn complete_if_shrinking(&mut self, stop: &dyn Fn() -> bool) -> bool {
+        let most_work = self.guess_of(Technique::Components) as u64;
+        // In a listing that ends, the rise from one size to the next falls fast.
+        let rise = |sizes: usize| LISTING_MOST_RISE / (1.0 + sizes as f64).powi(3);
+        while !self.is_complete() && self.grow(rise(self.levels.len()), &|work| work < most_work && !stop()) {
+        }
+        tracing::trace!(labels = ?Vec::from_iter(self.label_counts()), work = self.work(), "listed");
+        self.is_complete()
     }
 
     pub fn work(&self) -> u64 {
-        self.work.load(Relaxed)
+        self.work
     }
 
     /// How many labels each size of subtree has, from the smallest.
@@ -59,89 +81,78 @@ impl Listing {
     /// Whether no two subtrees are left to join.
     pub fn is_complete(&self) -> bool {
         let largest = self.levels.iter().rposition(|level| level.label_count() > 0);
-        largest.is_some_and(|place| self.levels.len() >= 2 * (place + 1))
+        largest.map_or(!self.levels.is_empty(), |place| self.levels.len() >= 2 * (place + 1))
     }
 
-    /// Adds the next size. If it may not go on, or that has over `growth` times the labels of every size before it,
-    /// it adds nothing and returns false.
-    pub fn grow(&mut self, growth: f64, goes_on: GoesOn) -> bool {
-        let paths = LISTING_MOST_PATHS_PER_VERTEX * self.survey.graph.vertex_count() as f64;
-        let most = self.label_counts().max().map_or(paths, |most| growth * most as f64) as u64;
-        let Self { survey, levels, workers, work } = self;
-        let new_worker = || (Pairer::new(survey), Spreader::new(survey));
-        workers.resize_with(share::workers_for(survey.graph.vertex_count()), new_worker);
-        let add = |sum: &AtomicU64, more: u64| sum.fetch_add(more, Relaxed) + more;
-        let (splits, labels) = (AtomicU64::new(0), AtomicU64::new(0));
-        let spend = |more, count, found: usize| goes_on(add(work, more)) && add(count, found as u64) <= most;
-        let size = levels.len() + 1;
-        let unions = if size == 1 {
-            Some(Unions::of_terminals(survey))
-        } else {
-            let found = find_splits(survey, levels, workers, &|work, found| {
-                spend(work, &splits, LISTING_LEAST_LABELS_PER_SPLIT * found)
-            });
-            found.map(|splits| Unions::new(levels, &splits))
-        };
-        let Some(unions) = unions else { return false };
-        let parts = share_out(workers, tasks(unions.splits.len()), |(_, spreader), places| {
-            let mut sets = Sets::new(size);
-            for place in places {
-                let members = &unions.members[size * place..][..size];
-                let before = sets.label_count();
-                let work = spreader.spread(survey, levels, members, &unions.splits[place], &mut sets);
-                spend(work, &labels, sets.label_count() - before).then_some(())?;
+    /// Its work, if it goes on growing for a while as it did with the last size. Size 0 has a label at each vertex.
+    /// Growth is against the widest size before, since the last few may well go from one label to five.
+    pub fn forecast(&self) -> f64 {
+        let mut counts = self.label_counts().rev().chain([self.survey.graph.vertex_count()]);
+        let growth =
+            counts.next().zip(counts.max()).map_or(1.0, |(last, before)| last as f64 / before.max(1) as f64);
+        self.work() as f64 * growth.powi(LISTING_SIZES_AHEAD).max(UNFINISHED_ROOT_FACTOR)
+    }
+
+    /// Adds the next size. If it may not go on, would outgrow its memory, or that size has more labels than all before it
+    /// by over the share `rise`, it adds nothing and returns false. `goes_on` is told its work so far.
+    pub fn grow(&mut self, rise: f64, goes_on: &dyn Fn(u64) -> bool) -> bool {
+        let widest = self.label_counts().max().unwrap_or(self.survey.graph.vertex_count());
+        // Each label is filed twice, and once more while its size is made.
+        let room = (METHOD_MOST_BYTES / (3 * size_of::<Label>())).saturating_sub(self.label_counts().sum());
+        let most = ((1.0 + rise) * widest as f64).min(room as f64) as usize;
+        let level = self.next_level(&|work, found| found <= most && goes_on(work));
+        level.map(|level| self.levels.push(level)).is_some()
+    }
+
+    /// `goes_on` is also told how many splits or labels the size has so far.
+    fn next_level(&mut self, goes_on: &dyn Fn(u64, usize) -> bool) -> Option<Level> {
+        let Self { survey, levels, pairer, spreader, work } = self;
+        let (size, mut splits) = (levels.len() + 1, Vec::new());
+        let halves = (size.div_ceil(2)..size).map(|larger| [&levels[larger - 1], &levels[size - larger - 1]]);
+        for halves in halves.filter(|[_, smaller]| smaller.label_count() > 0) {
+            for index in 0..halves[0].sets.count() as u32 {
+                let before = splits.len();
+                *work += pairer.pair(survey, halves, index, &mut splits);
+                *work += LISTING_WORK_PER_SPLIT * (splits.len() - before) as u64;
+                goes_on(*work, splits.len()).then_some(())?;
             }
-            Some(sets)
-        });
-        let Some(parts) = parts.into_iter().collect::<Option<Vec<_>>>() else { return false };
-        levels.push(Level::new(size, parts, survey.graph.vertex_count()));
-        true
-    }
-
-    /// The edges of a cheapest tree for each component so far. From the first size on they join all the terminals,
-    /// and once it is complete they hold an optimal tree.
-    pub fn union(&self) -> Vec<EdgeId> {
-        union::edges(&self.survey, &self.levels)
-    }
-
-    /// What the checker needs to repeat it. `graph` is the one that it was made from.
-    pub fn witness(&self, graph: &Graph, union: &[EdgeId]) -> proof::format::Listing {
-        let mut kept: Vec<_> = union.iter().map(|&edge| graph.edges()[edge as usize].ends).collect();
-        kept.iter_mut().for_each(|ends| ends.sort_unstable());
-        kept.sort_unstable();
-        kept.dedup();
-        proof::format::Listing { shift: self.survey.shift, kept, work: u64::MAX }
-    }
-}
-
-fn tasks(count: usize) -> impl Iterator<Item = std::ops::Range<usize>> + Send {
-    (0..count)
-        .step_by(LISTING_SETS_PER_TASK)
-        .map(move |first| first..count.min(first + LISTING_SETS_PER_TASK))
-}
-
-/// All the pairs of sets that make up the next size. `None` if it may not go on.
-fn find_splits(
-    survey: &Survey,
-    levels: &Levels,
-    workers: &mut [(Pairer, Spreader)],
-    spend: &(impl Fn(u64, usize) -> bool + Sync),
-) -> Option<Vec<Split>> {
-    let size = levels.len() + 1;
-    let halves = (size.div_ceil(2)..size).map(|larger| [&levels[larger - 1], &levels[size - larger - 1]]);
-    let halves = halves.filter(|[_, smaller]| smaller.label_count() > 0);
-    let tasks = halves.flat_map(|halves| tasks(halves[0].sets.count()).map(move |places| (halves, places)));
-    let parts = share_out(workers, tasks, |(pairer, _), (halves, places)| {
-        let mut splits = Vec::new();
-        for place in places {
-            let before = splits.len();
-            let work = pairer.pair(survey, halves, place as u32, &mut splits);
-            let found = splits.len() - before;
-            spend(work + LISTING_WORK_PER_SPLIT * found as u64, found).then_some(())?;
         }
-        Some(splits)
-    });
-    Some(parts.into_iter().collect::<Option<Vec<_>>>()?.concat())
+        let unions = if size == 1 { Unions::of_terminals(survey) } else { Unions::new(levels, &splits) };
+        let mut sets = Sets::new(size);
+        for (members, splits) in unions.members.chunks(size).zip(&unions.splits) {
+            *work += spreader.spread(survey, levels, members, splits, &mut sets);
+            goes_on(*work, sets.label_count()).then_some(())?;
+        }
+        Some(Level::new(sets, survey.graph.vertex_count()))
+    }
+
+    /// The edges of a cheapest tree for each component so far whose lowest terminal is at home. If all are, they join
+    /// the terminals from the first size on, with the added edges, and hold an optimal tree once it is complete.
+    pub fn union(&self, is_home: &dyn Fn(Vertex) -> bool) -> Vec<EdgeId> {
+        union::edges(&self.survey, &self.levels, is_home)
+    }
+
+    /// See [`sharing::sharers`].
+    pub fn sharers(&self, homes: &[u64], own: u64) -> Vec<u64> {
+        sharing::sharers(&self.levels, homes, own)
+    }
+}
+
+/// What the checker needs to repeat the listings of these windows.
+pub(crate) fn witness(graph: &Graph, added: &[Edge], windows: Vec<Window>) -> proof::format::Listing {
+    let shift = survey::shift_for(graph, added).unwrap_or_default();
+    let added = added.iter().map(|edge| (edge.ends, edge.cost)).collect();
+    proof::format::Listing { shift, added, homes: Vec::new(), windows }
+}
+
+/// The same for a listing of the whole graph, which has `kept` these edges.
+pub(crate) fn whole_witness(graph: &Graph, added: &[Edge], kept: &[EdgeId]) -> proof::format::Listing {
+    witness(graph, added, vec![window(graph, (0..graph.vertex_count() as Vertex).collect(), kept)])
+}
+
+pub(crate) fn window(graph: &Graph, vertices: Vec<Vertex>, kept: &[EdgeId]) -> Window {
+    let kept = kept.iter().map(|&edge| graph.edges()[edge as usize].ends).map(|[a, b]| [a.min(b), a.max(b)]);
+    Window { vertices, kept: kept.collect(), work: u64::MAX, ..Window::default() }
 }
 
 /// The sets of the next size, each with the ways to make it.

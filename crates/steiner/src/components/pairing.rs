@@ -5,7 +5,7 @@
 
 use super::level::{Level, Split};
 use super::survey::{Survey, ToSet};
-use crate::tuning::{LISTING_WORK_PER_MEETING, LISTING_WORK_PER_PARTNER};
+use crate::tuning::{WORK_PER_LOOKUP, WORK_PER_READ};
 use search::Cost;
 
 pub(super) struct Pairer {
@@ -52,8 +52,7 @@ impl Pairer {
                 }
             }
         }
-        let work =
-            LISTING_WORK_PER_MEETING * meetings + LISTING_WORK_PER_PARTNER * self.partners.len() as u64;
+        let work = WORK_PER_READ * meetings + WORK_PER_LOOKUP * self.partners.len() as u64;
         self.partners.drain(..).for_each(|partner| self.between[partner as usize] = 0);
         work
     }

@@ -3,7 +3,7 @@
 use super::level::{Label, Levels, Set, Sets, Split};
 use super::survey::{Place, Survey, ToSet};
 use crate::graph::Vertex;
-use crate::tuning::{LISTING_WORK_PER_HALF_LABEL, LISTING_WORK_PER_LABEL, LISTING_WORK_PER_NEIGHBOUR};
+use crate::tuning::{WORK_PER_READ, WORK_PER_VISIT};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -59,7 +59,7 @@ impl Spreader {
         for split in splits {
             let halves = split.halves(levels);
             worth = worth.min(halves[0].worth + halves[1].worth + split.between);
-            work += LISTING_WORK_PER_HALF_LABEL * (halves[0].labels.len() + halves[1].labels.len()) as u64;
+            work += WORK_PER_READ * (halves[0].labels.len() + halves[1].labels.len()) as u64;
             self.meet(survey, halves, split.between);
         }
         worth = self.seeds.iter().map(|seed| seed.cost).fold(worth, Cost::min);
@@ -133,7 +133,7 @@ impl Spreader {
                 let is_end = cost > 0 && survey.graph.is_terminal(vertex);
                 let onward = if is_end { &[] } else { survey.graph.neighbours(vertex) };
                 onward.iter().for_each(|next| offer(slots, queue, cost + next.cost, next.vertex));
-                work += LISTING_WORK_PER_LABEL + LISTING_WORK_PER_NEIGHBOUR * onward.len() as u64;
+                work += WORK_PER_VISIT + WORK_PER_READ * onward.len() as u64;
             }
         }
         work

@@ -1,9 +1,9 @@
 //! What a listing starts from: costs with their ties broken, and the bottlenecks between terminals.
 
-use crate::bottlenecks::Bottlenecks;
-use crate::disjoint_sets::DisjointSets;
+use crate::bottlenecks::{Bottlenecks, among};
 use crate::frontier::Frontier;
-use crate::graph::{Edge, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
+use rustc_hash::FxHashMap;
 use search::Cost;
 
 /// Where a terminal is in the line of [`Bottlenecks`].
@@ -12,9 +12,11 @@ pub(super) type Place = u32;
 const NOWHERE: Place = Place::MAX;
 
 pub(super) struct Survey {
-    /// Each cost has `shift` more bits, with noise in them that no tree has a whole unit of.
+    /// A window of the whole. Each cost has more bits, with noise in them that no tree has a whole unit of.
     pub graph: Graph,
-    pub shift: u32,
+    /// The numbers that its vertices and edges have in the whole.
+    pub vertices: Vec<Vertex>,
+    pub origins: Vec<EdgeId>,
     bottlenecks: Bottlenecks,
     places: Vec<Place>,
     /// By place.
@@ -24,18 +26,23 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn new(plain: &Graph) -> Option<Self> {
-        let total = capped_sum(plain.edges().iter().map(|edge| edge.cost + 1));
-        let shift = (TOO_DEAR / 4).checked_div(total)?.checked_ilog2()?;
-        let choices = ((1 << shift) / plain.vertex_count() as Cost).max(1);
-        let noisy = |edge: &Edge| Edge { cost: (edge.cost << shift) + noise(edge.ends, choices), ..*edge };
-        let graph = Graph::new(
-            plain.vertex_count(),
-            plain.edges().iter().map(noisy).collect(),
-            plain.terminals().into(),
-        );
+    pub fn new(whole: &Graph, added: &[Edge], vertices: Vec<Vertex>) -> Option<Self> {
+        let shift = shift_for(whole, added)?;
+        let choices = ((1 << shift) / whole.vertex_count() as Cost).max(1);
+        let noisy = |ends, cost: Cost| (cost << shift) + noise(ends, choices);
+        let noisy_here = |(Edge { ends, cost }, origin)| {
+            (Edge { ends, cost: noisy(ends.map(|end| vertices[end as usize]), cost) }, origin)
+        };
+        let (edges, origins) = whole.edges_among(&vertices).map(noisy_here).unzip();
+        let terminals = (0..).zip(&vertices).filter(|&(_, &vertex)| whole.is_terminal(vertex));
+        let numbers: FxHashMap<Vertex, Vertex> =
+            terminals.map(|(number, &vertex)| (vertex, number)).collect();
+        let graph = Graph::new(vertices.len(), edges, numbers.values().copied().collect());
         let nearest = nearest_terminals(&graph);
-        let joins = spanning_paths(&graph, &nearest);
+        let added = added.iter().map(|&Edge { ends, cost }| Edge { ends, cost: noisy(ends, cost) }).collect();
+        let added = among(added, whole.vertex_count(), |vertex| numbers.contains_key(&vertex)).into_iter();
+        let added = added.map(|edge| Edge { ends: edge.ends.map(|end| numbers[&end]), ..edge });
+        let joins = among(paths(&graph, &nearest).chain(added).collect(), vertices.len(), |_| true);
         let members = || graph.terminals().iter().copied();
         let bottlenecks = Bottlenecks::new(graph.vertex_count(), members(), joins.into_iter());
         let (mut places, mut terminals) = (vec![NOWHERE; graph.vertex_count()], Vec::from_iter(members()));
@@ -43,7 +50,7 @@ impl Survey {
             places[terminal as usize] = bottlenecks.place(terminal);
             terminals[bottlenecks.place(terminal) as usize] = terminal;
         }
-        Some(Self { graph, shift, bottlenecks, places, terminals, nearest })
+        Some(Self { graph, vertices, origins, bottlenecks, places, terminals, nearest })
     }
 
     #[inline]
@@ -93,6 +100,13 @@ impl ToSet {
     }
 }
 
+/// How many bits of noise the costs have room for. `None` if they add up to too much.
+pub(super) fn shift_for(whole: &Graph, added: &[Edge]) -> Option<u32> {
+    (TOO_DEAR / 4)
+        .checked_div(capped_sum(whole.edges().iter().chain(added).map(|edge| edge.cost + 1)))?
+        .checked_ilog2()
+}
+
 /// One of so many choices, as `docs/arguments.md` defines it.
 fn noise([a, b]: [Vertex; 2], choices: Cost) -> Cost {
     let name = u64::from(a.min(b)) << 32 | u64::from(a.max(b));
@@ -116,15 +130,10 @@ fn nearest_terminals(graph: &Graph) -> Vec<(Cost, Vertex)> {
     nearest
 }
 
-/// A minimum spanning tree of the terminals' distances, shortest first (Mehlhorn 1988).
-fn spanning_paths(graph: &Graph, nearest: &[(Cost, Vertex)]) -> Vec<Edge> {
-    let path = |edge: &Edge| {
+/// Paths between terminals, among which is a minimum spanning tree of their distances (Mehlhorn 1988).
+fn paths(graph: &Graph, nearest: &[(Cost, Vertex)]) -> impl Iterator<Item = Edge> {
+    graph.edges().iter().filter_map(|edge| {
         let [(near, from), (far, to)] = edge.ends.map(|end| nearest[end as usize]);
         (from != to).then(|| Edge { ends: [from, to], cost: near + edge.cost + far })
-    };
-    let mut paths: Vec<_> = graph.edges().iter().filter_map(path).collect();
-    paths.sort_unstable_by_key(|path| path.cost);
-    let mut sets = DisjointSets::new(graph.vertex_count());
-    paths.retain(|path| sets.join(path.ends));
-    paths
+    })
 }

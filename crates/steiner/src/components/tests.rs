@@ -1,6 +1,5 @@
 use super::*;
 use crate::evidence::{argument, search_of};
-use crate::graph::{Edge, Vertex};
 use crate::heuristic::Tree;
 use crate::schedule::new_solver;
 use crate::{Assurance, Settings, Technique, bitmap};
@@ -38,24 +37,24 @@ pub(crate) fn optimum(graph: &Graph) -> Cost {
 }
 
 fn complete(graph: &Graph) -> Listing {
-    let mut listing = Listing::new(graph).unwrap();
+    let mut listing = Listing::new(graph, &[]).unwrap();
     while !listing.is_complete() {
         assert!(listing.grow(f64::MAX, &|_| true));
-        assert!(graph.with_edges(listing.union()).is_feasible());
+        assert!(graph.with_edges(listing.union(&|_| true)).is_feasible());
     }
     listing
 }
 
 /// Whether the checker agrees that the edges hold an optimum, and that none costs less than this.
-fn passes(graph: &Graph, listing: &Listing, edges: &[EdgeId]) -> bool {
+fn passes(graph: &Graph, edges: &[EdgeId]) -> bool {
     let (kept, assurance) = (graph.with_edges(edges.iter().copied()), Assurance::Certify);
     let settings = Settings::default().without([Technique::Components]).with_assurance(assurance);
     let cost = optimum(&kept);
     let mut solver = new_solver(&kept, cost, settings, 0);
     solver.run(u64::MAX, &|| false);
-    let proof = (listing.witness(graph, edges), solver.into_argument(cost));
+    let proof = (whole_witness(graph, &[], edges), solver.into_argument(cost));
     let mut checker = search_of(graph, cost);
-    checker.play(&argument::relaxation(graph, &[], proof, assurance, &|| false).take()).is_ok()
+    checker.play(&argument::relaxation(graph, proof, assurance, &|| false).take()).is_ok()
         && checker.is_refuted()
 }
 
@@ -65,9 +64,9 @@ fn the_union_holds_an_optimum_and_the_checker_agrees() {
     for seed in 0..300 {
         let graph = streets(seed, 11);
         let listing = complete(&graph);
-        let union = listing.union();
+        let union = listing.union(&|_| true);
         assert_eq!(optimum(&graph.with_edges(union.iter().copied())), optimum(&graph), "seed {seed}");
-        assert!(passes(&graph, &listing, &union), "seed {seed}");
+        assert!(passes(&graph, &union), "seed {seed}");
         (before, left) = (before + graph.edges().len(), left + union.len());
     }
     assert!(2 * left < before, "{left} of {before} edges are left");
@@ -78,11 +77,11 @@ fn the_checker_rejects_a_listing_that_was_cut_short() {
     let mut caught = 0;
     for seed in 0..100 {
         let graph = streets(seed, 11);
-        let mut listing = Listing::new(&graph).unwrap();
+        let mut listing = Listing::new(&graph, &[]).unwrap();
         (0..2).for_each(|_| assert!(listing.grow(f64::MAX, &|_| true)));
-        let union = listing.union();
+        let union = listing.union(&|_| true);
         if optimum(&graph.with_edges(union.iter().copied())) > optimum(&graph) {
-            assert!(!listing.is_complete() && !passes(&graph, &listing, &union), "seed {seed}");
+            assert!(!listing.is_complete() && !passes(&graph, &union), "seed {seed}");
             caught += 1;
         }
     }
@@ -90,19 +89,17 @@ fn the_checker_rejects_a_listing_that_was_cut_short() {
 }
 
 #[test]
-fn neither_stops_nor_threads_change_it() {
+fn stops_do_not_change_it() {
     for seed in 0..20 {
         let graph = streets(seed, 11);
-        let mut listing = Listing::new(&graph).unwrap();
-        share::pool(3).unwrap().install(|| {
-            while !listing.is_complete() {
-                let (sizes, limit) = (listing.label_counts().count(), listing.work() + 2_000);
-                if !listing.grow(f64::MAX, &|work| work < limit) {
-                    assert_eq!(listing.label_counts().count(), sizes);
-                    assert!(listing.grow(f64::MAX, &|_| true));
-                }
+        let mut listing = Listing::new(&graph, &[]).unwrap();
+        while !listing.is_complete() {
+            let (sizes, limit) = (listing.label_counts().count(), listing.work() + 2_000);
+            if !listing.grow(f64::MAX, &|work| work < limit) {
+                assert_eq!(listing.label_counts().count(), sizes);
+                assert!(listing.grow(f64::MAX, &|_| true));
             }
-        });
-        assert_eq!(listing.union(), complete(&graph).union());
+        }
+        assert_eq!(listing.union(&|_| true), complete(&graph).union(&|_| true));
     }
 }

@@ -15,13 +15,21 @@ struct Subtree {
     cost: Cost,
 }
 
-pub(super) fn edges(survey: &Survey, levels: &Levels) -> Vec<EdgeId> {
+pub(super) fn edges(survey: &Survey, levels: &Levels, is_home: &dyn Fn(Vertex) -> bool) -> Vec<EdgeId> {
     let mut used = vec![false; survey.graph.edges().len()];
     let mut open: Vec<_> = (1..=levels.len()).flat_map(|size| components(survey, levels, size)).collect();
+    open.retain(|&Subtree { size, index, vertex, .. }| {
+        let members =
+            levels[size - 1].sets.members(index).iter().map(|&place| survey.terminals[place as usize]);
+        members.chain([vertex]).map(|terminal| survey.vertices[terminal as usize]).min().is_some_and(is_home)
+    });
     while let Some(subtree) = open.pop() {
         take_apart(survey, levels, subtree, &mut used, &mut open);
     }
-    (0..).zip(used).filter_map(|(edge, used)| used.then_some(edge)).collect()
+    let mut edges: Vec<_> =
+        survey.origins.iter().zip(used).filter_map(|(&edge, used)| used.then_some(edge)).collect();
+    edges.sort_unstable();
+    edges
 }
 
 /// A component of an optimal tree is a subtree as seen from each of its terminals, and so is found from each.

@@ -1,8 +1,8 @@
 //! Arguments about whole graphs: those of the dynamic programs, and of the solvers that other methods start.
 
-use super::{Derivation, Notes, Trail};
+use super::{Derivation, Notes, Trail, windows};
 use crate::Assurance;
-use crate::graph::{Edge, Graph};
+use crate::graph::Graph;
 use crate::tuning::STATED_WORK_MARGIN;
 use proof::format::{Argument, Dual, Listing, Method, Move, Run, Step};
 use proof::reduce::Piece;
@@ -10,7 +10,7 @@ use proof::{Receipts, Stop};
 use search::Cost;
 use std::sync::Arc;
 
-const UNMEASURED: u64 = u64::MAX;
+pub(super) const UNMEASURED: u64 = u64::MAX;
 
 pub(super) fn simplified(graph: &Graph) -> proof::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
@@ -37,10 +37,9 @@ pub(super) fn state_work(moves: &mut [Move], piece: &Piece, stop: Stop) {
     }
 }
 
-/// The notes of a listing on the graph with more edges. `rest` is about the edges that it has kept.
+/// The notes of a listing with added edges. `rest` is about the edges that it has left.
 pub(crate) fn relaxation(
     graph: &Graph,
-    added: &[Edge],
     (mut listing, rest): (Listing, Argument),
     assurance: Assurance,
     stop: Stop,
@@ -48,13 +47,11 @@ pub(crate) fn relaxation(
     let notes = Notes::new(assurance != Assurance::Plain);
     notes.solve(|| {
         if assurance == Assurance::Certify {
-            let edges = [graph.edges(), added].concat();
-            let relaxed = simplified(&Graph::new(graph.vertex_count(), edges, graph.terminals().into()));
-            listing.work = STATED_WORK_MARGIN * proof::measure_listing(&listing, &relaxed, stop);
+            windows::state_work(&mut listing, &simplified(graph), stop);
         }
-        let (bound, add) = (rest.bound, Step::Add(added.iter().map(|edge| (edge.ends, edge.cost)).collect()));
-        let close = Step::Close { cap: bound, moves: vec![Move::Solve(rest.into())] };
-        let steps = vec![add, Step::Keep(listing), close];
+        let bound = rest.bound;
+        let steps =
+            vec![Step::Keep(listing), Step::Close { cap: bound, moves: vec![Move::Solve(rest.into())] }];
         Argument { bound, work: 0, method: Method::Steps(vec![Run { piece: 0, steps }]) }
     });
     notes

@@ -5,14 +5,15 @@ use super::size::numbers;
 use super::{Rejection, failure, problem_of};
 use crate::aside::Aside;
 use crate::graph::Graph;
-use crate::tuning::{FRAGMENT_NEW_PER_REPEATED, NUMBERS_PER_FRAGMENT};
+use crate::tuning::{FRAGMENT_NEW_PER_REPEATED, NUMBERS_PER_RECORD};
 use crate::{Assurance, Settings};
-use proof::Fingerprint;
 use proof::format::{Move, PieceId, Record};
 use proof::search::{Problem, Search};
+use proof::{Fingerprint, NEVER, Poll};
 use search::{
     Code, Context, Cost, Cursor, Decision, Expansion, Failure, Fragment, MAX_DEPTH, Place, Receipt, Trie,
 };
+use std::cell::Cell;
 use std::sync::Arc;
 
 /// What the audits of one part share.
@@ -59,6 +60,11 @@ impl Auditor {
         self.problem.fingerprint()
     }
 
+    /// With the leaves that its searches rely on.
+    pub fn name(&self) -> Fingerprint {
+        self.problem.name()
+    }
+
     pub fn watch(self, solver: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Audit {
         let Self { problem, piece, keeps_fragments } = self;
         let (notes, search) = (Notes::new(true), proof::start_search(problem.clone(), Cost::MAX));
@@ -87,8 +93,8 @@ impl Audit {
         self.solver.jump(&self.code);
     }
 
-    fn make(&mut self, next: Move) {
-        if let Err(why) = self.search.make(&next) {
+    fn make(&mut self, next: Move, stop: Poll) {
+        if let Err(why) = self.search.make_unless(&next, stop) {
             self.rejection.get_or_insert(why);
         } else if let Some(draft) = &mut self.draft {
             draft.numbers += numbers(&next);
@@ -102,11 +108,11 @@ impl Audit {
         if let Some(draft) = &mut self.draft {
             draft.starts.push(draft.path.len());
         }
-        self.make(Move::Assume(literal(decision)));
+        self.make(Move::Assume(literal(decision)), NEVER);
     }
 
     fn leave(&mut self) {
-        self.make(Move::Retract);
+        self.make(Move::Retract, NEVER);
         if let Some(draft) = &mut self.draft {
             draft.path.truncate(draft.starts.pop().unwrap_or(0));
         }
@@ -114,13 +120,13 @@ impl Audit {
     }
 
     /// Notes that stop short, at a rejection, may leave an assumption behind.
-    fn follow_notes(&mut self) {
+    fn follow_notes(&mut self, stop: Poll) {
         for next in self.notes.take() {
             if self.rejection.is_none() {
-                self.make(next);
+                self.make(next, stop);
             }
         }
-        (self.code.len()..self.search.depth()).for_each(|_| self.make(Move::Retract));
+        (self.code.len()..self.search.depth()).for_each(|_| self.make(Move::Retract, NEVER));
     }
 
     fn judge(&mut self, claim: Expansion) -> Result<Expansion, Rejection> {
@@ -157,7 +163,15 @@ impl Cursor for Audit {
         let claim = self.solver.expand(&mut Aside(context, drop))?;
         let cutoff = context.cutoff();
         self.search.lower_target(cutoff);
-        self.follow_notes();
+        let was_stopped = Cell::new(false);
+        self.follow_notes(&|| {
+            was_stopped.set(context.interrupted());
+            was_stopped.get()
+        });
+        // That is no rejection. The node stays open, and the jump that must follow starts the checker afresh.
+        if was_stopped.get() {
+            return Ok(Expansion::Interrupted);
+        }
         let verdict = self.judge(claim);
         let expansion =
             verdict.map_err(|why| failure(why.at(format_args!("node {:?} below {cutoff}", self.code))))?;
@@ -185,7 +199,7 @@ impl Cursor for Audit {
 
     fn take_fragment(&mut self, however_small: bool) -> Option<Fragment> {
         let draft =
-            self.draft.as_mut().filter(|draft| however_small || draft.numbers >= NUMBERS_PER_FRAGMENT)?;
+            self.draft.as_mut().filter(|draft| however_small || draft.numbers >= NUMBERS_PER_RECORD)?;
         let repeated: usize = draft.path.iter().map(numbers).sum();
         if draft.finished.is_blank() || !however_small && draft.numbers < FRAGMENT_NEW_PER_REPEATED * repeated
         {

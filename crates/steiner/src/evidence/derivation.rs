@@ -38,9 +38,6 @@ pub(crate) struct Derivation {
     outline: Mutex<Outline>,
     reductions: Mutex<Vec<u8>>,
     rejection: OnceLock<(Failure, Technique)>,
-    /// Reductions by distances that the solver wanted to make, and those of them that had no witness.
-    attempts: AtomicU32,
-    refusals: AtomicU32,
 }
 
 impl Derivation {
@@ -53,7 +50,10 @@ impl Derivation {
     pub fn of_part(graph: &Graph, assurance: Assurance) -> Option<(Arc<Self>, Trail)> {
         (assurance != Assurance::Plain).then(|| {
             let derivation = Self::new(Arc::default(), None, assurance);
-            (derivation.clone(), Trail::new(Piece::first(simplified(graph)), derivation))
+            (
+                derivation.clone(),
+                Trail::new(Piece::first(simplified(graph).with_leaves(graph.leaves())), derivation),
+            )
         })
     }
 
@@ -72,8 +72,6 @@ impl Derivation {
             outline: Mutex::default(),
             reductions: Mutex::default(),
             rejection: OnceLock::new(),
-            attempts: 0.into(),
-            refusals: 0.into(),
         })
     }
 
@@ -99,12 +97,6 @@ impl Derivation {
         if let Some((failure, _)) = self.rejection() {
             return Err(failure.clone());
         }
-        let [attempts, refusals] =
-            [&self.attempts, &self.refusals].map(|count| count.swap(0, Ordering::Relaxed));
-        if refusals > 0 {
-            // Only costs near the limit should cause any.
-            tracing::warn!("presolve left {refusals} of {attempts} reductions undone, for want of a witness");
-        }
         Ok(Evidence {
             file_hash: self.file.hash(),
             pieces: self.receipts(),
@@ -126,14 +118,6 @@ impl Derivation {
     /// Whether its steps will be checked once they are part of another's.
     pub(super) fn is_checked_later(&self) -> bool {
         self.keeps_steps && self.inner.is_some()
-    }
-
-    pub(super) fn count_attempt(&self, verdict: &Option<Result<(), Rejection>>) {
-        if let Some(Err(why)) = verdict {
-            tracing::debug!("the checker refused a reduction: {why}");
-        }
-        self.attempts.fetch_add(1, Ordering::Relaxed);
-        self.refusals.fetch_add(u32::from(*verdict != Some(Ok(()))), Ordering::Relaxed);
     }
 
     pub(super) fn next_piece(&self) -> PieceId {

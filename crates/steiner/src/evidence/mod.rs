@@ -20,6 +20,7 @@ mod size;
 mod tests;
 mod trail;
 mod walks;
+mod windows;
 
 pub(crate) use audit::{Audit, Auditor};
 pub(crate) use derivation::{Derivation, Evidence, checked_bound};
@@ -29,6 +30,7 @@ pub(crate) use reading::Reading;
 pub(crate) use rejections::blame;
 pub(crate) use size::numbers_of_argument;
 pub(crate) use trail::Trail;
+pub(crate) use windows::check_window;
 
 use crate::graph::Graph;
 use proof::Rejection;
@@ -44,7 +46,7 @@ pub(crate) fn search_of(graph: &Graph, target: search::Cost) -> proof::search::S
 /// The graph as the checker sees it.
 fn problem_of(graph: &Graph) -> Problem {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
-    Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied())
+    Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied()).with_leaves(graph.leaves())
 }
 
 fn failure(why: Rejection) -> Failure {

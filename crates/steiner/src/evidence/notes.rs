@@ -5,7 +5,7 @@ use super::size::numbers;
 use crate::graph::{Graph, Vertex};
 use crate::share::lock;
 use crate::tuning::NUMBERS_BEFORE_CONDENSING;
-use proof::format::{Argument, Dual, Layer, Leaf, Literal, Move, Offers};
+use proof::format::{Argument, Dual, Layer, Literal, Move, Offers};
 use search::{Cost, Decision};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -75,18 +75,9 @@ impl Notes {
         };
         if let Some(mut list) = self.list().filter(is_long) {
             let mut search = proof::start_search(problem_of(graph).into(), cutoff);
-            if list.iter().all(|next| !stop() && search.make(next).is_ok()) {
+            if list.iter().all(|next| !stop() && search.make_unless(next, stop).is_ok()) {
                 *list = vec![search.into_move()];
             }
-        }
-    }
-
-    /// Notes that no arc leaves these, in a tree that grows from `root`.
-    pub fn leaves(&self, root: Vertex, leaves: &[Leaf]) {
-        if !leaves.is_empty() {
-            by_search(leaves).for_each(|leaves| self.push(|| Move::Leaves(leaves.to_vec())));
-            // Only a dual gives the checker a root, and the bound may never have one to note.
-            self.cut_off(root);
         }
     }
 
@@ -122,11 +113,6 @@ impl Notes {
     fn list(&self) -> Option<MutexGuard<'_, Vec<Move>>> {
         self.0.as_deref().map(lock)
     }
-}
-
-/// The leaves that share one of the checker's searches. It can be stopped between two such groups.
-pub(super) fn by_search(leaves: &[Leaf]) -> impl Iterator<Item = &[Leaf]> {
-    leaves.chunk_by(|one, other| one.centres == other.centres)
 }
 
 pub(super) fn literal(decision: Decision) -> Literal {

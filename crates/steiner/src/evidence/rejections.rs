@@ -1,4 +1,5 @@
-//! What follows when the checker rejects a step: the work is done again without the technique that took it (rule 13).
+//! What follows when the checker rejects a step: a local reduction is left out, and other work is done again without
+//! the technique that took the step (rule 13).
 //!
 //! A rejection is a bug all the same. So a build with assertions on, as every test is, fails instead.
 
@@ -16,23 +17,29 @@ pub(crate) fn blame(
     graph: &Graph,
     settings: Settings,
 ) -> Result<Technique, Failure> {
-    static COUNT: AtomicU64 = AtomicU64::new(0);
     let culprit = suspects.into_iter().find(|&technique| settings.uses(technique));
     let Some(culprit) = culprit.filter(|_| settings.survives_rejections()) else { return Err(failure) };
-    // One bug can spoil many nodes.
+    let off: Vec<_> = Technique::ALL.iter().filter(|&&other| !settings.uses(other)).collect();
+    report(
+        format_args!("{failure}. That work is being done again without `{culprit}`, as well as {off:?}"),
+        || graph.clone(),
+    );
+    Ok(culprit)
+}
+
+/// One bug can spoil many steps, so ever fewer of them get a warning.
+pub(super) fn report(what: std::fmt::Arguments, graph: impl FnOnce() -> Graph) {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
     let count = COUNT.fetch_add(1, Ordering::Relaxed) + 1;
     if count.is_power_of_two() {
-        let off: Vec<_> = Technique::ALL.iter().filter(|&&other| !settings.uses(other)).collect();
-        let file = keep(graph).map_or_else(|error| error.to_string(), |path| path.display().to_string());
+        let graph = keep(&graph()).map_or_else(|error| error.to_string(), |path| path.display().to_string());
         tracing::warn!(
             count,
             version = env!("CARGO_PKG_VERSION"),
-            without = ?off,
-            graph = file,
-            "{failure}. That work is being done again without `{culprit}`. Please report this, with the graph"
+            graph,
+            "{what}. Please report this, with the graph"
         );
     }
-    Ok(culprit)
 }
 
 /// Threads make presolve differ from run to run, so the job's own file may never lead to this graph again.

@@ -31,9 +31,12 @@ pub(super) fn numbers_of_step(step: &Step) -> usize {
             Step::Delete { cases, .. } | Step::Bypass { cases, .. } => {
                 cases.list.len() + cases.walks.iter().map(|walk| walk.vertices.len()).sum::<usize>()
             }
-            Step::Sides(sides) => sides.iter().map(|side| numbers_of_region(&side.region)).sum(),
-            Step::Keep(listing) => 2 * listing.kept.len(),
-            Step::Add(edges) => 3 * edges.len(),
+            Step::Serve { sites, paths } => sites.len() + paths.iter().map(Vec::len).sum::<usize>(),
+            Step::Keep(listing) => {
+                let windows =
+                    listing.windows.iter().map(|window| 2 * (window.vertices.len() + window.kept.len()));
+                3 * listing.added.len() + listing.homes.len() + windows.sum::<usize>()
+            }
             _ => 0,
         }
 }

@@ -54,16 +54,21 @@ impl Context for Lowering {
     }
 }
 
-/// A search whose bounds are too high by one.
-struct OffByOne(Box<dyn Cursor>);
+/// A search that hears of no interruption, and of the cutoff only what the function makes of it.
+struct Misled(Box<dyn Cursor>, fn(Cost) -> Cost);
 
-impl Cursor for OffByOne {
+/// A search whose bounds are too high by one.
+fn off_by_one(search: Box<dyn Cursor>) -> Box<dyn Cursor> {
+    Box::new(Misled(search, |cutoff| cutoff - 1))
+}
+
+impl Cursor for Misled {
     fn jump(&mut self, code: &[Decision]) {
         self.0.jump(code);
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
-        self.0.expand(&mut Holding(context.cutoff() - 1))
+        self.0.expand(&mut Holding(self.1(context.cutoff())))
     }
 
     fn descend(&mut self, decision: Decision) {
@@ -82,7 +87,7 @@ fn a_bound_that_is_too_high_by_one_never_finishes_a_search() {
         let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
         let part = Arc::new(bare_search(graph, settings));
         let mut cursor = Auditor::new(part.graph(), 0, &settings)
-            .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
+            .watch(|notes| off_by_one(part.clone().noting_cursor(notes)));
         let (mut walk, mut context) = (Walk::new(Vec::new()), Holding(case.optimum().unwrap() + 1));
         let mut steps = std::iter::repeat_with(|| walk.step(&mut cursor, &mut context));
         let end = steps.find(|step| *step != Ok(search::Step::Expanded)).unwrap();
@@ -119,13 +124,28 @@ fn a_rejected_node_is_searched_again_by_another_bound() {
         let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
         let part = Arc::new(bare_search(graph, settings));
         let audit = Auditor::new(part.graph(), 0, &settings)
-            .watch(|notes| Box::new(OffByOne(part.clone().noting_cursor(notes))));
+            .watch(|notes| off_by_one(part.clone().noting_cursor(notes)));
         let mut cursor = Redoing::new(audit, part.clone());
         // The flaw would close the root on this, and hide the optimum.
         let (mut walk, mut context) = (Walk::new(Vec::new()), Lowering(case.optimum().unwrap() + 1));
         while walk.step(&mut cursor, &mut context).unwrap() == search::Step::Expanded {}
         assert_eq!(Some(context.0), case.optimum());
     }
+}
+
+#[test]
+fn a_node_whose_check_is_interrupted_stays_open_and_is_not_rejected() {
+    let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
+    let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
+    let settings = Settings::default().with_assurance(Assurance::Verify);
+    let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+    let part = Arc::new(bare_search(graph, settings));
+    let mut cursor = Auditor::new(part.graph(), 0, &settings)
+        .watch(|notes| Box::new(Misled(part.clone().noting_cursor(notes), |_| 6)));
+    cursor.jump(&[]);
+    assert_eq!(cursor.expand(&mut search::Unheeded(|| true)), Ok(Expansion::Interrupted));
+    cursor.jump(&[]);
+    assert_eq!(cursor.expand(&mut Holding(6)), Ok(Expansion::Closed));
 }
 
 #[test]
@@ -137,7 +157,7 @@ fn the_graph_of_a_rejected_step_is_written_as_a_file_to_solve() {
 }
 
 #[test]
-fn a_false_reduction_fails_presolve_and_is_named() {
+fn a_false_local_reduction_is_left_out_and_any_other_step_is_named() {
     // Three terminals, whose optimum is the star at vertex 3.
     let edges = vec![(0, 3, 2), (1, 3, 2), (2, 3, 2), (0, 1, 4), (1, 2, 4)];
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
@@ -147,9 +167,14 @@ fn a_false_reduction_fails_presolve_and_is_named() {
         reduce(&mut derivation.first_trail());
         derivation.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };
-    assert_eq!(after(|trail| trail.delete([0, 1])), "");
-    assert!(after(|trail| trail.delete([0, 3])).contains("edge [0, 3]"));
-    assert!(after(|trail| trail.contract([0, 1])).contains("contracting [0, 1]"));
+    let local = |trail: &mut Trail| {
+        trail.expect_rejections();
+        assert!(!trail.delete([0, 3]) && !trail.contract([0, 1]));
+        assert!(!trail.attempt(|| Some(Step::Dominate { vertex: 3, by: 1 })));
+        // This one needs the edges of vertex 3.
+        assert!(trail.delete([0, 1]) && trail.is_on());
+    };
+    assert_eq!(after(local), "");
     let bypass = |trail: &mut Trail| {
         trail.take(|| Step::Bypass {
             vertex: 3,
@@ -161,8 +186,7 @@ fn a_false_reduction_fails_presolve_and_is_named() {
     // A bound's conclusion is checked before anything changes, so the trail goes on.
     let close = |trail: &mut Trail| {
         assert!(trail.close(7, &trail.notes(), &|| false).unwrap_err().0.contains("short of 7"));
-        trail.delete([0, 1]);
-        assert!(trail.is_on());
+        assert!(trail.delete([0, 1]) && trail.is_on());
     };
     assert_eq!(after(close), "");
 }
@@ -174,9 +198,11 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
         vec![(0, 1, 1), (1, 2, 1), (0, 2, 1), (1, 3, 10), (2, 4, 10), (3, 4, 30), (2, 3, 10), (1, 4, 10)];
     let case = Case { vertices: 5, edges, terminals: vec![0, 3, 4], decimals: 0 };
     let settings = Settings::default().with_assurance(Assurance::Verify);
-    let graph = Instance::parse(case.stp().as_bytes(), settings).unwrap().graph().clone();
+    let model = crate::format::parse(case.stp().as_bytes(), settings.rounding).unwrap().model;
     let derivation = Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
-    let (mut trail, part) = (derivation.first_trail(), Arc::new(bare_search(graph, settings)));
+    let (mut trail, part) =
+        (derivation.first_trail(), Arc::new(bare_search((*model.graph).clone(), settings)));
+    trail.mark_leaves(&model.witnesses);
     let notes = trail.notes();
     let mut searcher = Engine::Cuts.searcher(part.part.clone(), notes.clone());
     searcher.jump(&[]);

@@ -4,14 +4,14 @@
 //! finds the witness.
 
 use super::argument::state_work;
-use super::notes::by_search;
+use super::rejections::report;
 use super::size::numbers_of_step;
 use super::walks::Walker;
 use super::{Derivation, Notes, crossing, failure, problem_of};
 use crate::Technique;
-use crate::graph::{Graph, Vertex};
-use crate::tuning::{NUMBERS_PER_RECORD, STATED_WORK_MARGIN};
-use proof::format::{Cases, Ends, Ground, Leaf, Listing, PieceId, Side, Step, Walk};
+use crate::graph::{Edge, Graph, Vertex};
+use crate::tuning::NUMBERS_PER_RECORD;
+use proof::format::{Cases, Ends, Ground, Leaf, Listing, PieceId, Step, Walk};
 use proof::reduce::{Piece, Sequel};
 use proof::{NEVER, Rejection, Stop};
 use search::{Cost, Failure};
@@ -30,6 +30,7 @@ struct Log {
     numbers: usize,
     /// The one that is taking steps.
     technique: Technique,
+    survives_rejections: bool,
 }
 
 impl Clone for Trail {
@@ -47,6 +48,7 @@ impl Trail {
             steps: Vec::new(),
             numbers: 0,
             technique: Technique::Presolve,
+            survives_rejections: !cfg!(debug_assertions),
         })))
     }
 
@@ -64,78 +66,56 @@ impl Trail {
         self.0.iter_mut().for_each(|log| log.technique = technique);
     }
 
+    /// Goes on without a step that was rejected, and has changed nothing.
+    pub fn leave_out(&self, failure: Failure) {
+        self.0.iter().for_each(|log| log.leave_out(failure.clone()));
+    }
+
     /// Ends the trail, and fails its derivation.
     pub fn give_up(&mut self, failure: Failure) {
         self.0.take().into_iter().for_each(|log| log.derivation.reject(failure.clone(), log.technique));
     }
 
-    /// For a dead end, or a tie between two terminals.
-    pub fn delete(&mut self, edge: Ends) {
-        self.with_log(|log| {
-            let cases = Cases::way_round(log.find_walk(edge)?);
-            log.take(Step::Delete { edge, cases }).map(drop)
-        });
-    }
-
-    /// For a step that presolve can do without, and says whether it may be taken. One whose cases are missing or
-    /// wrong is refused and counted, since that costs only time.
+    /// For a local reduction, and says whether it may be made. One that is rejected, or has no witness, changes nothing.
     #[must_use]
     pub fn attempt(&mut self, step: impl FnOnce() -> Option<Step>) -> bool {
-        let Some(log) = &mut self.0 else { return true };
-        let verdict = step().map(|step| log.take(step).map(drop));
-        debug_assert_eq!(verdict.as_ref().and_then(|verdict| verdict.as_ref().err()), None);
-        log.derivation.count_attempt(&verdict);
-        verdict == Some(Ok(()))
+        self.0.as_mut().is_none_or(|log| step().is_some_and(|step| log.attempt(Ok(step))))
     }
 
-    /// The second end is merged into the first.
-    pub fn contract(&mut self, edge: Ends) {
-        self.with_log(|log| {
+    /// The same for a dead end, or a tie between two terminals.
+    #[must_use]
+    pub fn delete(&mut self, edge: Ends) -> bool {
+        self.0.as_mut().is_none_or(|log| {
+            let step = log.find_walk(edge).map(|walk| Step::Delete { edge, cases: Cases::way_round(walk) });
+            log.attempt(step)
+        })
+    }
+
+    /// The same for merging the second end into the first.
+    #[must_use]
+    pub fn contract(&mut self, edge: Ends) -> bool {
+        self.0.as_mut().is_none_or(|log| {
             let (side, path) = crossing::find(log.piece.graph(), &mut log.walker, edge);
-            log.take(Step::Contract { edge, side, path }).map(drop)
-        });
+            log.attempt(Ok(Step::Contract { edge, side, path }))
+        })
     }
 
-    /// For a step that is its own witness.
+    /// A test has planted a bug, so a rejection does not fail it.
+    #[cfg(test)]
+    pub fn expect_rejections(&mut self) {
+        self.0.iter_mut().for_each(|log| log.survives_rejections = true);
+    }
+
+    /// For a step that keeps the checker's books, and cannot be left out.
     pub fn take(&mut self, step: impl FnOnce() -> Step) {
         self.with_log(|log| log.take(step()).map(drop));
     }
 
-    /// If it is stopped, some are left unmarked.
-    pub fn mark_leaves(&mut self, leaves: &[Leaf], stop: Stop) {
-        for leaves in by_search(leaves).take_while(|_| !stop()) {
+    /// For a graph that has had none.
+    pub fn mark_leaves(&mut self, leaves: &[Leaf]) {
+        if !leaves.is_empty() {
             self.take(|| Step::Leaves(leaves.to_vec()));
         }
-    }
-
-    /// Only the sides' kept forests stay. Each comes with the vertices of its boundary, and for each of those some
-    /// terminals whose distances it relies on, with the greatest of those distances.
-    /// False if the check was stopped, and nothing has changed.
-    #[must_use]
-    pub fn keep_forests(
-        &mut self,
-        sides: impl Iterator<Item = (Side, Vec<(Vertex, (Vec<Vertex>, Cost))>)>,
-        stop: Stop,
-    ) -> bool {
-        self.take(|| Step::Survey);
-        let step = |log: &mut Log| {
-            let sides = sides.take_while(|_| !stop()).map(|(mut side, reaches)| {
-                for (place, (terminals, radius)) in reaches {
-                    let ball = log.walker.ball(log.piece.graph(), place, None, radius, |_| true);
-                    side.paths.extend(
-                        terminals.iter().filter_map(|&terminal| Some(ball.way_to(ball.place_of(terminal)?))),
-                    );
-                }
-                side
-            });
-            Step::Sides(sides.collect())
-        };
-        match self.try_step(step, stop) {
-            Err(_) if stop() => return false,
-            Err(failure) => self.give_up(failure),
-            Ok(()) => {}
-        }
-        true
     }
 
     /// The old numbers, in their new order.
@@ -222,7 +202,7 @@ impl Trail {
     pub fn keep(&mut self, mut listing: Listing, stop: Stop) -> Result<(), Failure> {
         let step = |log: &mut Log| {
             if log.derivation.keeps_steps {
-                listing.work = STATED_WORK_MARGIN * proof::measure_listing(&listing, log.piece.graph(), stop);
+                super::windows::state_work(&mut listing, log.piece.graph(), stop);
             }
             Step::Keep(listing)
         };
@@ -231,7 +211,7 @@ impl Trail {
 
     /// The piece's number, if `graph` is what is left of it.
     pub fn hand_over(&mut self, graph: &Graph) -> Option<PieceId> {
-        self.with_log(|log| match log.piece.problem().fingerprint() == problem_of(graph).fingerprint() {
+        self.with_log(|log| match log.piece.problem().name() == problem_of(graph).name() {
             true => Ok(()),
             false => Err(Rejection("the part is not what the steps have left".into())),
         });
@@ -268,6 +248,20 @@ impl Trail {
 }
 
 impl Log {
+    fn attempt(&mut self, step: Result<Step, Rejection>) -> bool {
+        let verdict = step.and_then(|step| self.take(step));
+        verdict.map_err(|why| self.leave_out(self.failure(why))).is_ok()
+    }
+
+    fn leave_out(&self, failure: Failure) {
+        let graph = self.piece.graph();
+        assert!(self.survives_rejections, "{failure}");
+        report(format_args!("{failure}. That step of `{}` is left out", self.technique), || {
+            let edges = graph.edges().map(|(ends, cost)| Edge { ends, cost }).collect();
+            Graph::new(graph.vertex_count(), edges, graph.terminals().collect())
+        });
+    }
+
     /// Checks the step, and returns the piece that it detached, if any.
     fn take(&mut self, step: Step) -> Result<Option<Piece>, Rejection> {
         self.take_unless(step, NEVER)

@@ -34,16 +34,6 @@ impl Ball {
         std::iter::successors(Some(place), back).map(|place| self.reached[place].vertex).collect()
     }
 
-    pub fn way_to(&self, place: usize) -> Vec<Vertex> {
-        let mut way = self.way_back(place);
-        way.reverse();
-        way
-    }
-
-    pub fn place_of(&self, vertex: Vertex) -> Option<usize> {
-        self.reached.iter().position(|reached| reached.vertex == vertex)
-    }
-
     pub fn terminals(&self, graph: &Graph) -> impl Iterator<Item = (usize, Reached)> {
         self.reached.iter().copied().enumerate().filter(|(_, reached)| graph.is_terminal(reached.vertex))
     }

@@ -8,7 +8,7 @@ use crate::heuristic::Tree;
 use crate::method::{Gap, Method, Turn};
 use crate::part::Part;
 use crate::part::Size;
-use crate::tuning::ALL_SUBSETS_MOST_ENTRIES;
+use crate::tuning::METHOD_MOST_BYTES;
 use search::{Context, Cost};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -28,8 +28,10 @@ impl AllSubsets {
         Self { part, work: 0 }
     }
 
+    /// Its table may take half of the memory, since the checker makes another.
     pub fn fits(size: Size) -> bool {
-        2f64.powf(size.terminals as f64 - 1.0) * size.vertices as f64 <= ALL_SUBSETS_MOST_ENTRIES
+        2f64.powf(size.terminals as f64) * (size.vertices * size_of::<Cost>()) as f64
+            <= METHOD_MOST_BYTES as f64
     }
 
     pub fn work(size: Size) -> f64 {

@@ -2,6 +2,7 @@
 
 mod costs;
 mod decimal;
+pub(crate) mod disguise;
 mod fault;
 mod line;
 mod model;

@@ -2,14 +2,15 @@
 //!
 //! A group is a terminal that must be a leaf, and a prize is one more edge of a leaf: to the root, at the prize. All of a
 //! leaf's edges carry a *toll* that is dearer than any way round it (Duin and Volgenant 1987). So no distance runs through
-//! a leaf, every technique is sound without knowing of them, and those that gain by knowing ask [`crate::leaves`].
+//! a leaf, and a technique that ignores the vertices' [roles](Role) is sound as it stands.
 //!
 //! The checker builds the same graph, vertex for vertex, from the rules in `docs/certificate.md`.
 
-use super::Sites;
+use super::{Sites, disguise};
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{Edge, Graph, TOO_DEAR, Vertex, capped_sum};
+use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{Tree, quick_tree};
+use proof::format::Leaf;
 use search::Cost;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use std::sync::Arc;
 pub struct Model {
     /// The file's vertices and edges come first, in its order. An edge that no plan can use is a loop.
     pub graph: Arc<Graph>,
+    /// For the leaves of a plain file. The checker knows those of any other.
+    pub witnesses: Arc<[Leaf]>,
     /// The terminal that the prizes' edges lead to, or else any.
     pub root: Option<Vertex>,
     /// What every tree pays beyond the cost of its plan.
@@ -28,8 +31,14 @@ pub struct Model {
 impl Model {
     pub fn new(file: &Arc<Graph>, sites: &Sites) -> Self {
         if sites.are_plain() {
+            let (roles, witnesses) = disguise::recognise(file);
             return Self {
-                graph: file.clone(),
+                graph: if roles.is_empty() {
+                    file.clone()
+                } else {
+                    Graph::clone(file).with_roles(roles).into()
+                },
+                witnesses: witnesses.into(),
                 root: file.terminals().first().copied(),
                 offset: 0,
                 ceiling: None,
@@ -38,11 +47,13 @@ impl Model {
         let mut builder = Builder::new(file, sites);
         let hub = builder.add_hub();
         builder.add_prizes(hub);
-        let Builder { vertices, edges, terminals, offset, mut simplest, .. } = builder;
-        let graph = Graph::new(vertices, edges, terminals);
+        let Builder { vertices, edges, roles, offset, mut simplest, .. } = builder;
+        let graph = Graph::new(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
+            .with_roles(roles);
         simplest.resize(vertices, false);
         graph.terminals().iter().for_each(|&terminal| simplest[terminal as usize] = true);
-        Self { ceiling: Tree::spanning(&graph, &simplest), graph: graph.into(), root: Some(hub), offset }
+        let ceiling = Tree::spanning(&graph, &simplest);
+        Self { ceiling, graph: graph.into(), witnesses: [].into(), root: Some(hub), offset }
     }
 
     /// Whether a tree of this cost is a solution.
@@ -70,7 +81,8 @@ struct Builder<'a> {
     simplest: Vec<bool>,
     vertices: usize,
     edges: Vec<Edge>,
-    terminals: Vec<Vertex>,
+    /// Of the terminals. The last for each prevails.
+    roles: Vec<(Vertex, Role)>,
     offset: Cost,
 }
 
@@ -114,7 +126,11 @@ impl<'a> Builder<'a> {
             simplest,
             vertices: file.vertex_count(),
             edges: Vec::new(),
-            terminals: file.terminals().to_vec(),
+            roles: file
+                .terminals()
+                .iter()
+                .map(|&at| (at, if sites.is_group(at) { Role::Group } else { Role::Terminal }))
+                .collect(),
             offset: 0,
             homes,
         };
@@ -148,8 +164,9 @@ impl<'a> Builder<'a> {
     }
 
     /// Makes `leaf` a terminal with these further edges, each of which carries the toll.
-    fn hang(&mut self, leaf: Vertex, toll: Cost, edges: impl IntoIterator<Item = (Vertex, Cost)>) {
-        self.terminals.push(leaf);
+    fn hang(&mut self, leaf: Vertex, role: Role, edges: impl IntoIterator<Item = (Vertex, Cost)>) {
+        let toll = if role.is_hub() { (4 * self.far).min(TOO_DEAR) } else { self.toll() };
+        self.roles.push((leaf, role));
         self.offset = capped_sum([self.offset, toll]);
         let edge = |(other, cost)| Edge { ends: [leaf, other], cost: capped_sum([toll, cost]) };
         self.edges.extend(edges.into_iter().map(edge));
@@ -166,6 +183,7 @@ impl<'a> Builder<'a> {
     /// same, so that the hub cannot hold the tree alone. That is a group which must be served, if there is one.
     fn add_hub(&mut self) -> Vertex {
         if let Some(root) = self.root {
+            self.roles.push((root, Role::Hub));
             return root;
         }
         let prizes = self.sites.prizes.iter().filter(|prize| prize.cost > 0).map(|prize| prize.site);
@@ -190,9 +208,9 @@ impl<'a> Builder<'a> {
             self.simplest.extend([true, is_empty]);
             places.push(nowhere);
             let anchor = self.add_vertex();
-            self.hang(anchor, self.toll(), places.iter().map(|&place| (place, 0)));
+            self.hang(anchor, Role::Group, places.iter().map(|&place| (place, 0)));
         }
-        self.hang(hub, (4 * self.far).min(TOO_DEAR), places.iter().map(|&place| (place, 0)));
+        self.hang(hub, Role::HangingHub, places.iter().map(|&place| (place, 0)));
         hub
     }
 
@@ -203,7 +221,7 @@ impl<'a> Builder<'a> {
                 true => (prize.site, None),
                 false => (self.add_vertex(), self.places(prize.site).pop()),
             };
-            self.hang(leaf, self.toll(), own.map(|site| (site, 0)).into_iter().chain([(hub, prize.cost)]));
+            self.hang(leaf, Role::Prize, own.map(|site| (site, 0)).into_iter().chain([(hub, prize.cost)]));
         }
     }
 }

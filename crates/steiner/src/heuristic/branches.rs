@@ -12,7 +12,7 @@ use search::Cost;
 const PRICELESS: i128 = 1 << 80;
 
 /// Joins every site that it can by shortest paths, and then prunes. `length` gives an arc's, less any toll.
-pub fn grow(graph: &Graph, hub: &Hub, length: impl Fn(Vertex, &Neighbour) -> Cost) -> Option<Tree> {
+pub fn grow(graph: &Graph, hub: Hub, length: impl Fn(Vertex, &Neighbour) -> Cost) -> Option<Tree> {
     // Where tolls are low, a site may pass on what the hub sends it.
     let relays =
         |site| graph.neighbours(site).iter().any(|next| next.vertex != hub.vertex && length(site, next) == 0);
@@ -27,7 +27,7 @@ pub fn grow(graph: &Graph, hub: &Hub, length: impl Fn(Vertex, &Neighbour) -> Cos
 }
 
 /// The same, from what a tree has laid.
-pub fn improve(graph: &Graph, hub: &Hub, tree: &Tree) -> Option<Tree> {
+pub fn improve(graph: &Graph, hub: Hub, tree: &Tree) -> Option<Tree> {
     let (pruned, tolls) = (prune(graph, hub, tree), shortest_paths::tolls(graph));
     let links = pruned.as_graph(graph);
     let mut is_laid = vec![false; graph.edges().len()];
@@ -43,12 +43,19 @@ pub fn improve(graph: &Graph, hub: &Hub, tree: &Tree) -> Option<Tree> {
     grow(graph, hub, length).into_iter().chain([pruned]).min_by_key(|tree| tree.cost)
 }
 
-pub fn prune(graph: &Graph, hub: &Hub, tree: &Tree) -> Tree {
+pub fn prune(graph: &Graph, hub: Hub, tree: &Tree) -> Tree {
     let trunk = Trunk::new(graph, hub.vertex, tree);
     let elsewhere =
-        hub.hangs.then(|| trunk.best_part(hub)).flatten().map(|part| Trunk::new(graph, hub.vertex, &part));
+        hub.hangs().then(|| trunk.best_part(hub)).flatten().map(|part| Trunk::new(graph, hub.vertex, &part));
     let pruned = [trunk].into_iter().chain(elsewhere).filter_map(Trunk::pruned);
     pruned.min_by_key(|tree| tree.cost).unwrap_or_else(|| tree.clone())
+}
+
+/// With no hub, a branch can still go if its leaves hang elsewhere for little more. `None` if there are no leaves.
+pub fn prune_for_groups(graph: &Graph, tree: &Tree) -> Option<Tree> {
+    graph.leaves().next()?;
+    let root = graph.terminals().iter().min_by_key(|&&terminal| graph.is_leaf(terminal))?;
+    Trunk::new(graph, *root, tree).pruned()
 }
 
 /// A tree without its leaves, in preorder.
@@ -162,7 +169,7 @@ impl<'a> Trunk<'a> {
     }
 
     /// With no root, the best plan may be one branch without all above it.
-    fn best_part(&self, hub: &Hub) -> Option<Tree> {
+    fn best_part(&self, hub: Hub) -> Option<Tree> {
         let gain = |&(leaf, cost): &(Vertex, Cost)| {
             let prize = self.offers(leaf).find(|&(_, place)| place == 0).filter(|_| hub.is_site(leaf));
             prize.map_or(0, |(prize, _)| i128::from(prize) - i128::from(cost))
@@ -191,5 +198,22 @@ impl<'a> Trunk<'a> {
             .for_each(|(place, joint)| chosen[joint.vertex as usize] = is_kept(place));
         self.graph.terminals().iter().for_each(|&terminal| chosen[terminal as usize] = true);
         Tree::spanning(self.graph, &chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::{Edge, Role};
+
+    #[test]
+    fn a_branch_goes_if_its_group_can_hang_elsewhere_for_less() {
+        for (drop, cost) in [(103, 113), (109, 115)] {
+            let edges = [(0, 1, 10), (1, 2, 5), (2, 3, 100), (1, 3, drop)];
+            let edges = edges.map(|(a, b, cost)| Edge { ends: [a, b], cost }).into();
+            let graph = Graph::new(4, edges, vec![0, 3]).with_roles([(3, Role::Group)]);
+            let pruned = prune_for_groups(&graph, &Tree::new(&graph, vec![0, 1, 2]));
+            assert_eq!(pruned.map(|tree| tree.cost), Some(cost));
+        }
     }
 }

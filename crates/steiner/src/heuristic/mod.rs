@@ -5,7 +5,6 @@ mod insertion;
 mod key_moves;
 mod mergeable_heap;
 pub(crate) mod shortest_paths;
-pub(crate) mod tips;
 mod tree;
 mod voronoi;
 pub mod weighting;
@@ -16,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
 pub use tree::Tree;
+pub(crate) use voronoi::Voronoi;
 
 #[derive(Clone, Copy)]
 enum Moves {
@@ -56,7 +56,7 @@ pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
     MOVES.iter().fold(tree, |tree, &moves| improve(graph, &tree, moves, stop).unwrap_or(tree))
 }
 
-/// The same tree, unless there is a hub.
+/// The same tree, unless there are sites.
 pub(crate) fn with_branches_that_pay(graph: &Graph, tree: Tree) -> Tree {
     improve(graph, &tree, Moves::Branches, &|| false).unwrap_or(tree)
 }
@@ -64,7 +64,10 @@ pub(crate) fn with_branches_that_pay(graph: &Graph, tree: Tree) -> Tree {
 fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let changed = match moves {
         _ if tree.edges.is_empty() || tree.cost == TOO_DEAR => None,
-        Moves::Branches => Hub::of(graph).and_then(|hub| branches::improve(graph, &hub, tree)),
+        Moves::Branches => match Hub::of(graph) {
+            Some(hub) => branches::improve(graph, hub, tree),
+            None => branches::prune_for_groups(graph, tree),
+        },
         Moves::KeyPaths => key_moves::improve(graph, tree, stop),
         Moves::Insertions => insertion::improve(graph, tree),
     };
@@ -108,7 +111,7 @@ pub(crate) fn grow(
     length: impl Fn(Vertex, &Neighbour) -> Cost,
 ) -> Option<Tree> {
     match Hub::of(graph) {
-        Some(hub) => branches::grow(graph, &hub, length),
+        Some(hub) => branches::grow(graph, hub, length),
         None => shortest_paths::construct(graph, start, length),
     }
 }

@@ -11,7 +11,7 @@ use search::Cost;
 pub fn tolls(graph: &Graph) -> Vec<Cost> {
     let mut tolls = vec![0; graph.vertex_count()];
     for &terminal in graph.terminals() {
-        tolls[terminal as usize] = graph.neighbours(terminal).iter().map(|next| next.cost).min().unwrap_or(0);
+        tolls[terminal as usize] = graph.toll(terminal);
     }
     tolls
 }

@@ -69,7 +69,7 @@ pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, spacing: f64, effort: 
     effort.spend(dual.map_or(0, |dual| dual.work));
     let mut levels = Levels::new(digraph, WARM_CUTS_MOST_ARCS).spaced(spacing);
     for layer in notes.layers_from(digraph.root).unwrap_or_default() {
-        levels.add(&layer, 1.0, digraph.leaves().toll(layer.sink));
+        levels.add(&layer, 1.0, digraph.toll(layer.sink));
         if !effort.spend(100 + 30 * layer.vertices.len() as u64) {
             break;
         }

@@ -4,17 +4,24 @@
 //! flows out of it. A maximum flow for each would then have to come all the way from the root. But any preflow is as
 //! good a start as none. So the unit that reached one leaf is left at its neighbours, and the next sink, which is
 //! close by, draws on that.
+//!
+//! A search outwards from the sink labels the junctions until enough excess is in reach. That is then pushed in, and
+//! relabelled where it is held up (Goldberg and Tarjan 1988).
 
 use super::chains::{Chain, Chains};
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
-use super::tour::NEARLY_WHOLE;
 use crate::graph::Vertex;
-use crate::tuning::TOUR_MOST_CUTS_PER_SINK;
+use crate::tuning::{TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
+
+/// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
+/// It can hide only cuts that are violated by less than the rest.
+pub(super) const NEARLY_WHOLE: f64 = 0.9;
 
 fn units(share: f64) -> i32 {
     (share * f64::from(WHOLE)) as i32
@@ -41,8 +48,9 @@ struct Inlet {
 
 #[derive(Clone, Copy, Default)]
 struct State {
-    /// Its place in the latest search that reached it. Places are never used twice.
-    place: u64,
+    /// The latest search that reached it, and about how many links it was from the sink.
+    search: u32,
+    label: u32,
     excess: i32,
     /// What it may still send to the present sink.
     room: i64,
@@ -62,7 +70,9 @@ pub(super) struct Flow<'a> {
     states: Vec<State>,
     /// The vertices that can still send flow to the sink, nearest first.
     reached: Vec<Vertex>,
-    first_place: u64,
+    search: u32,
+    /// Those of them that have excess.
+    active: VecDeque<Vertex>,
     inlets: Vec<Inlet>,
     /// The links along which the present sink is served, as they were.
     parted: Vec<(usize, Link)>,
@@ -88,7 +98,7 @@ impl<'a> Flow<'a> {
         let (links, mut states) =
             (ways().map(link).collect(), vec![State::default(); junctions.vertex_count()]);
         states[junctions.root as usize].is_source = true;
-        let (first, slots, (reached, inlets, parted, widened)) =
+        let (first, slots, (reached, active, inlets, parted, widened)) =
             (first.into(), slots.into(), Default::default());
         Self {
             digraph,
@@ -100,7 +110,8 @@ impl<'a> Flow<'a> {
             links,
             states,
             reached,
-            first_place: 1,
+            search: 0,
+            active,
             inlets,
             parted,
             arrived: 0,
@@ -182,7 +193,7 @@ impl<'a> Flow<'a> {
     /// Whether less than `enough` can arrive, as a search of at most so many junctions shows. That has stopped at a cut.
     fn fill(&mut self, enough: f64, most: usize) -> bool {
         while self.arrived < units(enough) && self.search(most) {
-            self.sweep();
+            self.discharge(units(enough));
         }
         self.arrived < units(enough) && self.reached.len() <= most
     }
@@ -192,7 +203,7 @@ impl<'a> Flow<'a> {
     }
 
     fn is_reached(&self, vertex: Vertex) -> bool {
-        self.states[vertex as usize].place >= self.first_place
+        self.states[vertex as usize].search == self.search
     }
 
     /// The links into what the last search reached.
@@ -215,24 +226,24 @@ impl<'a> Flow<'a> {
         }
         for inlet in self.inlets.iter_mut().filter(|inlet| inlet.arc.is_some()) {
             let state = &mut self.states[inlet.vertex as usize];
-            if state.place < self.first_place {
+            if state.search != self.search {
                 (inlet.capacity, state.room) = (inlet.capacity + WHOLE, state.room + i64::from(WHOLE));
             }
         }
     }
 
-    /// Searches against the residual arcs until half the missing flow is in reach. False if none is.
+    /// Searches against the residual arcs until most of the missing flow is in reach. False if none is.
     fn search(&mut self, most: usize) -> bool {
-        self.first_place += self.reached.len() as u64;
+        self.search += 1;
         self.reached.clear();
-        let (wanted, mut scanned, mut found) = (i64::from(WHOLE - self.arrived) / 2, 0, 0);
+        let (wanted, mut scanned, mut found) = (i64::from(WHOLE - self.arrived) * 3 / 4, 0, 0);
         for index in 0..self.inlets.len() {
             let vertex = self.inlets[index].vertex;
             let state = &mut self.states[vertex as usize];
-            if state.room > 0 && state.place < self.first_place {
+            if state.room > 0 && state.search != self.search {
                 state.excess = if state.is_source { WHOLE } else { state.excess };
                 found += state.room.min(state.excess.into());
-                self.reach(vertex);
+                self.reach(vertex, 0);
             }
         }
         self.work += 5 * self.inlets.len() as u64;
@@ -250,7 +261,7 @@ impl<'a> Flow<'a> {
                     self.push(slot, head, residual.min(WHOLE));
                     found += i64::from(residual);
                 } else {
-                    self.reach(tail);
+                    self.reach(tail, self.states[head as usize].label + 1);
                     found += i64::from(excess.min(residual));
                 }
             }
@@ -258,32 +269,46 @@ impl<'a> Flow<'a> {
         found > 0
     }
 
-    fn reach(&mut self, vertex: Vertex) {
-        self.states[vertex as usize].place = self.first_place + self.reached.len() as u64;
+    fn reach(&mut self, vertex: Vertex, label: u32) {
+        let state = &mut self.states[vertex as usize];
+        (state.search, state.label) = (self.search, label);
         self.reached.push(vertex);
     }
 
-    /// Pushes all excess back along the order of the search.
-    fn sweep(&mut self) {
-        for index in (0..self.reached.len()).rev() {
-            let tail = self.reached[index];
-            let State { place, mut excess, room, .. } = self.states[tail as usize];
-            if excess == 0 {
-                continue;
-            }
+    /// Pushes the excess that the search has reached to the sink, until a new search would do better than more relabels.
+    fn discharge(&mut self, enough: i32) {
+        let mut relabels = (TOUR_RELABELS_PER_JUNCTION * self.reached.len() as f64).ceil() as usize;
+        self.active.clear();
+        self.active
+            .extend(self.reached.iter().rev().filter(|&&vertex| self.states[vertex as usize].excess > 0));
+        while let Some(tail) = self.active.pop_front().filter(|_| self.arrived < enough) {
+            let State { label, excess, room, .. } = self.states[tail as usize];
             let taken = room.min(excess.into()) as i32;
             self.states[tail as usize].room -= i64::from(taken);
             self.arrived = self.arrived.saturating_add(taken);
-            excess -= taken;
+            self.work += 5 * self.slots(tail).len() as u64;
+            let (mut excess, mut lowest) = (excess - taken, u32::MAX);
             for slot in self.slots(tail) {
                 let Link { tail: head, twin, .. } = self.links[slot];
-                if (self.first_place..place).contains(&self.states[head as usize].place) {
-                    let amount = excess.min(self.links[twin as usize].residual);
-                    self.push(twin as usize, head, amount);
-                    excess -= amount;
+                let (amount, next) =
+                    (excess.min(self.links[twin as usize].residual), self.states[head as usize]);
+                if amount == 0 || next.search != self.search {
+                    continue;
+                } else if next.label >= label {
+                    lowest = lowest.min(next.label);
+                    continue;
+                } else if next.excess == 0 {
+                    self.active.push_back(head);
                 }
+                self.push(twin as usize, head, amount);
+                excess -= amount;
             }
-            self.states[tail as usize].excess = excess;
+            let state = &mut self.states[tail as usize];
+            state.excess = excess;
+            if excess > 0 && lowest < u32::MAX && relabels > 0 {
+                (state.label, relabels) = (lowest + 1, relabels - 1);
+                self.active.push_back(tail);
+            }
         }
     }
 

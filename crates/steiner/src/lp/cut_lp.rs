@@ -5,7 +5,7 @@ use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
 use super::gradient::Steps;
 use super::inequalities::Inequalities;
-use super::row::{Kind, Row, reduced_costs, tight_along_chains, violated_at_vertices};
+use super::row::{Kind, Row, at_plain_junctions, reduced_costs, tight_along_chains, violated_at_vertices};
 use super::saved::{Pace, Saved};
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
@@ -18,7 +18,7 @@ use crate::tuning::{
     CHAINS_WARM_SPACING, COLD_TYPICAL_DUAL, CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT,
     LEAST_CREEP, LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC,
     LP_RULING_OUT_GAP, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP, ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN,
-    SPARE_SHORTFALLS, SPARE_TESTS_SHORTFALL, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    SPARE_SHORTFALLS, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
 use proof::format::Dual;
 use rand::{Rng, SeedableRng};
@@ -33,7 +33,8 @@ pub fn threads_for(edges: usize, threads: usize) -> usize {
 }
 
 fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
-    (2 * digraph.leaves().count() > digraph.sinks.len()).then(|| Chains::new(digraph, feeds))
+    (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
+        .then(|| Chains::new(digraph, feeds))
 }
 
 /// The rows that some values violate.
@@ -50,7 +51,7 @@ struct Violated {
 #[derive(Clone)]
 pub struct CutLp {
     pub digraph: Digraph,
-    /// If most sinks are leaves.
+    /// If most sinks are sites, which pass little or nothing on.
     chains: Option<std::sync::Arc<Chains>>,
     pub rows: Vec<Row>,
     /// One for each arc.
@@ -110,13 +111,16 @@ impl CutLp {
         Saved::new(graph, &self.digraph, &self.rows, &self.values, self.rounds, pace)
     }
 
-    fn with_rows(digraph: Digraph, chains: Option<Chains>, feeds: bool, rows: Vec<Row>) -> Self {
+    fn with_rows(digraph: Digraph, chains: Option<Chains>, feeds: bool, mut rows: Vec<Row>) -> Self {
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =
             rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
         let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
+        if chains.is_some() {
+            rows.extend(at_plain_junctions(&digraph, chains.as_ref(), feeds));
+        }
         Self {
             digraph,
             chains: chains.map(Into::into),
@@ -139,13 +143,15 @@ impl CutLp {
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
         let gap = tree.cost as f64 - self.digraph.tolls() - self.rows.iter().map(|row| row.dual).sum::<f64>();
+        let is_cold = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_))).nth(1).is_none();
         self.steps.expect_gap(
-            gap / self.digraph.sinks.len() as f64
-                * if self.rows.len() <= 1 { COLD_TYPICAL_DUAL } else { 1.0 },
+            gap / self.digraph.sinks.len() as f64 * if is_cold { COLD_TYPICAL_DUAL } else { 1.0 },
         );
-        if self.rows.len() <= 1 {
+        if is_cold {
             return;
         }
+        // A tree violates no row, but among leaves it takes long flows to see that.
+        self.separated = self.chains.as_ref().map(|_| 0);
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
         let mut stack = vec![self.digraph.root];
@@ -291,6 +297,10 @@ impl CutLp {
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
             notes.dual(|| self.witness(graph, &dual, told, effort));
+            // A witness that was cut short bears nothing out.
+            if notes.are_wanted() && effort.interrupted() {
+                dear = Some(Vec::new());
+            }
         }
         (dual, dear)
     }
@@ -377,26 +387,13 @@ impl CutLp {
         if let Some(chains) = &self.chains {
             let enough_for_spare =
                 1.0 - (SPARE_MARGIN * self.shortfall).clamp(SPARE_SHORTFALLS[0], SPARE_SHORTFALLS[1]);
-            tour::Tour {
-                digraph,
-                chains,
-                rows,
-                values,
-                creep: *creep,
-                enough_for_spare,
-                thoroughness: SPARE_TESTS_SHORTFALL / self.shortfall.abs(),
-            }
-            .violated_cuts(random, effort)
+            tour::Tour { digraph, chains, rows, values, creep: *creep, enough_for_spare }
+                .violated_cuts(random, effort)
         } else {
             let order = |_: &mut Effort| {
-                let mut lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
-                // Sites that the root serves for their prizes are no neighbours for that.
-                let prizes = digraph.outgoing(digraph.root).filter(|link| digraph.required[link.0 as usize]);
-                prizes
-                    .filter(|_| digraph.with_prizes.is_some())
-                    .for_each(|(_, arc)| lengths[arc as usize] <<= 30);
+                let lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
                 let is_sink = |&vertex: &Vertex| digraph.required[vertex as usize] && vertex != digraph.root;
-                Vec::from_iter(tour::walk(digraph, &lengths).0.into_iter().filter(is_sink))
+                Vec::from_iter(tour::walk(digraph, &lengths).into_iter().filter(is_sink))
             };
             let (sinks, capacities) = effort.beside(order, |_| Vec::from_iter(self.capacities()));
             let enough = 1.0 - self.creep.max(1e-5);
@@ -499,16 +496,6 @@ impl CutLp {
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
         self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
-    }
-
-    /// What the values cost, without tolls.
-    pub fn net_cost(&self) -> f64 {
-        self.digraph
-            .sizes
-            .iter()
-            .zip(self.values.chunks(2))
-            .map(|(&size, arcs)| size as f64 * (arcs[0] + arcs[1]))
-            .sum()
     }
 
     pub fn has_long_chains(&self) -> bool {

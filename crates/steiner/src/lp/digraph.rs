@@ -1,9 +1,8 @@
 //! A graph seen as arcs that point away from a root, some of which have been ruled out.
 
 use crate::bound::{Direction, arc};
-use crate::graph::{Graph, Vertex};
+use crate::graph::{Graph, Role, Vertex};
 use crate::hub::Hub;
-use crate::leaves::Leaves;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -25,11 +24,12 @@ pub struct Digraph {
     pub costs: std::sync::Arc<[Cost]>,
     /// The same without any other toll. Steps and tolerances go by these.
     pub sizes: std::sync::Arc<[Cost]>,
-    /// If the root would be a leaf, its toll. That stays on its edges, or a tree could use several for nothing.
+    /// If the root would be a leaf, or hangs from the plan, its toll. That stays on its edges, or a tree could use several for nothing.
     pub root_toll: Cost,
     /// The graph, if the root is its hub.
     pub with_prizes: Option<std::sync::Arc<Graph>>,
-    leaves: std::sync::Arc<Leaves>,
+    /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
+    tolls: std::sync::Arc<[Cost]>,
     first: Vec<u32>,
     /// For each vertex, `(neighbour, arc from it)`, as long as either direction is alive.
     links: Vec<(Vertex, Arc)>,
@@ -61,7 +61,7 @@ impl Digraph {
             root_toll: 0,
             with_prizes: None,
             costs,
-            leaves: Leaves::none(graph).into(),
+            tolls: vec![0; graph.vertex_count()].into(),
             first,
             links,
         }
@@ -69,32 +69,30 @@ impl Digraph {
 
     /// Closes the arcs out of the leaves, apart from the root, and takes each one's toll off its edges.
     #[must_use]
-    pub fn with_leaves(mut self, graph: &Graph, leaves: Leaves) -> Self {
-        let (root_toll, leaves) = (leaves.toll(self.root), leaves.without(self.root));
+    pub fn with_leaves(mut self, graph: &Graph) -> Self {
+        let mut tolls = self.tolls.to_vec();
+        graph.leaves().for_each(|leaf| tolls[leaf as usize] = graph.toll(leaf));
+        tolls[self.root as usize] = 0;
         let mut costs = self.costs.to_vec();
-        for &leaf in self.sinks.iter().filter(|&&sink| leaves.has(sink)) {
+        for &leaf in self.sinks.iter().filter(|&&sink| graph.is_leaf(sink)) {
             for next in graph.neighbours(leaf) {
                 self.alive[arc(next.edge, leaf, next.vertex)] = false;
-                costs[next.edge as usize] = next.cost - leaves.toll(leaf);
+                costs[next.edge as usize] = next.cost - tolls[leaf as usize];
             }
         }
         self.compact();
         let hub = Hub::of(graph).filter(|hub| hub.vertex == self.root);
         let with_prizes = hub.as_ref().map(|_| graph.clone().into());
-        let root_toll = if hub.is_none() { root_toll } else { 0 };
-        let mut sizes = hub.map_or_else(|| costs.clone(), |hub| hub.sizes(graph, &costs));
-        for way in graph.neighbours(self.root).iter().filter(|way| root_toll > 0 && !leaves.has(way.vertex)) {
+        let hangs = graph.is_leaf(self.root) || graph.role(self.root) == Role::HangingHub;
+        let root_toll = if hangs { graph.toll(self.root) } else { 0 };
+        let mut sizes = hub.map_or_else(|| costs.clone(), |hub| hub.sizes(&costs));
+        for way in
+            graph.neighbours(self.root).iter().filter(|way| root_toll > 0 && !graph.is_leaf(way.vertex))
+        {
             let beside = graph.neighbours(way.vertex).iter().map(|next| next.cost).min().unwrap_or(0);
             sizes[way.edge as usize] = way.cost.min(way.cost - root_toll + beside);
         }
-        Self {
-            costs: costs.into(),
-            sizes: sizes.into(),
-            root_toll,
-            with_prizes,
-            leaves: leaves.into(),
-            ..self
-        }
+        Self { costs: costs.into(), sizes: sizes.into(), root_toll, with_prizes, tolls: tolls.into(), ..self }
     }
 
     /// For distances between any two vertices.
@@ -115,16 +113,20 @@ impl Digraph {
     }
 
     pub fn is_leaf(&self, vertex: Vertex) -> bool {
-        self.leaves.has(vertex)
+        self.toll(vertex) > 0
     }
 
-    pub fn leaves(&self) -> &Leaves {
-        &self.leaves
+    pub fn toll(&self, vertex: Vertex) -> Cost {
+        self.tolls[vertex as usize]
+    }
+
+    pub fn leaf_count(&self) -> usize {
+        self.sinks.iter().filter(|&&sink| self.is_leaf(sink)).count()
     }
 
     /// What every tree pays beyond [`Digraph::costs`].
     pub fn tolls(&self) -> f64 {
-        self.sinks.iter().map(|&sink| self.leaves.toll(sink) as f64).sum()
+        self.sinks.iter().map(|&sink| self.toll(sink) as f64).sum()
     }
 
     pub fn vertex_count(&self) -> usize {

@@ -33,7 +33,10 @@ impl ExactDual {
         rows: &[Row],
         cutoff: Cost,
     ) -> Self {
-        let shift = cutoff.leading_zeros().saturating_sub(4).min(24);
+        // No number here holds more than one toll. Room for all of them would cost each row a part of a unit.
+        let tolls = || digraph.sinks.iter().map(|&sink| digraph.toll(sink));
+        let largest = tolls().fold(tolls().fold(cutoff, Cost::saturating_sub), Cost::max);
+        let shift = largest.leading_zeros().saturating_sub(4).min(24);
         // The duals can run away. A witness holds each sink's total in 64 bits, so the bound may use no more.
         let mut room = vec![u64::MAX; graph.vertex_count()];
         let multiplier = |row: &Row| match (row.kind, (row.dual * f64::from(1 << shift)) as u64) {

@@ -64,10 +64,10 @@ impl Variables {
 #[derive(Default)]
 pub(super) struct Falling {
     members: Vec<Member>,
-    ends: Vec<u32>,
+    /// For each chain, where its members end, and how many of them the last step left above 0.
+    chains: Vec<(u32, u32)>,
     thin: f64,
-    /// These only keep their memory.
-    pulls: Vec<f64>,
+    /// This only keeps its memory.
     pools: Vec<Pool>,
 }
 
@@ -76,6 +76,8 @@ pub(super) struct Member {
     pub anchor: f64,
     /// One over its step.
     pub weight: f64,
+    /// Its reduced cost at the anchor.
+    pub slope: f64,
     pub discount: f64,
 }
 
@@ -85,14 +87,27 @@ struct Pool {
     pull: f64,
     weight: f64,
     discount: f64,
-    value: f64,
     end: usize,
+}
+
+impl Pool {
+    /// Where it goes, as a numerator and a denominator, since a division for each comparison would be most of a step.
+    fn fraction(&self, thin: f64) -> (f64, f64) {
+        let discounted = (thin * (self.pull + self.discount), thin * self.weight + self.discount);
+        std::hint::select_unpredictable(self.pull < thin * self.weight, discounted, (self.pull, self.weight))
+    }
+
+    fn is_below(&self, other: &Self, thin: f64) -> bool {
+        let (own, other) = (self.fraction(thin), other.fraction(thin));
+        own.0 * other.1 <= other.0 * own.1
+    }
 }
 
 impl Falling {
     pub fn add_chain(&mut self, members: impl Iterator<Item = Member>, thin: f64) {
+        let start = self.members.len();
         self.members.extend(members);
-        self.ends.push(self.members.len() as u32);
+        self.chains.push((self.members.len() as u32, (self.members.len() - start) as u32));
         self.thin = thin;
     }
 
@@ -103,45 +118,39 @@ impl Falling {
     /// Leaves the side no choice of where these lines go in its next step.
     pub fn project(&mut self, side: &mut Side, products: &[f32]) {
         let mut start = 0;
-        for &end in &self.ends {
-            let members = &self.members[std::mem::replace(&mut start, end as usize)..end as usize];
+        for (end, was_used) in &mut self.chains {
+            let members = &self.members[std::mem::replace(&mut start, *end as usize)..*end as usize];
+            let pull = |member: &Member| {
+                let (current, product) = (side.current(member.line as usize), products[member.line as usize]);
+                member.weight * (member.anchor + current) - (member.slope + f64::from(product))
+            };
             // All beyond the greatest sum of pulls goes to 0, and that is most.
             let (mut sum, mut most, mut used) = (0.0, 0.0, 0);
-            self.pulls.clear();
-            for member in members {
-                let (current, slope) = side.state(member.line as usize, products);
-                let pull = member.weight * (member.anchor + current) - slope;
-                self.pulls.push(pull);
-                sum += pull + member.discount;
-                (most, used) = if sum > most { (sum, self.pulls.len()) } else { (most, used) };
+            for (count, member) in (1..).zip(members) {
+                sum += pull(member) + member.discount;
+                (most, used) = std::hint::select_unpredictable(sum > most, (sum, count), (most, used));
+            }
+            let moved = std::mem::replace(was_used, used).max(used) as usize;
+            if moved == 0 {
+                continue;
             }
             self.pools.clear();
-            for (index, (&Member { weight, discount, .. }, &pull)) in
-                members[..used].iter().zip(&self.pulls).enumerate()
-            {
-                let mut pool = Pool { pull, weight, discount, value: 0.0, end: index + 1 };
-                loop {
-                    pool.value = match pool.pull < self.thin * pool.weight {
-                        true => {
-                            self.thin * (pool.pull + pool.discount)
-                                / (self.thin * pool.weight + pool.discount)
-                        }
-                        false => pool.pull / pool.weight,
-                    };
-                    let Some(before) = self.pools.pop_if(|before| before.value <= pool.value) else { break };
+            for (end, member) in (1..).zip(&members[..used as usize]) {
+                let mut pool =
+                    Pool { pull: pull(member), weight: member.weight, discount: member.discount, end };
+                while let Some(before) = self.pools.pop_if(|before| before.is_below(&pool, self.thin)) {
                     pool.pull += before.pull;
                     pool.weight += before.weight;
                     pool.discount += before.discount;
                 }
                 self.pools.push(pool);
             }
+            let value = |pool: &Pool| {
+                let (pull, weight) = pool.fraction(self.thin);
+                (pool.end, (pull / weight).clamp(0.0, 1.0))
+            };
             let mut done = 0;
-            for (end, value) in self
-                .pools
-                .iter()
-                .map(|pool| (pool.end, pool.value.clamp(0.0, 1.0)))
-                .chain([(members.len(), 0.0)])
-            {
+            for (end, value) in self.pools.iter().map(value).chain([(moved, 0.0)]) {
                 for member in &members[std::mem::replace(&mut done, end)..end] {
                     side.pin(member.line as usize, value - member.anchor);
                 }

@@ -17,8 +17,8 @@ use crate::effort::Effort;
 use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, HEAVIEST_ROW_WEIGHT, HOPELESS_ARC_FACTOR,
-    IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_SHARD_SIZE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
-    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE,
+    IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE, LP_FEWEST_ITERATIONS,
+    LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, SHARD_SIZES,
 };
 use std::sync::OnceLock;
 
@@ -101,8 +101,12 @@ impl Steps {
         }
     }
 
-    fn row_weight(&self, row: &Row) -> f64 {
-        (row.dual.min(HEAVIEST_ROW_WEIGHT * self.typical_dual) + self.typical_dual) / 2.0
+    /// The row that pays the root's toll must make up for whatever the many other cuts at the root do.
+    fn row_weight(&self, digraph: &Digraph, row: &Row) -> f64 {
+        let pays_toll = digraph.root_toll > 0 && 2.0 * row.dual > digraph.root_toll as f64;
+        let most =
+            HEAVIEST_ROW_WEIGHT * if pays_toll { 2.0 * (digraph.sinks.len() as f64).sqrt() } else { 1.0 };
+        (row.dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
     }
 
     /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
@@ -110,7 +114,7 @@ impl Steps {
         // Most of a long cut is in the one before.
         let size = |row: &Row| 4 + row.arcs().len().min(10 + row.arcs().len() / 8);
         let total: usize = rows.iter().map(size).sum();
-        let count = (threads - threads / 4).min(total / LEAST_SHARD_SIZE);
+        let count = (threads - threads / 4).min(total / SHARD_SIZES[0]).max(total / SHARD_SIZES[1]);
         if count <= 1 {
             return vec![(0..rows.len() as u32).collect()];
         }
@@ -128,10 +132,10 @@ impl Steps {
     }
 
     /// For the arcs that are in any of these rows.
-    fn columns<'a>(&self, rows: impl Iterator<Item = &'a Row>, arc_count: usize) -> Vec<(Arc, Column)> {
-        let (mut slots, mut columns) = (vec![0u32; arc_count], Vec::new());
+    fn columns<'a>(&self, digraph: &Digraph, rows: impl Iterator<Item = &'a Row>) -> Vec<(Arc, Column)> {
+        let (mut slots, mut columns) = (vec![0u32; digraph.alive.len()], Vec::new());
         for row in rows {
-            let weight = self.row_weight(row);
+            let weight = self.row_weight(digraph, row);
             for (arcs, dual) in [(row.plus(), row.dual), (row.minus(), -row.dual)] {
                 for &arc in arcs {
                     let slot = &mut slots[arc as usize];
@@ -160,7 +164,7 @@ impl Steps {
         let Digraph { costs, sizes, alive, .. } = digraph;
         let regions = self.regions(digraph, rows, effort.threads());
         let sum_up = |region: &Vec<u32>, _: &mut Effort| {
-            self.columns(region.iter().map(|&row| &rows[row as usize]), values.len())
+            self.columns(digraph, region.iter().map(|&row| &rows[row as usize]))
         };
         let (mut columns, mut owners) = (vec![Column::default(); values.len()], vec![0; values.len()]);
         for (index, parts) in (0..).zip(effort.share(&regions, sum_up)) {
@@ -175,8 +179,10 @@ impl Steps {
             chains.map(|chains| Variables::new(chains, |arc| columns[arc].load > 0.0, &mut costs));
         let (variables, cost) = (variables.unwrap_or_default(), |arc: usize| costs[arc]);
         let size = |arc: usize| cost(arc) - (digraph.costs[arc / 2] - sizes[arc / 2]) as f64;
+        // The dual that pays a toll is so large that its least change is many times the arc's size.
         let hopeless = |arc: usize| {
             values[arc] < 1e-6
+                && sizes[arc / 2] == digraph.costs[arc / 2]
                 && cost(arc) - columns[arc].paid > HOPELESS_ARC_FACTOR * size(arc)
                 && variables.beside(arc as Arc).is_empty()
         };
@@ -196,6 +202,7 @@ impl Steps {
                 line: lines[arc],
                 anchor: values[arc],
                 weight: 1.0 / step(arc),
+                slope: cost(arc) - columns[arc].paid,
                 discount: ARC_DISCOUNT * size(arc),
             };
             for (line, arc) in shard.arcs.iter().map(|&arc| arc as usize).enumerate() {
@@ -214,7 +221,7 @@ impl Steps {
                 };
                 let [plus, minus] = [row.plus(), row.minus()].map(|arcs| arcs.iter().fold((0.0, 0.0), add));
                 let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
-                let step = self.dual_share * self.row_weight(row) / load.max(IDLE_ARC_WEIGHT);
+                let step = self.dual_share * self.row_weight(digraph, row) / load.max(IDLE_ARC_WEIGHT);
                 shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least()), step, row.dual);
             }
             shard

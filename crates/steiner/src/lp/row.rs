@@ -4,6 +4,7 @@
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use crate::graph::Vertex;
+use crate::tuning::PLAIN_JUNCTION_MOST_WAYS;
 use search::{Cost, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,14 +142,33 @@ pub(super) fn reduced_costs(costs: &[Cost], rows: &[Row]) -> Vec<f64> {
 }
 
 /// The rows about single vertices in use that `values` violates by more than `margin`, which may be negative.
-///
-/// None limits the arcs into a leaf: its free ones all stay at 1, which spares the LP the choice among them.
 pub(super) fn violated_at_vertices(
     digraph: &Digraph,
     chains: Option<&Chains>,
     values: &[f64],
     feeds: bool,
     margin: f64,
+) -> Vec<Row> {
+    at_vertices(digraph, chains, values, feeds, margin, |_, used| used > margin.abs())
+}
+
+/// All the feeds and balances of the vertices with few ways. An LP that is given each only once it is violated
+/// escapes by the next street, round after round.
+pub(super) fn at_plain_junctions(digraph: &Digraph, chains: Option<&Chains>, feeds: bool) -> Vec<Row> {
+    let is_plain = |vertex, _| digraph.incoming(vertex).count() <= PLAIN_JUNCTION_MOST_WAYS;
+    at_vertices(digraph, chains, &vec![0.0; digraph.alive.len()], feeds, -0.5, is_plain)
+}
+
+/// `is_wanted` is told a vertex, and how much enters and leaves it.
+///
+/// No row limits the arcs into a leaf: its free ones all stay at 1, which spares the LP the choice among them.
+fn at_vertices(
+    digraph: &Digraph,
+    chains: Option<&Chains>,
+    values: &[f64],
+    feeds: bool,
+    margin: f64,
+    is_wanted: impl Fn(Vertex, f64) -> bool,
 ) -> Vec<Row> {
     let mut rows = vec![];
     let is_junction =
@@ -160,7 +180,7 @@ pub(super) fn violated_at_vertices(
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
         let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
-        if inflow + outflow <= margin.abs() {
+        if !is_wanted(vertex, inflow + outflow) {
             continue;
         }
         if inflow > 1.0 + margin && !digraph.allows_overlaps {

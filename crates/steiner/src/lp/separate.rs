@@ -6,7 +6,6 @@
 
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
-use super::tour::NEARLY_WHOLE;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::tuning::{MOST_CUTS_PER_SINK, SINK_STRETCHES_PER_THREAD};
@@ -68,14 +67,6 @@ pub fn violated_cuts(
             for index in start..sinks.len().min(start + stretch) {
                 let served = &sinks[std::mem::replace(&mut passed, index)..index];
                 flow.set_sources(served, true);
-                // A site passes next to nothing on, but the vertex that serves it nearly alone does.
-                let ways = served
-                    .iter()
-                    .filter(|_| digraph.with_prizes.is_some())
-                    .flat_map(|&sink| digraph.incoming(sink));
-                for (tail, _) in ways.filter(|&(_, arc)| capacities[arc as usize] >= units(NEARLY_WHOLE)) {
-                    flow.set_sources(&[tail], true);
-                }
                 let (sink, mut own) = (sinks[index], vec![]);
                 flow.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut own);
                 rows.append(&mut own);

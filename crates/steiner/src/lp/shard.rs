@@ -109,7 +109,7 @@ impl Shard {
         let entries = self.by_arc.size() + self.by_row.size();
         ((entries + 3 * (self.arcs.len() + self.rows.len())) / 2
             + 2 * self.links.len()
-            + 4 * self.falling.len()) as u64
+            + 5 * self.falling.len()) as u64
     }
 
     pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {

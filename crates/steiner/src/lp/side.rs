@@ -50,11 +50,9 @@ impl Side {
             (single(damping * (value + push) - value), single(damping));
     }
 
-    /// A line's place, and its slope there.
     #[inline(always)]
-    pub fn state(&self, line: usize, products: &[f32]) -> (f64, f64) {
-        let slope = f64::from(self.slope.as_flattened()[line]) + f64::from(products[line]);
-        (self.current.as_flattened()[line].into(), slope)
+    pub fn current(&self, line: usize) -> f64 {
+        self.current.as_flattened()[line].into()
     }
 
     /// An arc's next step is to end at this change.

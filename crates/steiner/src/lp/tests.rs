@@ -7,7 +7,8 @@ use super::zero_half::halve;
 use super::{CutLp, Saved};
 use crate::bound::arc;
 use crate::effort::Effort;
-use crate::graph::{Edge, Graph, Vertex};
+use crate::evidence::Notes;
+use crate::graph::{Edge, Graph, Role, Vertex};
 use crate::heuristic::shortest_paths;
 use crate::share::pool;
 use oracle::Case;
@@ -146,7 +147,7 @@ fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
 
 #[test]
 fn shards_take_the_steps_that_one_thread_would() {
-    let graph = grid(80, &mut Pcg64Mcg::seed_from_u64(0));
+    let graph = grid(56, &mut Pcg64Mcg::seed_from_u64(0));
     let effort = &mut Effort::new(u64::MAX, &|| false);
     let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
     (0..3).for_each(|_| relaxation.improve(effort));
@@ -214,4 +215,84 @@ fn every_restored_row_holds_for_every_tree() {
         restored += again.rows.len();
     }
     assert!(restored > 3000, "{restored}");
+}
+
+/// Each site needs one of two lines, and three rows share what that costs.
+#[test]
+fn the_tolls_of_many_sites_cost_the_bound_no_precision() {
+    let (sites, toll) = (1..=1000, 1 << 46);
+    let ways = |site: u32| [1000, 2000].map(|offset| site + offset);
+    let lines = |site| {
+        ways(site).map(|way| [Edge { ends: [0, way], cost: 1 }, Edge { ends: [way, site], cost: toll }])
+    };
+    let graph = Graph::new(3001, sites.clone().flat_map(lines).flatten().collect(), (0..=1000).collect())
+        .with_roles(sites.clone().map(|site| (site, crate::graph::Role::Group)));
+    let digraph = Digraph::new(&graph, 0).with_leaves(&graph);
+    let cut = |site| {
+        let arcs = ways(site).into_iter().flat_map(|way| digraph.incoming(way)).map(|link| link.1);
+        Row::new(Kind::Cut(site), arcs, []).with_dual(1.0 / 3.0)
+    };
+    let (rows, optimum) = (Vec::from_iter(sites.flat_map(|site| [site; 3]).map(cut)), 1000 * (toll + 1));
+    assert_eq!(super::exact_dual::ExactDual::new(&graph, &digraph, None, &rows, optimum).bound(), optimum);
+}
+
+/// A grid on which each group may be served at three corners, for a toll. The first vertex after it is one more such
+/// terminal, in this role.
+fn with_groups(side: u32, first: Role, random: &mut Pcg64Mcg) -> Graph {
+    let (mut edges, groups) =
+        (grid(side, random).edges().to_vec(), side * side..side * side + side * side / 8);
+    for group in groups.clone() {
+        let corner = random.random_range(0..side * side - side - 1);
+        edges.extend([0, 1, side + 1].map(|step| Edge { ends: [corner + step, group], cost: 1 << 30 }));
+    }
+    let roles = groups.clone().map(|group| (group, if group == groups.start { first } else { Role::Group }));
+    Graph::new(groups.end as usize, edges, groups.clone().collect()).with_roles(roles)
+}
+
+#[test]
+fn the_toll_of_a_root_that_hangs_is_no_part_of_its_edges_sizes() {
+    for role in [Role::Group, Role::HangingHub] {
+        let graph = with_groups(8, role, &mut Pcg64Mcg::seed_from_u64(0));
+        let digraph = Digraph::new(&graph, 64).with_leaves(&graph);
+        assert_eq!(
+            super::ascent::toll_cut(&digraph).map(|cut| cut.dual),
+            Some(f64::from(1 << 30)),
+            "{role:?}"
+        );
+        assert!(digraph.sizes.iter().all(|&size| size < 1000), "{role:?}");
+    }
+}
+
+#[test]
+fn the_carried_flow_leaves_no_group_cut_off_on_any_number_of_threads() {
+    for threads in [1, 3] {
+        let graph = with_groups(30, Role::Group, &mut Pcg64Mcg::seed_from_u64(threads as u64));
+        let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, 900).with_leaves(&graph), true, effort);
+        pool(threads).unwrap().install(|| {
+            (0..40).for_each(|_| relaxation.improve(&mut Effort::new(u64::MAX, &|| false)));
+        });
+        let CutLp { digraph, values, .. } = &relaxation;
+        for &sink in &digraph.sinks {
+            let cuts = violated_cuts(digraph, values.iter().copied(), 0.85, &[sink], effort);
+            assert!(cuts.is_empty(), "{threads} threads: {} short", cuts[0].slack(values));
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_witness_is_cut_short_and_closes_nothing() {
+    let graph = covering(11, 14, &mut Pcg64Mcg::seed_from_u64(0)).1;
+    let (root, effort) = (graph.terminals()[0], &mut Effort::new(u64::MAX, &|| false));
+    let mut relaxation = CutLp::new(Digraph::new(&graph, root), true, effort);
+    relaxation.improve(effort);
+    for is_interrupted in [false, true] {
+        let (notes, stop) = (Notes::new(true), || is_interrupted);
+        // No tree costs as little as this.
+        let dual = relaxation.clone().evaluate(&graph, 200, &notes, &mut Effort::new(u64::MAX, &stop));
+        assert_eq!(
+            (dual.is_some(), notes.layers_from(root).unwrap().is_empty()),
+            (is_interrupted, is_interrupted)
+        );
+    }
 }

@@ -4,20 +4,17 @@
 //! *spare* group is only tested. Neighbours are mostly missed together, and serving the farthest mostly serves the
 //! rest, so only the farthest few get cuts.
 
-use super::carry::Flow;
+use super::carry::{Flow, NEARLY_WHOLE};
 use super::chains::{Chain, Chains, Inlet};
 use super::digraph::Digraph;
 use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN, TOUR_MOST_STRETCHES};
+use crate::tuning::{SINK_STRETCHES_PER_THREAD, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN};
 use rand::Rng;
 use std::cmp::Reverse;
-
-/// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
-/// It can hide only cuts that are violated by less than the rest.
-pub(super) const NEARLY_WHOLE: f64 = 0.9;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 pub(super) struct Tour<'a> {
     pub digraph: &'a Digraph,
@@ -28,40 +25,55 @@ pub(super) struct Tour<'a> {
     pub creep: f64,
     /// A spare group is missed if less than this can reach it.
     pub enough_for_spare: f64,
-    /// Below 1, only this share of the spare groups is tested. Above, each test looks so much further.
-    pub thoroughness: f64,
 }
 
 struct Stop {
     sink: Vertex,
     is_spare: bool,
     rank: u32,
-    /// The junction that serving it is likely to make a source.
+    /// The junction that stands in for it, once another thread has served it.
     source: Option<Vertex>,
 }
 
-/// The vertices in the order of a walk round a tree of shortest paths, and their depths in it.
-/// Those that it cannot reach come last.
-pub(super) fn walk(digraph: &Digraph, lengths: &[u64]) -> (Vec<Vertex>, Vec<u64>) {
+/// The vertices in the order of a walk round a tree of shortest paths. Those that it cannot reach come last.
+/// It takes the largest branch first, since a flow's search runs on until it meets served sinks. Among junctions
+/// that leaves to the end the sites that the root serves for their prizes, which is seven times less work.
+pub(super) fn walk(digraph: &Digraph, lengths: &[u64]) -> Vec<Vertex> {
     let depth = digraph.distances(&[digraph.root], Direction::Along, lengths, u64::MAX);
-    let (mut stack, mut seen, mut walk) = (vec![digraph.root], vec![false; depth.len()], vec![]);
+    let (mut tree, mut seen) = (vec![(digraph.root, 0)], vec![false; depth.len()]);
     seen[digraph.root as usize] = true;
-    while let Some(tail) = stack.pop() {
-        walk.push(tail);
+    let mut place = 0;
+    while let Some(&(tail, _)) = tree.get(place) {
         for (head, arc) in digraph.outgoing(tail) {
-            let is_shortest = depth[tail as usize] + lengths[arc as usize] == depth[head as usize];
+            let is_shortest =
+                depth[tail as usize].saturating_add(lengths[arc as usize]) == depth[head as usize];
             if is_shortest && !std::mem::replace(&mut seen[head as usize], true) {
-                if digraph.is_leaf(head) { &mut walk } else { &mut stack }.push(head);
+                tree.push((head, place));
             }
         }
+        place += 1;
     }
+    let (mut sizes, mut ranks) = (vec![1; tree.len()], vec![0; tree.len()]);
+    (1..tree.len()).rev().for_each(|place| sizes[tree[place].1] += sizes[place]);
+    let mut places = Vec::from_iter(1..tree.len());
+    for siblings in places.chunk_by_mut(|&a, &b| tree[a].1 == tree[b].1) {
+        let is_last_sink = |place: usize| digraph.required[tree[place].0 as usize] && sizes[place] == 1;
+        siblings.sort_by_key(|&place| (!is_last_sink(place), Reverse(sizes[place])));
+        let mut rank = ranks[tree[siblings[0]].1] + 1;
+        for &place in &*siblings {
+            (ranks[place], rank) = (rank, rank + sizes[place]);
+        }
+    }
+    let mut walk = vec![digraph.root; tree.len()];
+    tree.iter().zip(ranks).for_each(|(&(vertex, _), rank)| walk[rank] = vertex);
     walk.extend(digraph.vertices().filter(|&vertex| !seen[vertex as usize]));
-    (walk, depth)
+    walk
 }
 
-/// Of an arc in a walk, which is to follow the values, and to differ from round to round.
+/// Of an arc in a walk, which is to follow the values, and to differ from round to round. A short cut over an
+/// idle arc would lead to sinks whose flow has yet to come the long way round.
 pub(super) fn length(value: f64, random: &mut impl Rng) -> u64 {
-    (random.random_range(500.0..1500.0) / (value + 0.02)) as u64
+    (random.random_range(50.0..150.0) / (value + 0.005).powi(2)) as u64
 }
 
 impl Tour<'_> {
@@ -70,25 +82,28 @@ impl Tour<'_> {
         let (stops, empty) =
             effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep));
         effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
-        // Ten sinks in thousands take half the work, and lie close together. Shorter stretches part them, but each
-        // begins with no flow.
-        let count = effort.threads().pow(2).min(TOUR_MOST_STRETCHES);
-        let stretches =
-            (0..count).map(|index| index * stops.len() / count..(index + 1) * stops.len() / count);
-        let reach = (SPARE_JUNCTIONS_PER_INLET * self.thoroughness.max(1.0)) as usize;
-        let found = effort.share(stretches.filter(|stretch| !stretch.is_empty()), |stretch, effort| {
-            let (mut flow, mut rows, mut missed) = (empty.clone(), vec![], vec![]);
-            stops[..stretch.start]
-                .iter()
-                .filter_map(|stop| stop.source)
-                .for_each(|source| flow.make_source(source));
-            for &Stop { sink, is_spare, .. } in &stops[stretch] {
-                match is_spare {
-                    true => missed.extend(flow.test(sink, self.enough_for_spare, reach)),
-                    false => rows.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
-                }
-                if !effort.spend(flow.take_work()) {
-                    break;
+        let (taken, stretch) =
+            (AtomicUsize::new(0), effort.stretch(stops.len()).div_ceil(SINK_STRETCHES_PER_THREAD));
+        let reach = (SPARE_JUNCTIONS_PER_INLET / (1.0 - self.enough_for_spare)) as usize;
+        let found = effort.share(0..effort.threads().min(stops.len()), |_, effort| {
+            let (mut flow, mut rows, mut missed, mut passed) = (empty.clone(), vec![], vec![], 0);
+            while let start = taken.fetch_add(stretch, Relaxed)
+                && start < stops.len()
+            {
+                // Otherwise each stretch would draw its first flow all the way from the root.
+                stops[passed..start]
+                    .iter()
+                    .filter_map(|stop| stop.source)
+                    .for_each(|source| flow.make_source(source));
+                passed = stops.len().min(start + stretch);
+                for &Stop { sink, is_spare, .. } in &stops[start..passed] {
+                    match is_spare {
+                        true => missed.extend(flow.test(sink, self.enough_for_spare, reach)),
+                        false => rows.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
+                    }
+                    if !effort.spend(flow.take_work()) {
+                        return (rows, missed);
+                    }
                 }
             }
             (rows, missed)
@@ -102,8 +117,8 @@ impl Tour<'_> {
         let junctions = &chains.junctions;
         let lasts = || (0..chains.count() as Chain).map(|chain| chains.last(chain) as usize);
         let lengths =
-            lasts().map(|arc| length(values[arc], random) << if digraph.alive[arc] { 0 } else { 16 });
-        let (walk, depths) = walk(junctions, &Vec::from_iter(lengths));
+            lasts().map(|arc| length(values[arc], random) << if digraph.alive[arc] { 0 } else { 8 });
+        let walk = walk(junctions, &Vec::from_iter(lengths));
         let (mut ranks, mut inflows) = (vec![0; walk.len()], vec![1.0; walk.len()]);
         for (rank, &junction) in (0..).zip(&walk).skip(1) {
             ranks[junction as usize] = rank;
@@ -121,18 +136,18 @@ impl Tour<'_> {
             let inlets = chains.inlets(digraph, sink);
             let is_spare =
                 !has_rows[sink as usize] && inlets.len() > 1 && digraph.is_leaf(sink) && chains.are_long();
-            let passes =
-                |inlet: &&Inlet, least: f64| value(inlet).min(inflows[inlet.junction as usize]) >= least;
+            let share = |inlet: &Inlet| value(inlet).min(inflows[inlet.junction as usize]);
             // Sites that the root serves for their prizes are no neighbours for that.
-            let depth = |inlet: &&Inlet| {
-                let last = (1000.0 / (value(inlet) + 0.02)) as u64;
-                (inlet.junction == junctions.root, depths[inlet.junction as usize].saturating_add(last))
-            };
-            let rank =
-                inlets.iter().min_by_key(depth).map_or(u32::MAX, |inlet| ranks[inlet.junction as usize]);
-            let whole = inlets.iter().find(|inlet| passes(inlet, NEARLY_WHOLE)).map(|inlet| inlet.junction);
-            let source = chains.junction(sink).or(whole);
-            let is_served = is_spare && inlets.iter().any(|inlet| passes(&inlet, self.enough_for_spare));
+            let merit = |inlet: &Inlet| if inlet.junction == junctions.root { -1.0 } else { share(inlet) };
+            let best = inlets.iter().max_by(|a, b| merit(a).total_cmp(&merit(b)));
+            let rank = best.map_or(u32::MAX, |best| ranks[best.junction as usize]);
+            // A source hides the cuts that hold it. Where groups overlap, or may be left out, those are other sinks' own.
+            let is_forgone =
+                |inlet: &Inlet| inlet.junction == junctions.root && value(inlet) > 1.0 - NEARLY_WHOLE;
+            let is_apart = !chains.are_long() && !inlets.iter().any(is_forgone);
+            let source =
+                best.filter(|best| is_apart || share(best) >= NEARLY_WHOLE).map(|best| best.junction);
+            let is_served = is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare);
             (!is_served).then_some(Stop { sink, is_spare, rank, source })
         };
         let mut stops: Vec<_> = digraph.sinks.iter().filter_map(stop).collect();
@@ -144,7 +159,6 @@ impl Tour<'_> {
         let far_off = Vec::from_iter(
             stops.extract_if(.., is_far_off).map(|stop| (stop.sink, Stop { is_spare: false, ..stop })),
         );
-        stops.retain(|stop| !stop.is_spare || random.random_bool(self.thoroughness.min(1.0)));
         stops.extend(self.farthest(far_off));
         stops.sort_by_key(|stop| stop.rank);
         stops

@@ -12,6 +12,7 @@ use proof::format::{Dual, Ends, Layer};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// If it is interrupted it leaves out sinks, and so shows less.
 pub(super) fn witness(
     graph: &Graph,
     digraph: &Digraph,
@@ -31,9 +32,9 @@ pub(super) fn witness(
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);
     let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
-    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, _| {
+    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
         let mut descent = Descent::new(digraph);
-        sinks.iter().map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
+        sinks.iter().take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
     });
     dual.layers = layers.into_iter().flatten().collect();
     dual.feeds.extend(

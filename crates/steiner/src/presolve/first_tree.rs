@@ -6,7 +6,7 @@ use crate::Technique;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::schedule::Conditions;
-use crate::tuning::{FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_LEAST_GAIN, FIRST_TREE_MOST_ROUNDS};
+use crate::tuning::{FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_MOST_ROUNDS};
 
 /// Offers each tree as it comes, and returns the vertices of the best, which may be the one that is `held` already.
 pub(super) fn find(
@@ -22,7 +22,7 @@ pub(super) fn find(
         let before = tree.cost;
         tree = heuristic::one_round(graph, tree, &stop);
         progress.offer(&tree);
-        if (before - tree.cost) as f64 <= FIRST_TREE_LEAST_GAIN * before as f64 {
+        if tree.cost == before {
             break;
         }
     }

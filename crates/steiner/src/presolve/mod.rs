@@ -6,6 +6,7 @@ mod challenger;
 mod first_tree;
 mod progress;
 mod subproblem;
+mod tiled;
 mod workers;
 
 pub(crate) use challenger::Challenger;
@@ -19,31 +20,58 @@ use crate::reduce::Piece;
 use crate::schedule::Conditions;
 use crate::schedule::Scheduled;
 use crate::schedule::Sharing;
+use crate::tiles::{Shelf, Task, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LEAST_DRAFT_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
 };
 use crate::{Settings, Technique, bitmap};
 use progress::Progress;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Context, Failure, Presolved, Seat, Slice, Solution};
+use search::{Context, Failure, Presolved, Racer, Slice, Solution};
+use std::ops::ControlFlow;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use subproblem::Subproblem;
+use tiled::Tiled;
 use workers::{Trees, Workers};
 
 /// What presolve needs of an instance.
+#[derive(Clone)]
 pub(crate) struct Source {
     pub graph: Arc<Graph>,
+    /// What shows the checker those of the graph's leaves that the file does not state.
+    pub leaves: Arc<[proof::format::Leaf]>,
     pub settings: Settings,
     pub start: Option<Solution>,
     pub slice: Option<u64>,
     pub file: Option<Arc<Reading>>,
+    pub shelf: Arc<Shelf>,
 }
 
 impl Source {
     pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
         self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
+    }
+
+    /// `None` if the terminals cannot be joined.
+    fn begin(
+        &self,
+        history: Arc<History>,
+        held: Option<Arc<Solution>>,
+        seed: u64,
+    ) -> Result<Option<Subproblem>, Failure> {
+        let derivation = self.derivation()?;
+        if !self.graph.is_feasible() {
+            return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
+        }
+        let mut trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();
+        trail.mark_leaves(&self.leaves);
+        let mut network = Network::new(&self.graph, history, trail);
+        if let Some(held) = held.and_then(|best| bitmap::tree_of(&self.graph, &best.bytes)) {
+            network.remember_first_tree(&held.vertices(&self.graph));
+        }
+        Ok(Some(Subproblem::whole(Scheduled::new(Piece::new(network, seed)), derivation)))
     }
 }
 
@@ -55,7 +83,9 @@ pub(crate) struct Presolver {
     /// What the draft that the subproblems come from had settled.
     fixed: Vec<EdgeId>,
     evidence: Option<Evidence>,
-    /// `None` before it has begun.
+    /// While a map is divided by place, which comes before all else.
+    tiled: Option<Tiled>,
+    /// `None` before it has begun, and while it is tiled.
     subproblems: Option<Vec<Subproblem>>,
     /// Finished subproblems of earlier drafts. A rival draft may have their parts again.
     finished: Vec<Subproblem>,
@@ -77,6 +107,7 @@ impl Presolver {
             trees: Trees::new(),
             fixed: Vec::new(),
             evidence: None,
+            tiled: None,
             subproblems: None,
             finished: Vec::new(),
             last_draft: (usize::MAX, DRAFT_BYTES_PER_EDGE * edges as u64),
@@ -89,25 +120,19 @@ impl Presolver {
         &self.source.graph
     }
 
-    /// `None` if the terminals cannot be joined.
+    fn tile(&self, tiling: Tiling) -> Option<Tiled> {
+        Tiled::start(tiling, self.source.clone(), self.history.clone(), self.seed)
+    }
+
     fn begin(&self, context: &dyn Context) -> Result<Option<Subproblem>, Failure> {
-        let derivation = self.source.derivation()?;
-        if !self.graph().is_feasible() {
-            return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
-        }
-        let trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();
-        let mut network = Network::new(self.graph(), self.history.clone(), trail);
-        if let Some(held) = context.best().and_then(|best| bitmap::tree_of(self.graph(), &best.bytes)) {
-            network.remember_first_tree(&held.vertices(self.graph()));
-        }
-        Ok(Some(Subproblem::whole(Scheduled::new(Piece::new(network, self.seed)), derivation)))
+        self.source.begin(self.history.clone(), context.best(), self.seed)
     }
 
     /// Returns whether it was interrupted.
     fn work(
         &mut self,
         subproblems: &mut [Subproblem],
-        (seat, threads): (Seat, usize),
+        (racer, threads): (Racer, usize),
         sharing: Sharing,
         context: &mut dyn Context,
     ) -> Result<bool, Failure> {
@@ -125,7 +150,7 @@ impl Presolver {
             }
         }
         let (due, before, slice) =
-            (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(LEAST_DRAFT_WORK));
+            (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(SLICE_WORK));
         let until_saving = self.saving_work(threads).saturating_sub(self.unsaved);
         let workers = Workers {
             graph: self.graph(),
@@ -134,7 +159,7 @@ impl Presolver {
             trees: &self.trees,
             is_enough: &|work, edges| match sharing {
                 Sharing::UnderWay { .. } => work >= slice,
-                _ => seat == Seat::FIRST && (due(before + work, edges) || work >= until_saving),
+                _ => racer == Racer::FIRST && (due(before + work, edges) || work >= until_saving),
             },
             has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
         };
@@ -149,7 +174,7 @@ impl Presolver {
         Ok(is_interrupted)
     }
 
-    /// A local step is checked as it changes the network, so a subproblem that has taken a false one starts again.
+    /// A step that keeps the checker's books cannot be left out, so a subproblem that has taken a false one starts again.
     fn redo_if_rejected(&self, subproblem: &mut Subproblem, context: &dyn Context) -> Result<(), Failure> {
         let Some((failure, technique)) = subproblem.derivation.as_ref().and_then(|own| own.rejection())
         else {
@@ -174,7 +199,7 @@ impl Presolver {
     }
 
     fn least_work(&self) -> u64 {
-        self.source.slice.unwrap_or(LEAST_DRAFT_WORK.max(DRAFT_WORK_PER_BYTE * self.last_draft.1))
+        self.source.slice.unwrap_or(SLICE_WORK.max(DRAFT_WORK_PER_BYTE * self.last_draft.1))
     }
 
     fn saving_work(&self, threads: usize) -> u64 {
@@ -194,10 +219,10 @@ impl Presolver {
         move |work, edges| work >= least_work && edges < last - last / DRAFT_SHRINKING
     }
 
-    /// The other seats would all repeat the first one's small gains, so they speak only of a subproblem that is finished.
-    fn has_news(&self, subproblems: &[Subproblem], seat: Seat) -> bool {
+    /// The other racers would all repeat the first one's small gains, so they speak only of a subproblem that is finished.
+    fn has_news(&self, subproblems: &[Subproblem], racer: Racer) -> bool {
         let edges = subproblems.iter().map(Subproblem::open_edges).sum();
-        if seat == Seat::FIRST && self.draft_due()(self.undrafted, edges) {
+        if racer == Racer::FIRST && self.draft_due()(self.undrafted, edges) {
             return true;
         }
         finished_work(subproblems).min(self.undrafted) >= self.least_work() && edges < self.last_draft.0
@@ -214,7 +239,7 @@ impl Presolver {
     fn slice(
         &mut self,
         subproblems: &mut [Subproblem],
-        seat: Seat,
+        racer: Racer,
         threads: usize,
         context: &mut dyn Context,
     ) -> Result<Slice, Failure> {
@@ -229,8 +254,8 @@ impl Presolver {
                     self.blueprint(subproblems)?.with_few_parts().encode()?,
                 )));
             } else if !is_finished
-                && (self.has_news(subproblems, seat)
-                    || seat == Seat::FIRST && self.saves_root(subproblems, threads))
+                && (self.has_news(subproblems, racer)
+                    || racer == Racer::FIRST && self.saves_root(subproblems, threads))
             {
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
@@ -241,7 +266,7 @@ impl Presolver {
                 return Ok(Slice::Paused);
             }
             (has_worked, is_interrupted) =
-                (true, self.work(subproblems, (seat, threads), Sharing::Offered, context)?);
+                (true, self.work(subproblems, (racer, threads), Sharing::Offered, context)?);
         }
     }
 }
@@ -260,7 +285,7 @@ impl Presolver {
             .flat_map(|subproblem| &mut subproblem.pieces)
             .for_each(|scheduled| scheduled.is_handed_over = false);
         let is_interrupted =
-            self.work(&mut subproblems, (Seat::FIRST, 1), Sharing::UnderWay { horizon }, context);
+            self.work(&mut subproblems, (Racer::FIRST, 1), Sharing::UnderWay { horizon }, context);
         self.subproblems = Some(subproblems);
         is_interrupted
     }
@@ -316,8 +341,24 @@ fn reuses(parts: &[PartBlueprint], subproblems: &mut [Subproblem]) -> Vec<Reuse>
 }
 
 impl search::Presolver for Presolver {
-    fn run(&mut self, seat: Seat, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, racer: Racer, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         self.source.start.take().into_iter().for_each(|start| context.offer(start));
+        if self.subproblems.is_none() && self.tiled.is_none() && racer == Racer::FIRST {
+            let homes = tiled::homes(&self.source, threads + context.helpers());
+            self.tiled = homes.and_then(|homes| self.tile(Tiling::new(self.source.shelf.clone(), homes)));
+        }
+        if let Some(mut tiled) = self.tiled.take() {
+            match tiled.run(threads, context)? {
+                ControlFlow::Continue(slice) => {
+                    self.tiled = Some(tiled);
+                    return Ok(slice);
+                }
+                ControlFlow::Break(turn) => {
+                    self.subproblems =
+                        tiled.end(turn, &mut self.trees, threads, context)?.map(|whole| vec![whole])
+                }
+            }
+        }
         let mut subproblems = match self.subproblems.take() {
             Some(subproblems) => subproblems,
             None => match self.begin(context)? {
@@ -325,12 +366,26 @@ impl search::Presolver for Presolver {
                 None => return Ok(Slice::Done(Presolved::Infeasible)),
             },
         };
-        let slice = self.slice(&mut subproblems, seat, threads, context);
+        let slice = self.slice(&mut subproblems, racer, threads, context);
         self.subproblems = Some(subproblems);
         slice
     }
 
+    fn merge(&mut self, tile: u32, result: &[u8]) -> Result<(), Failure> {
+        self.tiled.as_mut().map_or(Ok(()), |tiled| tiled.tiling.merge(tile, result))
+    }
+
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        self.tiled = None;
+        if let Some(task) = Task::decode(draft).transpose()? {
+            // Whoever has a draft's parts is past all rounds.
+            if self.subproblems().iter().all(|subproblem| subproblem.part.is_none()) && self.fixed.is_empty()
+            {
+                (self.subproblems, self.tiled) =
+                    (None, self.tile(Tiling::resume(self.source.shelf.clone(), task)));
+            }
+            return Ok(());
+        }
         let Blueprint { fixed, parts, evidence, .. } =
             Blueprint::decode(self.graph(), draft, self.settings())?;
         let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
@@ -382,7 +437,7 @@ impl search::Presolver for Presolver {
 /// How many edges of a cold start are no worse than the open pieces that are not reused. A long race counts for much.
 fn worth_of_the_rest(subproblems: &[Subproblem], reuses: &[Reuse]) -> usize {
     let worth = |scheduled: &Scheduled| {
-        let is_warm = scheduled.race_work() > Some(LEAST_DRAFT_WORK);
+        let is_warm = scheduled.race_work() > Some(SLICE_WORK);
         scheduled.open_edges() / if is_warm { 2 } else { 1 }
     };
     let of_subproblem = |subproblem: &Subproblem| subproblem.pieces.iter().map(worth).sum::<usize>();

@@ -7,7 +7,7 @@ use crate::reduce::BestTree;
 use crate::reduce::History;
 use crate::schedule::Scheduled;
 use crate::share::lock;
-use crate::tuning::WORK_BETWEEN_WHOLE_SOLUTIONS;
+use crate::tuning::{UNPAID_RATIO, WORK_PER_VISIT};
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -89,7 +89,7 @@ impl<'a> Progress<'a> {
     fn add_up(&self, mut tally: MutexGuard<Tally>, work: u64) {
         tally.work += work;
         if tally.all_finished()
-            || tally.work >= self.graph.edges().len() as u64 * WORK_BETWEEN_WHOLE_SOLUTIONS
+            || tally.work >= self.graph.edges().len() as u64 * WORK_PER_VISIT * UNPAID_RATIO
         {
             tally.work = 0;
             let (bound, trees) = (tally.bound, tally.better_trees());

@@ -34,7 +34,12 @@ impl Subproblem {
         network.rename_edges(|edge| history.join_all(&part.origins[edge as usize]));
         network.remember_tree(&graph, &Tree::new(&graph, part.first_tree.clone()));
         let scheduled = Scheduled::resume(Piece::new(network, seed), &part);
-        Self::warm(part, scheduled, assurance)
+        let has_roles = part.roles.is_some();
+        let mut subproblem = Self::warm(part, scheduled, assurance);
+        if !has_roles {
+            subproblem.pieces[0].piece.network.recognise();
+        }
+        subproblem
     }
 
     /// The piece's network must be the part's graph.

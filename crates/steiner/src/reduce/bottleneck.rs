@@ -8,7 +8,7 @@ use super::terminal_distances::TerminalDistances;
 use super::{Run, clusters};
 use crate::Technique;
 use crate::graph::EdgeId;
-use crate::tuning::BOTTLENECK_EDGES_PER_TASK;
+use crate::tuning::ITEMS_PER_TASK;
 use proof::format::{Cases, Ground, Step, Walk};
 use rayon::prelude::*;
 
@@ -24,7 +24,7 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             !backbone[edge as usize] && distances.bottleneck(a, b, cost, cost + 1) <= cost
         })
     };
-    let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(BOTTLENECK_EDGES_PER_TASK);
+    let edges = (0..network.edge_limit() as EdgeId).into_par_iter().with_min_len(ITEMS_PER_TASK);
     let needless: Vec<_> = edges.filter(|edge| !run.stopped() && is_needless(edge)).collect();
     if !needless.is_empty() && !run.stopped() {
         network.trail.take(|| Step::Survey);

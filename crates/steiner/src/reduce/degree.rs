@@ -3,12 +3,12 @@
 use super::Run;
 use super::network::Network;
 use crate::graph::Vertex;
-use crate::tuning::{HUB_DEGREE, HUB_LOOKS_PER_EDGE};
+use crate::tuning::HUB_DEGREE;
 use proof::format::Cases;
 
 /// Visits every vertex that has changed, until none has.
 pub(super) fn reduce(network: &mut Network, run: Run) {
-    let mut allowance = HUB_LOOKS_PER_EDGE * network.edge_count();
+    let mut allowance = HUB_DEGREE * network.edge_count();
     while !run.stopped()
         && let Some(vertex) = network.next_touched()
     {

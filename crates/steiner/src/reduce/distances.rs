@@ -10,7 +10,7 @@ use super::terminal_distances::{FAR, TerminalDistances};
 use crate::Technique;
 use crate::graph::Vertex;
 use crate::share::{share_out, workers_for};
-use crate::tuning::{NEIGHBOURHOOD_EDGES_PER_ENTRY, NEIGHBOURHOODS_PER_TASK};
+use crate::tuning::{ITEMS_PER_TASK, NEIGHBOURHOOD_EDGES_PER_ENTRY};
 use proof::format::{Ground, Walk};
 use rayon::prelude::*;
 use search::Cost;
@@ -146,11 +146,11 @@ fn rows(
     let mut origins = bytemuck::zeroed_vec(near.len());
     let search = |_| Search { network, profits, labels: Vec::new(), queue: BinaryHeap::new() };
     let mut searches: Vec<_> = (0..workers_for(network.vertex_limit())).map(search).collect();
-    let size = width * NEIGHBOURHOODS_PER_TASK;
+    let size = width * ITEMS_PER_TASK;
     let blocks = near.chunks_mut(size).zip(distances.chunks_mut(size)).zip(origins.chunks_mut(size));
     share_out(
         &mut searches,
-        (0..).step_by(NEIGHBOURHOODS_PER_TASK).zip(blocks),
+        (0..).step_by(ITEMS_PER_TASK).zip(blocks),
         |search, (first, ((near, distances), origins))| {
             let mut work = 0;
             let rows = near.chunks_mut(width).zip(distances.chunks_mut(width)).zip(origins.chunks_mut(width));

@@ -6,20 +6,14 @@
 use super::Run;
 use super::network::Network;
 use crate::graph::{Neighbour, TOO_DEAR, Vertex};
-use crate::leaves::Leaves;
-use crate::tuning::DOMINANCE_WORK_PER_EDGE;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
-    let edges = network.edge_count();
-    let leaves = Leaves::find(&network.snapshot(), &|| run.stopped());
-    // No test below runs once it is stopped, so none relies on a leaf that the checker has not seen.
-    network.trail.mark_leaves(leaves.witnesses(), &|| run.stopped());
     let (mut order, inner): (Vec<_>, Vec<_>) =
-        network.terminals().partition(|&terminal| leaves.has(terminal));
+        network.terminals().partition(|&terminal| network.is_leaf(terminal));
     order.sort_by_key(|&leaf| network.links(leaf).len());
     let costs = vec![Cost::MAX; network.vertex_limit()];
-    let mut tests = Tests { network, leaves: &leaves, costs, work: leaves.work };
+    let mut tests = Tests { network, costs, work: 0 };
     // The last test deletes the very edges that show the first one's dominance.
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| tests.merge_others_into(leaf));
@@ -38,12 +32,11 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             }
         });
     }
-    run.count(tests.work + DOMINANCE_WORK_PER_EDGE * edges as u64);
+    run.count(tests.work);
 }
 
 struct Tests<'a> {
     network: &'a mut Network,
-    leaves: &'a Leaves,
     /// Of each vertex's edge to the one that is being tested.
     costs: Vec<Cost>,
     work: u64,
@@ -78,7 +71,7 @@ impl Tests<'_> {
         for other in self.rivals(leaf) {
             let (links, own) = (self.network.links(other), self.network.links(leaf));
             // The last terminal would need no edge at all.
-            if !self.leaves.has(other) || links.len() < own.len() || self.network.terminal_count() < 3 {
+            if !self.network.is_leaf(other) || links.len() < own.len() || self.network.terminal_count() < 3 {
                 continue;
             }
             self.work += 20 + 3 * links.len() as u64;
@@ -133,8 +126,9 @@ impl Tests<'_> {
         inner.retain(|link| {
             let ways = self.network.links(link.vertex);
             self.work += 20 + 3 * ways.len() as u64;
-            let is_covered =
-                |way: &Neighbour| self.leaves.has(way.vertex) || self.costs[way.vertex as usize] <= link.cost;
+            let is_covered = |way: &Neighbour| {
+                self.network.is_leaf(way.vertex) || self.costs[way.vertex as usize] <= link.cost
+            };
             !self.network.is_terminal(link.vertex) && ways.iter().all(is_covered)
         });
         if !inner.is_empty() {

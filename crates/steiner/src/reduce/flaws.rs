@@ -15,10 +15,17 @@ fn strikes(technique: Technique, run: Run) -> bool {
     strikes
 }
 
-/// Takes the dearest edge into the tree.
+/// Takes the dearest edge into the tree. The short links spoil the checker's books instead.
 pub(super) fn in_reduction(network: &mut Network, technique: Technique, run: Run) {
     let dearest = network.edges().max_by_key(|(_, wire)| wire.cost).map(|(edge, _)| edge);
-    dearest.into_iter().filter(|_| strikes(technique, run)).for_each(|edge| network.contract_edge(edge));
+    match dearest.filter(|_| strikes(technique, run)) {
+        Some(_) if technique == Technique::ShortLinks => network.trail.renumber(&[0, 0]),
+        Some(edge) => {
+            network.trail.expect_rejections();
+            network.contract_edge(edge);
+        }
+        None => {}
+    }
 }
 
 /// Loses the witnesses.
@@ -32,11 +39,12 @@ pub(crate) fn in_proof(notes: &Notes, technique: Technique, run: Run) {
 mod tests {
     use super::*;
     use crate::{Instance, Settings};
+    use local::{Options, Outcome};
     use oracle::Case;
-    use search::local::{self, Options, Outcome};
+    use std::sync::Arc;
 
     #[test]
-    fn a_rejected_step_of_presolve_is_done_again_without_its_technique() {
+    fn a_rejected_step_of_presolve_costs_only_time() {
         use Technique::*;
         let quicker =
             [AllSubsets, Subsets, Treewidth, ParentBound, CoverBound, StarBound, Distances, RootBounds];
@@ -48,9 +56,9 @@ mod tests {
                 let case = if seed % 4 < 2 { Case::tied(seed) } else { Case::sparse(seed) };
                 let mut settings = Settings::default().without(off.iter().copied()).with_assurance(assurance);
                 settings.flawed = Some(flawed);
-                let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+                let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
                 let options = Options { threads: 1 + seed as usize % 3, seed, time_limit: None };
-                let outcome = local::solve(&instance, &options, |_| true).unwrap();
+                let outcome = local::solve(instance.clone(), &options).unwrap();
                 let Outcome::Optimal { best, .. } = outcome else { panic!("seed {seed} was not proved") };
                 assert_eq!(Some(best.cost), case.optimum(), "seed {seed}, {flawed}");
             }

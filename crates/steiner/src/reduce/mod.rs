@@ -19,8 +19,8 @@ mod profit;
 mod reduction;
 mod root_bounds;
 mod rooting;
+mod serving;
 mod short_links;
-mod sides;
 mod split;
 mod terminal_distances;
 #[cfg(test)]
@@ -32,7 +32,6 @@ pub(crate) use piece::{BestTree, Piece};
 pub(crate) use reduction::{Reduction, first_pass, tidy};
 
 use crate::Settings;
-use crate::nested::NewSolver;
 use crate::tuning::REDUCTION_GRACE;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -40,19 +39,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
     pub settings: Settings,
-    pub solver: NewSolver,
     pub stop: &'a AtomicBool,
     /// The forecast of the method that is waiting for this step to end.
     pub patience: f64,
-    /// If a race is going on, the work that it would lose by a change.
-    pub race_work: Option<u64>,
     /// Of the present step.
     pub work: &'a AtomicU64,
 }
 
 impl<'a> Run<'a> {
-    pub fn new(settings: Settings, stop: &'a AtomicBool, work: &'a AtomicU64, solver: NewSolver) -> Self {
-        Self { settings, solver, stop, patience: f64::INFINITY, race_work: None, work }
+    pub fn new(settings: Settings, stop: &'a AtomicBool, work: &'a AtomicU64) -> Self {
+        Self { settings, stop, patience: f64::INFINITY, work }
     }
 
     pub fn stopped(&self) -> bool {

@@ -10,7 +10,6 @@ use crate::graph::Graph;
 use crate::heuristic::Tree;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use rustc_hash::FxHashSet;
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure};
 use std::sync::Arc;
@@ -27,8 +26,6 @@ pub(crate) struct Piece {
     /// On the fixed cost plus the network's optimum. It steers the solver, and nobody has checked it.
     bound: Cost,
     pub random: Pcg64Mcg,
-    /// The fingerprints of sides that have been solved, and would give nothing more.
-    pub spent_sides: FxHashSet<u64>,
     /// The checker has rejected a step of each of these.
     pub barred: Vec<Technique>,
     /// Only a solution that costs less, fixed edges included, is wanted. If there is none, the piece's bound and
@@ -45,7 +42,6 @@ impl Piece {
             best: None,
             bound: 0,
             random: Pcg64Mcg::seed_from_u64(seed),
-            spent_sides: FxHashSet::default(),
             barred: Vec::new(),
             ceiling: Cost::MAX,
             heard: Cost::MAX,

@@ -4,12 +4,13 @@
 //! Sinnl 2018). Where the ascent is nearly tight, it leaves a twentieth of the graph.
 
 use super::piece::Piece;
+use super::reduction::apply;
 use super::rooting::Unrooted;
-use super::{Run, root_bounds};
+use super::{Run, root_bounds, serving};
 use crate::Technique;
 use crate::bound::dual_ascent::{Dual, follow_dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
-use crate::graph::{EdgeId, Graph};
+use crate::graph::{EdgeId, Graph, Role};
 use crate::heuristic::{self, local_search_work, pass_work};
 use crate::hub::Hub;
 use search::Cost;
@@ -17,16 +18,19 @@ use search::Cost;
 /// `None` if there is no hub.
 pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
     // A plain graph should not pay for a snapshot.
-    let network = &piece.network;
-    let sites = |at| network.links(at).iter().filter(|link| network.is_terminal(link.vertex)).count();
-    network.terminals().find(|&at| Hub::are_enough(sites(at), network.terminal_count()))?;
+    let network = &mut piece.network;
+    let hub = network.terminals().map(|at| network.role(at)).find(|role| role.is_hub())?;
+    // A hanging hub is a toll away from every place.
+    if hub == Role::Hub {
+        apply(network, run, Technique::Serving, serving::reduce);
+    }
     pass(piece, run.settings.uses(Technique::Rooting), run)
 }
 
 fn pass(piece: &mut Piece, may_root: bool, run: Run) -> Option<()> {
     let (graph, held) = piece.snapshot()?;
     let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
-    let unrooted = may_root.then(|| Unrooted::of(&graph, &hub, &held, run)).flatten();
+    let unrooted = may_root.then(|| Unrooted::of(&graph, hub, &held)).flatten();
     let dual = match &unrooted {
         Some(unrooted) => unrooted.ascend(stop, &notes),
         None => noted_dual_ascent(&graph, hub.vertex, stop, &notes),

@@ -1,20 +1,18 @@
 //! The reductions that the schedule can choose from.
 
-use super::extension::{self, Reach, ReducedCosts};
+use super::extension::{self, Reach};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links, sides};
-use crate::part::Size;
-use crate::separator::SideSize;
-use crate::tuning::{LISTING_EDGES_PER_VERTEX, PASS_WORK_PER_EDGE};
+use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links};
+use crate::tuning::PASS_WORK_PER_EDGE;
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reduction {
-    /// Tests that take about one pass over the edges.
-    Cheap,
     /// Bounds and heuristics, where there is a hub. No test by distances can tell what does not pay.
     Prizes,
+    /// Tests that take about one pass over the edges.
+    Cheap,
     /// Comparing the neighbourhoods of vertices.
     Dominance,
     /// Short extensions. While a piece is large, the gap between its bounds is too wide to be of use.
@@ -22,10 +20,6 @@ pub(crate) enum Reduction {
     Shallow,
     /// Bounds, heuristics and longer extensions.
     Deep,
-    /// Sides behind ever wider separators.
-    SmallSides,
-    MediumSides,
-    LargeSides,
     /// Listing the full components.
     Components,
 }
@@ -34,41 +28,27 @@ const LIGHT: Reach = Reach { width: 8, depth: 1, all_leaves_depth: 0, ways_on: 4
 const SHALLOW: Reach = Reach { width: 32, depth: 3, all_leaves_depth: 0, ways_on: 6 };
 const DEEP: Reach = Reach { width: 64, depth: 4, all_leaves_depth: 3, ways_on: 9 };
 
-/// Behind four, five and six terminals.
-const SMALL_SIDES: SideSize = SideSize { least_edges: 16, edges: 128, cases: 15 };
-const MEDIUM_SIDES: SideSize = SideSize { least_edges: 48, edges: 512, cases: 52 };
-pub(super) const LARGE_SIDES: SideSize = SideSize { least_edges: 128, edges: 1024, cases: 203 };
-
 impl Reduction {
-    pub const ALL: [Self; 10] = [
-        Self::Cheap,
+    pub const ALL: [Self; 7] = [
         Self::Prizes,
+        Self::Cheap,
         Self::Dominance,
         Self::Light,
         Self::Shallow,
         Self::Deep,
-        Self::SmallSides,
-        Self::MediumSides,
-        Self::LargeSides,
         Self::Components,
     ];
 
-    /// What its work goes by, in edges.
-    pub fn load(self, size: Size) -> usize {
-        size.edges + if self == Self::Components { LISTING_EDGES_PER_VERTEX * size.vertices } else { 0 }
-    }
-
-    /// Whether it runs beside a race, and ends that only if it finds enough.
-    pub fn looks_first(self) -> bool {
-        matches!(self, Self::SmallSides | Self::MediumSides | Self::LargeSides)
-    }
-
-    /// The one that does the same at a larger scale.
-    pub fn larger(self) -> Option<Self> {
+    /// The one that it is first tried for.
+    pub fn technique(self) -> Technique {
         match self {
-            Self::SmallSides => Some(Self::MediumSides),
-            Self::MediumSides => Some(Self::LargeSides),
-            _ => None,
+            Self::Cheap => Technique::Bottleneck,
+            Self::Prizes => Technique::Rooting,
+            Self::Dominance => Technique::Dominance,
+            Self::Light => Technique::Distances,
+            Self::Shallow => Technique::Extension,
+            Self::Deep => Technique::RootBounds,
+            Self::Components => Technique::Components,
         }
     }
 
@@ -76,11 +56,9 @@ impl Reduction {
         match self {
             Self::Cheap => true,
             Self::Prizes => settings.uses(Technique::RootBounds),
-            Self::Components => settings.uses(Technique::Components),
-            Self::Dominance => settings.uses(Technique::Dominance),
+            Self::Components | Self::Dominance => settings.uses(self.technique()),
             Self::Light | Self::Shallow => settings.uses(Technique::Distances),
             Self::Deep => settings.uses(Technique::Distances) || settings.uses(Technique::RootBounds),
-            Self::SmallSides | Self::MediumSides | Self::LargeSides => settings.uses(Technique::Sides),
         }
     }
 
@@ -95,18 +73,17 @@ impl Reduction {
                 }
             }
             Self::Components => apply(&mut piece.network, run, Technique::Components, components::reduce),
-            Self::Light => extend(piece, None, LIGHT, run),
-            Self::Shallow => extend(piece, None, SHALLOW, run),
+            Self::Light => extend(piece, LIGHT, run),
+            Self::Shallow => extend(piece, SHALLOW, run),
             Self::Deep => {
-                let dual = run.settings.uses(Technique::RootBounds).then(|| root_bounds::reduce(piece, run));
-                extend(piece, dual.flatten(), DEEP, run);
+                if run.settings.uses(Technique::RootBounds) {
+                    root_bounds::reduce(piece, run);
+                }
+                extend(piece, DEEP, run);
                 apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce);
             }
-            Self::SmallSides => sides::reduce(piece, SMALL_SIDES.within(piece.network.edge_count()), run),
-            Self::MediumSides => sides::reduce(piece, MEDIUM_SIDES.within(piece.network.edge_count()), run),
-            Self::LargeSides => sides::reduce(piece, LARGE_SIDES.within(piece.network.edge_count()), run),
         }
-        // A race that goes on needs the network to stay as it is. The first pass is always followed by these tests.
+        // The first pass is always followed by these tests.
         if piece.network.edge_count() < edges || self == Self::Cheap {
             tidy(&mut piece.network, run);
         }
@@ -143,14 +120,10 @@ pub(super) fn apply(
     }
 }
 
-fn extend(piece: &mut Piece, dual: Option<ReducedCosts>, reach: Reach, run: Run) {
+fn extend(piece: &mut Piece, reach: Reach, run: Run) {
     apply(&mut piece.network, run, Technique::Distances, |network, run| {
-        // Reduced costs go by the present numbers.
-        if dual.is_none() {
-            network.compact();
-        }
-        let dual = dual.filter(|_| run.settings.uses(Technique::ExtensionBounds));
-        let reduce = |network: &mut Network| extension::reduce(network, dual, reach, run);
+        network.compact();
+        let reduce = |network: &mut Network| extension::reduce(network, reach, run);
         if run.settings.uses(Technique::TieBreaking) {
             network.with_ties_broken(&mut piece.random, reduce);
         } else {

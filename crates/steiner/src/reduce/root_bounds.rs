@@ -2,7 +2,6 @@
 //! vertices (Duin 1993; Polzin and Vahdati Daneshmand 2001).
 
 use super::Run;
-use super::extension::ReducedCosts;
 use super::piece::Piece;
 use crate::Technique;
 use crate::bound::dual_ascent::{Dual, follow_dual};
@@ -15,9 +14,8 @@ use crate::tuning::ASCENT_ROOTS_PER_PASS;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
-/// Returns the best bound's reduced costs, which fit the network until it is next compacted.
-pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
-    let (graph, mut tree) = piece.snapshot()?;
+pub(super) fn reduce(piece: &mut Piece, run: Run) {
+    let Some((graph, mut tree)) = piece.snapshot() else { return };
     let stop = || run.stopped();
     let roots: Vec<_> =
         hub::roots(&graph).choose_multiple(&mut piece.random, ASCENT_ROOTS_PER_PASS).copied().collect();
@@ -26,7 +24,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         roots.into_par_iter().filter_map(|root| noted_dual_ascent(&graph, root, &stop, &notes)).collect();
     run.count(duals.iter().map(|dual| dual.work + pass_work(&graph)).sum());
     if run.stopped() {
-        return None;
+        return;
     } else if run.settings.uses(Technique::Heuristics) {
         run.count((1 + duals.len() as u64) * local_search_work(&graph));
         let trees = duals.par_iter().filter_map(|dual| follow_dual(&graph, dual)).chain([tree.clone()]);
@@ -34,9 +32,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<ReducedCosts> {
         tree = improved.unwrap_or(tree);
         piece.adopt(&graph, &tree);
     }
-    prune(piece, &graph, &tree, &duals, &notes, run)?;
-    let best = duals.iter().max_by_key(|dual| dual.bound);
-    best.map(|dual| ReducedCosts::new(&graph, dual, piece.upper_bound(), &notes))
+    prune(piece, &graph, &tree, &duals, &notes, run);
 }
 
 /// Deletes what the noted duals rule out of the latest snapshot. `None` if they close the piece, or are rejected.

@@ -4,16 +4,15 @@
 //! the plan has. A place is then needless if a plan that starts there, and so has none of the earlier ones, is too dear.
 //! One dual shows that for all: it is grown towards one site, and what it leaves of a prize is lost with the site's places.
 
-use super::Run;
 use super::piece::Piece;
 use crate::Technique;
 use crate::bound::arc;
 use crate::bound::dual_ascent::{Dual, ascend_from};
 use crate::evidence::Notes;
+use crate::format::disguise::at_most_one_of;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
-use crate::leaves::Leaves;
 use proof::format::{Leaf, Rooting};
 use search::Cost;
 use std::cmp::Reverse;
@@ -21,8 +20,7 @@ use std::cmp::Reverse;
 /// A graph whose hub hangs from one of several places.
 pub(super) struct Unrooted<'a> {
     graph: &'a Graph,
-    hub: &'a Hub,
-    leaves: Leaves,
+    hub: Hub<'a>,
     /// The hub's edges to them, which all cost the same, and the witness that a tree has only one.
     places: Vec<Neighbour>,
     hanging: Leaf,
@@ -32,21 +30,20 @@ pub(super) struct Unrooted<'a> {
 }
 
 impl<'a> Unrooted<'a> {
-    pub fn of(graph: &'a Graph, hub: &'a Hub, tree: &Tree, run: Run) -> Option<Self> {
-        let leaves = hub.hangs.then(|| Leaves::find(graph, &|| run.stopped()))?.without(hub.vertex);
-        run.count(leaves.work);
+    pub fn of(graph: &'a Graph, hub: Hub<'a>, tree: &Tree) -> Option<Self> {
+        hub.hangs().then_some(())?;
         let places = Vec::from_iter(
-            graph.neighbours(hub.vertex).iter().filter(|link| !leaves.has(link.vertex)).copied(),
+            graph.neighbours(hub.vertex).iter().filter(|link| !graph.is_leaf(link.vertex)).copied(),
         );
         places.get(1).filter(|one| places.iter().all(|link| link.cost == one.cost))?;
-        let anchors = graph.terminals().iter().copied().filter(|&at| leaves.has(at) && !hub.is_site(at));
+        let anchors = graph.leaves().filter(|&at| !hub.is_site(at));
         let anchor = anchors.max_by_key(|&at| graph.neighbours(at).len())?;
-        let hanging = Leaves::at_most_one_of(graph, hub.vertex, &places)?;
+        let hanging = at_most_one_of(graph, hub.vertex, &places)?;
         // A few places of one group are as good as a root.
         let mut first = first_places(graph, hub, tree, &places);
         first.sort_unstable();
         let is_rooted = first.len() == places.len();
-        (!is_rooted).then_some(Self { graph, hub, leaves, places, hanging, anchor, first })
+        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first })
     }
 
     pub fn ascend(&self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
@@ -71,7 +68,7 @@ impl<'a> Unrooted<'a> {
             let bound = dual.bound + dual.reduced[self.arc_to(link)] + link.cost;
             (i128::from(cap) - i128::from(bound) + i128::from(self.cost_in_dual(link)), link.vertex)
         };
-        let mut peeling = Peeling::new(self.graph, dual, &self.leaves, self.places.iter().map(shortfall));
+        let mut peeling = Peeling::new(self.graph, dual, self.places.iter().map(shortfall));
         // The tree itself must stay.
         let inside = tree.vertices(self.graph);
         let has_first = self.first.iter().any(|&place| inside[place as usize]);
@@ -82,14 +79,18 @@ impl<'a> Unrooted<'a> {
         });
         let (order, kept) = peeling.finish(self.hub);
         tracing::trace!(places = order.len(), kept = kept.len(), gap = cap - dual.bound.min(cap), "rooted");
-        let Self { graph, hub, leaves, hanging, anchor, first, .. } = self;
+        let Self { graph, hub, hanging, anchor, first, .. } = self;
         let layers = || notes.layers_from(hub.vertex).unwrap_or_default();
-        let witness = |kept: &[Vertex]| {
-            let (leaves, kept) = (leaves.witnesses().to_vec(), kept.to_vec());
-            Rooting { cap, hub: hanging, anchor, leaves, layers: layers(), order, kept }
+        let witness = |kept: &[Vertex]| Rooting {
+            cap,
+            hub: hanging,
+            anchor,
+            layers: layers(),
+            order,
+            kept: kept.to_vec(),
         };
         piece.network.trail.follow(Technique::Rooting);
-        piece.network.keep_places([hub.vertex, anchor], &kept, |vertex| leaves.has(vertex), witness);
+        piece.network.keep_places([hub.vertex, anchor], &kept, witness);
         let left: Vec<_> = (kept == first).then(|| piece.network.edges().map(|(edge, _)| edge).collect())?;
         let edges = Tree::spanning(&graph.with_edges(left.iter().copied()), &inside)?.edges;
         Some(Tree::new(graph, edges.into_iter().map(|edge| left[edge as usize]).collect()))
@@ -97,7 +98,7 @@ impl<'a> Unrooted<'a> {
 }
 
 /// The places of the site that gains most from the tree, or else the one that the hub hangs from.
-fn first_places(graph: &Graph, hub: &Hub, tree: &Tree, places: &[Neighbour]) -> Vec<Vertex> {
+fn first_places(graph: &Graph, hub: Hub, tree: &Tree, places: &[Neighbour]) -> Vec<Vertex> {
     let (links, mut is_place) = (tree.as_graph(graph), vec![false; graph.vertex_count()]);
     places.iter().for_each(|link| is_place[link.vertex as usize] = true);
     let gain = |prize: &Neighbour| {
@@ -105,7 +106,7 @@ fn first_places(graph: &Graph, hub: &Hub, tree: &Tree, places: &[Neighbour]) -> 
         Some((prize.cost.checked_sub(drop.cost)?, prize.vertex))
     };
     let ways = hub
-        .prizes(graph)
+        .prizes()
         .filter_map(gain)
         .max()
         .map_or(links.neighbours(hub.vertex), |(_, site)| graph.neighbours(site));
@@ -129,12 +130,7 @@ struct Peeling<'a> {
 }
 
 impl<'a> Peeling<'a> {
-    fn new(
-        graph: &'a Graph,
-        dual: &'a Dual,
-        leaves: &Leaves,
-        places: impl Iterator<Item = (i128, Vertex)>,
-    ) -> Self {
+    fn new(graph: &'a Graph, dual: &'a Dual, places: impl Iterator<Item = (i128, Vertex)>) -> Self {
         let mut shortfalls: Vec<_> = places.collect();
         shortfalls.sort_unstable_by_key(|&place| Reverse(place));
         let mut is_left = vec![false; graph.vertex_count()];
@@ -142,7 +138,7 @@ impl<'a> Peeling<'a> {
         let ways_into = |leaf: Vertex| {
             let way = |link: &Neighbour| (dual.reduced[arc(link.edge, link.vertex, leaf)], link.vertex);
             let mut ways: Vec<_> =
-                graph.neighbours(leaf).iter().filter(|_| leaves.has(leaf)).map(way).collect();
+                graph.neighbours(leaf).iter().filter(|_| graph.is_leaf(leaf)).map(way).collect();
             ways.sort_unstable_by_key(|&way| Reverse(way));
             ways
         };
@@ -186,8 +182,8 @@ impl<'a> Peeling<'a> {
     }
 
     /// Whenever no place can be ruled out, it keeps those of the site with most to lose. Returns the order, and them.
-    fn finish(mut self, hub: &Hub) -> (Vec<Vertex>, Vec<Vertex>) {
-        let mut sites: Vec<_> = hub.prizes(self.graph).collect();
+    fn finish(mut self, hub: Hub) -> (Vec<Vertex>, Vec<Vertex>) {
+        let mut sites: Vec<_> = hub.prizes().collect();
         sites.sort_unstable_by_key(|link| self.dual.reduced[arc(link.edge, hub.vertex, link.vertex)]);
         while let Some(&(shortfall, place)) = self.shortfalls.last() {
             if shortfall <= self.loss || !self.is_left[place as usize] {

@@ -104,12 +104,6 @@ impl TerminalDistances {
         best
     }
 
-    /// The terminals through which [`TerminalDistances::bottleneck`] leaves a vertex, and how far they are at most.
-    pub fn reach(&self, vertex: Vertex) -> (Vec<Vertex>, Cost) {
-        let known = || self.nearest[vertex as usize].iter().filter(|near| near.distance < FAR);
-        (known().map(|near| near.terminal).collect(), known().map(|near| near.distance).max().unwrap_or(0))
-    }
-
     /// The walk behind [`TerminalDistances::bottleneck`], which hops between two terminals. `shortcut` gives the walk
     /// of one of those.
     pub fn walk(

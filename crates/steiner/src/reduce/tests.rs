@@ -10,16 +10,15 @@ use crate::evidence::argument::{self, Inner};
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{quick_tree, weighting::Weighting};
 use crate::lp::{CutLp, digraph::Digraph};
-use crate::schedule::new_solver;
 use crate::tuning::WORK_PER_POLL;
 use crate::{Assurance, Settings};
-use proof::format::{Leaf, Method};
+use proof::format::Method;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 fn with_run(is_stopped: bool, act: impl FnOnce(Run)) {
     let settings = Settings::default().with_assurance(Assurance::Verify);
-    act(Run::new(settings, &AtomicBool::new(is_stopped), &AtomicU64::new(0), new_solver));
+    act(Run::new(settings, &AtomicBool::new(is_stopped), &AtomicU64::new(0)));
 }
 
 fn checked_piece(graph: &Graph, assurance: Assurance) -> Piece {
@@ -63,21 +62,6 @@ fn the_check_of_a_dynamic_program_ends_at_a_stop_and_can_be_made_again() {
         with_run(true, |run| assert!(piece.settle(&tree, &notes(), run).is_err() && !piece.is_solved()));
         piece.network.trail.close(1, &notes(), &|| false).unwrap();
     }
-}
-
-/// The last witness is false, so a check that got that far would end the trail.
-#[test]
-fn the_check_of_leaves_ends_at_a_stop() {
-    let drops = (2..200).flat_map(|site| [0, 1].map(|corner| Edge { ends: [corner, site], cost: 9 }));
-    let graph = Graph::new(200, drops.chain([Edge { ends: [0, 1], cost: 1 }]).collect(), (2..200).collect());
-    let mut leaves: Vec<_> =
-        (2..200).map(|terminal| Leaf { terminal, centres: vec![terminal % 2] }).collect();
-    leaves[197].terminal = 0;
-    let (trail, polls) = (&mut checked_piece(&graph, Assurance::Verify).network.trail, AtomicU64::new(0));
-    trail.mark_leaves(&leaves, &|| polls.fetch_add(1, Relaxed) > 1);
-    assert!(trail.is_on());
-    trail.mark_leaves(&leaves, &|| false);
-    assert!(!trail.is_on());
 }
 
 #[test]

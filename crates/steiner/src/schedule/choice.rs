@@ -6,13 +6,13 @@
 use super::forecasts::Forecasts;
 use super::prover::Prover;
 use super::race::Race;
-use super::yields::Yield;
 use crate::Settings;
 use crate::branch::Engine;
 use crate::part::Size;
 use crate::reduce::Reduction;
-use crate::tuning::{TRAILING_AT_ROOT, TRAILING_BELOW_ROOT, TRAILING_UNBEGUN};
+use crate::tuning::{SWITCH_MARGIN, TRAILING_UNBEGUN, UNPAID_RATIO};
 
+#[derive(PartialEq)]
 pub(super) enum Task {
     /// It may go on for as long as it pays against this forecast of the provers.
     Reduce(Reduction, f64),
@@ -48,27 +48,21 @@ pub(super) fn next(
             (Task::Prove(prover), forecast)
         }
     };
-    // Virtual edges start before most reductions. If they fall behind, they must not keep those from the other provers.
-    let is_behind = !matches!(proof, Task::Prove(Prover::VirtualEdges));
-    let race =
-        race.map(|race| (race, race.work() - if is_behind { race.work_of(Prover::VirtualEdges) } else { 0 }));
+    // A change loses the work of the searches. That of a program counts only for as long as it is the favourite,
+    // since some start before the reductions, and must not keep those from the other provers.
+    let counts = |&prover: &Prover| matches!(prover, Prover::Search(_)) || proof == Task::Prove(prover);
+    let lost: u64 = race
+        .map_or(0, |race| Prover::ALL.into_iter().filter(counts).map(|prover| race.work_of(prover)).sum());
+    let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
+    let forecast = |reduction: Reduction| {
+        let known = known.yields[reduction as usize];
+        (known.work(size.edges) + lost as f64) / known.share(pruned) / size.plain_share().powi(2)
+    };
     let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
-    match least(allowed, |reduction| forecast_of(reduction, known.yields[reduction as usize], size, race)) {
+    match least(allowed, forecast) {
         (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
         _ => proof,
     }
-}
-
-/// The race comes with the work that its end would lose.
-fn forecast_of(reduction: Reduction, known: Yield, size: Size, race: Option<(&Race, u64)>) -> f64 {
-    let race = race.filter(|_| !reduction.looks_first());
-    let pruned = race.and_then(|(race, _)| race.pruning()).map(|pruning| pruning.share);
-    let known = pruned
-        .filter(|_| reduction == Reduction::Deep)
-        .map_or(known, |pruned| known.after_stronger_bound(pruned));
-    (known.work(reduction.load(size)) + race.map_or(0, |(_, lost)| lost) as f64)
-        / known.share(pruned.unwrap_or(0.0))
-        / size.plain_share().powi(2)
 }
 
 /// With the forecast that a reduction has to beat.
@@ -87,13 +81,9 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
     let Some(search) = race.estimate(favourite).filter(|own| own.is_long && Some(favourite) == leader) else {
         return (Task::Prove(favourite), patience);
     };
-    let stronger = race.stronger_root(favourite).filter(|&other| race.forecast(other) < search.work);
-    let other = stronger.unwrap_or(other);
     let task = match sharing {
         // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
-        _ if stronger.is_some() || others_work < (search.work * race.forecast(favourite)).sqrt() => {
-            Task::Prove(other)
-        }
+        _ if others_work < (search.work * race.forecast(favourite)).sqrt() => Task::Prove(other),
         _ if others_work.is_finite() && search.is_diving => Task::Prove(favourite),
         Sharing::Refused => Task::Prove(favourite),
         Sharing::UnderWay { .. } if search.is_outdated => Task::Prove(favourite),
@@ -113,21 +103,21 @@ fn runner_up(race: &Race, leader: Option<Prover>) -> (Prover, f64) {
         Prover::Search(Engine::Flow)
             if leader == Some(Prover::Search(Engine::Parents)) && race.is_untried(prover) =>
         {
-            TRAILING_UNBEGUN * Engine::Flow.guess(Size::of(race.graph()))
+            TRAILING_UNBEGUN * Engine::Flow.guess_for_sinks(Size::of(race.graph()))
         }
-        Prover::Search(_) => TRAILING_AT_ROOT * race.forecast(prover),
+        Prover::Search(_) => UNPAID_RATIO as f64 * race.forecast(prover),
         _ => race.forecast(prover),
     })
 }
 
 /// A search that trails goes on slowly. At its root its bound may yet win, and below it its tree may prove small.
-/// One that has not begun trails too, once there is a leader.
+/// Any prover that has not begun trails too, once there is a leader.
 fn handicap(race: &Race, prover: Prover, leader: Option<Prover>) -> f64 {
     match race.estimate(prover) {
         _ if Some(prover) == leader => 1.0,
-        Some(own) if own.nodes > 0 => TRAILING_BELOW_ROOT,
-        Some(_) => TRAILING_AT_ROOT,
-        None if matches!(prover, Prover::Search(_)) && leader.is_some() => TRAILING_UNBEGUN,
+        Some(own) if own.nodes > 0 => SWITCH_MARGIN as f64,
+        Some(_) => UNPAID_RATIO as f64,
+        None if leader.is_some() && race.work_of(prover) == 0 => TRAILING_UNBEGUN,
         None => 1.0,
     }
 }

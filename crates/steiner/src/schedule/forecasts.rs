@@ -67,13 +67,9 @@ impl Forecasts {
         Self { knows_first_tree: true, ..known }
     }
 
-    /// A reduction has removed this share of the edges, under a load of so many.
+    /// A reduction has removed this share of the edges, of which there were so many.
     pub fn record(&mut self, reduction: Reduction, work: u64, edges: usize, removed: f64) {
         self.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
-        if let Some(larger) = reduction.larger() {
-            let known = self.yields[reduction as usize];
-            self.yields[larger as usize].expect_like(known);
-        }
         self.notice_change(removed);
     }
 

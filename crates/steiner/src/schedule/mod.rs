@@ -149,6 +149,7 @@ impl Scheduled {
             vertex_count: graph.vertex_count() as u32,
             edges: graph.edges().to_vec(),
             terminals: graph.terminals().to_vec(),
+            roles: Some(graph.roles().collect()),
             first_tree: tree.edges,
             engine: self.engine,
             is_handed_over: self.is_handed_over,
@@ -163,7 +164,7 @@ impl Scheduled {
     pub fn advance(mut self, conditions: Conditions) -> (u64, Vec<Self>) {
         let work = AtomicU64::new(PRESOLVE_STEP_WORK);
         let settings = conditions.settings.without(self.piece.barred.iter().copied());
-        let run = Run::new(settings, conditions.stop, &work, new_solver);
+        let run = Run::new(settings, conditions.stop, &work);
         self.is_handed_over |= !settings.uses(Technique::Presolve);
         let blocks =
             if self.is_finished() || run.stopped() { Vec::new() } else { self.step(conditions, run) };
@@ -189,9 +190,7 @@ impl Scheduled {
             .and_then(|race| race.save_root())
         {
             Some(saved_root) => (self.saved_root, _) = (saved_root.into(), self.leave_race()),
-            None => {
-                self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0), new_solver))
-            }
+            None => self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0))),
         }
         (self.forecasts.long_search, self.is_handed_over) = (long_search, true);
     }
@@ -230,23 +229,18 @@ impl Scheduled {
     }
 
     fn reduce(&mut self, reduction: Reduction, run: Run) {
-        if !reduction.looks_first() {
-            self.end_race(run);
-        }
+        self.end_race(run);
         if self.piece.is_solved() {
             return;
         }
         let (edges, before) = (self.piece.network.edge_count(), run.work());
-        let load = reduction.load(self.piece.network.size());
-        let run = Run { race_work: self.race_work(), ..run };
         reduction.run(&mut self.piece, run);
         let (work, removed) =
             (run.work() - before, 1.0 - self.piece.network.edge_count() as f64 / edges as f64);
         tracing::trace!(?reduction, patience = run.patience, work, edges, removed);
-        self.forecasts.record(reduction, work, load, removed);
+        self.forecasts.record(reduction, work, edges, removed);
         if self.piece.network.edge_count() != edges {
             self.saved_root = [].into();
-            self.leave_race();
         }
     }
 

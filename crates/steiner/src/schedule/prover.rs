@@ -9,9 +9,9 @@ use crate::evidence::Notes;
 use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::part::{Part, Size};
 use crate::separator::Regions;
-use crate::tuning::{GUESS_REGIONS, GUESS_SUBSETS, GUESS_TREEWIDTH, SEARCH_WAIT_PER_EDGE};
+use crate::tuning::{GUESS_SUBSETS, GUESS_VIRTUAL_START};
 use crate::virtual_edges::VirtualEdges;
-use crate::{Settings, Technique};
+use crate::{Settings, Technique, ladder};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,30 +41,22 @@ impl Prover {
 
     /// Infinite if it is switched off, or would not fit in memory.
     pub fn guess(self, size: Size, settings: Settings) -> f64 {
-        let (edges, terminals) = (size.edges as f64, size.terminals as f64);
+        let (edges, terminals, plain) = (size.edges as f64, size.terminals as f64, size.plain_share());
+        let is_on = settings.uses(self.technique());
         let (is_allowed, work) = match self {
-            Self::AllSubsets => {
-                (settings.uses(Technique::AllSubsets) && AllSubsets::fits(size), AllSubsets::work(size))
-            }
+            Self::AllSubsets => (is_on && AllSubsets::fits(size), AllSubsets::work(size)),
             // Dense graphs have too many near ties for its pruning.
             Self::Subsets => (
-                settings.uses(Technique::Subsets) && Subsets::fits(size),
+                is_on && Subsets::fits(size),
                 (GUESS_SUBSETS[0] + GUESS_SUBSETS[1] * terminals.powi(3))
                     * edges
                     * (edges / size.vertices as f64 / 2.0).max(1.0).powi(2),
             ),
-            Self::Treewidth => {
-                (settings.uses(Technique::Treewidth), GUESS_TREEWIDTH * edges / size.plain_share())
+            Self::Treewidth | Self::Regions => {
+                (is_on, ladder::work_per_edge(self.technique()) * edges / plain)
             }
-            Self::Regions => (settings.uses(Technique::Regions), GUESS_REGIONS * edges / size.plain_share()),
-            Self::VirtualEdges => (
-                settings.uses(Technique::VirtualEdges) && VirtualEdges::fits(size),
-                VirtualEdges::guess(size) / size.plain_share().powi(2),
-            ),
-            Self::Search(engine) => (
-                engine.is_allowed(size, settings),
-                engine.guess(size) + SEARCH_WAIT_PER_EDGE * edges * size.plain_share(),
-            ),
+            Self::VirtualEdges => (is_on, (GUESS_VIRTUAL_START + VirtualEdges::guess(size)) / plain.powi(2)),
+            Self::Search(engine) => (engine.is_allowed(size, settings), engine.guess(size)),
         };
         if is_allowed { work } else { f64::INFINITY }
     }

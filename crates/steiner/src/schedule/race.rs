@@ -17,8 +17,8 @@ use crate::lp::threads_for;
 use crate::method::{Gap, Method, Pruning, Turn};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ASCENT_WORK_PER_EDGE, GAVE_UP_FACTOR, HEAVY_PROGRAM_WORK, LEAST_SAVED_ROOT_WORK, LEAST_TRY_PER_EDGE,
-    LONGEST_TURN, TRAILING_UNBEGUN, TURN_SHARE, UNFINISHED_ROOT_FACTOR,
+    ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, LEAST_SAVED_ROOT_WORK, SLICE_WORK, TRAILING_UNBEGUN,
+    TURN_SHARE, UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
 };
 use search::{Context, Cost};
 use std::sync::Arc;
@@ -131,15 +131,6 @@ impl Race {
             && self.last.forecasts[prover.index()].is_none()
     }
 
-    /// A search that has not finished its root, but has been seen to come nearer to the best bound than the `leader`.
-    pub fn stronger_root(&self, leader: Prover) -> Option<Prover> {
-        let is_stronger = |&other: &Prover| {
-            self.estimate(other).is_none_or(|own| own.nodes == 0)
-                && self.shortfall(other).is_some_and(|own| Some(own) < self.shortfall(leader))
-        };
-        Prover::ALL.into_iter().find(is_stronger)
-    }
-
     /// The time of a unit of its work, against one thread's.
     pub fn pace(&self, prover: Prover) -> f64 {
         self.paces[prover.index()].factor()
@@ -187,7 +178,7 @@ impl Race {
 
     /// What the next race should know.
     pub fn summary(&self) -> LastRace {
-        let (edges, leader) = (self.graph().edges().len(), self.leader());
+        let (size, leader) = (Size::of(self.graph()), self.leader());
         let least_gap = self.estimates().map(|own| own.gap).fold(f64::MAX, f64::min);
         let forecast = |prover: Prover| match &self.states[prover.index()] {
             State::Waiting { forecast } => self.last.forecasts[prover.index()].and(Some(*forecast)),
@@ -200,11 +191,11 @@ impl Race {
                 _ => TRAILING_UNBEGUN * self.forecast(prover),
             }),
             State::Out { work } => {
-                Some(GAVE_UP_FACTOR * (*work).max(LEAST_TRY_PER_EDGE * edges as u64) as f64)
+                Some(UNPAID_RATIO as f64 * (*work as f64 + prover.guess(size, self.part.settings)))
             }
         };
         let shortfalls = Prover::ALL.map(|prover| self.shortfall(prover));
-        LastRace { edges, forecasts: Prover::ALL.map(forecast), shortfalls }
+        LastRace { edges: size.edges, forecasts: Prover::ALL.map(forecast), shortfalls }
     }
 
     /// Gives a prover a turn. Returns the work, and the notes if they show that nothing beats the cutoff.
@@ -228,8 +219,11 @@ impl Race {
             State::Waiting { .. } | State::Out { .. } => return (0, None),
         };
         let before = method.work();
-        let budget =
-            (TURN_SHARE * forecast).min(LONGEST_TURN).min(if before > 0 { before as f64 } else { f64::MAX });
+        let budget = (TURN_SHARE * forecast).min(SLICE_WORK as f64).min(if before > 0 {
+            before as f64
+        } else {
+            f64::MAX
+        });
         let turn = self.paces[index].measure(|| {
             let turn = method.run((budget as u64).saturating_add(1), &mut self.held.context(stop));
             (turn, method.work() - before)

@@ -11,8 +11,7 @@ use crate::evidence::Notes;
 use crate::method::{Gap, Method, Pruning, Turn, Witness};
 use crate::part::Part;
 use crate::tuning::{
-    CHECK_WORK_PER_NUMBER, ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR,
-    UNFINISHED_ROOT_FACTOR,
+    ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
 };
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
@@ -169,7 +168,7 @@ impl Method for Search {
             self.searcher.note_root_bound(&notes, stop);
             notes
         });
-        let work = CHECK_WORK_PER_NUMBER * root.size_from(0).1 as u64 + self.searcher.root_bound_work();
+        let work = WORK_PER_LOOKUP * root.size_from(0).1 as u64 + self.searcher.root_bound_work();
         Some(Witness { bound: self.bound, work, notes })
     }
 

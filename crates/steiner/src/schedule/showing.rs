@@ -6,7 +6,7 @@ use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::method::{Gap, Witness};
-use crate::tuning::{CHECK_WORK_PER_EDGE, CHECK_WORK_PER_NUMBER, WORK_PER_CHECKED_BOUND};
+use crate::tuning::{ASCENT_WORK_PER_EDGE, CHECK_WORK_PER_EDGE, UNPAID_RATIO, WORK_PER_LOOKUP};
 use search::Cost;
 
 #[derive(Clone, Copy, Default)]
@@ -38,16 +38,18 @@ impl Showing {
             let left =
                 gap.cutoff.saturating_sub(bound) as f64 / gap.cutoff.saturating_sub(known).max(1) as f64;
             let work = work.max(self.last_work) + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
-            bound > known && self.earned as f64 >= work as f64 * (1.0 + WORK_PER_CHECKED_BOUND * left)
+            bound > known && self.earned as f64 >= work as f64 * (1.0 + UNPAID_RATIO as f64 * left)
         };
         let due = witnesses.filter(|witness| is_due(witness.bound, witness.work));
-        // The dynamic programs keep no witness for their first bound, which is no better than an ascent's.
+        // Some methods have no bound until they end, and some keep no witness for their first. An ascent stands in.
+        let ascent =
+            if 2 * known < gap.bound { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
         let notes = match due.max_by_key(|witness| witness.bound) {
             Some(witness) => {
                 self.claimed = witness.bound;
                 (witness.notes)(stop)
             }
-            None if !self.has_ascended && 2 * known < gap.bound && is_due(gap.cutoff / 2 + 1, 0) => {
+            None if !self.has_ascended && is_due(gap.cutoff / 2 + 1, ascent as u64) => {
                 self.has_ascended = true;
                 let notes = Notes::new(true);
                 noted_dual_ascent(graph, crate::hub::roots(graph)[0], stop, &notes);
@@ -55,7 +57,7 @@ impl Showing {
             }
             None => return None,
         };
-        (self.earned, self.last_work) = (0, CHECK_WORK_PER_NUMBER * notes.size_from(0).1 as u64);
+        (self.earned, self.last_work) = (0, WORK_PER_LOOKUP * notes.size_from(0).1 as u64);
         Some(notes).filter(|_| !stop())
     }
 }

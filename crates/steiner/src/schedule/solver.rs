@@ -33,7 +33,9 @@ pub(crate) fn new_solver(
 ) -> Box<dyn NestedSolver> {
     let history = Arc::new(History::new(graph.edges().len()));
     let (evidence, trail) = Inner::open(graph, settings.assurance).unzip();
-    let piece = Piece::new(Network::new(graph, history.clone(), trail.unwrap_or_default()), seed);
+    let mut network = Network::new(graph, history.clone(), trail.unwrap_or_default());
+    network.recognise();
+    let piece = Piece::new(network, seed);
     Box::new(Solver {
         settings,
         evidence,
@@ -73,6 +75,7 @@ impl NestedSolver for Solver {
             stop,
             first_tree: &OnceLock::new(),
         };
+        let _span = tracing::trace_span!("nested").entered();
         let until = self.work.saturating_add(budget);
         while self.work < until && !self.is_finished() && !conditions.stopped() {
             self.step(conditions);

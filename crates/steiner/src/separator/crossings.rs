@@ -50,18 +50,17 @@ pub(super) fn are_partners(a: Partition, b: Partition) -> bool {
 }
 
 /// The cases that ask a little less of a region: two blocks are joined, a block gains a place, or a lone one that is
-/// no terminal goes. Each comes with two sets of places, such that a path between them would do as much.
-pub(super) fn easier(case: Partition, width: usize, terminals: Places) -> Vec<(Partition, [Places; 2])> {
+/// no terminal goes.
+pub(super) fn easier(case: Partition, width: usize, terminals: Places) -> Vec<Partition> {
     let mut easier = Vec::new();
     for leader in case.leaders() {
         let (block, rest) = (case.block(leader), case.used() & !case.block(leader));
         let later = case.leaders().filter(|&other| other > leader);
         for other in later.chain(members(places(0..width as u8) & !case.used())) {
-            let wider = case.with(places([other]));
-            easier.push((wider.joined(leader, other), [block, wider.block(other)]));
+            easier.push(case.with(places([other])).joined(leader, other));
         }
         if block == places([leader]) && block & terminals == 0 && rest != 0 {
-            easier.push((case.without_block(leader), [block, rest]));
+            easier.push(case.without_block(leader));
         }
     }
     easier

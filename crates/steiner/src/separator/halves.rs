@@ -7,7 +7,8 @@ use crate::frontier::Frontier;
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::pass_work;
 use crate::partition::MOST_PLACES;
-use crate::tuning::{EASY_REGION_WORK_PER_EDGE, JOIN_WORK_PER_PAIR, WORK_PER_CROSSING};
+use crate::tuning::{WORK_PER_CROSSING, WORK_PER_LOOKUP};
+use crate::{Technique, ladder};
 use rand::Rng;
 
 /// What decides the work of solving a region.
@@ -35,15 +36,14 @@ impl Extent {
         (2.5 * (self.cases as f64).powf(0.25)).min(self.cases as f64)
     }
 
-    /// The work of a search that need not branch.
+    /// The work of a search that the shallow reductions can finish.
     pub fn easy_work(self) -> f64 {
-        EASY_REGION_WORK_PER_EDGE * self.edges as f64
+        ladder::work_per_edge(Technique::Extension) * self.edges as f64
     }
 
     /// For each search.
     pub fn table_work(self) -> f64 {
-        WORK_PER_CROSSING * self.cases as f64
-            + (JOIN_WORK_PER_PAIR * self.representatives.pow(2) as u64) as f64
+        WORK_PER_CROSSING * self.cases as f64 + (WORK_PER_LOOKUP * self.representatives.pow(2) as u64) as f64
     }
 
     /// `growth` is the logarithm of the factor by which each edge makes a search longer.

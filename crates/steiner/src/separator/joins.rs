@@ -7,7 +7,7 @@ use super::region::Region;
 use crate::effort::Effort;
 use crate::graph::{TOO_DEAR, Vertex};
 use crate::partition::{Basis, Partition};
-use crate::tuning::JOIN_WORK_PER_PAIR;
+use crate::tuning::WORK_PER_LOOKUP;
 use rustc_hash::FxHashMap;
 use search::Cost;
 
@@ -113,7 +113,7 @@ impl Joins {
                 .map(|(index, &entry)| (index, self.raised(half, entry)))
                 .collect()
         });
-        effort.spend(JOIN_WORK_PER_PAIR * (first.len() * second.len()) as u64);
+        effort.spend(WORK_PER_LOOKUP * (first.len() * second.len()) as u64);
         let rows = first.iter().take_while(|_| !effort.interrupted());
         let mut cheapest = FxHashMap::<Partition, Entry>::default();
         for (&(a, left), &(b, right)) in rows.flat_map(|a| second.iter().map(move |b| (a, b))) {

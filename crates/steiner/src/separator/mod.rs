@@ -1,9 +1,8 @@
 //! Splitting at separators of a few vertices (Polzin and Vahdati Daneshmand 2006).
 //!
 //! What a tree does in a `region` depends only on how the rest of it crosses the region's boundary. Each of those
-//! `crossings` is a case, and a `table` has what is known of them. `cuts` finds separators, for two uses:
-//! `regions` proves an optimum by cutting the graph into `halves`, whose tables `joins` puts together, and
-//! a `side` is a small region of which presolve keeps only what an optimum `needs`. The `outskirts` are sides too.
+//! `crossings` is a case, and a `table` has what is known of them. `cuts` finds separators.
+//! `regions` proves an optimum by cutting the graph into `halves`, whose tables `joins` puts together.
 
 mod crossings;
 mod cuts;
@@ -11,12 +10,8 @@ mod cuts;
 pub(crate) mod districts;
 mod halves;
 mod joins;
-mod needs;
-mod outskirts;
 mod region;
 mod regions;
-mod side;
 mod table;
 
 pub(crate) use regions::Regions;
-pub(crate) use side::{Side, SideSize, sides, sides_around_core};

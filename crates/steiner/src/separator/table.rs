@@ -11,7 +11,7 @@ use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::{Tree, mended, pass_work};
 use crate::nested::NestedSolver;
 use crate::partition::{Partition, members, places};
-use crate::tuning::{CASE_SAMPLES_TRIED, IMPLIED_BOUND_WORK};
+use crate::tuning::{CASE_SAMPLES_TRIED, WORK_PER_VISIT};
 use proof::format::{Argument, Merging};
 use rustc_hash::FxHashMap;
 use search::Cost;
@@ -49,10 +49,6 @@ impl Table {
         };
         table.raise(crossings::easiest(table.region.width), argument::nothing(), effort);
         table
-    }
-
-    pub fn crossings(&self) -> &[Partition] {
-        &self.crossings
     }
 
     pub fn forests(&self) -> impl Iterator<Item = (Partition, &Tree)> {
@@ -97,7 +93,7 @@ impl Table {
         in_hand: &[Partition],
         effort: &mut Effort,
     ) -> impl Iterator<Item = (Partition, Cost, bool)> + use<'_> {
-        effort.spend(IMPLIED_BOUND_WORK * (in_hand.len() * self.crossings.len()) as u64);
+        effort.spend(WORK_PER_VISIT * (in_hand.len() * self.crossings.len()) as u64);
         let hopes: Vec<_> = in_hand.iter().map(|&case| (case, self.upper(case))).collect();
         let mut forests = self.forests().peekable();
         self.crossings.iter().zip(&self.least).map(move |(&crossing, &sure)| {
@@ -152,8 +148,8 @@ impl Table {
         let enough = self.try_samples(outside, effort)?.min(wanted.end);
         let mut case = (enough > wanted.start).then_some(outside)?;
         'easing: while !effort.interrupted() {
-            for (easier, _) in crossings::easier(case, self.region.width, self.region.boundary_terminals()) {
-                effort.spend(IMPLIED_BOUND_WORK + 10 * self.forests.len() as u64);
+            for easier in crossings::easier(case, self.region.width, self.region.boundary_terminals()) {
+                effort.spend(WORK_PER_VISIT + 10 * self.forests.len() as u64);
                 if self.implied(easier, self.upper(easier), inside) >= enough
                     && let upper = self.try_samples(easier, effort)?
                     && self.implied(easier, upper, inside) >= enough
@@ -209,7 +205,7 @@ impl Table {
     }
 
     fn raise(&mut self, case: Partition, argument: Argument, effort: &mut Effort) {
-        effort.spend(IMPLIED_BOUND_WORK * self.crossings.len() as u64);
+        effort.spend(WORK_PER_VISIT * self.crossings.len() as u64);
         for index in 0..self.crossings.len() {
             self.least[index] =
                 self.least[index].max(self.implied(case, argument.bound, self.crossings[index]));

@@ -8,13 +8,13 @@ pub(crate) use backoff::Backoff;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use search::local::WORKER_STACK_BYTES;
+use search::WORKER_STACK_BYTES;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::tuning::{POOL_POLL_INTERVAL, VERTICES_PER_THREAD};
+use crate::tuning::{ITEMS_PER_TASK, POOL_POLL_INTERVAL};
 
 pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
     builder(threads).build()
@@ -80,7 +80,7 @@ pub(crate) fn threads() -> usize {
 
 /// How many workers are worth waking for a network with this many vertices.
 pub(crate) fn workers_for(vertices: usize) -> usize {
-    threads().min(1 + vertices / VERTICES_PER_THREAD)
+    threads().min(1 + vertices / ITEMS_PER_TASK)
 }
 
 /// A panic reaches the caller through the pool, so poisoning need not report it again.

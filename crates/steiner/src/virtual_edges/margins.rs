@@ -5,27 +5,37 @@ use crate::graph::{Edge, TOO_DEAR, Vertex};
 use crate::tuning::{VIRTUAL_FIRST_MARGIN, VIRTUAL_LEAST_RAISE};
 use search::Cost;
 
-pub(super) struct Margins {
+#[derive(Default)]
+pub(crate) struct Margins {
+    /// Their ends are places in the list of terminals.
     joins: Vec<Join>,
     /// As shares of the mean price.
-    pub shares: Vec<f64>,
+    pub(super) shares: Vec<f64>,
 }
 
 impl Margins {
-    pub fn new(joins: Vec<Join>) -> Self {
+    pub(super) fn new(joins: Vec<Join>) -> Self {
         Self { shares: vec![VIRTUAL_FIRST_MARGIN; joins.len()], joins }
     }
 
-    pub fn edges(&self, terminals: &[Vertex]) -> impl Iterator<Item = Edge> {
+    /// For edges between some of the `terminals` that have their first margins already.
+    pub fn of_edges(edges: &[Edge], terminals: &[Vertex]) -> Self {
+        let place = |end| terminals.partition_point(|&terminal| terminal < end) as u32;
+        let join = |edge: &Edge| Join { ends: edge.ends.map(place), price: (edge.cost - 1) as f64 };
+        Self { joins: edges.iter().map(join).collect(), shares: vec![0.0; edges.len()] }
+    }
+
+    pub(super) fn edges(&self, terminals: &[Vertex]) -> Vec<Edge> {
         let mean = self.joins.iter().map(|join| join.price).sum::<f64>() / self.joins.len() as f64;
-        self.joins.iter().zip(&self.shares).map(move |(join, share)| Edge {
+        let edge = |(join, share): (&Join, &f64)| Edge {
             ends: join.ends.map(|end| terminals[end as usize]),
             cost: ((join.price + share * mean.max(1.0)) as Cost).min(TOO_DEAR - 1) + 1,
-        })
+        };
+        self.joins.iter().zip(&self.shares).map(edge).collect()
     }
 
     /// An optimum has used the edges of these numbers.
-    pub fn raise(&mut self, used: &[usize]) {
+    pub(super) fn raise(&mut self, used: &[usize]) {
         used.iter().for_each(|&number| self.shares[number] = 2.0 * self.shares[number] + VIRTUAL_LEAST_RAISE);
     }
 }

@@ -14,244 +14,206 @@ mod pricing;
 mod skeleton;
 #[cfg(test)]
 mod tests;
+mod trials;
 
-use crate::components::Listing;
+pub(crate) use margins::Margins;
+pub(crate) use trials::{Trials, Verdict};
+
+use crate::components::{Listing, whole_witness};
 use crate::effort::Effort;
 use crate::evidence::{Notes, argument};
-use crate::graph::{Edge, EdgeId, Graph};
-use crate::heuristic::{self, Tree, pass_work};
+use crate::graph::{Edge, EdgeId};
 use crate::method::{Gap, Method, Turn};
-use crate::nested::NestedSolver;
 use crate::part::{Part, Size};
-use crate::tuning::{
-    GUESS_VIRTUAL_EDGES, VIRTUAL_LEAST_EDGES_PER_TERMINAL, VIRTUAL_MOST_GROWTH, VIRTUAL_MOST_PASSES,
-    VIRTUAL_SAMPLE_SIZE,
-};
-use crate::{Assurance, Technique, bitmap, share};
-use margins::Margins;
+use crate::tuning::{GUESS_VIRTUAL_PER_TERMINAL, LISTING_MOST_RISE, VIRTUAL_SAMPLE_SIZE};
+use crate::{Technique, ladder, share};
 use pricing::Pricing;
-use proof::format::Listing as Witness;
-use search::{Context, Cost};
-use skeleton::Skeleton;
+use search::Context;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub(crate) struct VirtualEdges {
-    part: Arc<Part>,
+    trials: Trials,
     stage: Stage,
-    /// The graph's edges that some listing has kept, in order, and their skeleton.
-    listed: Vec<EdgeId>,
-    known: Skeleton,
-    /// `None` until the LP has run.
-    margins: Option<Margins>,
-    /// The best tree of real edges, and what a tree has to beat.
-    best: Vec<bool>,
-    cutoff: Cost,
-    /// Whether any listing has ended. Until then the large components are unknown, and trials say little.
-    was_complete: bool,
+    is_priced: bool,
     work: u64,
+    /// The part of its work that went into listings, and the last one's own forecast.
+    listing_work: u64,
+    listing_forecast: f64,
 }
 
 enum Stage {
     /// Lists the graph with the virtual edges. Before there are any, it lists only a sample of small components.
-    Listing(Option<Box<(Graph, Listing)>>),
+    Listing(Option<Box<Listing>>),
     /// The LP on that sample.
     Pricing(Box<Pricing>),
-    Solving(Box<Solving>),
+    Trying,
+    /// The prices have yet to be tried on all the known edges.
+    Untried,
     Proved(Notes),
     GaveUp,
-}
-
-struct Solving {
-    /// Some real edges, and then the virtual ones of these numbers.
-    graph: Graph,
-    numbers: Vec<usize>,
-    solver: Box<dyn NestedSolver>,
-    /// If the edges are those of a complete listing. If not, this is a trial on the known skeleton.
-    witness: Option<Witness>,
 }
 
 impl VirtualEdges {
     pub fn new(part: Arc<Part>) -> Self {
         Self {
-            known: Skeleton::new(part.graph(), &[]),
-            part,
+            trials: Trials::new(part),
             stage: Stage::Listing(None),
-            listed: Vec::new(),
-            margins: None,
-            best: Vec::new(),
-            cutoff: Cost::MAX,
-            was_complete: false,
+            is_priced: false,
             work: 0,
+            listing_work: 0,
+            listing_forecast: 0.0,
         }
     }
 
+    /// Whether it would be tried before the cut LP.
     pub fn fits(size: Size) -> bool {
-        size.edges >= VIRTUAL_LEAST_EDGES_PER_TERMINAL * size.terminals
+        Self::guess(size) < rival_work(size)
     }
 
     pub fn guess(size: Size) -> f64 {
-        GUESS_VIRTUAL_EDGES[0] * size.edges as f64 + GUESS_VIRTUAL_EDGES[1] * size.terminals as f64
+        ladder::work_per_edge(Technique::VirtualEdges) * size.edges as f64
+            + GUESS_VIRTUAL_PER_TERMINAL * size.terminals as f64
     }
 
-    fn edges_for(&self, graph: &Graph) -> Vec<Edge> {
-        self.margins.iter().flat_map(|margins| margins.edges(graph.terminals())).collect()
-    }
-
-    fn relaxed(&self, graph: &Graph) -> Graph {
-        let edges = [graph.edges(), &self.edges_for(graph)].concat();
-        Graph::new(graph.vertex_count(), edges, graph.terminals().into())
-    }
-
-    fn advance(&mut self, budget: u64, stop: &AtomicBool) -> u64 {
+    /// Works until one listing has ended, which it shows, and its prices seem to do. Returns the edges that it has
+    /// listed, and the virtual ones.
+    pub fn advise(
+        mut self,
+        show: &mut dyn FnMut(&Listing),
+        stop: &AtomicBool,
+    ) -> Option<(Vec<EdgeId>, Vec<Edge>)> {
         let stopped = || stop.load(Ordering::Relaxed);
-        let effort = &mut Effort::new(budget, &stopped);
-        while effort.remains() && !stopped() && !matches!(self.stage, Stage::Proved(..) | Stage::GaveUp) {
-            self.stage = match std::mem::replace(&mut self.stage, Stage::GaveUp) {
-                Stage::Listing(under_way) => self.list(under_way, effort, stop).unwrap_or(Stage::GaveUp),
-                Stage::Pricing(mut pricing) => {
-                    let joins = effort.to_the_end(|effort| pricing.advance(&self.known.graph, effort));
-                    self.margins = joins.map(Margins::new);
-                    if self.margins.is_some() { self.start_trial() } else { Stage::Pricing(pricing) }
-                }
-                Stage::Solving(mut solving) => {
-                    let before = solving.solver.work();
-                    solving.solver.run_in_pool(effort.left(), stop);
-                    effort.spend(solving.solver.work() - before);
-                    if solving.solver.is_finished() && !stopped() {
-                        effort.spend(pass_work(&solving.graph));
-                        self.judge(*solving, stop)
-                    } else {
-                        Stage::Solving(solving)
+        while !self.trials.was_complete || matches!(self.stage, Stage::Trying) {
+            let size = Size::of(self.trials.part.graph());
+            let goes_on = !stopped() && self.work_left() <= rival_work(size).max(Self::guess(size));
+            (goes_on && !matches!(self.stage, Stage::GaveUp)).then_some(())?;
+            let effort = &mut Effort::new(self.work, &stopped);
+            self.step(effort, show, stop);
+            self.work += effort.spent();
+        }
+        let added = self.trials.added();
+        Some((self.trials.listed, added))
+    }
+
+    /// Grows a listing with tried prices to its end. Returns false if that would be too much.
+    pub fn complete(listing: &mut Listing, stop: &dyn Fn() -> bool) -> bool {
+        while !listing.is_complete()
+            && listing.forecast() < listing.guess_of(Technique::CutLp)
+            && grow(listing, stop)
+        {}
+        listing.is_complete()
+    }
+
+    fn step(&mut self, effort: &mut Effort, show: &mut dyn FnMut(&Listing), stop: &AtomicBool) {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::GaveUp) {
+            Stage::Listing(under_way) => self.list(under_way, effort, show, stop).unwrap_or(Stage::GaveUp),
+            Stage::Pricing(mut pricing) => {
+                match effort.to_the_end(|effort| pricing.advance(&self.trials.known.graph, effort)) {
+                    None => Stage::Pricing(pricing),
+                    Some(joins) => {
+                        (self.trials.margins, self.is_priced) = (Margins::new(joins), true);
+                        Stage::Untried
                     }
                 }
-                ended => ended,
-            };
-        }
-        effort.spent()
+            }
+            Stage::Untried => {
+                self.trials.try_prices();
+                Stage::Trying
+            }
+            Stage::Trying => match self.trials.advance(effort, stop) {
+                None => Stage::Trying,
+                Some(Verdict::TryAgain) => Stage::Untried,
+                Some(Verdict::ListAgain) => Stage::Listing(None),
+                Some(Verdict::Proved(listing, rest)) => {
+                    let (part, stop) = (&self.trials.part, || stop.load(Ordering::Relaxed));
+                    Stage::Proved(argument::relaxation(
+                        part.graph(),
+                        (listing, rest),
+                        part.settings().assurance,
+                        &stop,
+                    ))
+                }
+            },
+            ended => ended,
+        };
     }
 
     /// Adds one size to the listing. `None` if that would be too much.
     fn list(
         &mut self,
-        under_way: Option<Box<(Graph, Listing)>>,
+        under_way: Option<Box<Listing>>,
         effort: &mut Effort,
+        show: &mut dyn FnMut(&Listing),
         stop: &AtomicBool,
     ) -> Option<Stage> {
-        let before = under_way.as_ref().map_or(0, |pair| pair.1.work());
-        let mut under_way = under_way.or_else(|| {
-            let graph = self.relaxed(self.part.graph());
-            Listing::new(&graph).map(|listing| Box::new((graph, listing)))
-        })?;
-        let (graph, listing) = &mut *under_way;
-        let most_work = VIRTUAL_MOST_PASSES[usize::from(self.was_complete)] * pass_work(graph);
-        let has_grown =
-            listing.grow(VIRTUAL_MOST_GROWTH, &|work| work < most_work && !stop.load(Ordering::Relaxed));
+        let (part, added) = (self.trials.part.clone(), self.trials.added());
+        let before = under_way.as_ref().map_or(0, |listing| listing.work());
+        let mut listing = under_way.or_else(|| Listing::new(part.graph(), &added).map(Box::new))?;
+        let has_grown = grow(&mut listing, &|| stop.load(Ordering::Relaxed));
         effort.spend(listing.work() - before);
+        self.listing_work += listing.work() - before;
+        self.listing_forecast = listing.forecast();
         has_grown.then_some(())?;
-        let is_sampled = self.margins.is_none() && listing.label_counts().count() == VIRTUAL_SAMPLE_SIZE;
+        let is_sampled = !self.is_priced && listing.label_counts().count() == VIRTUAL_SAMPLE_SIZE;
         if !listing.is_complete() && !is_sampled {
-            return Some(Stage::Listing(Some(under_way)));
+            return Some(Stage::Listing(Some(listing)));
         }
-        let (union, real_count) = (listing.union(), self.part.graph().edges().len());
+        let union = listing.union(&|_| true);
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts()), work = listing.work(), edges = union.len(), "listed");
-        let (real, others) = union.split_at(union.partition_point(|&edge| (edge as usize) < real_count));
-        self.listed.extend(real);
-        self.listed.sort_unstable();
-        self.listed.dedup();
-        self.known = Skeleton::new(self.part.graph(), &self.listed);
-        if !listing.is_complete() {
-            return Some(Stage::Pricing(
-                effort.to_the_end(|effort| Pricing::new(&self.known.graph, effort).into()),
-            ));
+        if listing.is_complete() {
+            show(&listing);
+            self.trials.try_listing(whole_witness(part.graph(), &added, &union), &union);
+            return Some(Stage::Trying);
         }
-        self.was_complete = true;
-        let (kept, witness) = (graph.with_edges(union.iter().copied()), listing.witness(graph, &union));
-        let numbers = others.iter().map(|&edge| edge as usize - real_count).collect();
-        Some(self.start_solving(kept, numbers, Some(witness)))
+        self.trials.learn(&union);
+        Some(Stage::Pricing(
+            effort.to_the_end(|effort| Pricing::new(&self.trials.known.graph, effort).into()),
+        ))
     }
 
-    /// A listing costs far more than a solver, so prices are first tried on the edges that are known.
-    fn start_trial(&self) -> Stage {
-        let graph = &self.known.graph;
-        self.start_solving(self.relaxed(graph), (0..graph.terminals().len() - 1).collect(), None)
+    /// Once its work beside the listings is far beyond its guess, it is solving graphs as hard as the map itself, over and over.
+    fn work_left(&self) -> f64 {
+        let (guess, rest) =
+            (Self::guess(Size::of(self.trials.part.graph())), (self.work - self.listing_work) as f64);
+        (guess - self.work as f64).max(self.listing_forecast).max(rest * rest / guess)
     }
+}
 
-    fn start_solving(&self, graph: Graph, numbers: Vec<usize>, witness: Option<Witness>) -> Stage {
-        let settings = self.part.settings().without([Technique::VirtualEdges, Technique::Components]);
-        let (settings, best) = match witness {
-            Some(_) => (settings, &self.best),
-            None => (settings.with_assurance(Assurance::Plain), &self.known.among(&self.best)),
-        };
-        let mut solver = (self.part.solver)(&graph, self.cutoff, settings, self.work);
-        solver.start_from(best);
-        Stage::Solving(Box::new(Solving { graph, numbers, solver, witness }))
-    }
+/// Where there is no race, it gives up once it would lose to the cut LP.
+fn rival_work(size: Size) -> f64 {
+    ladder::work_per_edge(Technique::CutLp) * size.edges as f64
+}
 
-    fn judge(
-        &mut self,
-        Solving { graph, numbers, mut solver, witness }: Solving,
-        stop: &AtomicBool,
-    ) -> Stage {
-        let inside = bitmap::reached(&graph, &solver.best_edges());
-        let tree = Tree::spanning(&graph, &inside).filter(|tree| tree.cost < self.cutoff);
-        if let Some(inside) = tree.as_ref().map(|tree| tree.vertices(&graph)) {
-            self.mend(&if witness.is_some() { self.known.among(&inside) } else { inside });
-        }
-        let Some(tree) = tree.filter(|tree| tree.cost < self.cutoff) else {
-            let Some(witness) = witness else { return Stage::Listing(None) };
-            let (graph, proof) = (self.part.graph(), (witness, solver.into_argument(self.cutoff)));
-            let (assurance, stop) = (self.part.settings().assurance, || stop.load(Ordering::Relaxed));
-            return Stage::Proved(argument::relaxation(
-                graph,
-                &self.edges_for(graph),
-                proof,
-                assurance,
-                &stop,
-            ));
-        };
-        let real_count = graph.edges().len() - numbers.len();
-        let used =
-            tree.edges.iter().filter_map(|&edge| Some(numbers[(edge as usize).checked_sub(real_count)?]));
-        let used: Vec<_> = used.collect();
-        tracing::trace!(
-            tree.cost,
-            used = used.len(),
-            work = solver.work(),
-            proves = witness.is_some(),
-            "solved"
-        );
-        self.margins.iter_mut().for_each(|margins| margins.raise(&used));
-        if self.was_complete { self.start_trial() } else { Stage::Listing(None) }
-    }
-
-    /// Joins these vertices of the known skeleton by real edges, and keeps the tree if it is the best.
-    fn mend(&mut self, inside: &[bool]) {
-        let graph = &self.known.graph;
-        let Some(paths) = heuristic::mended(graph, inside) else { return };
-        // The paths miss some of the junctions, which were well chosen.
-        let both: Vec<_> = paths.vertices(graph).into_iter().zip(inside).map(|(a, &b)| a || b).collect();
-        let tree = Tree::spanning(graph, &both).filter(|tree| tree.cost < paths.cost).unwrap_or(paths);
-        if tree.cost < self.cutoff {
-            (self.cutoff, self.best) = (tree.cost, self.known.expand(&tree));
-        }
-    }
+/// A size cannot be paused, so it may take no more than all the listings were guessed to.
+fn grow(listing: &mut Listing, stop: &dyn Fn() -> bool) -> bool {
+    let most_work = listing.work() + listing.guess_of(Technique::VirtualEdges) as u64;
+    listing.grow(LISTING_MOST_RISE, &|work| work < most_work && !stop())
 }
 
 impl Method for VirtualEdges {
     fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
-        let part = self.part.clone();
-        if let Some(best) = context.best().filter(|_| context.cutoff() < self.cutoff) {
-            self.best = part.tree_of(&best.bytes).unwrap_or_default().vertices(part.graph());
-            self.cutoff = context.cutoff();
+        let part = self.trials.part.clone();
+        if let Some(best) = context.best().filter(|_| context.cutoff() < self.trials.cutoff) {
+            self.trials.best = part.tree_of(&best.bytes).unwrap_or_default().vertices(part.graph());
+            self.trials.cutoff = context.cutoff();
         }
-        let (cutoff, stop) = (self.cutoff, || context.interrupted());
-        if share::aside(share::threads(), |stop| self.work += self.advance(budget, stop), &stop).is_err() {
+        let cutoff = self.trials.cutoff;
+        let advance = |stop: &AtomicBool| {
+            let stopped = || stop.load(Ordering::Relaxed);
+            let effort = &mut Effort::new(budget, &stopped);
+            while effort.remains() && !stopped() && !matches!(self.stage, Stage::Proved(..) | Stage::GaveUp) {
+                self.step(effort, &mut |_| {}, stop);
+            }
+            self.work += effort.spent();
+        };
+        if share::aside(share::threads(), advance, &|| context.interrupted()).is_err() {
             return Turn::GaveUp;
         }
-        if self.cutoff < cutoff {
-            part.offer(&self.best, context);
+        if self.trials.cutoff < cutoff {
+            part.offer(&self.trials.best, context);
         }
+        context.raise_bound(self.trials.bound);
         match std::mem::replace(&mut self.stage, Stage::GaveUp) {
             Stage::Proved(notes) => Turn::Proved(notes),
             Stage::GaveUp => Turn::GaveUp,
@@ -266,9 +228,7 @@ impl Method for VirtualEdges {
         self.work
     }
 
-    /// Far beyond its guess, it is solving graphs as hard as the map itself, over and over.
     fn forecast(&self, _: Gap) -> f64 {
-        let (guess, work) = (Self::guess(Size::of(self.part.graph())), self.work as f64);
-        (guess - work).max((work - guess) * work / guess)
+        self.work_left()
     }
 }

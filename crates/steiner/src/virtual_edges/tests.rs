@@ -1,9 +1,11 @@
 use super::*;
 use crate::components::tests::{optimum, streets};
 use crate::evidence::search_of;
+use crate::graph::Graph;
 use crate::schedule::{Held, new_solver};
 use crate::tuning::VIRTUAL_FIRST_MARGIN;
 use crate::{Assurance, Settings};
+use search::Cost;
 
 /// In short turns. The checker must pass any evidence. `None` if it gives up.
 fn solve(graph: &Graph, assurance: Assurance) -> Option<(Cost, VirtualEdges)> {
@@ -32,9 +34,7 @@ fn it_proves_the_optimum_also_when_its_first_prices_are_too_low() {
         let Some((cost, method)) = solve(&graph, assurance) else { continue };
         assert_eq!(cost, optimum(&graph), "seed {seed}");
         solved += 1;
-        raised += usize::from(
-            method.margins.iter().flat_map(|own| &own.shares).any(|&share| share > VIRTUAL_FIRST_MARGIN),
-        );
+        raised += usize::from(method.trials.margins.shares.iter().any(|&share| share > VIRTUAL_FIRST_MARGIN));
     }
     assert!(solved >= 220 && raised >= 5, "{solved} were solved, {raised} of them after a raise");
 }

@@ -3,13 +3,14 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 use gridwise_steiner::{Instance, Settings};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_pcg::Pcg64Mcg as Random;
 use search::Cost;
-use search::local::{self, Options, Outcome};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// The most that a file's costs add up to, before any are inflated.
 pub const LIMIT: Cost = 1 << 58;
@@ -93,8 +94,8 @@ pub fn priced_cover(random: &mut Random) -> Case {
 
 /// A lower and an upper bound, which are equal unless the run was cut short.
 pub fn bounds(file: &str, settings: Settings, options: &Options) -> Result<[Cost; 2], String> {
-    let instance = Instance::parse(file.as_bytes(), settings).unwrap();
-    let (lower, best) = match local::solve(&instance, options, |_| true).map_err(|failure| failure.0)? {
+    let instance = Arc::new(Instance::parse(file.as_bytes(), settings).unwrap());
+    let (lower, best) = match local::solve(instance.clone(), options).map_err(|failure| failure.0)? {
         Outcome::Optimal { best, .. } => (best.cost, best),
         Outcome::Stopped { best, lower_bound, .. } => (lower_bound, best),
         Outcome::Infeasible => panic!("every shape is connected"),

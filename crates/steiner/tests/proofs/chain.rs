@@ -2,13 +2,13 @@
 
 use super::{Memory, certifying, larger, proves, random_settings};
 use gridwise_steiner::{Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
 use search::{
-    Archive, Challenge, Context, Cost, Instance as _, Ledger, Presolved, Rival, Seat, Slice, Solution,
+    Archive, Challenge, Context, Cost, Instance as _, Ledger, Presolved, Racer, Rival, Slice, Solution,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +61,21 @@ fn blocks(seed: u64) -> Case {
     whole
 }
 
+/// The same with groups and prizes, whose toll may be too low to make leaves of all.
+fn with_sites(mut case: Case, random: &mut Pcg64Mcg) -> Case {
+    let (lines, root) = (case.edges.clone(), case.terminals[0]);
+    let dearest = lines.iter().map(|line| line.2).max().unwrap();
+    let toll = dearest * [5, 10_000].choose(random).unwrap();
+    for site in (case.vertices as u32..).take(8) {
+        let &(one, other, _) = lines.choose(random).unwrap();
+        let second = if random.random() { (other, 0) } else { (root, random.random_range(0..3 * dearest)) };
+        case.edges.extend([(site, one, toll), (site, second.0, toll + second.1)]);
+        case.terminals.push(site);
+        case.vertices += 1;
+    }
+    case
+}
+
 /// Searched as one, the blocks would take hours.
 fn settings(seed: u64) -> Settings {
     let is_needed =
@@ -74,16 +89,16 @@ fn race(instance: &Instance, fleet: &mut Fleet, random: &mut Pcg64Mcg) -> (Vec<u
     let mut presolvers: Vec<_> = (0..4).map(|_| instance.presolver(random.random())).collect();
     let mut drafts: Vec<Vec<u8>> = Vec::new();
     loop {
-        let seat = random.random_range(0..presolvers.len());
+        let index = random.random_range(0..presolvers.len());
         if random.random_ratio(1, 20) {
-            presolvers[seat] = instance.presolver(random.random());
+            presolvers[index] = instance.presolver(random.random());
         }
         if let Some(draft) = drafts[drafts.len().saturating_sub(3)..].choose(random)
             && random.random_ratio(2, 3)
         {
-            presolvers[seat].follow(draft).unwrap();
+            presolvers[index].follow(draft).unwrap();
         }
-        match presolvers[seat].run(Seat(seat as u32), 1, fleet).unwrap() {
+        match presolvers[index].run(Racer(index as u32), 1, fleet).unwrap() {
             Slice::Paused => {}
             Slice::Round(_) => panic!("the blocks are too small for tiles"),
             Slice::Draft(draft) => drafts.push(draft),
@@ -93,16 +108,17 @@ fn race(instance: &Instance, fleet: &mut Fleet, random: &mut Pcg64Mcg) -> (Vec<u
     }
 }
 
-fn assert_proves(case: &Case, instance: &Instance, plan: &[u8], fleet: &Fleet, seed: u64) {
-    let plain = Instance::parse(case.stp().as_bytes(), Settings::default()).unwrap();
-    let Ok(Outcome::Optimal { best, .. }) = local::solve(&plain, &Options::default(), |_| true) else {
+fn assert_proves(case: &Case, instance: Instance, plan: &[u8], fleet: &Fleet, seed: u64) {
+    let plain = Arc::new(Instance::parse(case.stp().as_bytes(), Settings::default()).unwrap());
+    let Ok(Outcome::Optimal { best, .. }) = local::solve(plain.clone(), &Options::default()) else {
         panic!("seed {seed} is not solved")
     };
     assert!(fleet.bound <= best.cost, "seed {seed}");
 
     let (plan, fragments) = (instance.open(plan).unwrap(), Memory::default());
     let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
-    let preamble = local::fill_gaps(instance, &*plan, ledgers, &Archive::new(fragments.clone(), u64::MAX), 1);
+    let archive = Archive::new(fragments.clone(), u64::MAX);
+    let preamble = local::fill_gaps(&(Arc::new(instance) as _), &plan, ledgers, &archive, 1, &|| true);
     let certificate = [preamble.unwrap().unwrap(), fragments.0.lock().unwrap().clone()].concat();
     assert_eq!(proves(case, Some(best.cost), &certificate, 1), Ok(true), "seed {seed}");
 }
@@ -130,7 +146,7 @@ fn a_challengers_plan_ends_in_a_certificate() {
         let mut presolver = instance.presolver(seed);
         let mut plan = loop {
             if let Slice::Draft(plan) | Slice::Done(Presolved::Plan(plan)) =
-                presolver.run(Seat::FIRST, 1, fleet).unwrap()
+                presolver.run(Racer::FIRST, 1, fleet).unwrap()
             {
                 break plan;
             }
@@ -140,9 +156,23 @@ fn a_challengers_plan_ends_in_a_certificate() {
         {
             (plan, wins) = (winner, wins + 1);
         }
-        assert_proves(&case, &instance, &plan, fleet, seed);
+        assert_proves(&case, instance, &plan, fleet, seed);
     }
     assert!(wins > 40, "{wins}");
+}
+
+#[test]
+fn sites_keep_their_roles_through_a_chain_of_drafts() {
+    let mut all_drafts = 0;
+    for seed in 0..100 {
+        let (random, fleet) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Fleet::default());
+        let case = with_sites(larger(4 * seed), random);
+        let instance = Instance::parse(case.stp().as_bytes(), settings(seed)).unwrap().with_slice(1);
+        let (plan, drafts) = race(&instance, fleet, random);
+        all_drafts += drafts;
+        assert_proves(&case, instance, &plan, fleet, seed);
+    }
+    assert!(all_drafts > 200, "{all_drafts}");
 }
 
 #[test]
@@ -153,7 +183,7 @@ fn a_chain_of_rival_drafts_ends_in_a_certificate() {
         let instance = Instance::parse(case.stp().as_bytes(), settings(seed)).unwrap().with_slice(1);
         let (plan, drafts) = race(&instance, fleet, &mut Pcg64Mcg::seed_from_u64(seed));
         all_drafts += drafts;
-        assert_proves(&case, &instance, &plan, fleet, seed);
+        assert_proves(&case, instance, &plan, fleet, seed);
     }
     assert!(all_drafts > 1000, "{all_drafts}");
 }

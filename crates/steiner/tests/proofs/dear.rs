@@ -3,11 +3,12 @@
 use crate::{certify, certifying, proves, random_settings};
 use gridwise_steiner::graph::TOO_DEAR;
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
+use std::sync::Arc;
 
 /// A case scaled up until its optimum is near the limit, with a web of edges that are nearly as dear, or far dearer.
 fn dear(seed: u64) -> Case {
@@ -54,8 +55,8 @@ fn only_a_trees_cost_has_to_fit() {
         past_64_bits += u32::from(cheaper.map(|edge| u128::from(edge.2)).sum::<u128>() > u64::MAX.into());
         let (mix, threads) = (bounded_settings(seed), 1 + seed as usize % 2);
         for settings in [Settings::default(), mix.with_assurance(Assurance::Plain)] {
-            let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
-            let found = match local::solve(&instance, &Options { threads, ..Options::default() }, |_| true) {
+            let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
+            let found = match local::solve(instance.clone(), &Options { threads, ..Options::default() }) {
                 Ok(Outcome::Optimal { best, .. }) => {
                     case.check_tree(&instance.edges_of(&best.bytes).unwrap()).ok()
                 }

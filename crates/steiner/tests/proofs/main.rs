@@ -6,13 +6,14 @@ mod dear;
 mod mutation;
 mod passing;
 mod sites;
+mod tiles;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::{Options, Outcome};
 use oracle::Case;
 use proof::{Checked, Proved};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options, Outcome};
 use search::{Archive, ArchiveError};
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex};
@@ -50,10 +51,10 @@ fn certify(case: &Case, settings: Settings, threads: usize) -> Vec<u8> {
 }
 
 fn certify_file(file: &str, settings: Settings, threads: usize) -> Vec<u8> {
-    let instance = Instance::parse(file.as_bytes(), settings).unwrap();
+    let instance = Arc::new(Instance::parse(file.as_bytes(), settings).unwrap());
     let fragments = Memory::default();
     let archive = Archive::new(fragments.clone(), u64::MAX);
-    let certified = local::certify(&instance, &Options { threads, ..Options::default() }, &archive, |_| true);
+    let certified = local::certify(instance.clone(), &Options { threads, ..Options::default() }, &archive);
     let (_, preamble) = certified.unwrap_or_else(|failure| panic!("{failure}\n{settings:?}\n{file}"));
     [preamble.unwrap(), fragments.0.lock().unwrap().clone()].concat()
 }
@@ -116,9 +117,10 @@ fn the_checker_follows_longer_searches() {
 #[test]
 fn a_full_archive_does_not_cost_the_answer() {
     let case = Case::tied(1);
-    let instance = Instance::parse(case.stp().as_bytes(), certifying([Technique::Presolve])).unwrap();
+    let instance =
+        Arc::new(Instance::parse(case.stp().as_bytes(), certifying([Technique::Presolve])).unwrap());
     let archive = Archive::new(io::sink(), 10);
-    let (outcome, preamble) = local::certify(&instance, &Options::default(), &archive, |_| true).unwrap();
+    let (outcome, preamble) = local::certify(instance.clone(), &Options::default(), &archive).unwrap();
     assert!(matches!(outcome, Outcome::Optimal { best, .. } if Some(best.cost) == case.optimum()));
     assert_eq!((preamble, archive.trouble()), (None, Some(ArchiveError::Full(10))));
 }

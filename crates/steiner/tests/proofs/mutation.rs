@@ -103,16 +103,21 @@ fn mutate_step(step: &mut Step, random: &mut Random) {
         }
         Step::Trim { anchor, .. } if random.random() => *anchor = vertex(random),
         Step::Trim { inner, .. } => mutate_list(inner, random),
-        Step::Keep(listing) if random.random() => disorder(&mut listing.kept, random),
-        Step::Keep(listing) => listing.shift = random.random_range(0..70),
-        Step::Add(edges) => edges.iter_mut().for_each(|edge| inflate(&mut edge.1, random)),
+        Step::Keep(listing) => match (random.random_range(0..4), listing.windows.first_mut()) {
+            (0, Some(window)) => disorder(&mut window.kept, random),
+            (1, Some(window)) => mutate_list(&mut window.vertices, random),
+            (2, _) => listing.added.iter_mut().for_each(|edge| inflate(&mut edge.1, random)),
+            _ => listing.shift = random.random_range(0..70),
+        },
         Step::Continue { piece } => *piece = random.random_range(0..9),
+        Step::Serve { sites, .. } if random.random() => mutate_list(sites, random),
+        Step::Serve { paths, .. } => paths.iter_mut().take(1).for_each(|path| mutate_list(path, random)),
         Step::Survey => *step = false_step(random),
         Step::Root(rooting) => match random.random_range(0..5) {
             0 => inflate(&mut rooting.cap, random),
             1 => rooting.anchor = vertex(random),
             2 => mutate_list(&mut rooting.order, random),
-            3 => mutate_leaves(&mut rooting.leaves, random),
+            3 => mutate_list(&mut rooting.hub.centres, random),
             _ => mutate_list(&mut rooting.kept, random),
         },
         Step::Sides(sides) => match (random.random_range(0..6), sides.choose_mut(random)) {

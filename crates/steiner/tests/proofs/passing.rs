@@ -2,10 +2,10 @@
 
 use crate::{Memory, PROGRAMS, certifying, proves, random_settings};
 use gridwise_steiner::{Assurance, Instance, Technique};
+use local::Options;
 use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::local::{self, Options};
 use search::{
     Archive, Context, Cost, Gaps, Instance as _, Ledger, Plan, Presolved, Solution, Step, Unheeded, Walk,
 };
@@ -124,7 +124,7 @@ fn searching_the_gaps_completes_a_proof_and_repeats_nothing_that_is_covered() {
             assert!(part > 0 || before.clone().merge(&fragment.finished), "seed {seed}");
         })
         .unwrap();
-        let preamble = local::certify(&*gaps, &options, &archive, |_| true).unwrap().1.unwrap();
+        let preamble = local::certify(gaps, &options, &archive).unwrap().1.unwrap();
         let certificate = [preamble, fragments.0.lock().unwrap().clone()].concat();
         assert_eq!(proves(&case, case.optimum(), &certificate, 1), Ok(true), "seed {seed}");
     }

@@ -4,13 +4,14 @@ use super::attack::decode;
 use super::{PROGRAMS, certify_file, certifying, random_settings};
 use gridwise_steiner::format::{Amount, start};
 use gridwise_steiner::{Instance, Settings};
+use local::{Options, Outcome};
 use oracle::{Case, Request};
 use proof::Proved;
 use proof::format::{Record, Step};
 use proof::reduce::Piece;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use search::local::{self, Options, Outcome};
+use std::sync::Arc;
 
 /// A plan as an answer shows it, in the request's units.
 type Plan = Vec<(u32, u32, u64)>;
@@ -21,13 +22,13 @@ fn in_units(request: &Request, edges: &[(u32, u32, Amount)]) -> Plan {
 }
 
 fn solve(request: &Request, settings: Settings, threads: usize) -> Option<Plan> {
-    let instance = Instance::parse(request.stp().as_bytes(), settings).unwrap();
+    let instance = Arc::new(Instance::parse(request.stp().as_bytes(), settings).unwrap());
     let options = Options { threads, ..Options::default() };
-    let Outcome::Optimal { best, .. } = local::solve(&instance, &options, |_| true).unwrap() else {
+    let Outcome::Optimal { best, .. } = local::solve(instance.clone(), &options).unwrap() else {
         return None;
     };
     let edges = instance.stated_edges_of(&best.bytes).unwrap();
-    let cost = instance.scale().amount(best.cost - search::Instance::offset(&instance));
+    let cost = instance.scale().amount(best.cost - search::Instance::offset(&*instance));
     assert_eq!(instance.check(&edges, &cost), Ok(()), "{}", request.stp());
     Some(in_units(request, &edges))
 }
@@ -122,7 +123,7 @@ fn no_rooting_that_passes_raises_the_optimum() {
                 rooting.kept.retain(|_| random.random_bool(0.7));
                 match random.random_range(0..4) {
                     0 => rooting.order.shuffle(random),
-                    1 => rooting.leaves.retain(|_| random.random_bool(0.8)),
+                    1 => rooting.hub.centres.retain(|_| random.random_bool(0.8)),
                     2 => rooting
                         .layers
                         .iter_mut()

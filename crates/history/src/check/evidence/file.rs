@@ -20,10 +20,16 @@ pub enum File {
     Synthetic {
         nodes: Option<u64>,
     },
-    Graph {
-        edges: HashSet<Edge>,
-        terminals: Vec<u32>,
-    },
+    Graph(Graph),
+}
+
+#[derive(Default)]
+pub struct Graph {
+    edges: HashSet<Edge>,
+    terminals: Vec<u32>,
+    prizes: Vec<(u32, Cost)>,
+    roots: Vec<u32>,
+    groups: HashSet<u32>,
 }
 
 impl File {
@@ -36,47 +42,109 @@ impl File {
             let nodes = number(value("nodes=").unwrap_or_default())?;
             return Ok(Self::Synthetic { nodes: (!is_pruned).then_some(nodes) });
         }
-        let (mut edges, mut terminals, mut section) = (HashSet::new(), vec![], String::new());
+        Graph::parse(text).map(Self::Graph)
+    }
+
+    pub fn is_feasible(&self) -> bool {
+        let Self::Graph(graph) = self else { return true };
+        graph.is_feasible()
+    }
+
+    /// Whether these are edges of the file that form a plan of this cost.
+    pub fn check_tree(&self, tree: &[Edge], cost: Cost) -> Result<(), String> {
+        let Self::Graph(graph) = self else {
+            require!(tree.is_empty(), "a synthetic tree has no edges");
+            return Ok(());
+        };
+        graph.check_tree(tree, cost)
+    }
+}
+
+impl Graph {
+    fn parse(text: &str) -> Result<Self, String> {
+        let (mut graph, mut section) = (Self::default(), String::new());
         for line in text.lines().map(str::to_ascii_lowercase) {
             match (section.as_str(), &line.split_whitespace().collect::<Vec<_>>()[..]) {
                 (_, ["section", name, ..]) => section = name.to_string(),
                 ("graph", ["e", from, to, cost, ..]) => {
-                    edges.insert(undirected((number(from)?, number(to)?, number(cost)?)));
+                    graph.edges.insert(undirected((number(from)?, number(to)?, number(cost)?)));
                 }
-                ("terminals", ["t", terminal, ..]) => terminals.push(number(terminal)?),
+                ("terminals", ["t", terminal, ..]) => graph.terminals.push(number(terminal)?),
+                ("terminals", ["tp", site, prize, ..]) => graph.prizes.push((number(site)?, number(prize)?)),
+                ("terminals", ["rootp", root, ..]) => graph.roots.push(number(root)?),
+                ("groups", ["g", site, ..]) => graph.groups.extend([number::<u32>(site)?]),
                 _ => {}
             }
         }
-        require!(!terminals.is_empty(), "it has no terminals");
-        Ok(Self::Graph { edges, terminals })
+        require!(graph.terminals.len() + graph.prizes.len() + graph.roots.len() > 0, "it has no terminals");
+        Ok(graph)
     }
 
-    pub fn is_feasible(&self) -> bool {
-        let Self::Graph { edges, terminals } = self else { return true };
-        let reached = reachable(terminals[0], edges);
-        terminals.iter().all(|terminal| reached.contains(terminal))
-    }
-
-    /// Whether these are edges of the file that form one tree of this cost over all the terminals.
-    pub fn check_tree(&self, tree: &[Edge], cost: Cost) -> Result<(), String> {
-        let Self::Graph { edges, terminals } = self else {
-            require!(tree.is_empty(), "a synthetic tree has no edges");
-            return Ok(());
+    fn is_feasible(&self) -> bool {
+        let Some(first) = self.terminals.first() else { return true };
+        let serves_all = |starts: &[u32]| {
+            let reached = self.reachable(starts, &self.edges);
+            self.terminals.iter().all(|terminal| reached.contains(terminal))
         };
+        if !self.roots.is_empty() {
+            return serves_all(&self.roots);
+        }
+        if !self.groups.contains(first) {
+            return serves_all(&[*first]);
+        }
+        let arcs = self.edges.iter().flat_map(|&(from, to, _)| [(from, to), (to, from)]);
+        arcs.filter(|(from, _)| from == first).any(|(_, to)| serves_all(&[to]))
+    }
+
+    fn check_tree(&self, tree: &[Edge], cost: Cost) -> Result<(), String> {
+        let mut served = HashSet::new();
         for &(from, to, cost) in tree {
             require!(
-                edges.contains(&undirected((from, to, cost))),
+                self.edges.contains(&undirected((from, to, cost))),
                 "the file has no edge {from}-{to} of cost {cost}"
             );
+            for group in [from, to].into_iter().filter(|end| self.groups.contains(end)) {
+                require!(served.insert(group), "it passes through the group {group}");
+            }
         }
-        let reached = reachable(terminals[0], tree);
-        for vertex in terminals.iter().chain(tree.iter().map(|edge| &edge.0)) {
+        let starts = self.starts(tree);
+        let reached = self.reachable(&starts, tree);
+        for vertex in self.terminals.iter().chain(tree.iter().map(|edge| &edge.0)) {
             require!(reached.contains(vertex), "its edges do not connect vertex {vertex}");
         }
-        require!(tree.len() + 1 == reached.len(), "its edges have a cycle");
-        let total = tree.iter().try_fold(Cost::default(), |total, edge| total.checked_add(edge.2));
+        require!(tree.len() + starts.len() == reached.len(), "its edges have a cycle");
+        let forgone = self.prizes.iter().filter(|(site, _)| !reached.contains(site)).map(|&(_, prize)| prize);
+        let total =
+            tree.iter().map(|edge| edge.2).chain(forgone).try_fold(Cost::default(), Cost::checked_add);
         require!(total == Some(cost), "its edges do not add up to its cost");
         Ok(())
+    }
+
+    /// A plan has a tree at each root. With no root it is one tree, and with no edge that is the best site alone.
+    fn starts(&self, tree: &[Edge]) -> Vec<u32> {
+        if !self.roots.is_empty() {
+            return HashSet::<u32>::from_iter(self.roots.iter().copied()).into_iter().collect();
+        }
+        let is_plain = |vertex: &u32| !self.groups.contains(vertex);
+        let best = self.prizes.iter().filter(|(site, _)| is_plain(site)).max_by_key(|&&(_, prize)| prize);
+        let ends = tree.iter().flat_map(|&(from, to, _)| [from, to]);
+        let mut choices = self.terminals.iter().copied().chain(ends).chain(best.map(|&(site, _)| site));
+        choices.find(is_plain).into_iter().collect()
+    }
+
+    /// A path may end at a group, but not go on from it.
+    fn reachable<'a>(&self, starts: &[u32], edges: impl IntoIterator<Item = &'a Edge>) -> HashSet<u32> {
+        let mut neighbours: HashMap<u32, Vec<u32>> = HashMap::new();
+        for &(from, to, _) in edges {
+            neighbours.entry(from).or_default().push(to);
+            neighbours.entry(to).or_default().push(from);
+        }
+        let (mut reached, mut open) = (HashSet::from_iter(starts.iter().copied()), starts.to_vec());
+        while let Some(vertex) = open.pop() {
+            let around = neighbours.remove(&vertex).into_iter().flatten();
+            open.extend(around.filter(|&next| reached.insert(next) && !self.groups.contains(&next)));
+        }
+        reached
     }
 }
 
@@ -88,15 +156,44 @@ fn undirected((from, to, cost): Edge) -> Edge {
     (from.min(to), from.max(to), cost)
 }
 
-fn reachable<'a>(start: u32, edges: impl IntoIterator<Item = &'a Edge>) -> HashSet<u32> {
-    let mut neighbours: HashMap<u32, Vec<u32>> = HashMap::new();
-    for &(from, to, _) in edges {
-        neighbours.entry(from).or_default().push(to);
-        neighbours.entry(to).or_default().push(from);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A path of five vertices, whose edges cost 1, 2, 4 and 8.
+    fn path(sites: &str) -> File {
+        let edges = "E 1 2 1\nE 2 3 2\nE 3 4 4\nE 4 5 8";
+        File::parse(&format!("SECTION Graph\n{edges}\nSECTION Terminals\n{}", sites.replace(';', "\n")))
+            .unwrap()
     }
-    let (mut reached, mut open) = (HashSet::from([start]), vec![start]);
-    while let Some(vertex) = open.pop() {
-        open.extend(neighbours.remove(&vertex).into_iter().flatten().filter(|&next| reached.insert(next)));
+
+    /// Each edge is named by its first end.
+    fn fault(sites: &str, edges: &[u32], cost: u64) -> String {
+        let tree: Vec<_> = edges.iter().map(|&from| (from, from + 1, Cost::from(1 << (from - 1)))).collect();
+        path(sites).check_tree(&tree, cost.into()).err().unwrap_or_default()
     }
-    reached
+
+    #[test]
+    fn a_plan_pays_for_the_sites_that_it_leaves_out() {
+        assert_eq!(fault("RootP 1;TP 2 10;TP 5 3", &[1], 4), "");
+        assert!(fault("RootP 1;TP 2 10;TP 5 3", &[1], 1).contains("add up"));
+        assert_eq!(fault("TP 2 10;TP 3 9;TP 5 3", &[2], 5), "");
+        assert_eq!(fault("TP 2 10;TP 5 3", &[], 3), "");
+        assert!(fault("TP 2 10;TP 5 3", &[], 0).contains("add up"));
+    }
+
+    #[test]
+    fn every_tree_of_a_plan_holds_a_root() {
+        assert_eq!(fault("RootP 1;RootP 5;T 2;T 4", &[1, 4], 9), "");
+        assert!(fault("RootP 1;TP 4 20;TP 5 20", &[4], 8).contains("do not connect"));
+        assert!(fault("TP 1 20;TP 5 20", &[1, 4], 9).contains("do not connect"));
+    }
+
+    #[test]
+    fn no_plan_passes_through_a_group() {
+        assert_eq!(fault("T 3;T 1;SECTION Groups;G 3", &[1, 2], 3), "");
+        assert!(fault("T 1;T 4;SECTION Groups;G 3", &[1, 2, 3], 7).contains("passes through"));
+        assert!(path("T 3;T 5;SECTION Groups;G 3").is_feasible());
+        assert!(!path("T 3;T 1;T 5;SECTION Groups;G 3").is_feasible());
+    }
 }

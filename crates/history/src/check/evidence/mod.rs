@@ -7,7 +7,7 @@ mod work;
 
 pub use file::File;
 pub use timeline::Timeline;
-pub use work::Work;
+pub use work::{Effort, Work};
 
 use crate::{Answer, Call, Cost, Event, History, Job, Optimum, Reason, Record, Seconds};
 use std::collections::BTreeMap;

@@ -12,6 +12,14 @@ pub struct Work {
     stretches: Vec<Stretch>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    pub work: f64,
+    pub nodes: f64,
+    /// The time that live workers had.
+    pub live: Seconds,
+}
+
 /// One peer's time between two samples.
 #[derive(Clone, Copy)]
 struct Stretch {
@@ -99,10 +107,10 @@ impl Work {
         enough.map_or(Seconds::INFINITY, |stretch| start.max(stretch.from - SAMPLE_LAG))
     }
 
-    /// For each whole second of the history, the work and the seconds that live workers had.
-    pub fn by_second(&self, timeline: &Timeline) -> Vec<(f64, Seconds)> {
+    /// For each whole second of the history.
+    pub fn by_second(&self, timeline: &Timeline) -> Vec<Effort> {
         let end = self.stretches.iter().map(|stretch| stretch.to).fold(0.0, f64::max);
-        let mut seconds = vec![(0.0, 0.0); end as usize + 1];
+        let mut seconds = vec![Effort::default(); end as usize + 1];
         for &Stretch { peer, from, to, nodes, work, workers } in &self.stretches {
             // A process that runs but has long sent no sample counts as idle.
             let is_known = nodes.is_some() || to - from > SAMPLE_LAG;
@@ -111,8 +119,9 @@ impl Work {
             }
             for (second, sum) in seconds.iter_mut().enumerate().take(to as usize + 1).skip(from as usize) {
                 let overlap = to.min(second as f64 + 1.0) - from.max(second as f64);
-                sum.0 += work as f64 * overlap / (to - from);
-                sum.1 += workers as f64 * overlap;
+                sum.work += work as f64 * overlap / (to - from);
+                sum.nodes += nodes.unwrap_or(0) as f64 * overlap / (to - from);
+                sum.live += workers as f64 * overlap;
             }
         }
         seconds

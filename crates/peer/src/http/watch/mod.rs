@@ -104,6 +104,7 @@ fn running_job() -> protocol::JobView {
         cheapest: None,
         acknowledged: protocol::Acknowledged::ByQuorum,
         lower_bound: 5,
+        is_bound_checked: true,
         nodes: 0,
         share_done: 0.0,
         seconds_left: None,

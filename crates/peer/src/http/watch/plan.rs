@@ -2,7 +2,7 @@
 
 use super::readings;
 use crate::http::answer::{describe, packed_file, settings};
-use crate::http::import::{Allowance, while_wanted};
+use crate::http::import::{ATLAS_GROWTH, Allowance, while_wanted};
 use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input};
 use api::{Edges, ErrorKind};
 use axum::Json;
@@ -19,9 +19,6 @@ use utoipa::{IntoParams, ToSchema};
 
 /// The newest is always kept.
 const KEPT_BYTES: usize = 32 << 20;
-
-/// A file's legend and its plan take up to this many times its size, with the text.
-const ATLAS_GROWTH: u64 = 12;
 
 /// Newest first.
 pub type Recent = VecDeque<((JobId, Format), (Status, Option<Cost>), Bytes)>;

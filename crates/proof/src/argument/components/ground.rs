@@ -1,53 +1,76 @@
-//! The graph with noise on its costs, and the bottlenecks between its terminals.
+//! A window's graph with noise on its costs, and the bottlenecks between its terminals.
 
-use crate::argument::crew::Tally;
+use super::windows::View;
+use crate::argument::parallel::Tally;
 use crate::format::Ends;
 use crate::rejection::ensure;
 use crate::sets::Sets;
-use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
+use crate::{Checked, Cost, MAX_COST, Vertex};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// The terminals sit in a row, such that the bottleneck of two is the widest gap between them.
-pub(super) type Seat = u32;
+pub(super) type Rank = u32;
 
-pub(super) struct Ground {
+pub(super) struct Ground<'v> {
+    pub view: &'v View<'v>,
     /// Each edge twice, with its far end and its mark, and where each vertex's begin.
     links: Vec<super::Entry>,
     begins: Vec<usize>,
     /// For each vertex, the distance to its nearest terminal, and the lowest of those.
     pub nearest: Vec<(Cost, Vertex)>,
-    pub seated: Vec<Vertex>,
-    seats: Vec<Option<Seat>>,
-    /// `widest[k][seat]` is the widest of the 2^k gaps that follow the seat.
+    pub ranked: Vec<Vertex>,
+    ranks: Vec<Option<Rank>>,
+    /// `widest[k][rank]` is the widest of the 2^k gaps that follow the rank.
     widest: Vec<Vec<Cost>>,
 }
 
-impl Ground {
-    pub fn new(graph: &Graph, kept: &Graph, shift: u32, tally: &mut Tally) -> Checked<Self> {
-        let total: u128 = graph.edges().map(|(_, cost)| u128::from(cost) + 1).sum();
-        ensure!(shift < 64 && total <= u128::from(MAX_COST / 4) >> shift, "the costs are too large");
-        ensure!(graph.edges().all(|(_, cost)| cost > 0), "an edge costs nothing");
-        ensure!(graph.terminal_count() > 1, "there is nothing to join");
+impl<'v> Ground<'v> {
+    pub fn new(view: &'v View, tally: &mut Tally) -> Checked<Self> {
+        let View { graph, listing, window, .. } = view;
+        let (shift, count) = (listing.shift, window.vertices.len());
+        ensure!(shift < 64, "the costs are too large");
+        tally.spend(8 * graph.vertex_count() + 64 * listing.added.len())?;
         // A tree has fewer edges than the graph has vertices, so its noise is less than one unit.
-        let range = ((1u128 << shift) / graph.vertex_count() as u128).max(1);
+        let range = ((1u128 << shift) / graph.vertex_count().max(1) as u128).max(1);
+        let mut room = (MAX_COST / 4) >> shift;
+        // An edge is met from both ends, and takes room once.
+        let mut noisy = |ends: Ends, cost: Cost, is_paid: bool| {
+            ensure!(cost > 0, "an edge costs nothing");
+            ensure!(cost < (MAX_COST / 4) >> shift && (is_paid || cost < room), "the costs are too large");
+            room -= if is_paid { 0 } else { cost + 1 };
+            Ok((cost << shift) + ((range * u128::from(draw(ends))) >> 64) as Cost)
+        };
+        let added = listing.added.iter().map(|&(ends, cost)| Ok((noisy(ends, cost, false)?, ends)));
+        let added = added.collect::<Checked<Vec<_>>>()?;
+        let kept: FxHashSet<_> = window.kept.iter().collect();
+        let mut has_kept = vec![false; count];
+        window
+            .kept
+            .iter()
+            .flatten()
+            .filter_map(|&end| view.number_of(end))
+            .for_each(|end| has_kept[end as usize] = true);
         let (mut links, mut begins) = (Vec::new(), vec![0]);
-        // For each vertex, the last one that a kept edge was seen to join it to.
-        let mut kept_with = vec![None; graph.vertex_count()];
-        for vertex in 0..graph.vertex_count() as Vertex {
-            kept.links(vertex).iter().for_each(|link| kept_with[link.0 as usize] = Some(vertex));
+        for (&vertex, has_kept) in window.vertices.iter().zip(has_kept) {
             tally.spend(8 * graph.links(vertex).len())?;
-            links.extend(graph.links(vertex).iter().map(|&(next, cost)| {
-                let noisy = (cost << shift) + ((range * u128::from(draw([vertex, next]))) >> 64) as Cost;
-                super::Entry(2 * noisy + u64::from(kept_with[next as usize] != Some(vertex)), next)
-            }));
+            for &(next, cost) in graph.links(vertex) {
+                let Some(number) = view.number_of(next) else { continue };
+                let strays = !has_kept || !kept.contains(&[vertex.min(next), vertex.max(next)]);
+                links.push(super::Entry(
+                    2 * noisy([vertex, next], cost, next < vertex)? + u64::from(strays),
+                    number,
+                ));
+            }
             begins.push(links.len());
         }
-        let (nearest, seats) =
-            (vec![(Cost::MAX, Vertex::MAX); graph.vertex_count()], vec![None; graph.vertex_count()]);
-        let mut ground = Self { links, begins, nearest, seated: Vec::new(), seats, widest: Vec::new() };
-        ground.find_nearest(graph, tally)?;
-        ground.seat_terminals(graph)?;
+        let (nearest, ranks) = (vec![(Cost::MAX, Vertex::MAX); count], vec![None; count]);
+        let mut ground = Self { view, links, begins, nearest, ranked: Vec::new(), ranks, widest: Vec::new() };
+        let terminals = (0..).zip(&window.vertices).filter(|&(_, &vertex)| graph.is_terminal(vertex));
+        let terminals: Vec<_> = terminals.map(|(number, _)| number).collect();
+        ground.find_nearest(&terminals, tally)?;
+        ground.rank_terminals(&terminals, added_ways(view, added)?);
         Ok(ground)
     }
 
@@ -55,26 +78,26 @@ impl Ground {
         &self.links[self.begins[vertex as usize]..self.begins[vertex as usize + 1]]
     }
 
-    pub fn seat_of(&self, vertex: Vertex) -> Option<Seat> {
-        self.seats[vertex as usize]
+    pub fn rank_of(&self, vertex: Vertex) -> Option<Rank> {
+        self.ranks[vertex as usize]
     }
 
-    pub fn bottleneck(&self, a: Seat, b: Seat) -> Cost {
+    pub fn bottleneck(&self, a: Rank, b: Rank) -> Cost {
         let (left, right) = (a.min(b) as usize, a.max(b) as usize);
         let Some(k) = (right - left).checked_ilog2() else { return 0 };
         self.widest[k as usize][left].max(self.widest[k as usize][right - (1 << k)])
     }
 
     /// The least from a terminal to any of these sorted ones.
-    pub fn bottleneck_to(&self, seats: &[Seat], seat: Seat) -> Cost {
-        let (before, after) = seats.split_at(seats.partition_point(|&other| other < seat));
-        let to = |other: Option<&Seat>| other.map_or(Cost::MAX, |&other| self.bottleneck(seat, other));
+    pub fn bottleneck_to(&self, ranks: &[Rank], rank: Rank) -> Cost {
+        let (before, after) = ranks.split_at(ranks.partition_point(|&other| other < rank));
+        let to = |other: Option<&Rank>| other.map_or(Cost::MAX, |&other| self.bottleneck(rank, other));
         to(before.last()).min(to(after.first()))
     }
 
-    fn find_nearest(&mut self, graph: &Graph, tally: &mut Tally) -> Checked {
-        graph.terminals().for_each(|terminal| self.nearest[terminal as usize] = (0, terminal));
-        let mut queue: BinaryHeap<_> = graph.terminals().map(|terminal| Reverse((0, terminal))).collect();
+    fn find_nearest(&mut self, terminals: &[Vertex], tally: &mut Tally) -> Checked {
+        terminals.iter().for_each(|&terminal| self.nearest[terminal as usize] = (0, terminal));
+        let mut queue: BinaryHeap<_> = terminals.iter().map(|&terminal| Reverse((0, terminal))).collect();
         while let Some(Reverse((reached, vertex))) = queue.pop() {
             let (distance, terminal) = self.nearest[vertex as usize];
             for slot in (self.begins[vertex as usize]..self.begins[vertex as usize + 1])
@@ -93,8 +116,7 @@ impl Ground {
     }
 
     /// Kruskal's algorithm on the ways from one terminal's region to another's puts rows end to end.
-    fn seat_terminals(&mut self, graph: &Graph) -> Checked {
-        let mut ways = Vec::new();
+    fn rank_terminals(&mut self, terminals: &[Vertex], mut ways: Vec<Way>) {
         for (vertex, &(near, from)) in (0..).zip(&self.nearest) {
             for &super::Entry(mark, next) in self.links(vertex) {
                 let (far, to) = self.nearest[next as usize];
@@ -102,10 +124,9 @@ impl Ground {
             }
         }
         ways.sort_unstable_by_key(|way| way.0);
-        // Each terminal with the gap before it.
-        let mut rows: rustc_hash::FxHashMap<_, _> =
-            graph.terminals().map(|end| (end, vec![(end, 0)])).collect();
-        let mut sets = Sets::new(graph.vertex_count());
+        // Each terminal with the gap before it. No subtree spans one that stays endless.
+        let mut rows: FxHashMap<_, _> = terminals.iter().map(|&end| (end, vec![(end, Cost::MAX)])).collect();
+        let mut sets = Sets::new(self.nearest.len());
         for (length, from, to) in ways {
             let roots = [sets.root(from), sets.root(to)];
             if sets.join(from, to, length) {
@@ -117,18 +138,37 @@ impl Ground {
                 rows.insert(sets.root(from), long);
             }
         }
-        ensure!(rows.len() == 1, "the terminals are not connected");
-        let (seated, gaps): (Vec<_>, Vec<_>) = rows.into_values().flatten().unzip();
-        (0..).zip(&seated).for_each(|(seat, &terminal)| self.seats[terminal as usize] = Some(seat));
+        let (ranked, gaps): (Vec<_>, Vec<_>) = rows.into_values().flatten().unzip();
+        (0..).zip(&ranked).for_each(|(rank, &terminal)| self.ranks[terminal as usize] = Some(rank));
         let double = |(span, gaps): &(usize, Vec<Cost>)| {
             let wider = gaps.iter().zip(gaps.get(*span..)?).map(|(&a, &b)| a.max(b));
             Some((2 * span, wider.collect()))
         };
-        self.widest =
-            std::iter::successors(Some((1, gaps[1..].to_vec())), double).map(|pair| pair.1).collect();
-        self.seated = seated;
-        Ok(())
+        self.widest = std::iter::successors(Some((1, gaps.into_iter().skip(1).collect())), double)
+            .map(|pair| pair.1)
+            .collect();
+        self.ranked = ranked;
     }
+}
+
+/// A length, and two terminals that can be joined by stretches of no more.
+type Way = (Cost, Vertex, Vertex);
+
+/// The bottlenecks that the added edges give between the window's terminals, by way of any others.
+fn added_ways(view: &View, mut added: Vec<(Cost, Ends)>) -> Checked<Vec<Way>> {
+    added.sort_unstable();
+    let (mut sets, mut ways) = (Sets::new(view.graph.vertex_count()), Vec::new());
+    // For each set that has grown, one of its terminals in the window.
+    let mut members = FxHashMap::default();
+    for (cost, ends) in added {
+        ensure!(ends.iter().all(|&end| view.graph.is_terminal(end)), "no such edge can be added");
+        let [a, b] = ends.map(|end| members.get(&sets.root(end)).copied().or(view.number_of(end)));
+        if sets.join(ends[0], ends[1], cost) {
+            ways.extend(a.zip(b).map(|(a, b)| (cost, a, b)));
+            members.extend(a.or(b).map(|member| (sets.root(ends[0]), member)));
+        }
+    }
+    Ok(ways)
 }
 
 fn draw([a, b]: Ends) -> u64 {

@@ -3,9 +3,10 @@
 //! Each limit here is a cost for which a forest can be mended once it has lost the subtree. So a subtree that costs more
 //! is in no optimal tree.
 
-use super::ground::{Ground, Seat};
+use super::ground::{Ground, Rank};
 use super::{Entry, Set, Size};
-use crate::argument::crew::Tally;
+use crate::argument::parallel::Tally;
+use crate::rejection::ensure;
 use crate::{Checked, Cost, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -44,9 +45,9 @@ impl<T: Copy + Default> Notes<T> {
 }
 
 pub(super) struct Grower<'g, 'm> {
-    ground: &'g Ground,
+    ground: &'g Ground<'g>,
     pub tally: Tally<'g, 'm>,
-    /// By seat, the bottleneck to the set in hand.
+    /// By rank, the bottleneck to the set in hand.
     bottlenecks: Notes<Cost>,
     /// By smaller set, the gap and the greatest mark that it may have. A gap of 0 rules it out.
     partners: Notes<(Cost, u64)>,
@@ -94,7 +95,7 @@ impl<'g, 'm> Grower<'g, 'm> {
         found: &mut Vec<Pair<'s>>,
     ) -> Checked {
         let Self { ground, bottlenecks, partners, .. } = self;
-        bottlenecks.start(ground.seated.len());
+        bottlenecks.start(ground.ranked.len());
         partners.start(small.sets.len());
         let (before, mut work) = (found.len(), 0);
         for &Entry(own, vertex) in &set.entries {
@@ -103,47 +104,47 @@ impl<'g, 'm> Grower<'g, 'm> {
             for &Entry(other, number) in there.iter().take_while(|entry| entry.1 < below) {
                 let (gap, limit) = partners.entry(number, || {
                     let mut gap = Cost::MAX;
-                    for &seat in small.seats_of(number) {
+                    for &rank in small.ranks_of(number) {
                         work += 8;
-                        gap = gap.min(*bottlenecks.entry(seat, || ground.bottleneck_to(&set.seats, seat)));
+                        gap = gap.min(*bottlenecks.entry(rank, || ground.bottleneck_to(&set.ranks, rank)));
                         if gap == 0 {
                             return (0, 0);
                         }
                     }
                     (gap, beyond(small.sets[number as usize].worth + gap))
                 });
-                if other < *limit && own < beyond(set.worth + *gap) && ground.seat_of(vertex).is_none() {
+                if other < *limit && own < beyond(set.worth + *gap) && ground.rank_of(vertex).is_none() {
                     found.push(Pair { sets: [set, &small.sets[number as usize]], gap: *gap });
                     *limit = 0;
                 }
             }
         }
-        self.tally.hold((found.len() - before) * (128 + 16 * set.seats.len()));
+        self.tally.hold((found.len() - before) * (128 + 16 * set.ranks.len()));
         self.tally.spend(work)
     }
 
     /// `paths` are the sets of one terminal, unless this is one of them.
-    pub fn grow(&mut self, seats: Vec<Seat>, pairs: &[Pair], paths: Option<&Size>) -> Checked<Set> {
+    pub fn grow(&mut self, ranks: Vec<Rank>, pairs: &[Pair], paths: Option<&Size>) -> Checked<Set> {
         let ground = self.ground;
-        self.bottlenecks.start(ground.seated.len());
+        self.bottlenecks.start(ground.ranked.len());
         self.limits.start(ground.nearest.len());
         let mut starts = std::mem::take(&mut self.entries);
-        starts.extend(paths.is_none().then(|| Entry(0, ground.seated[seats[0] as usize])));
-        let mut worth = seats.iter().zip(&seats[1..]).map(|(&a, &b)| ground.bottleneck(a, b)).sum::<Cost>();
+        starts.extend(paths.is_none().then(|| Entry(0, ground.ranked[ranks[0] as usize])));
+        let mut worth = ranks.iter().zip(&ranks[1..]).map(|(&a, &b)| ground.bottleneck(a, b)).sum::<Cost>();
         for pair in pairs {
             worth = worth.min(pair.sets[0].worth + pair.sets[1].worth + pair.gap);
             self.unite(pair, &mut starts)?;
         }
         worth = starts.iter().fold(worth, |worth, start| worth.min(start.0 / 2));
-        starts.drain(..).for_each(|Entry(mark, vertex)| self.reach(vertex, mark, (&seats, worth), paths));
+        starts.drain(..).for_each(|Entry(mark, vertex)| self.reach(vertex, mark, (&ranks, worth), paths));
         let (mut entries, mut work) = (starts, 0);
         while let Some(Reverse((mark, vertex))) = self.queue.pop() {
             if self.limits.entry(vertex, || OPEN).0 == mark {
                 entries.push(Entry(mark, vertex));
                 for &Entry(length, next) in
-                    ground.links(vertex).iter().take_while(|_| mark == 0 || ground.seat_of(vertex).is_none())
+                    ground.links(vertex).iter().take_while(|_| mark == 0 || ground.rank_of(vertex).is_none())
                 {
-                    self.reach(next, sum(mark, length), (&seats, worth), paths);
+                    self.reach(next, sum(mark, length), (&ranks, worth), paths);
                 }
                 work +=
                     64 + 8 * (ground.links(vertex).len() + paths.map_or(0, |paths| paths.at(vertex).len()));
@@ -151,7 +152,15 @@ impl<'g, 'm> Grower<'g, 'm> {
         }
         self.tally.hold(2 * size_of_val(&entries[..]));
         self.tally.spend(work)?;
-        let set = Set { seats: seats.into(), worth, entries: entries.drain(..).collect() };
+        let halves = pairs.iter().flat_map(|pair| pair.sets).fold(u64::MAX, |all, half| all & half.sharers);
+        let (homes, sharers) = entries.iter().fold((0, halves), |(homes, sharers), entry| {
+            (homes | ground.view.home_of(entry.1), sharers & ground.view.sharers_of(entry.1))
+        });
+        ensure!(
+            homes & ground.view.own == 0 || homes & !sharers == 0,
+            "a subtree leaves for a window that may lack it"
+        );
+        let set = Set { ranks: ranks.into(), worth, entries: entries.drain(..).collect(), sharers };
         self.entries = entries;
         Ok(set)
     }
@@ -168,7 +177,7 @@ impl<'g, 'm> Grower<'g, 'm> {
         for &Entry(mark, vertex) in &sets[0].entries {
             let half = self.halves[vertex as usize];
             starts.extend(
-                (half > 0 && self.ground.seat_of(vertex).is_none()).then(|| Entry(sum(mark, half), vertex)),
+                (half > 0 && self.ground.rank_of(vertex).is_none()).then(|| Entry(sum(mark, half), vertex)),
             );
         }
         sets[1].entries.iter().for_each(|entry| self.halves[entry.1 as usize] = 0);
@@ -178,24 +187,24 @@ impl<'g, 'm> Grower<'g, 'm> {
     /// The set's terminals can be joined for its worth. The vertex can then be joined to them by its way to any terminal,
     /// or by a stretch between that one and theirs.
     #[inline]
-    fn reach(&mut self, vertex: Vertex, mark: u64, (seats, worth): (&[Seat], Cost), paths: Option<&Size>) {
+    fn reach(&mut self, vertex: Vertex, mark: u64, (ranks, worth): (&[Rank], Cost), paths: Option<&Size>) {
         let Self { ground, bottlenecks, limits, .. } = self;
         let (limit, is_settled) = limits.entry(vertex, || OPEN);
         if mark < *limit && !*is_settled {
-            let mut through = |seat, distance: Cost| {
-                distance.max(*bottlenecks.entry(seat, || ground.bottleneck_to(seats, seat)))
+            let mut through = |rank, distance: Cost| {
+                distance.max(*bottlenecks.entry(rank, || ground.bottleneck_to(ranks, rank)))
             };
-            let stretch = if let Some(seat) = ground.seat_of(vertex) {
-                Some(through(seat, 0))
+            let stretch = if let Some(rank) = ground.rank_of(vertex) {
+                Some(through(rank, 0))
             } else if let Some(paths) = paths {
                 paths
                     .at(vertex)
                     .iter()
-                    .map(|&Entry(mark, number)| through(paths.seats_of(number)[0], mark / 2))
+                    .map(|&Entry(mark, number)| through(paths.ranks_of(number)[0], mark / 2))
                     .min()
             } else {
                 let (distance, terminal) = ground.nearest[vertex as usize];
-                ground.seat_of(terminal).map(|seat| through(seat, distance))
+                ground.rank_of(terminal).map(|rank| through(rank, distance))
             };
             // No subtree comes back to a terminal of its own.
             let most = stretch.map(|stretch| if stretch == 0 { 0 } else { worth + stretch });

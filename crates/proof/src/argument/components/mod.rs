@@ -5,17 +5,19 @@
 
 mod ground;
 mod growth;
+mod windows;
 
-use super::crew::{self, Account, share};
-use crate::format::{Ends, Listing};
+pub(crate) use windows::kept_graph;
+
+use super::parallel::Account;
+use crate::format::{Listing, Window, WindowReceipt};
 use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, Graph, Stop, Vertex};
-use ground::{Ground, Seat};
+use ground::{Ground, Rank};
 use growth::{Grower, Pair};
 use rustc_hash::FxHashMap;
-
-const SETS_PER_TASK: usize = 16;
+use windows::View;
 
 /// A mark, and a vertex or the number of a set.
 #[derive(Clone, Copy, Default)]
@@ -25,17 +27,19 @@ struct Entry(u64, u32);
 #[derive(Default)]
 struct Set {
     /// Sorted.
-    seats: Box<[Seat]>,
+    ranks: Box<[Rank]>,
     /// Whatever parts a forest leaves them in, those can be joined for this.
     worth: Cost,
     entries: Box<[Entry]>,
+    /// The windows that have every vertex of its subtrees.
+    sharers: u64,
 }
 
 /// The sets of one size.
 struct Size {
     sets: Vec<Set>,
-    /// Their seats again, close together.
-    seats: Vec<Seat>,
+    /// Their ranks again, close together.
+    ranks: Vec<Rank>,
     width: usize,
     /// Their entries by vertex, each with the number of its set, and where each vertex's begin.
     entries: Vec<Entry>,
@@ -45,8 +49,8 @@ struct Size {
 impl Size {
     fn new(mut sets: Vec<Set>, vertices: usize) -> Option<Self> {
         sets.retain(|set| !set.entries.is_empty());
-        let width = sets.first()?.seats.len();
-        let seats = sets.iter().flat_map(|set| &set.seats).copied().collect();
+        let width = sets.first()?.ranks.len();
+        let ranks = sets.iter().flat_map(|set| &set.ranks).copied().collect();
         let mut begins = vec![0; vertices + 1];
         sets.iter().flat_map(|set| &set.entries).for_each(|entry| begins[entry.1 as usize] += 1);
         let total = begins.iter_mut().fold(0, |before, end| (*end += before, *end).1);
@@ -57,114 +61,117 @@ impl Size {
                 entries[begins[vertex as usize] as usize] = Entry(mark, number as u32);
             }
         }
-        Some(Self { sets, seats, width, entries, begins })
+        Some(Self { sets, ranks, width, entries, begins })
     }
 
-    fn seats_of(&self, number: u32) -> &[Seat] {
-        &self.seats[self.width * number as usize..][..self.width]
+    fn ranks_of(&self, number: u32) -> &[Rank] {
+        &self.ranks[self.width * number as usize..][..self.width]
     }
 
     fn at(&self, vertex: Vertex) -> &[Entry] {
         &self.entries[self.begins[vertex as usize] as usize..self.begins[vertex as usize + 1] as usize]
     }
 
-    /// A component of an optimal tree is a subtree from each of its terminals, at one cost.
+    /// A component of an optimal tree is a subtree from each of its terminals, at one cost. The home of the lowest
+    /// answers for it.
     fn confirm(&self, ground: &Ground) -> Checked {
         let mut seen = FxHashMap::<_, (usize, bool)>::default();
-        for (seat, &terminal) in (0..).zip(&ground.seated) {
+        for (rank, &terminal) in (0..).zip(&ground.ranked) {
             for &Entry(mark, number) in self.at(terminal).iter().filter(|entry| entry.0 > 0) {
-                let mut seats = [self.seats_of(number), &[seat]].concat();
-                seats.sort_unstable();
-                let (count, is_kept) = seen.entry((seats, mark / 2)).or_default();
+                let mut ranks = [self.ranks_of(number), &[rank]].concat();
+                ranks.sort_unstable();
+                let (count, is_kept) = seen.entry((ranks, mark / 2)).or_default();
                 (*count, *is_kept) = (*count + 1, *is_kept || mark % 2 == 0);
             }
         }
-        let is_lost = seen.iter().any(|((seats, _), &(count, is_kept))| count == seats.len() && !is_kept);
+        let View { window, own, .. } = ground.view;
+        let is_own = |ranks: &[Rank]| {
+            let terminals = ranks.iter().map(|&rank| ground.ranked[rank as usize]);
+            let lowest = terminals.min_by_key(|&terminal| window.vertices[terminal as usize]);
+            lowest.is_some_and(|lowest| ground.view.home_of(lowest) == *own)
+        };
+        let is_lost = (seen.iter())
+            .any(|((ranks, _), &(count, is_kept))| count == ranks.len() && !is_kept && is_own(ranks));
         ensure!(!is_lost, "a component that may be needed is not kept");
         Ok(())
     }
 }
 
 pub(crate) fn check(graph: &Graph, listing: &Listing, stop: Stop) -> Checked {
-    // The count of work depends a little on the threads, so a stated one is held against one thread's.
-    let threads = if listing.work == u64::MAX { crew::threads() } else { 1 };
-    list(graph, listing, threads, &Account::new(Meter::new(listing.work, stop)))
+    windows::check_fit(graph, listing)?;
+    for window in &listing.windows {
+        let view = &View::new(graph, listing, window)?;
+        if window.receipt.is_none_or(|receipt| receipt != view.receipt()) {
+            list(view, Meter::new(window.work, stop))?;
+        }
+    }
+    Ok(())
 }
 
-/// The least `work` with which the listing can pass. It is too little if the count is stopped.
-pub fn measure_listing(listing: &Listing, graph: &Graph, stop: Stop) -> u64 {
-    let account = Account::new(Meter::new(u64::MAX, stop));
-    _ = list(graph, listing, 1, &account);
-    account.meter().spent()
+/// Checks one window, for which the graph needs only the edges within it, and the listing no windows. Returns its
+/// receipt, and the least `work` with which it can pass.
+pub fn check_window(
+    graph: &Graph,
+    listing: &Listing,
+    window: &Window,
+    stop: Stop,
+) -> Checked<(WindowReceipt, u64)> {
+    let view = &View::new(graph, listing, window)?;
+    Ok((view.receipt(), list(view, Meter::new(u64::MAX, stop))?))
 }
 
-fn list(graph: &Graph, listing: &Listing, threads: usize, account: &Account) -> Checked {
-    let ground = &Ground::new(graph, &kept_graph(graph, listing)?, listing.shift, &mut account.tally())?;
-    let mut growers: Vec<_> = (0..threads).map(|_| Grower::new(ground, account.tally())).collect();
+/// Returns its work.
+fn list(view: &View, meter: Meter) -> Checked<u64> {
+    let (account, vertices) = (Account::new(meter), view.window.vertices.len());
+    let ground = &Ground::new(view, &mut account.tally())?;
+    let mut grower = Grower::new(ground, account.tally());
     // By size, from 1. `None` for a size that has no sets.
     let mut sizes: Vec<Option<Size>> = Vec::new();
     let mut largest = 1;
     while sizes.len() < 2 * largest {
-        let mut plans = if sizes.is_empty() {
-            (0..ground.seated.len() as Seat).map(|seat| (vec![seat], Vec::new())).collect()
+        let plans = if sizes.is_empty() {
+            (0..ground.ranked.len() as Rank).map(|rank| (vec![rank], Vec::new())).collect()
         } else {
-            plan(&sizes, &mut growers)?
+            plan(&sizes, &mut grower)?
         };
-        let mut sets: Vec<_> = plans.iter().map(|_| Set::default()).collect();
         let paths = sizes.first().and_then(Option::as_ref);
-        let tasks = plans.chunks_mut(SETS_PER_TASK).zip(sets.chunks_mut(SETS_PER_TASK));
-        share(&mut growers, tasks, |grower, (plans, sets)| {
-            plans.iter_mut().zip(sets).try_for_each(|((seats, pairs), set)| {
-                *set = grower.grow(std::mem::take(seats), pairs, paths)?;
-                Ok(())
-            })
-        })?;
-        let size = Size::new(sets, graph.vertex_count());
+        let sets = plans.into_iter().map(|(ranks, pairs)| grower.grow(ranks, &pairs, paths));
+        let size = Size::new(sets.collect::<Checked<_>>()?, vertices);
         if let Some(size) = &size {
             size.confirm(ground)?;
             largest = sizes.len() + 1;
         }
         sizes.push(size);
-        growers[0].tally.hold(4 * graph.vertex_count());
-        growers[0].tally.spend(graph.vertex_count())?;
+        grower.tally.hold(4 * vertices);
+        grower.tally.spend(vertices)?;
     }
-    growers.iter_mut().try_for_each(|grower| grower.tally.settle())
+    grower.tally.settle()?;
+    Ok(account.meter().spent())
 }
 
 /// The sets of the next size, each with its pairs.
-fn plan<'s>(sizes: &'s [Option<Size>], growers: &mut [Grower]) -> Checked<Vec<(Vec<Seat>, Vec<Pair<'s>>)>> {
-    let mut plans = Vec::<(Vec<Seat>, Vec<Pair>)>::new();
-    let mut numbers = FxHashMap::default();
+fn plan<'s>(sizes: &'s [Option<Size>], grower: &mut Grower) -> Checked<Vec<(Vec<Rank>, Vec<Pair<'s>>)>> {
+    let mut pairs = Vec::new();
     for sides in sizes.iter().rev().zip(sizes).take(sizes.len().div_ceil(2)) {
         let (Some(large), Some(small)) = sides else { continue };
-        let mut found = vec![Vec::new(); large.sets.len().div_ceil(SETS_PER_TASK)];
-        share(
-            growers,
-            large.sets.chunks(SETS_PER_TASK).zip(&mut found).enumerate(),
-            |grower, (task, (sets, found))| {
-                (task * SETS_PER_TASK..).zip(sets).try_for_each(|(number, set)| {
-                    let below = if std::ptr::eq(large, small) { number as u32 } else { u32::MAX };
-                    grower.pair(set, small, below, found)
-                })
-            },
-        )?;
-        for pair in found.into_iter().flatten() {
-            let mut seats = pair.sets.map(|set| &set.seats[..]).concat();
-            seats.sort_unstable();
-            let number = *numbers.entry(seats).or_insert_with_key(|seats| {
-                plans.push((seats.clone(), Vec::new()));
-                plans.len() - 1
-            });
-            plans[number].1.push(pair);
+        for (number, set) in (0..).zip(&large.sets) {
+            grower.pair(
+                set,
+                small,
+                if std::ptr::eq(large, small) { number } else { u32::MAX },
+                &mut pairs,
+            )?;
         }
     }
+    let (mut plans, mut numbers) = (Vec::<(Vec<Rank>, Vec<Pair>)>::new(), FxHashMap::default());
+    for pair in pairs {
+        let mut ranks = pair.sets.map(|set| &set.ranks[..]).concat();
+        ranks.sort_unstable();
+        let number = *numbers.entry(ranks).or_insert_with_key(|ranks| {
+            plans.push((ranks.clone(), Vec::new()));
+            plans.len() - 1
+        });
+        plans[number].1.push(pair);
+    }
     Ok(plans)
-}
-
-/// The graph with only the listing's edges, which must be some of its own.
-pub(crate) fn kept_graph(graph: &Graph, Listing { kept, .. }: &Listing) -> Checked<Graph> {
-    ensure!(kept.is_sorted_by(|a, b| a < b) && kept.iter().all(|[a, b]| a < b), "the edges are out of order");
-    let priced = |&ends: &Ends| Ok((ends, graph.existing(ends)?));
-    let edges = kept.iter().map(priced).collect::<Checked<Vec<_>>>()?;
-    Ok(Graph::new(graph.vertex_count(), edges, graph.terminals()))
 }

@@ -42,7 +42,7 @@ impl Challenges {
         !std::mem::replace(&mut self.has_made_way, true)
     }
 
-    /// Once a beat: adds up the searches' effort, tells challengers of it, and ends their turns.
+    /// Once a beat: adds up the searches' effort, and tells challengers of it.
     pub fn review(
         &mut self,
         is_crowded: bool,
@@ -70,11 +70,11 @@ impl Challenges {
         for slot in workers.iter_mut().filter(|slot| slot.task.is_challenge() && slot.is_active()) {
             let Some(job) = jobs.wake(slot.job) else { continue };
             match slot.plan.and_then(|plan| self.contests.get(&(slot.job, plan))) {
-                Some(contest) if !contest.turns.is_over(out.since(slot.since), contest.rival) => {
+                Some(contest) => {
                     slot.order(Order::Rival(contest.rival), out);
                     job.assemble_best(out);
                 }
-                _ => slot.stop(Order::Yield, State::Dismissed, out),
+                None => slot.stop(Order::Yield, State::Dismissed, out),
             }
         }
     }
@@ -93,8 +93,8 @@ impl Challenges {
     pub fn begin_turn(&mut self, job: &Job) -> Option<(Task, Work)> {
         let (instance, contest) =
             (job.file.instance()?.clone(), self.contests.get_mut(&(job.id, job.plan()?))?);
-        let work =
-            Work::Challenge { instance, challenger: Some(contest.challenger.take()?), rival: contest.rival };
+        let Contest { rival, turns, .. } = *contest;
+        let work = Work::Challenge { instance, challenger: Some(contest.challenger.take()?), rival, turns };
         Some((Task::Challenge { told: Told::all_of(job) }, work))
     }
 

@@ -35,6 +35,8 @@ pub struct Pool {
     pub reserve: Queue,
     /// Gifts that may still be on their way. Their thieves cannot answer a roll call for them yet, so this peer does.
     given: Vec<(Gift, Time)>,
+    /// A peer that gives work away with a thread free could not start it, and would only get it back if it stole at once.
+    pub steals_from: Time,
     /// The queued presolves that will begin once their files are parsed.
     next: Vec<JobId>,
     workers: Workers,
@@ -106,10 +108,20 @@ impl Pool {
         true
     }
 
+    /// What its workers leave is queued.
+    pub fn yield_all(&mut self, job: JobId, out: &mut Outbox) {
+        for slot in self.workers.iter_mut().filter(|slot| slot.job == job && slot.is_working()) {
+            slot.stop(Order::Yield, State::Stopping, out);
+        }
+    }
+
     /// Each subtree is with the generation of this peer's own claim.
     pub fn note_gift(&mut self, job: &Job, subtrees: &[(Subtree, u32)], out: &Outbox) {
         let gift = Gift { job: job.id, plan: job.stage(), subtrees: subtrees.to_vec() };
         self.given.extend((!subtrees.is_empty()).then(|| (gift, out.now())));
+        if !subtrees.is_empty() && self.free_threads(out) > 0 {
+            self.steals_from = out.now() + out.timing.steal();
+        }
     }
 
     /// Whether its presolve is better off waiting here.
@@ -209,6 +221,8 @@ impl Pool {
 
     /// Once a beat: what goes on beside the claimed work.
     pub fn beat(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let silent = self.workers.iter().filter(|slot| out.since(slot.heard) > out.timing.silence());
+        silent.collect::<Vec<_>>().into_iter().for_each(|slot| slot.order(Order::Ping, out));
         self.challenges.review(self.outlooks.is_crowded(), &mut self.workers, jobs, overlay, out);
         presolves::compare_trees(&self.workers, jobs, overlay, out);
     }

@@ -1,11 +1,11 @@
 //! Who raises a job's lower bound, and who forecasts its end.
 //!
-//! Both take the whole ledger, so leaves do neither. The peers that have it share the lifts, and one of them makes the
+//! Both take the whole ledger, so leaves do neither. The peers that have it share the deepening, and one of them makes the
 //! survey, whose forecast goes round with the gossip. None of it is claimed, since nobody waits for it.
 
 use super::workers::Workers;
 use crate::base::outbox::Outbox;
-use crate::base::task::Errand;
+use crate::base::task::OutlookTurn;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{Digest, JobId, Order, PeerId, Site};
@@ -16,7 +16,7 @@ use search::outlook::{Allowance, Outlook};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-/// A worker that is on an errand shares its outlook.
+/// A worker holds a copy for as long as it gives the outlook a turn.
 type Shared = Arc<Mutex<Outlook>>;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Outlooks {
         !std::mem::take(&mut self.outlooks).is_empty()
     }
 
-    /// Once a beat, one worker is sent on one errand.
+    /// Once a beat, one worker gives one outlook a turn.
     pub fn beat(
         &mut self,
         holds: impl Fn(JobId) -> bool,
@@ -48,7 +48,7 @@ impl Outlooks {
     ) {
         let mut known = std::mem::take(&mut self.outlooks);
         self.crowded_by.retain(|&job| jobs.get(job).is_some_and(Job::is_running));
-        // A death on an errand would be laid to the worker's own job.
+        // A death in an outlook's turn would be laid to the worker's own job.
         let has_suspects = jobs.running().any(|job| job.hints.restrictions.alone);
         if overlay.is_leaf() || has_suspects || self.is_crowded() {
             return;
@@ -64,8 +64,8 @@ impl Outlooks {
             // The job's other holders are taken to be like this one.
             let share =
                 out.timing.beat.mul_f64((job.holders(out) * out.threads()) as f64 * out.timing.outlook_share);
-            let lifters: usize = (0..out.config().sites).map(|site| with_ledgers(site, overlay).len()).sum();
-            earned.lift += share / lifters.max(1) as u32;
+            let sharers: usize = (0..out.config().sites).map(|site| with_ledgers(site, overlay).len()).sum();
+            earned.deepening += share / sharers.max(1) as u32;
             earned.survey = if surveys { earned.survey + share } else { Default::default() };
             self.outlooks.insert((job.id, plan), (outlook, earned));
         }
@@ -76,9 +76,9 @@ impl Outlooks {
             && let Some((&(job, plan), (outlook, earned))) = self.outlooks.iter().choose(&mut out.rng)
             && let Some(search) = jobs.get(job).and_then(Job::search)
         {
-            let (ledgers, longest) = (search.ledgers().cloned().collect(), out.timing.longest_errand());
-            let errand = Errand { job, plan, outlook: outlook.clone(), ledgers, earned: *earned, longest };
-            slot.order(Order::LookAhead(errand), out);
+            let (ledgers, longest) = (search.ledgers().cloned().collect(), out.timing.longest_outlook_turn());
+            let turn = OutlookTurn { job, plan, outlook: outlook.clone(), ledgers, earned: *earned, longest };
+            slot.order(Order::LookAhead(turn), out);
         }
     }
 }

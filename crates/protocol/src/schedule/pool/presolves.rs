@@ -1,7 +1,7 @@
 //! Presolves that no worker is running, and idle peers that race a presolve.
 //!
 //! One peer holds the claim on a job's presolve. Once that has lasted long enough to make a draft, a few idle peers
-//! take seats beside it. They claim nothing and pause for any real work, but what they finish counts like the holder's.
+//! race it. They claim nothing and pause for any real work, but what they finish counts like the holder's.
 
 use super::task::{Task, Told};
 use super::workers::{Slot, State, Workers};
@@ -9,12 +9,13 @@ use crate::base::claims::Holder;
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::task::{Warm, Work};
-use crate::base::tuning::{RACERS, TILES_PER_HELPER};
+use crate::base::tuning::{HELPERS_PER_TILE, RACERS};
+use crate::base::version::ROUNDS;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order, PeerId, Time};
 use rand::Rng;
-use search::{Cost, Seat, mix};
+use search::{Cost, Racer, mix};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -45,25 +46,31 @@ impl Presolves {
         std::mem::take(&mut self.paused).into_keys().collect()
     }
 
-    /// Takes up what is paused here, if anything is. The first seat is that of the claim's `generation`.
+    /// Takes up what is paused here, if anything is. The first racer holds the claim's `generation`.
     pub fn resume(
         &mut self,
         job: &Job,
-        seat: Seat,
+        racer: Racer,
         generation: u32,
-        threads: usize,
+        (threads, helpers): (usize, usize),
         out: &mut Outbox,
     ) -> Option<(Task, Work)> {
         let instance = job.file.instance()?.clone();
         let (warm, patience) = match self.paused.remove(&job.id) {
             Some(Paused { warm, kept_until }) => (warm, Some(kept_until.saturating_sub(out.now()))),
-            None => (Warm::new(&*instance, out.rng.random()), None),
+            None => (
+                Warm::new(&*instance, job.alone.as_ref().map_or_else(|| out.rng.random(), |it| it.seed)),
+                None,
+            ),
         };
-        let task = match seat {
-            Seat::FIRST => Task::Presolve { generation, told: Told::all_of(job), patience },
+        let task = match racer {
+            Racer::FIRST => Task::Presolve { generation, told: Told::all_of(job), patience },
             _ => Task::Race { told: Told::all_of(job), patience },
         };
-        Some((task, Work::Presolve { instance, warm: Some(warm), seat, threads, draft: job.plans.draft() }))
+        Some((
+            task,
+            Work::Presolve { instance, warm: Some(warm), racer, threads, helpers, draft: job.plans.draft() },
+        ))
     }
 
     pub fn pause(&mut self, slot: &Slot, warm: Warm, out: &Outbox) {
@@ -94,30 +101,40 @@ impl Presolves {
         }
     }
 
-    /// Which of the `open` jobs to race. Peers that have seats at the same jobs spread out over them.
-    pub fn choose_seat<'a>(
+    /// Which of the `open` jobs to race. Peers that are drawn for the same jobs spread out over them.
+    pub fn choose_race<'a>(
         &self,
         open: impl Iterator<Item = &'a Job>,
         overlay: &Overlay,
         out: &Outbox,
-    ) -> Option<(JobId, Seat)> {
-        let seats = open.filter_map(|job| Some((job.id, seat(job, overlay, out)?)));
-        seats.max_by_key(|&(job, Seat(seat))| (self.is_paused(job), mix(draw(job) ^ u64::from(seat))))
+    ) -> Option<(JobId, Racer)> {
+        let races = open.filter_map(|job| Some((job.id, racer(job, overlay, out)?)));
+        races.max_by_key(|&(job, Racer(number))| (self.is_paused(job), mix(draw(job) ^ u64::from(number))))
     }
+}
+
+/// A job's share of the other peers' threads. A peer knows only its own site, and takes all others to be like itself.
+pub fn helpers(jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> usize {
+    let others = if out.version() >= ROUNDS { fleet(overlay, out) - 1 } else { 0 };
+    others * out.threads() / jobs.running().count().max(1)
+}
+
+fn fleet(overlay: &Overlay, out: &Outbox) -> usize {
+    (overlay.usable(out.me().site).len() * usize::from(out.config().sites)).max(1)
 }
 
 /// The one of the `open` rounds that this peer helps with. It stays with a file that it has parsed, and otherwise
 /// the peers spread evenly over the jobs.
 pub fn choose_round(open: &[&Job], overlay: &Overlay, out: &mut Outbox) -> Option<JobId> {
-    let fleet = (overlay.usable(out.me().site).len() * usize::from(out.config().sites)).max(1) as u64;
-    let seated = open.iter().filter_map(|job| {
+    let fleet = fleet(overlay, out) as u64;
+    let drawn = open.iter().filter_map(|job| {
         let (draw, is_parsed) = (mix(job.id.short() ^ out.me().rank()), job.file.instance().is_some());
-        let has_seat = mix(draw) % fleet < u64::from(job.plans.round()?.1.tiles.0 / TILES_PER_HELPER);
+        let is_drawn = mix(draw) % fleet < u64::from(job.plans.round()?.1.tiles.0 * HELPERS_PER_TILE);
         let is_due =
-            has_seat && (is_parsed || out.is_due(job.hints.watched_since() + out.timing.round_wait()));
+            is_drawn && (is_parsed || out.is_due(job.hints.watched_since() + out.timing.round_wait()));
         is_due.then_some(((job.hints.runs_tiles, is_parsed, draw), job.id))
     });
-    seated.max().map(|(_, job)| job)
+    drawn.max().map(|(_, job)| job)
 }
 
 /// Whether a worker that does not count as the job's is about to hand back its presolve.
@@ -160,16 +177,16 @@ fn draw(job: JobId) -> u64 {
     u16::from_le_bytes([job.0[2], job.0[3]]).into()
 }
 
-/// A job's seats are at a place in a site's ranks that its hash picks. Racers trade whole trees at every beat, so other
-/// sites have only the seats that the holder's own is too small for.
-fn seat(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<Seat> {
+/// A job's racers are at a place in a site's ranks that its hash picks. Racers trade whole trees at every beat, so other
+/// sites have only those that the holder's own is too small for.
+fn racer(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<Racer> {
     let (site, sites, home) =
         (out.me().site, usize::from(out.config().sites), job.hints.presolver(out)?.site);
     let offset = (overlay.place() + draw(job.id) as usize).checked_rem(overlay.usable(site).len())?;
     let at_home = overlay.usable(home).len().min(RACERS);
-    let (seats, seat) = match site == home {
+    let (count, number) = match site == home {
         true => (at_home, offset),
         false => ((RACERS - at_home).div_ceil(sites - 1), at_home + offset * sites + usize::from(site)),
     };
-    (offset < seats).then_some(Seat(1 + seat as u32))
+    (offset < count).then_some(Racer(1 + number as u32))
 }

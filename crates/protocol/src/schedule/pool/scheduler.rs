@@ -5,7 +5,7 @@
 
 use super::Pool;
 use super::memory::admit_jobs;
-use super::presolves::{choose_round, is_pausing};
+use super::presolves::{choose_round, helpers, is_pausing};
 use super::task::{Searching, Task, Told};
 use super::workers::{Slot, State};
 use crate::base::message::Subtree;
@@ -13,11 +13,11 @@ use crate::base::outbox::Outbox;
 use crate::base::task::Work;
 use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES};
 use crate::overlay::Overlay;
-use crate::schedule::queue::End;
+use crate::schedule::queue::{End, effort};
 use crate::truth::{Admission, Job, Jobs};
 use crate::{JobId, Order, PeerId, Time, Timing};
 use rand::Rng;
-use search::{Code, Seat};
+use search::{Code, Racer};
 use std::time::Duration;
 
 /// What lies between a queued job and a worker, where some job must run alone.
@@ -55,12 +55,14 @@ impl Pool {
     pub fn schedule(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
+            && let is_presolve = jobs.get(job).is_some_and(|job| job.search().is_none())
+            && let helpers = if is_presolve { helpers(jobs, overlay, out) } else { 0 }
             && let Some(job) = jobs.wake(job)
         {
             if let Some((subtree, generation)) = self.queue.pop(job, End::Deepest, out)
                 && !self.is_searching(job, &subtree)
             {
-                self.start_claimed(job, subtree, generation, out);
+                self.start_claimed(job, subtree, generation, helpers, out);
             }
         }
         let coming = self.shares_due(out) + self.queued_for_this_turn(jobs);
@@ -115,8 +117,25 @@ impl Pool {
         self.queue.len() - barred.sum::<usize>()
     }
 
-    /// Evens out the threads among the jobs held here. It runs once a beat.
+    /// A worker makes way for a part that nobody here is searching. That costs its cursor, so each turn is twice as long.
+    fn make_way_for_part(&mut self, job: &Job, out: &mut Outbox) {
+        let is_searched = |part| self.workers.any(|slot| slot.job == job.id && slot.task.part() == part);
+        let waiting = self.queue.efforts(job).into_iter().filter(|&(part, _)| !is_searched(part));
+        let Some(least) = waiting.map(|(_, effort)| effort).min() else { return };
+        let turn = out.timing.slice().max(out.since(job.hints.watched_since()) / 2);
+        let is_ahead = |slot: &&mut Slot| {
+            slot.job == job.id && slot.searching().is_some() && effort(job, slot.task.part()) > least
+        };
+        if let Some(slot) =
+            self.workers.iter_mut().filter(is_ahead).find(|slot| out.since(slot.since) >= turn)
+        {
+            slot.stop(Order::Yield, State::Stopping, out);
+        }
+    }
+
+    /// Evens out the threads among the jobs held here, and among their parts. It runs once a beat.
     pub fn even_out(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        jobs.running().for_each(|job| self.make_way_for_part(job, out));
         for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
             if self.workers_on(job.id) > 0 && self.overserved_beside(job, jobs).is_some() {
                 self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
@@ -140,7 +159,9 @@ impl Pool {
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
         ready.retain(|job| {
-            job.file.instance().is_some() && (job.open_round().is_some() || !self.queue.has_tiles(job))
+            !job.hints.is_left_to_others
+                && job.file.instance().is_some()
+                && (job.open_round().is_some() || !self.queue.has_tiles(job))
         });
         let wait = |job: &Job| (job.hints.last_served, job.submitted());
         ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
@@ -187,7 +208,14 @@ impl Pool {
         has_thread
     }
 
-    fn start_claimed(&mut self, job: &mut Job, subtree: Subtree, generation: u32, out: &mut Outbox) {
+    fn start_claimed(
+        &mut self,
+        job: &mut Job,
+        subtree: Subtree,
+        generation: u32,
+        helpers: usize,
+        out: &mut Outbox,
+    ) {
         let started = match (job.search(), subtree) {
             (Some(search), Subtree { part: Some(part), code }) => search.ledger(part).map(|ledger| {
                 let (problem, tolerance) = (ledger.problem().clone(), ledger.tolerance());
@@ -197,9 +225,13 @@ impl Pool {
             }),
             (Some(_), _) => None,
             (None, Subtree { part: Some(_), code }) => tile(job, code, generation),
-            (None, _) => {
-                self.presolves.resume(job, Seat::FIRST, generation, self.threads_for_presolve(out), out)
-            }
+            (None, _) => self.presolves.resume(
+                job,
+                Racer::FIRST,
+                generation,
+                (self.threads_for_presolve(out), helpers),
+                out,
+            ),
         };
         started.into_iter().for_each(|(task, work)| self.workers.start(job, task, work, out));
     }
@@ -286,6 +318,18 @@ impl Pool {
         });
     }
 
+    /// The presolve that this peer would race if it were idle.
+    pub fn drawn_race(&self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> Option<(JobId, Racer)> {
+        let open = jobs.running().filter(|job| {
+            job.plans.draft().is_some()
+                && job.plans.round().is_none()
+                && job.is_up_to_date()
+                && self.workers.may_start_spare(job)
+                && self.has_memory_for(job, jobs, out)
+        });
+        self.presolves.choose_race(open, overlay, out)
+    }
+
     /// Returns the job that it races now, or will once the file is parsed.
     fn race(
         &mut self,
@@ -297,17 +341,12 @@ impl Pool {
         if self.workers.len() + self.queue.len() > 0 || out.threads() == 0 {
             return None;
         }
-        let open = jobs.running().filter(|job| {
-            job.plans.draft().is_some()
-                && job.plans.round().is_none()
-                && job.is_up_to_date()
-                && self.workers.may_start_spare(job)
-                && self.has_memory_for(job, jobs, out)
-        });
-        let (id, seat) = self.presolves.choose_seat(open, overlay, out)?;
+        let (id, racer) = self.drawn_race(jobs, overlay, out)?;
         idle_since.filter(|&since| out.is_due(since + out.timing.race_wait()))?;
         let job = jobs.wake(id)?;
-        if let Some((task, work)) = self.presolves.resume(job, seat, 0, self.threads_for_presolve(out), out) {
+        if let Some((task, work)) =
+            self.presolves.resume(job, racer, 0, (self.threads_for_presolve(out), 0), out)
+        {
             self.workers.start(job, task, work, out);
         }
         Some(id)

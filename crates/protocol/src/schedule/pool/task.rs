@@ -83,7 +83,7 @@ impl Told {
         }
         if job.verdict().mark().cost < self.cost {
             self.cost = job.verdict().mark().cost;
-            orders.extend(job.verified_best().cloned().map(Order::Solution));
+            orders.extend(job.held_verdict().verified_best().cloned().map(Order::Solution));
         }
         orders
     }

@@ -135,7 +135,7 @@ impl Workers {
     pub fn start(&mut self, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
         let best = match task.part() {
             Some(part) => job.search().and_then(|search| Some(search.ledger(part)?.best().clone())),
-            None => job.verified_best().cloned(),
+            None => job.held_verdict().verified_best().cloned(),
         };
         if !task.is_spare() {
             job.hints.last_served = out.now();

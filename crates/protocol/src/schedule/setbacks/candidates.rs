@@ -38,7 +38,8 @@ impl Candidates {
             _ => out.sites_to_store().min(sites_of(members.iter().map(|member| &member.peer)).len()),
         };
         let live = members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
-        let load_in_turn = job.verdict().best.is_none() && job.bound() == 0 && !job.plans.is_awaited();
+        let load_in_turn =
+            job.verdict().best.is_none() && job.held_verdict().heard_bound() == 0 && !job.plans.is_awaited();
         Self { live, known: members.len(), are_all_here, sites, load_in_turn }
     }
 

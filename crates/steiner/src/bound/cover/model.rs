@@ -10,7 +10,7 @@
 
 use super::grain::Grain;
 use crate::bound::arc;
-use crate::bound::dual_ascent::ascend_from;
+use crate::bound::dual_ascent::plain_ascent;
 use crate::bound::prices::Scale;
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Notes;
@@ -145,7 +145,7 @@ impl Model {
         graph.non_terminals().for_each(|vertex| model.add_rows_of(vertex, graph, &costs));
         let notes = Notes::new(notes.are_wanted());
         let leftovers = model.leftovers(graph, &costs);
-        let dual = ascend_from(leftovers, graph, model.root, stop, &notes).expect("a part is connected");
+        let dual = plain_ascent(leftovers, graph, model.root, stop, &notes).expect("a part is connected");
         (model.ascent, model.work) = (dual.bound as i64, model.work + dual.work);
         if let Some(Move::Bound(dual)) = notes.take().pop() {
             model.layers.clone_from(&dual.layers);

@@ -6,7 +6,7 @@
 
 use crate::bound::arc;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
-use crate::hub::Hub;
+use crate::hub::{Hub, usual_cost};
 use crate::tuning::HANGING_STEP_GROWTH;
 use proof::format::Layer;
 use search::Cost;
@@ -25,9 +25,9 @@ pub(super) struct Hanging {
 }
 
 impl Hanging {
-    pub fn new(graph: &Graph, hub: &Hub, costs: &[Cost]) -> Option<Self> {
+    pub fn new(graph: &Graph, hub: Hub, costs: &[Cost]) -> Option<Self> {
         let is_inside = |vertex: &Vertex| *vertex != hub.vertex && !hub.is_site(*vertex);
-        let sink = graph.terminals().iter().copied().find(is_inside).filter(|_| hub.hangs)?;
+        let sink = graph.terminals().iter().copied().find(is_inside).filter(|_| hub.hangs())?;
         let inside: Vec<_> = (0..graph.vertex_count() as Vertex).filter(is_inside).collect();
         let entering = |&head: &Vertex| {
             let links = graph.neighbours(head).iter().filter(|link| !is_inside(&link.vertex));
@@ -40,11 +40,20 @@ impl Hanging {
                 .filter(|link| is_inside(&link.vertex))
                 .map(move |link| arc(link.edge, site, link.vertex))
         };
-        let from_sites = hub.prizes(graph).flat_map(|prize| leaving(prize.vertex)).collect();
+        let from_sites = hub.prizes().flat_map(|prize| leaving(prize.vertex)).collect();
         let cut = inside.iter().flat_map(entering).collect();
         let is_place = |link: &&Neighbour| costs[arc(link.edge, hub.vertex, link.vertex)] < TOO_DEAR;
-        let has_choice = hub.feeders(graph).filter(is_place).count() > 1;
-        Some(Self { inside, sink, cut, from_sites, dual: 0, step: hub.usual, before: None, has_choice })
+        let has_choice = hub.feeders().filter(is_place).count() > 1;
+        Some(Self {
+            inside,
+            sink,
+            cut,
+            from_sites,
+            dual: 0,
+            step: usual_cost(graph),
+            before: None,
+            has_choice,
+        })
     }
 
     /// As far as it goes. Returns by how much.

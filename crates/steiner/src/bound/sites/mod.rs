@@ -1,4 +1,4 @@
-//! What a dual ascent needs to know of sites: terminals that a toll keeps from passing anything on.
+//! What a dual ascent needs to know of sites: terminals that pass nothing on.
 //!
 //! Without it the ascent is as sound, but slow and weak. It would rescan the arcs out of the sites, which it can never
 //! pay for, and no site would ever end another's growth.
@@ -9,7 +9,7 @@ mod waiting;
 
 use super::arc;
 use crate::evidence::Raises;
-use crate::graph::{Graph, Neighbour, Vertex};
+use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::hub::Hub;
 use hanging::Hanging;
 use inside::Insides;
@@ -19,7 +19,7 @@ use waiting::Waiting;
 
 pub(super) struct Sites<'a> {
     graph: &'a Graph,
-    hub: &'a Hub,
+    hub: Hub<'a>,
     /// For each vertex, the sites that are looked at when a component takes it in. Each is at one of its paid ways.
     watchers: Vec<Vec<Vertex>>,
     insides: Vec<Vec<Vertex>>,
@@ -32,18 +32,23 @@ pub(super) struct Sites<'a> {
     pub work: u64,
 }
 
-/// The graph without the arcs that a toll makes hopeless: each vertex's neighbours are the tails of the others.
-pub(super) fn ways(graph: &Graph, hub: &Hub, costs: &[Cost]) -> Graph {
-    let cost = |link: &Neighbour, tail, head| costs[arc(link.edge, tail, head)];
-    let hanging =
-        hub.feeders(graph).map(|link| cost(link, hub.vertex, link.vertex)).min().filter(|_| hub.hangs);
-    graph.with_links(|head, link| {
-        let beyond = if link.vertex == hub.vertex { hanging.unwrap_or(0) } else { 0 };
-        let is_tolled = link.vertex == hub.vertex || hub.is_leaf(link.vertex);
-        hub.is_leaf(head)
-            || !is_tolled
-            || !hub.is_hopeless(cost(link, link.vertex, head).saturating_sub(beyond))
-    })
+/// What the ascent from `root` should know of, if the graph has prizes or most of its terminals are groups.
+pub(super) fn hub_at(graph: &Graph, root: Vertex) -> Option<Hub<'_>> {
+    // Where all is decided, the plain ascent is exact.
+    graph.edges().iter().find(|edge| !edge.ends.into_iter().any(|end| graph.is_terminal(end)))?;
+    match Hub::of(graph) {
+        Some(hub) => (hub.vertex == root).then_some(hub),
+        None => (2 * graph.leaves().count() > graph.terminals().len()).then(|| Hub::at(graph, root)),
+    }
+}
+
+/// Closes the arcs out of the leaves, and returns the graph without any that are closed. Each vertex's neighbours there
+/// are the tails of its arcs.
+pub(super) fn ways(graph: &Graph, root: Vertex, mut costs: Vec<Cost>) -> (Graph, Vec<Cost>) {
+    for leaf in graph.leaves().filter(|&leaf| leaf != root) {
+        graph.neighbours(leaf).iter().for_each(|link| costs[arc(link.edge, leaf, link.vertex)] = TOO_DEAR);
+    }
+    (graph.with_links(|head, link| costs[arc(link.edge, link.vertex, head)] < TOO_DEAR), costs)
 }
 
 impl<'a> Sites<'a> {
@@ -51,16 +56,17 @@ impl<'a> Sites<'a> {
     pub fn new(
         graph: &'a Graph,
         ways: &Graph,
-        hub: &'a Hub,
+        hub: Hub<'a>,
         reduced: &mut [Cost],
         raises: &mut Option<Raises>,
+        stop: &dyn Fn() -> bool,
     ) -> (Self, Cost) {
         let vertices = graph.vertex_count();
         let mut hanging = Hanging::new(graph, hub, reduced);
         let mut paid = hanging.as_mut().map_or(0, |hanging| hanging.raise(reduced));
         let (mut watchers, mut insides) = (vec![Vec::new(); vertices], vec![Vec::new(); vertices]);
         let mut enclosed = Insides::new(ways, depths(ways, hub.vertex));
-        for &site in graph.terminals().iter().filter(|&&terminal| hub.is_leaf(terminal)) {
+        for &site in graph.terminals().iter().filter(|&&terminal| is_site(graph, hub, terminal)) {
             let arcs = || graph.neighbours(site).iter().map(|link| arc(link.edge, link.vertex, site));
             let toll = arcs().map(|arc| reduced[arc]).min().unwrap_or(0);
             arcs().for_each(|arc| reduced[arc] -= toll);
@@ -72,7 +78,7 @@ impl<'a> Sites<'a> {
             }
             let rim = Vec::from_iter(paid_ways(graph, reduced, site));
             rim.iter().take(1).for_each(|&way| watchers[way as usize].push(site));
-            if rim.len() > 1 && !rim.contains(&hub.vertex) {
+            if rim.len() > 1 && !rim.contains(&hub.vertex) && !stop() {
                 insides[site as usize] = enclosed.of(site, &rim);
             }
         }
@@ -88,7 +94,8 @@ impl<'a> Sites<'a> {
 
     /// Whether `terminal` now waits for a growing site, since its component has taken in `head` and so holds that one's.
     pub fn waits(&mut self, terminal: Vertex, head: Vertex, component: Component) -> bool {
-        let mut place = self.watchers[head as usize].len() * usize::from(self.hub.is_leaf(terminal));
+        let mut place =
+            self.watchers[head as usize].len() * usize::from(is_site(self.graph, self.hub, terminal));
         while let Some(next) = place.checked_sub(1) {
             let site = self.watchers[head as usize][next];
             place = next;
@@ -146,13 +153,8 @@ impl<'a> Sites<'a> {
         self.graph.terminals().iter().copied().filter(is_left).collect()
     }
 
-    /// Charges the arcs that were out of sight, and returns the hub's own layer. `Err` if some arc was not hopeless.
-    pub fn finish(
-        mut self,
-        ways: &Graph,
-        bound: &mut Cost,
-        reduced: &mut [Cost],
-    ) -> Result<Option<Layer>, ()> {
+    /// Charges the arcs that were out of sight, and returns the hub's own layer.
+    pub fn finish(mut self, ways: &Graph, bound: &mut Cost, reduced: &mut [Cost]) -> Option<Layer> {
         for (head, &load) in (0..).zip(&self.loads).filter(|&(_, &load)| load > 0) {
             let mut seen = ways.neighbours(head).iter().peekable();
             for link in self
@@ -162,11 +164,11 @@ impl<'a> Sites<'a> {
                 .filter(|link| seen.next_if(|way| way.edge == link.edge).is_none())
             {
                 let left = &mut reduced[arc(link.edge, link.vertex, head)];
-                *left = left.checked_sub(load).ok_or(())?;
+                *left = left.saturating_sub(load);
             }
         }
         *bound += self.hanging.as_mut().map_or(0, |hanging| hanging.raise(reduced));
-        Ok(self.hanging.map(Hanging::into_layer))
+        self.hanging.map(Hanging::into_layer)
     }
 }
 
@@ -182,6 +184,10 @@ impl Component<'_> {
     fn missing_way(&self, graph: &Graph, site: Vertex) -> Option<Vertex> {
         paid_ways(graph, self.reduced, site).find(|&way| !(self.has)(way))
     }
+}
+
+fn is_site(graph: &Graph, hub: Hub, vertex: Vertex) -> bool {
+    vertex != hub.vertex && graph.role(vertex).is_site()
 }
 
 /// The tails of the arcs into a vertex that have no reduced cost.

@@ -34,11 +34,11 @@ impl Waiting {
 
     /// Returns those that must grow again. If one is a site whose component was the same as this one's, the others
     /// wait for that.
-    pub fn release(&mut self, site: Vertex, is_heir: impl Fn(Vertex) -> bool) -> Vec<Vertex> {
+    pub fn release(&mut self, site: Vertex, is_successor: impl Fn(Vertex) -> bool) -> Vec<Vertex> {
         let mut list = std::mem::take(&mut self.lists[site as usize]);
-        let Some(place) = list.iter().rposition(|&other| is_heir(other)) else { return list };
-        let heir = list.swap_remove(place);
-        self.lists[heir as usize] = list;
-        vec![heir]
+        let Some(place) = list.iter().rposition(|&other| is_successor(other)) else { return list };
+        let successor = list.swap_remove(place);
+        self.lists[successor as usize] = list;
+        vec![successor]
     }
 }

@@ -9,8 +9,7 @@ use crate::graph::Vertex;
 use crate::part::Part;
 use crate::settings::Technique;
 use crate::tuning::{
-    COVER_CUT_PATIENCE, COVER_CUT_SUPPORTS, COVER_CUT_WORK_GROWTH, COVER_SUBTREE_SHRINKAGE,
-    COVER_WARMING_RUNS, COVER_WHOLE_DISTANCE,
+    COVER_CUT_SUPPORTS, COVER_SUBTREE_SHRINKAGE, COVER_WARMING_RUNS, UNPAID_RATIO, WHOLE_DISTANCE,
 };
 use proof::format::Move;
 use search::{Context, Cost, Decision};
@@ -185,7 +184,7 @@ impl Node {
     /// A whole solution of the LP is a better tree, or has cycles that the model does not see.
     fn strengthen(&mut self, depth: usize, context: &mut dyn Context) -> Option<Progress> {
         let doubt: f32 = self.residual.shares().map(|(_, share)| share.min(1.0 - share)).sum();
-        let is_whole = doubt < COVER_WHOLE_DISTANCE;
+        let is_whole = doubt < WHOLE_DISTANCE;
         if is_whole {
             self.offer(context);
         }
@@ -207,8 +206,9 @@ impl Node {
         let stop = || context.interrupted();
         let finds = |&&least: &&f32| self.model.separate(&self.part.graph, &shares, least, &stop);
         let has_grown = supports.iter().take_while(|_| !stop()).filter(finds).count() > 0;
-        self.next_separation = self.work()
-            + (COVER_CUT_PATIENCE * (self.work() - before)).max(self.work() / COVER_CUT_WORK_GROWTH);
+        // New rows cost the ancestors their states, so even a cheap look waits for the work to grow.
+        self.next_separation =
+            self.work() + (UNPAID_RATIO * (self.work() - before)).max(self.work() / UNPAID_RATIO);
         if has_grown {
             self.ancestors = Hints::default();
         }

@@ -10,7 +10,7 @@ use crate::Technique;
 use crate::aside::Improving;
 use crate::evidence::Notes;
 use crate::part::Part;
-use crate::tuning::{TRIAL_GROWTH, TRIAL_MARGIN, TRIAL_PACE, TRIAL_SAMPLE};
+use crate::tuning::{SWITCH_MARGIN, TRIAL_GROWTH, TRIAL_PACE, UNPAID_RATIO};
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
@@ -67,13 +67,14 @@ impl PartCursor {
 
     fn start_round_if_due(&mut self) {
         let work = self.position.work();
-        let Some(open) = (work >= self.due).then(|| self.position.open(work / TRIAL_SAMPLE)).flatten() else {
+        let share = |work: u64| SWITCH_MARGIN * work / UNPAID_RATIO;
+        let Some(open) = (work >= self.due).then(|| self.position.open(share(work))).flatten() else {
             return;
         };
         self.due = work * TRIAL_GROWTH;
-        let finished = self.position.take_finished(self.due / TRIAL_SAMPLE);
+        let finished = self.position.take_finished(share(self.due));
         // A larger sample gets no more work, so it takes a wider margin to win.
-        let allowance = |sample: &Sample| sample.work.min(work / TRIAL_SAMPLE) / TRIAL_MARGIN;
+        let allowance = |sample: &Sample| sample.work.min(share(work)) / SWITCH_MARGIN;
         let sample = finished.unwrap_or(open);
         self.trial.start(&self.part, allowance(&sample), sample.code);
     }

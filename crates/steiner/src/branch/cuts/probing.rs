@@ -16,7 +16,7 @@ pub struct Candidate {
     pub vertex: Vertex,
     pub inflow: f64,
     /// The cost of the edges around it that are in doubt, and their zero-half duals.
-    stake: f64,
+    score: f64,
 }
 
 pub struct Probe {
@@ -42,9 +42,9 @@ pub fn is_undecided(digraph: &Digraph, vertex: Vertex) -> bool {
     !digraph.required[vertex as usize] && !digraph.links(vertex).is_empty()
 }
 
-/// The undecided vertex with the most at stake.
+/// The undecided vertex with the highest score.
 pub fn first_candidate(relaxation: &CutLp) -> Option<Candidate> {
-    candidates(relaxation).into_iter().max_by(|a, b| a.stake.total_cmp(&b.stake))
+    candidates(relaxation).into_iter().max_by(|a, b| a.score.total_cmp(&b.score))
 }
 
 fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
@@ -61,7 +61,7 @@ fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
         Candidate {
             vertex,
             inflow,
-            stake: doubt * digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
+            score: doubt * digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
         }
     };
     digraph.vertices().filter(undecided).map(candidate).collect()
@@ -77,7 +77,7 @@ impl Prober {
         let bound = relaxation.saddle_value.min(cutoff as f64 - 1.0);
         let mut fractional: Vec<_> =
             candidates(relaxation).into_iter().filter(Candidate::is_fractional).collect();
-        fractional.sort_unstable_by(|a, b| b.stake.total_cmp(&a.stake));
+        fractional.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
         let (mut known, new): (Vec<_>, Vec<_>) =
             fractional.into_iter().partition(|candidate| self.scores[candidate.vertex as usize].is_some());
         let score = |candidate: &Candidate| self.scores[candidate.vertex as usize].unwrap_or(f64::INFINITY);

@@ -13,7 +13,6 @@ use crate::evidence::Notes;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
-use crate::leaves::Leaves;
 use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
 use crate::part::Part;
@@ -152,7 +151,10 @@ impl BranchAndCut {
             }
             self.warm_start = Some(relaxation.clone());
         }
-        self.notes.leaves(relaxation.digraph.root, relaxation.digraph.leaves().witnesses());
+        // Only a dual tells the checker which way the leaves' edges lead, and the bound may never have one to note.
+        if relaxation.digraph.leaf_count() > 0 {
+            self.notes.cut_off(relaxation.digraph.root);
+        }
         for decision in &self.code {
             relaxation.decide(decision.variable(), decision.included());
         }
@@ -161,27 +163,19 @@ impl BranchAndCut {
 
     /// A leaf makes a poor root, since its edges keep their toll.
     fn orient(&self, graph: &Graph, saved: Option<Vertex>, effort: &mut Effort) -> Digraph {
-        let stop = || effort.interrupted();
-        let leaves = if self.settings.uses(Technique::Leaves) {
-            Leaves::find(graph, &stop)
-        } else {
-            Leaves::none(graph)
-        };
-        effort.spend(leaves.work);
-        if let Some(hub) = Hub::of(graph) {
-            return Digraph::new(graph, hub.vertex).with_leaves(graph, leaves);
-        }
-        let inner: Vec<_> =
-            graph.terminals().iter().copied().filter(|&terminal| !leaves.has(terminal)).collect();
+        let uses_leaves = self.settings.uses(Technique::Leaves);
+        let (leaves, inner): (Vec<_>, Vec<_>) =
+            graph.terminals().iter().partition(|&&terminal| uses_leaves && graph.is_leaf(terminal));
         let narrowest = graph.terminals().iter().min_by_key(|&&terminal| graph.neighbours(terminal).len());
-        let root = match (saved, narrowest) {
+        let root = match (Hub::of(graph).map(|hub| hub.vertex).or(saved), narrowest) {
             (Some(root), _) => root,
             (_, Some(&leaf)) if inner.is_empty() => leaf,
             // An ascent is slow among many leaves, and says little of the LP there.
-            _ if leaves.count() > inner.len() => inner[0],
+            _ if leaves.len() > inner.len() => inner[0],
             _ => best_dual(graph, &inner, effort).root,
         };
-        Digraph::new(graph, root).with_leaves(graph, leaves)
+        let digraph = Digraph::new(graph, root);
+        if uses_leaves { digraph.with_leaves(graph) } else { digraph }
     }
 
     fn tighten(

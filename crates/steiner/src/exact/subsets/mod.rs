@@ -22,13 +22,16 @@ use crate::method::{Gap, Method, Turn};
 use crate::part::Part;
 use crate::part::Size;
 use crate::share::{share_out, workers_for};
-use crate::tuning::{MOST_SUBSET_LABELS, SUBSETS_PER_THREAD};
+use crate::tuning::{METHOD_MOST_BYTES, SUBSETS_PER_THREAD};
 use catalogue::Ceiling;
 use remainder::Remainder;
 use search::Context;
 use std::sync::Arc;
 use table::{Label, NO_LABEL, Seeds, Table};
 use worker::Worker;
+
+/// With its share of the sets, a label takes under 64 bytes.
+const MOST_LABELS: usize = METHOD_MOST_BYTES / 64;
 
 /// One bit for each sink.
 type Set = u64;
@@ -65,7 +68,7 @@ impl Subsets {
     }
 
     pub fn fits(size: Size) -> bool {
-        size.terminals <= 1 + Set::BITS as usize && size.terminals * size.vertices <= MOST_SUBSET_LABELS
+        size.terminals <= 1 + Set::BITS as usize && size.terminals * size.vertices <= MOST_LABELS
     }
 
     /// The pruning depends on a good tree, so it looks for one first. `None` if it is interrupted.
@@ -125,7 +128,7 @@ impl Method for Subsets {
             }
             (self.sets_done, self.work) = (self.sets_done + count, self.work + work);
             self.size_work[0] += work;
-            if table.size() + self.waiting > MOST_SUBSET_LABELS {
+            if table.size() + self.waiting > MOST_LABELS {
                 return Turn::GaveUp;
             } else if !effort.spend(work) {
                 return Turn::Paused;

@@ -18,7 +18,7 @@ use crate::heuristic::Tree;
 use crate::method::{Gap, Method, Turn};
 use crate::part::Part;
 use crate::partition::{MOST_PLACES, Places, members, places};
-use crate::tuning::{TREEWIDTH_BELIEVED_FACTOR, TREEWIDTH_MOST_BYTES};
+use crate::tuning::{METHOD_MOST_BYTES, UNPAID_RATIO};
 use rustc_hash::FxHashMap;
 use search::Context;
 use std::sync::Arc;
@@ -108,7 +108,8 @@ impl Method for Treewidth {
         let Some(Eliminations { weights, outputs, .. }) = &self.state else { return f64::INFINITY };
         let (done, all) = (weights[outputs.len() + 1], weights[weights.len() - 1]);
         let left = (self.work - self.ordering) as f64 * (all - done) / done;
-        left.min(TREEWIDTH_BELIEVED_FACTOR * self.work as f64).max(self.allowance as f64)
+        // Equal eliminations are free, so the weights may say far too much.
+        left.min((UNPAID_RATIO * self.work) as f64).max(self.allowance as f64)
     }
 }
 
@@ -190,7 +191,7 @@ impl Memory {
     }
 
     fn step(&mut self, key: Vec<(usize, Places)>, effort: &mut Effort) -> Option<Step> {
-        (effort.spend(500 * key.len() as u64) && self.bytes < TREEWIDTH_MOST_BYTES).then_some(())?;
+        (effort.spend(500 * key.len() as u64) && 2 * self.bytes < METHOD_MOST_BYTES).then_some(())?;
         if let Some(known) = self.steps.get(&key) {
             return Some(known.clone());
         }

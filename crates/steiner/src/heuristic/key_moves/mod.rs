@@ -12,7 +12,7 @@ use super::mergeable_heap::{EMPTY, Heap, Heaps};
 use super::voronoi::{NONE, Voronoi};
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Graph, Vertex};
-use crate::tuning::{KEY_VERTEX_MOST_PIECES, KEY_VERTICES_PER_POLL};
+use crate::tuning::{ITEMS_PER_TASK, KEY_VERTEX_MOST_PIECES};
 use combine::{Move, combine};
 use rooted::Rooted;
 use search::Cost;
@@ -22,9 +22,7 @@ pub fn improve(graph: &Graph, tree: &Tree, stop: &dyn Fn() -> bool) -> Option<Tr
     let rooted = Rooted::new(graph, tree);
     let mut pass = Pass::new(graph, &rooted);
     let crucial = rooted.order[1..].iter().rev().filter(|&&vertex| rooted.is_crucial(graph, vertex));
-    for (_, &vertex) in
-        crucial.enumerate().take_while(|(turn, _)| turn % KEY_VERTICES_PER_POLL > 0 || !stop())
-    {
+    for (_, &vertex) in crucial.enumerate().take_while(|(turn, _)| turn % ITEMS_PER_TASK > 0 || !stop()) {
         pass.visit(vertex);
     }
     combine(graph, &rooted, tree.cost, pass.moves)

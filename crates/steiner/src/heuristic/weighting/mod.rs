@@ -16,7 +16,7 @@ use super::Tree;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex, capped_sum};
 use crate::tuning::{
-    WEIGHTING_CANDIDATES, WEIGHTING_FEE_FALL, WEIGHTING_FEE_RISE, WEIGHTING_STEP_WORK, WEIGHTING_TENURE,
+    WEIGHTING_CANDIDATES, WEIGHTING_FEE_FALL, WEIGHTING_FEE_RISE, WEIGHTING_TENURE, WORK_PER_READ,
 };
 use forest::{Forest, NEVER};
 use moves::Gains;
@@ -77,7 +77,7 @@ impl Weighting {
 
     /// Goes on until it comes by a tree that costs less than `cutoff`, or the effort is spent.
     pub fn find(&mut self, graph: &Graph, cutoff: Cost, effort: &mut Effort) -> Option<Tree> {
-        while effort.spend(WEIGHTING_STEP_WORK * (std::mem::take(&mut self.forest.steps) + 20)) {
+        while effort.spend(WORK_PER_READ * (std::mem::take(&mut self.forest.steps) + 20)) {
             self.step += 1;
             let mut found = self.drop_suspects(graph, cutoff, effort);
             self.strays.survey(&mut self.forest);
@@ -119,7 +119,7 @@ impl Weighting {
                     (cutoff, found) = (tree.cost, Some(tree));
                 }
                 // Each removal may visit the whole forest.
-                effort.spend(WEIGHTING_STEP_WORK * std::mem::take(&mut self.forest.steps));
+                effort.spend(WORK_PER_READ * std::mem::take(&mut self.forest.steps));
                 if effort.has_stopped() {
                     return found;
                 }

@@ -6,14 +6,11 @@
 //!
 //! Every test here is strict and so keeps all optima, which lets threads test side by side.
 
-mod dual;
 mod prober;
 mod rejoin;
 mod script;
 mod stretches;
 mod subtree;
-
-pub(super) use dual::ReducedCosts;
 
 use super::Run;
 use super::distances::Distances;
@@ -21,10 +18,10 @@ use super::network::Network;
 use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::share::workers_for;
-use crate::tuning::{EXTENSION_FEWEST_SHARED, MOST_REPLACED_DEGREE};
+use crate::tuning::{ITEMS_PER_TASK, MOST_ARMS};
 use prober::{Facts, Prober};
 use proof::format::{Case, Cases, Step};
-use stretches::{Stretches, Tester};
+use stretches::Stretches;
 
 /// How hard one pass tries.
 #[derive(Clone, Copy)]
@@ -49,21 +46,13 @@ enum Edit {
 
 type Test = fn(&mut Prober, &Facts, u32) -> Option<Edit>;
 
-pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reach: Reach, run: Run) {
+pub(super) fn reduce(network: &mut Network, mut reach: Reach, run: Run) {
     let distances = Distances::new(network, reach.width.min(network.vertex_limit()), run);
     if !run.settings.uses(Technique::Extension) {
         reach.depth = 0;
     }
-    let mut pass = Pass {
-        edges: network.edge_count(),
-        work: 0,
-        has_surveyed: false,
-        network,
-        distances,
-        dual,
-        reach,
-        run,
-    };
+    let mut pass =
+        Pass { edges: network.edge_count(), work: 0, has_surveyed: false, network, distances, reach, run };
     pass.sweep(pass.network.edges().map(|(edge, _)| edge).collect(), test_edge);
     if run.settings.uses(Technique::Replacement) {
         pass.sweep(pass.network.vertices().collect(), test_vertex);
@@ -74,7 +63,6 @@ pub(super) fn reduce(network: &mut Network, dual: Option<ReducedCosts>, mut reac
 struct Pass<'a> {
     network: &'a mut Network,
     distances: Distances,
-    dual: Option<ReducedCosts>,
     reach: Reach,
     run: Run<'a>,
     /// The edges at its start, and the work of the sweeps that are over.
@@ -87,16 +75,18 @@ impl Pass<'_> {
     /// Tests the edges or vertices. Verdicts are applied as they come, since each helps the tests around it.
     fn sweep(&mut self, mut items: Vec<u32>, test: Test) {
         let workers = workers_for(self.network.vertex_limit());
-        while workers > 1 && items.len() > EXTENSION_FEWEST_SHARED {
+        while workers > 1 && items.len() > ITEMS_PER_TASK {
             items = self.sweep_together(workers, &items, test);
         }
-        let (mut tester, mut next) = (Tester::new(), 0);
-        while next < items.len() && self.still_pays(tester.prober.work) {
-            let edit = test(&mut tester.prober, &self.facts(), items[next]);
-            next += tester.stride(edit.as_ref());
+        let mut prober = Prober::new();
+        for item in items {
+            if !self.still_pays(prober.work) {
+                break;
+            }
+            let edit = test(&mut prober, &self.facts(), item);
             self.apply(edit);
         }
-        self.work += tester.prober.work;
+        self.work += prober.work;
     }
 
     /// Returns the items to test again.
@@ -117,12 +107,7 @@ impl Pass<'_> {
     }
 
     fn facts(&self) -> Facts<'_> {
-        Facts {
-            network: self.network,
-            distances: &self.distances,
-            dual: self.dual.as_ref(),
-            reach: self.reach,
-        }
+        Facts { network: self.network, distances: &self.distances, reach: self.reach }
     }
 
     /// The edits are all on the present network. Returns the vertices whose own were overtaken by others.
@@ -160,19 +145,12 @@ impl Pass<'_> {
             if self.run.settings.uses(Technique::Profits) {
                 trail.take(|| Step::Profits(self.distances.shortcuts()));
             }
-            if let Some(step) = self.dual.as_mut().and_then(|dual| dual.witness.take()) {
-                trail.take(|| step);
-            }
         }
     }
 
     fn replace(&mut self, vertex: Vertex, mut pairs: Vec<[Neighbour; 2]>, cases: Option<Cases>) {
         pairs.retain(|pair| pair.iter().all(|link| self.network.edge(link.edge).is_some()));
-        if self.network.replace_vertex(vertex, &pairs, || cases)
-            && let Some(dual) = &mut self.dual
-        {
-            dual.add_bypasses(self.network, vertex, &pairs);
-        }
+        self.network.replace_vertex(vertex, &pairs, || cases);
     }
 }
 
@@ -185,7 +163,7 @@ fn test_edge(prober: &mut Prober, facts: &Facts, edge: EdgeId) -> Option<Edit> {
 
 fn test_vertex(prober: &mut Prober, facts: &Facts, vertex: Vertex) -> Option<Edit> {
     let links = facts.network.links(vertex);
-    if facts.network.is_terminal(vertex) || !(1..=MOST_REPLACED_DEGREE).contains(&links.len()) {
+    if facts.network.is_terminal(vertex) || !(1..=MOST_ARMS).contains(&links.len()) {
         return None;
     }
     let mut star = Vec::with_capacity(links.len());

@@ -1,6 +1,5 @@
 //! The search that rules a subtree out: at once, or because every way to go on from one of its leaves is.
 
-use super::dual::ReducedCosts;
 use super::script::Script;
 use super::subtree::{Member, Subtree, Table, Way};
 use super::{Reach, rejoin};
@@ -16,11 +15,11 @@ use proof::format::{Case, Cases};
 pub(super) struct Facts<'a> {
     pub network: &'a Network,
     pub distances: &'a Distances,
-    pub dual: Option<&'a ReducedCosts>,
     pub reach: Reach,
 }
 
 /// One thread's working state.
+#[repr(align(128))] // Threads that write to one cache line would slow each other.
 pub(super) struct Prober {
     tree: Subtree,
     /// Recent distances, by a hash of their ends.
@@ -97,7 +96,7 @@ impl Prober {
             }
             self.tree.push(0, link, &distances);
         }
-        self.is_beaten(facts) || self.some_leaf_is_stuck(facts, 0, 0)
+        self.is_beaten() || self.some_leaf_is_stuck(facts, 0, 0)
     }
 
     fn distance(&mut self, facts: &Facts, a: Vertex, b: Vertex) -> Distance {
@@ -115,13 +114,9 @@ impl Prober {
         slot.1
     }
 
-    /// The tests of the whole subtree.
-    fn is_beaten(&mut self, facts: &Facts) -> bool {
-        let is_dear = facts.dual.is_some_and(|dual| dual.rule_out(&self.tree));
-        if is_dear {
-            self.note(Case::Dear);
-        }
-        is_dear || rejoin::joins_for_less(&self.tree, self.script.as_deref_mut())
+    /// The test of the whole subtree.
+    fn is_beaten(&mut self) -> bool {
+        rejoin::joins_for_less(&self.tree, self.script.as_deref_mut())
     }
 
     fn note_shortcut(
@@ -246,7 +241,7 @@ impl Prober {
         self.steps_left = steps_left;
         self.work += (6 * size * size) as u64;
         let fails = !ones(choice).all(|index| self.go_on(facts, leaf, size, base + index))
-            || self.is_beaten(facts)
+            || self.is_beaten()
             || self.some_leaf_is_stuck(facts, size, depth + 1);
         self.tree.truncate(size);
         fails

@@ -4,7 +4,7 @@
 use super::script::Script;
 use super::subtree::{Subtree, Table};
 use crate::reduce::distances::Distance;
-use crate::tuning::{MOST_REJOINED_ARMS, MOST_SUBTREE_SIZE};
+use crate::tuning::{MOST_ARMS, MOST_SUBTREE_SIZE};
 use search::Cost;
 
 /// The script gets the exchange, if there is one.
@@ -45,10 +45,10 @@ fn arms_join_for_less(tree: &Subtree, centre: usize, script: Option<&mut Script>
         arms += 1;
         removed += ways[end].first_stretch;
     }
-    if arms > MOST_REJOINED_ARMS {
+    if arms > MOST_ARMS {
         return false;
     }
-    let mut between = [[Distance::UNKNOWN; MOST_REJOINED_ARMS]; MOST_REJOINED_ARMS];
+    let mut between = [[Distance::UNKNOWN; MOST_ARMS]; MOST_ARMS];
     let staying = || others().filter(|&index| ways[index].branchings > 0 || ends_arm(index));
     let arm = |index: usize| arm_of_heading[ways[index].heading as usize] as usize;
     for a in staying() {

@@ -4,33 +4,15 @@
 use super::Edit;
 use super::prober::Prober;
 use crate::share::lock;
-use crate::tuning::{EXTENSION_FAILURES_PER_SKIP, EXTENSION_ITEMS_PER_ROUND, EXTENSION_MOST_SKIPPED};
+use crate::tuning::ITEMS_PER_TASK;
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-#[repr(align(128))] // Threads that write to one cache line would slow each other.
-pub(super) struct Tester {
-    pub prober: Prober,
-    failures_in_a_row: usize,
-}
-
-impl Tester {
-    pub fn new() -> Self {
-        Self { prober: Prober::new(), failures_in_a_row: 0 }
-    }
-
-    /// How far to move on after this outcome.
-    pub fn stride(&mut self, edit: Option<&Edit>) -> usize {
-        self.failures_in_a_row = if edit.is_some() { 0 } else { self.failures_in_a_row + 1 };
-        1 + (self.failures_in_a_row / EXTENSION_FAILURES_PER_SKIP).min(EXTENSION_MOST_SKIPPED)
-    }
-}
-
-/// One tester and one stretch for each thread of the pool. Only those that turn up get any items.
+/// One prober and one stretch for each thread of the pool. Only those that turn up get any items.
 pub(super) struct Stretches {
-    testers: Vec<Mutex<Option<Tester>>>,
+    probers: Vec<Mutex<Option<Prober>>>,
     left: Mutex<Vec<Range<usize>>>,
 }
 
@@ -38,7 +20,7 @@ impl Stretches {
     pub fn new(items: usize) -> Self {
         let mut stretches = vec![0..0; rayon::current_num_threads()];
         stretches[this_thread()] = 0..items;
-        Self { testers: stretches.iter().map(|_| Mutex::default()).collect(), left: Mutex::new(stretches) }
+        Self { probers: stretches.iter().map(|_| Mutex::default()).collect(), left: Mutex::new(stretches) }
     }
 
     pub fn is_done(&self) -> bool {
@@ -46,7 +28,7 @@ impl Stretches {
     }
 
     pub fn work(&self) -> u64 {
-        self.testers.iter().filter_map(|tester| Some(lock(tester).as_ref()?.prober.work)).sum()
+        self.probers.iter().filter_map(|prober| Some(lock(prober).as_ref()?.work)).sum()
     }
 
     /// All stop when the first does, so that none waits for a slow one.
@@ -57,13 +39,12 @@ impl Stretches {
     ) -> Vec<Edit> {
         let is_over = AtomicBool::new(false);
         let work = |_| {
-            let mut tester = lock(&self.testers[this_thread()]);
-            let tester = tester.get_or_insert_with(Tester::new);
+            let mut prober = lock(&self.probers[this_thread()]);
+            let prober = prober.get_or_insert_with(Prober::new);
             let (mut lease, mut edits) = (self.lease(), Vec::new());
             while !lease.is_empty() && !is_over.load(Ordering::Relaxed) {
-                let edit = test(&mut tester.prober, lease.start);
-                lease.start = lease.end.min(lease.start + tester.stride(edit.as_ref()));
-                edits.extend(edit);
+                edits.extend(test(prober, lease.start));
+                lease.start += 1;
                 if lease.is_empty() {
                     is_over.store(true, Ordering::Relaxed);
                 }
@@ -84,7 +65,7 @@ impl Stretches {
             stretches[own] = middle..std::mem::replace(&mut longest.end, middle);
         }
         let Range { start, end } = stretches[own];
-        stretches[own].start = end.min(start + EXTENSION_ITEMS_PER_ROUND);
+        stretches[own].start = end.min(start + ITEMS_PER_TASK);
         start..stretches[own].start
     }
 }

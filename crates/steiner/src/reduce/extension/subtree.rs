@@ -1,6 +1,6 @@
 //! A small tree that is supposed to lie inside an optimum, which has no further edges at its inner vertices.
 
-use crate::graph::{EdgeId, Neighbour, Vertex};
+use crate::graph::{Neighbour, Vertex};
 use crate::reduce::distances::Distance;
 use crate::tuning::MOST_SUBTREE_SIZE;
 use search::Cost;
@@ -13,7 +13,6 @@ pub(super) struct Member {
     pub vertex: Vertex,
     /// An earlier member. The first member is its own parent, by an edge that costs nothing.
     pub parent: usize,
-    pub edge: EdgeId,
     pub cost: Cost,
     pub degree: u8,
 }
@@ -52,13 +51,7 @@ impl Subtree {
         let size = self.members.len();
         self.distances[size][..size].copy_from_slice(&distances[..size]);
         self.members[parent].degree += 1;
-        self.members.push(Member {
-            vertex: link.vertex,
-            parent,
-            edge: link.edge,
-            cost: link.cost,
-            degree: 1,
-        });
+        self.members.push(Member { vertex: link.vertex, parent, cost: link.cost, degree: 1 });
     }
 
     pub fn truncate(&mut self, size: usize) {

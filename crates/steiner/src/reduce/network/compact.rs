@@ -2,7 +2,7 @@
 
 use super::{NOWHERE, Network, Node, Wire};
 use crate::graph::Vertex;
-use crate::tuning::COMPACTED_VERTICES_PER_TASK;
+use crate::tuning::ITEMS_PER_TASK;
 use rayon::prelude::*;
 
 /// The old numbers in their new order, and the new number of each old one.
@@ -39,7 +39,7 @@ impl Network {
         }
         let nodes = vertices.order.iter().map(|&vertex| std::mem::take(&mut self.nodes[vertex as usize]));
         self.nodes = nodes.map(|node| Node { is_touched: true, ..node }).collect();
-        self.nodes.par_iter_mut().with_min_len(COMPACTED_VERTICES_PER_TASK).for_each(|node| {
+        self.nodes.par_iter_mut().with_min_len(ITEMS_PER_TASK).for_each(|node| {
             for link in &mut node.links {
                 (link.vertex, link.edge) =
                     (vertices.new[link.vertex as usize], edges.new[link.edge as usize]);

@@ -1,13 +1,15 @@
-//! The changes that dominance makes. The trail must have been told of the leaves, and of nothing else since.
+//! The changes that dominance makes.
 
 use super::{Network, Wire};
-use crate::graph::{Neighbour, Vertex};
+use crate::graph::{Neighbour, Role, Vertex};
 use proof::format::{Rooting, Step};
 
 impl Network {
     /// `gone` must have a cheapest edge to each of `kept`'s neighbours. Each edge of `kept` then stands for both.
     pub fn merge_leaves(&mut self, kept: Vertex, gone: Vertex) {
-        self.trail.take(|| Step::Merge { kept, gone });
+        if !self.trail.attempt(|| Some(Step::Merge { kept, gone })) {
+            return;
+        }
         for link in self.links(kept).to_vec() {
             let twin = self.link_between(gone, link.vertex).and_then(|twin| self.detach(twin.edge));
             if let Some((wire, twin)) = self.detach(link.edge).zip(twin) {
@@ -16,16 +18,16 @@ impl Network {
             }
         }
         self.isolate(gone);
-        self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[gone as usize].is_terminal));
+        self.set_role(gone, Role::Junction);
     }
 
     /// Deletes these of a leaf's edges. Every way from `anchor` to their far ends must pass a neighbour as cheap.
     pub fn trim_leaf(&mut self, leaf: Vertex, anchor: Vertex, inner: &[Neighbour]) {
-        self.trail.take(|| Step::Trim {
-            leaf,
-            anchor,
-            inner: inner.iter().map(|link| link.vertex).collect(),
-        });
+        if !self.trail.attempt(|| {
+            Some(Step::Trim { leaf, anchor, inner: inner.iter().map(|link| link.vertex).collect() })
+        }) {
+            return;
+        }
         inner.iter().for_each(|link| _ = self.detach(link.edge));
     }
 
@@ -34,15 +36,16 @@ impl Network {
         &mut self,
         [hub, anchor]: [Vertex; 2],
         kept: &[Vertex],
-        is_leaf: impl Fn(Vertex) -> bool,
         witness: impl FnOnce(&[Vertex]) -> Rooting,
     ) {
-        self.trail.take(|| Step::Root(witness(kept).into()));
+        if !self.trail.attempt(|| Some(Step::Root(witness(kept).into()))) {
+            return;
+        }
         let cheapest = self.links(anchor).iter().map(|link| link.cost).min();
         let follows =
             kept.iter().all(|&place| self.link_between(anchor, place).map(|link| link.cost) == cheapest);
         let mut needless =
-            Vec::from_iter(self.links(hub).iter().filter(|link| !is_leaf(link.vertex)).copied());
+            Vec::from_iter(self.links(hub).iter().filter(|link| !self.is_leaf(link.vertex)).copied());
         needless.extend(self.links(anchor).iter().filter(|link| follows && link.vertex != hub));
         needless.retain(|link| kept.binary_search(&link.vertex).is_err());
         needless.into_iter().for_each(|link| _ = self.detach(link.edge));
@@ -50,7 +53,9 @@ impl Network {
 
     /// Deletes a non-terminal whose edges `by` can take over.
     pub fn delete_dominated(&mut self, vertex: Vertex, by: Vertex) {
-        self.trail.take(|| Step::Dominate { vertex, by });
+        if !self.trail.attempt(|| Some(Step::Dominate { vertex, by })) {
+            return;
+        }
         self.isolate(vertex);
     }
 }

@@ -2,10 +2,10 @@
 //! replace a vertex by edges between its neighbours, and extract a piece.
 //!
 //! It is always simple and its costs are positive. The optimum of the network plus its fixed cost never changes.
+//! Each local change is put to the checker first, and is left out if that rejects it (rule 13).
 
 mod compact;
 mod dominated;
-mod forests;
 mod gather;
 mod snapshot;
 mod ties;
@@ -13,7 +13,7 @@ mod ties;
 use super::Run;
 use super::history::{History, Origin};
 use crate::evidence::{Notes, Trail};
-use crate::graph::{EdgeId, Graph, Neighbour, Vertex, capped_sum};
+use crate::graph::{EdgeId, Graph, Neighbour, Role, Vertex, capped_sum};
 use crate::part::Size;
 use proof::format::{Cases, Step};
 use search::{Cost, Failure};
@@ -36,7 +36,7 @@ struct Node {
     links: Vec<Neighbour>,
     /// Its number in the instance.
     source: Vertex,
-    is_terminal: bool,
+    role: Role,
     /// Whether the best known tree has it. Only a hint.
     in_tree: bool,
     is_touched: bool,
@@ -66,12 +66,7 @@ impl Network {
         let mut cheapest = vec![NOWHERE; graph.vertex_count()];
         for vertex in 0..graph.vertex_count() as Vertex {
             let links = Vec::with_capacity(graph.neighbours(vertex).len());
-            network.add_node(Node {
-                links,
-                is_terminal: graph.is_terminal(vertex),
-                source: vertex,
-                ..Node::default()
-            });
+            network.add_node(Node { links, role: graph.role(vertex), source: vertex, ..Node::default() });
             let earlier = || graph.neighbours(vertex).iter().filter(|next| next.vertex < vertex);
             for next in earlier() {
                 let best = &mut cheapest[next.vertex as usize];
@@ -113,9 +108,7 @@ impl Network {
         if !edges.is_empty() {
             let ends = edges.iter().filter_map(|&edge| Some(self.wires[edge as usize].as_ref()?.ends));
             self.trail.prune(ends, cap, notes, &|| run.stopped())?;
-            let trail = std::mem::take(&mut self.trail);
-            edges.iter().for_each(|&edge| self.delete_edge(edge));
-            self.trail = trail;
+            edges.iter().for_each(|&edge| _ = self.detach(edge));
         }
         Ok(())
     }
@@ -158,7 +151,15 @@ impl Network {
     }
 
     pub fn is_terminal(&self, vertex: Vertex) -> bool {
-        self.nodes[vertex as usize].is_terminal
+        self.role(vertex) != Role::Junction
+    }
+
+    pub fn is_leaf(&self, vertex: Vertex) -> bool {
+        self.role(vertex).is_leaf()
+    }
+
+    pub fn role(&self, vertex: Vertex) -> Role {
+        self.nodes[vertex as usize].role
     }
 
     pub fn links(&self, vertex: Vertex) -> &[Neighbour] {
@@ -187,12 +188,14 @@ impl Network {
 
     /// Some optimum must do without the edge.
     pub fn delete_edge(&mut self, edge: EdgeId) {
-        if let Some(wire) = self.detach(edge) {
-            self.trail.delete(wire.ends);
+        if let Some(&Wire { ends, .. }) = self.edge(edge)
+            && self.trail.delete(ends)
+        {
+            self.detach(edge);
         }
     }
 
-    /// The same, for a test that has its own cases. The edge stays if those are wanted, and fail.
+    /// The same, for a test that has its own cases.
     pub fn delete_edge_by(&mut self, edge: EdgeId, cases: impl FnOnce() -> Option<Cases>) {
         if let Some(&Wire { ends, .. }) = self.edge(edge)
             && self.trail.attempt(|| Some(Step::Delete { edge: ends, cases: cases()? }))
@@ -203,12 +206,15 @@ impl Network {
 
     /// Deletes all but these sorted edges, which hold an optimum. The trail has been told.
     pub fn keep_edges(&mut self, kept: &[EdgeId]) {
-        let mut kept = kept.iter().peekable();
-        for edge in 0..self.edge_limit() as EdgeId {
-            if kept.next_if_eq(&&edge).is_none() {
-                self.detach(edge);
-            }
+        let kept: Vec<_> =
+            kept.iter().filter_map(|&edge| Some((edge, self.wires[edge as usize].take()?))).collect();
+        self.wires.fill_with(|| None);
+        self.edge_count = 0;
+        for vertex in 0..self.nodes.len() as Vertex {
+            self.nodes[vertex as usize].links.clear();
+            self.touch(vertex);
         }
+        kept.into_iter().for_each(|(edge, wire)| self.attach(edge, wire));
     }
 
     /// Deletes edges that lead to no terminal, and meet the rest only at `gate`.
@@ -228,7 +234,7 @@ impl Network {
     pub fn forget_block(&mut self, gate: Vertex, edges: &[EdgeId]) {
         for &edge in edges {
             for end in self.detach(edge).into_iter().flat_map(|wire| wire.ends).filter(|&end| end != gate) {
-                self.terminal_count -= usize::from(std::mem::take(&mut self.nodes[end as usize].is_terminal));
+                self.set_role(end, Role::Junction);
             }
         }
     }
@@ -306,14 +312,18 @@ impl Network {
 
     /// Every solution must pass through the vertex.
     pub fn make_terminal(&mut self, vertex: Vertex) {
-        let node = &mut self.nodes[vertex as usize];
-        self.terminal_count += usize::from(!node.is_terminal);
-        node.is_terminal = true;
+        self.set_role(vertex, self.role(vertex).max(Role::Terminal));
+    }
+
+    fn set_role(&mut self, vertex: Vertex, role: Role) {
+        self.terminal_count += usize::from(role != Role::Junction);
+        self.terminal_count -= usize::from(self.is_terminal(vertex));
+        self.nodes[vertex as usize].role = role;
         self.touch(vertex);
     }
 
     fn add_node(&mut self, node: Node) {
-        self.terminal_count += usize::from(node.is_terminal);
+        self.terminal_count += usize::from(node.role != Role::Junction);
         self.nodes.push(node);
     }
 
@@ -390,11 +400,11 @@ impl Network {
 
     /// Fixes the edge, and returns the end that survives.
     fn merge_ends(&mut self, edge: EdgeId) -> Option<Vertex> {
-        let Wire { ends: [a, b], cost, origin, .. } = self.detach(edge)?;
+        let &Wire { ends: [a, b], cost, origin, .. } = self.edge(edge)?;
+        let (kept, gone) = if self.links(a).len() >= self.links(b).len() { (a, b) } else { (b, a) };
+        self.trail.contract([kept, gone]).then(|| self.detach(edge))?;
         self.fixed.push(origin);
         self.fixed_cost += cost;
-        let (kept, gone) = if self.links(a).len() >= self.links(b).len() { (a, b) } else { (b, a) };
-        self.trail.contract([kept, gone]);
         while let Some(&link) = self.links(gone).last() {
             let wire = self.detach(link.edge)?;
             let ends = [kept, link.vertex];
@@ -403,10 +413,8 @@ impl Network {
             }
         }
         self.nodes[kept as usize].in_tree |= self.nodes[gone as usize].in_tree;
-        if std::mem::take(&mut self.nodes[gone as usize].is_terminal) {
-            self.terminal_count -= 1;
-            self.make_terminal(kept);
-        }
+        self.set_role(kept, self.role(kept).merged(self.role(gone)));
+        self.set_role(gone, Role::Junction);
         Some(kept)
     }
 }

@@ -1,7 +1,8 @@
 //! The network as a [`Graph`] for bounds and heuristics, and the best tree's survival from one to the next.
 
 use super::Network;
-use crate::graph::{Edge, Graph};
+use crate::format::disguise;
+use crate::graph::{Edge, Graph, Role};
 use crate::heuristic::{Tree, follow_vertices};
 use search::Cost;
 
@@ -12,7 +13,17 @@ impl Network {
             self.compact();
         }
         let edges = self.edges().map(|(_, wire)| Edge { ends: wire.ends, cost: wire.cost }).collect();
-        Graph::new(self.nodes.len(), edges, self.terminals().collect())
+        let roles = self.terminals().map(|terminal| (terminal, self.role(terminal)));
+        Graph::new(self.nodes.len(), edges, self.terminals().collect()).with_roles(roles)
+    }
+
+    /// For a graph that has come with no roles, and not from a file.
+    pub fn recognise(&mut self) {
+        if self.terminal_count > 1 && self.nodes.iter().all(|node| node.role <= Role::Terminal) {
+            let (roles, leaves) = disguise::recognise(&self.snapshot());
+            self.trail.mark_leaves(&leaves);
+            roles.into_iter().for_each(|(terminal, role)| self.set_role(terminal, role));
+        }
     }
 
     /// `graph` is the latest snapshot, here and in [`Network::recall_tree`].
@@ -25,14 +36,15 @@ impl Network {
     /// Remembers a tree of the instance, given by its vertices there.
     pub fn remember_first_tree(&mut self, inside: &[bool]) {
         for node in &mut self.nodes {
-            node.in_tree = node.is_terminal || inside.get(node.source as usize) == Some(&true);
+            node.in_tree = node.role != Role::Junction || inside.get(node.source as usize) == Some(&true);
         }
     }
 
     /// The remembered tree, mended where reductions have cut it. Dear edges may hold it together even so, which shows
     /// in a cost above the `expected` one.
     pub fn recall_tree(&self, graph: &Graph, expected: Cost) -> Tree {
-        let inside: Vec<bool> = self.nodes.iter().map(|node| node.in_tree || node.is_terminal).collect();
+        let inside: Vec<bool> =
+            self.nodes.iter().map(|node| node.in_tree || node.role != Role::Junction).collect();
         let kept = Tree::spanning(graph, &inside);
         let is_cut = kept.as_ref().is_none_or(|kept| kept.cost > expected);
         let mended = is_cut.then(|| follow_vertices(graph, &inside)).flatten();

@@ -3,7 +3,7 @@
 use crate::effort::Effort;
 use crate::separator::halves::{Extent, Halves, better};
 use crate::separator::table::Table;
-use crate::tuning::{HALVING_MARGIN, SEPARATOR_LOOKING_SHARE};
+use crate::tuning::{SWITCH_MARGIN, UNPAID_RATIO};
 use rand::Rng;
 
 pub(super) struct Leaf {
@@ -25,15 +25,12 @@ impl Leaf {
     pub fn reconsider(&mut self, work: u64, random: &mut impl Rng, effort: &mut Effort) -> Option<Halves> {
         self.search_work += work;
         let (growth, before) = (self.growth(), self.look_work);
-        while growth > 0.0
-            && (self.look_work as f64) < SEPARATOR_LOOKING_SHARE * self.search_work as f64
-            && !effort.interrupted()
-        {
+        while growth > 0.0 && UNPAID_RATIO * self.look_work < self.search_work && !effort.interrupted() {
             self.halves = better(self.halves.take(), &self.table.region, growth, random, &mut self.look_work);
         }
         effort.spend(self.look_work - before);
         let left = self.work_left();
-        self.halves.take_if(|halves| HALVING_MARGIN * halves.work(growth) < left)
+        self.halves.take_if(|halves| SWITCH_MARGIN as f64 * halves.work(growth) < left)
     }
 
     fn extent(&self) -> Extent {

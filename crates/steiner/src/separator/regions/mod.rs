@@ -19,8 +19,8 @@ use crate::nested::NestedSolver;
 use crate::part::Part;
 use crate::partition::Partition;
 use crate::tuning::{
-    MOST_HELD_NUMBERS, MOST_NOTED_WORK, SEPARATOR_FIRST_GUESS, SEPARATOR_FIRST_TRIES, SEPARATOR_LEAST_GAIN,
-    SEPARATOR_LOOKING_SHARE, SEPARATOR_MOST_GROWTH, SEPARATOR_MOST_TRIES, WORK_PER_CHECKED_BOUND,
+    MOST_HELD_NUMBERS, MOST_NOTED_WORK, SEPARATOR_FIRST_GUESS, SEPARATOR_FIRST_TRIES, SEPARATOR_MOST_GROWTH,
+    SEPARATOR_MOST_TRIES, UNPAID_RATIO,
 };
 use crate::{Assurance, bitmap, share};
 use leaf::Leaf;
@@ -80,15 +80,15 @@ impl Regions {
         let growth = (SEPARATOR_FIRST_GUESS.ln() / edges as f64).min(SEPARATOR_MOST_GROWTH);
         let mut best: Option<Halves> = None;
         for tries in 0..SEPARATOR_MOST_TRIES {
-            let is_worth_it = best
-                .as_ref()
-                .is_some_and(|best| (self.work as f64) < SEPARATOR_LOOKING_SHARE * best.work(0.0));
+            let is_worth_it =
+                best.as_ref().is_some_and(|best| ((UNPAID_RATIO * self.work) as f64) < best.work(0.0));
             if tries < SEPARATOR_FIRST_TRIES || is_worth_it && !stop() {
                 best = better(best, &whole, growth, &mut self.random, &mut self.work);
             }
         }
         let best = best?;
-        (SEPARATOR_LEAST_GAIN * best.work(growth) < Extent::of(&whole).work(growth)).then_some((whole, best))
+        // The search that it competes with could be shared, so a small gain will not do.
+        (UNPAID_RATIO as f64 * best.work(growth) < Extent::of(&whole).work(growth)).then_some((whole, best))
     }
 
     fn divide(&mut self, id: RegionId, region: &Region, halves: &Halves, effort: &mut Effort) {
@@ -249,11 +249,7 @@ impl Method for Regions {
     fn witness(&self) -> Option<Witness<'_>> {
         let notes =
             Box::new(|_: &dyn Fn() -> bool| self.notes(self.bound.min(self.cutoff), Assurance::Verify));
-        Some(Witness {
-            bound: self.bound.min(self.cutoff),
-            work: self.work / WORK_PER_CHECKED_BOUND as u64,
-            notes,
-        })
+        Some(Witness { bound: self.bound.min(self.cutoff), work: self.work / UNPAID_RATIO, notes })
     }
 
     fn work(&self) -> u64 {

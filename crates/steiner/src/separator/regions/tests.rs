@@ -98,7 +98,7 @@ fn any_cuts_agree_with_brute_force() {
 }
 
 fn plain_optimum(graph: &Graph) -> Cost {
-    let settings = Settings::default().without([Technique::Regions, Technique::Sides]);
+    let settings = Settings::default().without([Technique::Regions]);
     let mut plain = new_solver(graph, TOO_DEAR, settings, 0);
     plain.run(u64::MAX, &|| false);
     Tree::spanning(graph, &bitmap::reached(graph, &plain.best_edges())).unwrap().cost

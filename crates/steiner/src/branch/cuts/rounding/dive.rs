@@ -7,9 +7,7 @@ use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::CutLp;
-use crate::tuning::{
-    DIVE_DOUBTS, DIVE_FORKS_PER_PLACE, DIVE_LEAST_GAP, DIVE_LEAST_INFLOW, DIVE_MOST_STEPS, DIVE_SHORTFALL,
-};
+use crate::tuning::{DIVE_DOUBTS, DIVE_FORKS_PER_PLACE, DIVE_LEAST_INFLOW, DIVE_MOST_STEPS, DIVE_SHORTFALL};
 use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -39,7 +37,7 @@ impl Heuristic for Dive {
             && relaxation.has_long_chains()
             && earned >= self.pause
             && relaxation.shortfall < DIVE_SHORTFALL
-            && cutoff as f64 - relaxation.saddle_value > DIVE_LEAST_GAP * relaxation.net_cost()
+            && relaxation.saddle_value + 0.5 < cutoff as f64
     }
 
     fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort) {

@@ -7,7 +7,7 @@ use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::lp::CutLp;
-use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SHORTEST_PATHS_WORK_PER_EDGE};
+use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, WORK_PER_VISIT};
 use crate::{Settings, Technique};
 use search::Cost;
 
@@ -29,7 +29,7 @@ impl Paths {
 impl Heuristic for Paths {
     /// A round takes so little on some graphs that it cannot afford this each time.
     fn is_due(&self, input: Input, _: Cost) -> bool {
-        input.earned >= LP_WORK_PER_ROUNDING * SHORTEST_PATHS_WORK_PER_EDGE * input.graph.edges().len() as u64
+        input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
     }
 
     fn run(&mut self, Input { graph, relaxation, .. }: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
@@ -56,14 +56,14 @@ pub(super) fn follow_values(
     turn: usize,
     effort: &mut Effort,
 ) -> Option<Tree> {
-    effort.spend(SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64);
+    effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
     let CutLp { values, digraph, .. } = relaxation;
     let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
     let used = |edge: EdgeId| values[2 * edge as usize] + values[2 * edge as usize + 1];
     let hub = digraph.with_prizes.as_deref().and_then(Hub::of);
     let start = hub.as_ref().map_or(start, |hub| hub.vertex);
     // Even a hundredth of its toll would have every site forgone before a hanging hub had hung.
-    let feeders = hub.iter().filter(|hub| hub.hangs).flat_map(|hub| hub.feeders(graph));
+    let feeders = hub.iter().filter(|hub| hub.hangs()).flat_map(|hub| hub.feeders());
     let hanging = feeders.map(|link| link.edge).max_by(|&a, &b| used(a).total_cmp(&used(b)));
     let tree = shortest_paths::construct(graph, start, |tail, next| {
         if digraph.is_leaf(tail) {
@@ -73,6 +73,5 @@ pub(super) fn follow_values(
         }
         (digraph.costs[next.edge as usize] as f64 * 1024.0 * (1.01 - used(next.edge).min(1.0))) as u64
     })?;
-    let tree = heuristic::with_branches_that_pay(graph, tree);
-    Some(if digraph.leaves().count() > 0 { heuristic::tips::trim(graph, tree) } else { tree })
+    Some(heuristic::with_branches_that_pay(graph, tree))
 }

@@ -7,7 +7,7 @@ use crate::graph::{Graph, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::CutLp;
 use crate::nested::NewSolver;
-use crate::tuning::{SHORTEST_PATHS_WORK_PER_EDGE, SUPPORT_FIRST_PAUSE, SUPPORT_LEAST_VALUE, SUPPORT_SHARE};
+use crate::tuning::{SUPPORT_FIRST_PAUSE, SUPPORT_LEAST_VALUE, SUPPORT_SHARE, WORK_PER_VISIT};
 use crate::{Assurance, Settings, Technique, bitmap};
 use search::Cost;
 
@@ -56,7 +56,7 @@ impl Heuristic for Support {
                 Some(stop) => solver.run_in_pool(left, stop),
                 None => solver.run(left, &|| effort.interrupted()),
             }
-            let work = solver.work() + SHORTEST_PATHS_WORK_PER_EDGE * graph.edges().len() as u64;
+            let work = solver.work() + WORK_PER_VISIT * graph.edges().len() as u64;
             effort.spend(work);
             let tree = Tree::spanning(graph, &bitmap::reached(&support, &solver.best_edges()));
             tree.into_iter().for_each(|tree| held.offer(tree));
@@ -97,5 +97,5 @@ fn neighbourhood(graph: &Graph, relaxation: &CutLp, best: &Tree, radius: u32) ->
     let edges = graph.edges().iter().zip(kept).filter_map(|(&edge, kept)| kept.then_some(edge));
     let is_agreed =
         |&vertex: &Vertex| graph.is_terminal(vertex) || inside[vertex as usize] && !is_free[vertex as usize];
-    Graph::new(graph.vertex_count(), edges.collect(), digraph.vertices().filter(is_agreed).collect())
+    graph.restricted(edges.collect(), digraph.vertices().filter(is_agreed).collect())
 }

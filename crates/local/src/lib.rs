@@ -1,0 +1,54 @@
+//! Solves an instance on this machine, as a fleet of one peer.
+//!
+//! Plans, challengers, tiles and the sharing of subtrees are all the protocol's ([`protocol::Lone`]). A [`Run`] gives it
+//! [`Threads`] and a clock.
+
+mod proving;
+mod run;
+mod threads;
+
+pub use proving::{certify, fill_gaps, search_gaps};
+pub use run::{Checkpoint, Run};
+pub use threads::{Orders, Threads};
+
+use protocol::{JobView, Status};
+use search::{Cost, Failure, Instance, Solution, on_deep_stack};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub threads: usize,
+    pub seed: u64,
+    pub time_limit: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { threads: 1, seed: 0, time_limit: None }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Optimal { best: Solution, nodes: u64 },
+    Infeasible,
+    Stopped { best: Solution, lower_bound: Cost, nodes: u64 },
+}
+
+/// Searches until the optimum is proved, or the time is up and there is a solution.
+pub fn solve(instance: Arc<dyn Instance>, options: &Options) -> Result<Outcome, Failure> {
+    on_deep_stack(|| outcome(&Run::new(instance, options, None, None, None)?, options))
+}
+
+fn outcome(run: &Run, options: &Options) -> Result<Outcome, Failure> {
+    let started = Instant::now();
+    run.finish(Duration::MAX, || options.time_limit.is_none_or(|limit| started.elapsed() < limit))?;
+    let JobView { status, best, lower_bound, nodes, .. } = run.view();
+    Ok(match (status, best.map(Arc::unwrap_or_clone)) {
+        (Status::Infeasible, _) => Outcome::Infeasible,
+        (_, None) => return Err(Failure("the parts' solutions make no whole".into())),
+        (Status::Optimal, Some(best)) => Outcome::Optimal { best, nodes },
+        (_, Some(best)) => Outcome::Stopped { best, lower_bound, nodes },
+    })
+}

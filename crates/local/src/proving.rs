@@ -1,0 +1,80 @@
+//! Solving with a certificate, and mending one that has gaps.
+
+use crate::{Options, Outcome, Run, outcome};
+use protocol::Status;
+use search::{Archive, Cost, Failure, Gaps, Instance, Ledger, Plan, Trie, on_deep_stack};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Like [`solve`](crate::solve), but fills the archive too, and gives the [preamble](Run::preamble).
+pub fn certify(
+    instance: Arc<dyn Instance>,
+    options: &Options,
+    archive: &Archive,
+) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
+    on_deep_stack(|| {
+        let run = Run::new(instance, options, None, Some(archive.clone()), None)?;
+        Ok((outcome(&run, options)?, run.preamble(&|| true)?))
+    })
+}
+
+impl Run {
+    /// What comes before the archive in a certificate, if the job is proved and the archive has no trouble. A restored
+    /// run's ledgers are ahead of its archive, so it may have gaps to search, for as long as that `is_wanted`.
+    pub fn preamble(&self, is_wanted: &dyn Fn() -> bool) -> Result<Option<Vec<u8>>, Failure> {
+        match (self.view().status, self.archive(), self.ledgers()) {
+            (Status::Infeasible, Some(_), _) => self.instance.certify_infeasible().map(Some),
+            (Status::Optimal, Some(archive), Some((plan, ledgers))) => {
+                fill_gaps(&self.instance, &plan, ledgers, &archive, self.threads, is_wanted)
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+/// Searches again whatever the archive does not cover. Returns the certificate's preamble, unless the archive
+/// has trouble. Of the ledgers only the solutions count, which must be as good as those of the fragments' authors.
+pub fn fill_gaps(
+    instance: &Arc<dyn Instance>,
+    plan: &Arc<dyn Plan>,
+    mut ledgers: Vec<Ledger>,
+    archive: &Archive,
+    threads: usize,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Option<Vec<u8>>, Failure> {
+    let covered = || (0..plan.parts().len()).map(|part| archive.covered(part)).collect::<Vec<Trie>>();
+    let mut last = None;
+    while archive.trouble().is_none() {
+        let now = covered();
+        let is_whole = now.iter().all(Trie::is_finished);
+        if !is_whole && !is_wanted() {
+            break;
+        } else if last.as_ref() == Some(&now) {
+            return Err(Failure("the search gives no proof".into()));
+        }
+        let run = search_gaps(instance, plan, &mut ledgers, archive, threads, &|| is_whole || is_wanted())?;
+        if let Some(best) = run.view().best.filter(|_| is_whole) {
+            let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
+            return plan.preamble(&optima, &best.bytes).map(Some);
+        }
+        last = Some(now);
+    }
+    Ok(None)
+}
+
+/// One round of [`fill_gaps`]. The ledgers get the solutions that it finds.
+pub fn search_gaps(
+    instance: &Arc<dyn Instance>,
+    plan: &Arc<dyn Plan>,
+    ledgers: &mut [Ledger],
+    archive: &Archive,
+    threads: usize,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Run, Failure> {
+    let gaps = Gaps::of(&[], archive, ledgers).in_open_plan(instance.clone(), plan.clone());
+    let run = Run::new(gaps, &Options { threads, ..Options::default() }, None, Some(archive.clone()), None)?;
+    run.finish(Duration::MAX, is_wanted)?;
+    let found = run.ledgers().into_iter().flat_map(|(_, found)| found);
+    ledgers.iter_mut().zip(found).for_each(|(ledger, found)| _ = ledger.offer(found.best()));
+    Ok(run)
+}

@@ -1,0 +1,203 @@
+//! Hosts a lone peer. It has no thread of its own: a worker that reports takes the lock and runs the protocol, and so has
+//! its next task without waiting for anyone. The caller's thread keeps the time.
+
+use crate::{Options, Orders, Threads};
+use protocol::{Digest, Effect, Event, JobView, Line, Lone, Order, ProofPiece, Report, Time, WorkerId};
+use search::{Archive, Contents, Failure, Instance, Ledger, Plan, catching};
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+
+/// One solve. Dropping it stops its workers, and does not wait for them.
+pub struct Run {
+    pub(crate) instance: Arc<dyn Instance>,
+    pub(crate) threads: usize,
+    host: Arc<Host>,
+}
+
+/// All that another process needs to carry on. It must be kept from damage and mix-ups (rule 7).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    #[serde(with = "serde_bytes")]
+    job: Vec<u8>,
+    /// The restored archive must write on from there. If those bytes are lost, so is what this says of them.
+    pub proof: Contents,
+}
+
+struct Host {
+    started: Instant,
+    state: Mutex<State>,
+    is_over: Condvar,
+}
+
+struct State {
+    lone: Lone,
+    threads: Threads,
+    archive: Option<Archive>,
+    /// The plan that the archive's fragments prove.
+    archived: Option<Digest>,
+    /// Of the protocol itself, on a worker's thread.
+    panic: Option<Failure>,
+}
+
+impl Run {
+    /// It is at work at once. With a gap it proves no optimum, and with an archive it makes a certificate too.
+    pub fn new(
+        instance: Arc<dyn Instance>,
+        &Options { threads, seed, .. }: &Options,
+        gap_ppm: Option<u32>,
+        archive: Option<Archive>,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<Self, Failure> {
+        let (threads, saved) = (threads.max(1), checkpoint.as_ref().map(|saved| &saved.job[..]));
+        let lone = Lone::new(instance.clone(), threads, seed, gap_ppm, saved)?;
+        if let Some((archive, saved)) = archive.as_ref().zip(checkpoint) {
+            archive.restore(saved.proof);
+        }
+        let state = State { archived: lone.plan(), lone, threads: Threads::default(), archive, panic: None };
+        let host = Arc::new(Host { started: Instant::now(), state: state.into(), is_over: Condvar::new() });
+        host.carry_out(&mut host.lock());
+        Ok(Self { instance, threads, host })
+    }
+
+    /// Returns once the job has ended, or `is_wanted` has said no. That is asked about 20 times a second. The workers then
+    /// have some `patience` to find a first solution, and to report what they have done.
+    pub fn finish(&self, patience: Duration, mut is_wanted: impl FnMut() -> bool) -> Result<(), Failure> {
+        while !self.wait() && is_wanted() {}
+        let since = Instant::now();
+        while !self.host.lock().lone.has_solution() && since.elapsed() < patience && !self.wait() {}
+        self.host.leave();
+        // A search reports at once. Whoever takes longer is in a long pass of presolve, and has nothing to tell.
+        let patience = patience.min(since.elapsed() + patience / 3);
+        while !self.wait() && since.elapsed() < patience {}
+        let state = self.host.lock();
+        state.panic.as_ref().or(state.lone.failure()).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Keeps the time for a moment. Returns whether the run is over.
+    fn wait(&self) -> bool {
+        let (host, mut state) = (&self.host, self.host.lock());
+        let until = host.started.elapsed() + WATCH_EVERY;
+        while !state.is_over() && host.started.elapsed() < until {
+            let rest = until.min(state.lone.next_tick()).saturating_sub(host.started.elapsed());
+            state = host.is_over.wait_timeout(state, rest).unwrap_or_else(PoisonError::into_inner).0;
+            if !state.is_over() {
+                state.lone.tick(host.started.elapsed());
+                host.carry_out(&mut state);
+            }
+        }
+        state.is_over()
+    }
+
+    /// A job that was stopped from outside is still `Running`.
+    pub fn view(&self) -> JobView {
+        self.host.lock().lone.view()
+    }
+
+    /// May be called at any moment.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let mut state = self.host.lock();
+        let (proof, encode) = (state.archive().map(Archive::contents), state.lone.checkpoint());
+        drop(state);
+        Checkpoint { job: encode(), proof: proof.unwrap_or_default() }
+    }
+
+    pub(crate) fn archive(&self) -> Option<Archive> {
+        self.host.lock().archive().cloned()
+    }
+
+    pub(crate) fn ledgers(&self) -> Option<(Arc<dyn Plan>, Vec<Ledger>)> {
+        self.host.lock().lone.ledgers()
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.host.leave();
+    }
+}
+
+impl State {
+    fn is_over(&self) -> bool {
+        self.panic.is_some() || self.lone.is_over()
+    }
+
+    /// It holds only the fragments of the present plan. What it held before the first is of that one.
+    fn archive(&mut self) -> Option<&Archive> {
+        let (archive, plan) = (self.archive.as_ref()?, self.lone.plan());
+        if std::mem::replace(&mut self.archived, plan).is_some_and(|old| Some(old) != plan) {
+            archive.begin_again();
+        }
+        Some(archive)
+    }
+}
+
+impl Host {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn leave(self: &Arc<Self>) {
+        self.handle(&mut self.lock(), Event::Leave);
+    }
+
+    fn handle(self: &Arc<Self>, state: &mut State, event: Event) {
+        if let Err(panic) = catching(|| state.lone.handle(self.started.elapsed(), event)) {
+            state.panic.get_or_insert(panic);
+        }
+        self.carry_out(state);
+        if state.is_over() {
+            self.is_over.notify_one();
+        }
+    }
+
+    fn carry_out(self: &Arc<Self>, state: &mut State) {
+        for effect in state.lone.take_effects() {
+            match effect {
+                Effect::Start(id, task) => {
+                    let host = self.clone();
+                    let work = move |_, worker: &mut protocol::Worker, task, orders| {
+                        worker.run(task, &LockingLine { id, orders, host }, || ())
+                    };
+                    state.threads.start(id, task, work);
+                }
+                Effect::Order(id, order) => state.threads.order(id, order),
+                _ => {}
+            }
+        }
+    }
+}
+
+struct LockingLine {
+    id: WorkerId,
+    orders: Orders,
+    host: Arc<Host>,
+}
+
+impl Line for LockingLine {
+    fn now(&self) -> Time {
+        self.host.started.elapsed()
+    }
+
+    fn order(&self) -> Option<Order> {
+        self.orders.next()
+    }
+
+    fn report(&self, report: Report) {
+        let mut state = self.host.lock();
+        if matches!(report, Report::Ended(_)) {
+            state.threads.ended(self.id);
+        }
+        self.host.handle(&mut state, Event::Report(self.id, report));
+    }
+
+    /// Its solution has been reported already, so the ledgers hold one as good (rule 2).
+    fn keep(&self, piece: ProofPiece) {
+        let mut state = self.host.lock();
+        if let Some((part, _, fragment)) = piece.fragment.filter(|_| state.lone.plan() == Some(piece.plan)) {
+            state.archive().map(|archive| archive.keep(part as usize, &fragment));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Towns and candidate routes, as sheets or layers, become an instance file.
+
+mod lines;
+pub(crate) mod network;
+pub(crate) mod propose;
+mod routes;
+
+use crate::avoid::Areas;
+use crate::gis::{Dataset, Purpose};
+use crate::import::{Import, Imported};
+use crate::sites::{FORGONE_NOTE, Site, Sites};
+use crate::table::Table;
+use crate::table::columns::SERVE;
+use crate::{Budget, ImportError};
+use network::{Network, Town};
+
+/// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
+const BYTES_PER_TOWN: usize = 900;
+const BYTES_WITH_JUNCTIONS: usize = 3500;
+const DEAREST_KILOMETRE: f64 = 1e9;
+const NO_LINE: &str = "expected a line, found a point or an area";
+
+/// What is said of the files: in every plan, and only now.
+#[derive(Default)]
+struct Words {
+    notes: Vec<String>,
+    remarks: Vec<String>,
+}
+
+impl Import<'_> {
+    pub(crate) fn between_towns(&self, towns: &Dataset, budget: &Budget) -> Result<Imported, ImportError> {
+        let mut words = Words::default();
+        let mut network = Network::new(budget.for_now(|| self.read_towns(towns, &mut words, budget))?);
+        let per_town = if self.junctions { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
+        budget
+            .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
+        self.add_routes(&mut network, &mut words, budget)?;
+        let areas = Areas::read(self.avoid.as_ref(), self.reader(budget))?;
+        words.notes.extend(network.avoid(&areas, budget)?);
+        let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
+        let is_in_km = has_revenues && self.routes.is_none() && self.price_per_km.is_none();
+        let warning =
+            "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
+        let remarks = [vec![network.summary()], words.notes.clone(), words.remarks].concat();
+        words.notes.extend(self.attribution.map(str::to_owned));
+        let draft = network.draft(words.notes);
+        Ok(Imported {
+            file: draft.file(self.name),
+            remarks,
+            warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
+            obstacle: draft.obstacle(),
+            report: None,
+        })
+    }
+
+    fn read_towns(
+        &self,
+        towns: &Dataset,
+        words: &mut Words,
+        budget: &Budget,
+    ) -> Result<Vec<Town>, ImportError> {
+        let towns = Sites::read(towns, "towns", self.routes.as_ref(), &self.hints, budget)?;
+        towns.require_ids()?;
+        let Sites { all, table, remark } = towns;
+        table.each(|row| match table.cell(row, SERVE) {
+            serve if table.has(SERVE) && serve.text.is_empty() => Err(serve.expected("1 or 0")),
+            _ => Ok(()),
+        })?;
+        let unwanted = all.iter().filter(|town| town.revenue.is_some() && town.demand().is_none());
+        let unwanted = unwanted.map(|town| crate::error::quote(&town.name)).collect::<Vec<_>>().into_iter();
+        words
+            .notes
+            .extend(lines::list("Towns whose revenue does not count, since their `serve` is 0", unwanted));
+        words.notes.extend(all.iter().any(|town| town.revenue.is_some()).then(|| FORGONE_NOTE.into()));
+        words.notes.extend(table.notes.iter().cloned());
+        words.remarks.extend(remark);
+        let town = |(site, row): (Site, _)| {
+            let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
+            Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
+        };
+        all.into_iter().zip(&table.rows).map(town).collect()
+    }
+
+    fn add_routes(
+        &self,
+        network: &mut Network,
+        words: &mut Words,
+        budget: &Budget,
+    ) -> Result<(), ImportError> {
+        let mut drawn = Vec::new();
+        if let Some(given) = &self.routes {
+            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?;
+            table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
+            words.remarks.extend(table.unread(&routes::COLUMNS)?);
+            drawn.extend(routes::read(&table, network)?);
+            words.notes.extend(table.notes);
+        } else {
+            let price = self.price_per_km.unwrap_or(1.0);
+            if !(price > 0.0 && price <= DEAREST_KILOMETRE) {
+                return Err(ImportError(format!(
+                    "a kilometre's price is above 0, and at most {DEAREST_KILOMETRE}"
+                )));
+            }
+            propose::routes(network, self.junctions, price, budget)?;
+            words.notes.insert(0, propose::caveat(self.price_per_km));
+        }
+        if let Some(existing) = &self.existing {
+            let table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
+            table.refuse_strays(existing, self.towns.as_ref(), NO_LINE)?;
+            drawn.extend(routes::read_existing(&table, network)?);
+            words.notes.push(format!("Existing cables, which cost nothing: {}.", table.rows.len()));
+        }
+        if !drawn.is_empty() {
+            let positions = drawn.iter().map(|line| line.polyline.len()).sum();
+            budget.spend(crate::join::bytes_of_cuts(positions, network.towns.len()))?;
+            let file = self.routes.as_ref().or(self.existing.as_ref()).map_or("", |lines| lines.file.name);
+            let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
+            words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! What has been read or proposed, and its instance file.
+
+use crate::avoid::Areas;
+use crate::draft::{Cost, Demand, Draft, Edge};
+use crate::earth::Position;
+use crate::error::quote;
+use crate::legend::{Entry, Role, Stretch};
+use crate::{Budget, ImportError};
+use steiner::format::Scale;
+
+pub struct Town {
+    pub id: String,
+    pub name: String,
+    pub position: Position,
+    /// Cable may pass through a town that need not be served.
+    pub demand: Option<Demand>,
+}
+
+#[derive(Default)]
+pub struct Route {
+    /// Junctions are numbered after the towns.
+    pub ends: [usize; 2],
+    pub cost: u64,
+    pub bends: Vec<Position>,
+    pub is_existing: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub towns: Vec<Town>,
+    pub junctions: Vec<Position>,
+    pub routes: Vec<Route>,
+    pub scale: Scale,
+}
+
+impl Network {
+    pub fn new(towns: Vec<Town>) -> Self {
+        Self { towns, ..Self::default() }
+    }
+
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.towns.iter().map(|town| town.position).chain(self.junctions.iter().copied())
+    }
+
+    pub fn name(&self, place: usize) -> String {
+        self.towns.get(place).map_or("a junction".into(), |town| quote(&town.name))
+    }
+
+    pub fn summary(&self) -> String {
+        let count = |is_one: fn(&Demand) -> bool| {
+            self.towns.iter().flat_map(|town| &town.demand).filter(|own| is_one(own)).count()
+        };
+        let some = |count: usize, words| if count > 0 { format!(", {count} {words}") } else { String::new() };
+        format!(
+            "{} towns ({} to serve{}{}){} and {} routes.",
+            self.towns.len(),
+            count(|demand| *demand == Demand::Required),
+            some(count(|demand| matches!(demand, Demand::Prize(_))), "with a revenue"),
+            some(count(|demand| *demand == Demand::Root), "exchanges"),
+            some(self.junctions.len(), "junctions"),
+            self.routes.len()
+        )
+    }
+
+    /// Takes out each new route that enters an area, and says which. One with no polyline of its own is taken to be straight.
+    pub fn avoid(&mut self, areas: &Areas, budget: &Budget) -> Result<Option<String>, ImportError> {
+        let (places, mut gone) = (Vec::from_iter(self.positions()), Vec::new());
+        for route in std::mem::take(&mut self.routes) {
+            budget.go_on()?;
+            let polyline = [&[places[route.ends[0]]], &route.bends[..], &[places[route.ends[1]]]].concat();
+            if route.is_existing || areas.clip(polyline)?.1.is_none() {
+                self.routes.push(route)
+            } else {
+                gone.push(route.ends)
+            }
+        }
+        let gone = gone.into_iter().map(|ends| ends.map(|end| self.name(end)).join(" to "));
+        Ok(super::lines::list("Routes that enter an area to avoid, and were left out", gone))
+    }
+
+    pub fn draft(self, notes: Vec<String>) -> Draft {
+        let mut draft =
+            Draft { positions: self.positions().map(Some).collect(), scale: self.scale, ..Draft::default() };
+        draft.legend.extend([Entry::Geographic].into_iter().chain(notes.into_iter().map(Entry::Note)));
+        for (vertex, Town { id, name, demand, .. }) in self.towns.into_iter().enumerate() {
+            draft.legend.push(Entry::Town(vertex as u32 + 1, id, name));
+            draft.demands.extend(demand.map(|demand| (vertex, demand)));
+        }
+        for (Route { ends, cost, bends, is_existing }, number) in self.routes.into_iter().zip(1..) {
+            draft.edges.push(Edge { ends, cost: Cost::Units(cost) });
+            draft.legend.extend((!bends.is_empty()).then_some(Entry::Bends(number, bends)));
+            let existing =
+                || Entry::Stretch(Stretch((number, 1), Role::Existing, "route".into(), Default::default()));
+            draft.legend.extend(is_existing.then(existing));
+        }
+        draft
+    }
+}

@@ -1,0 +1,15 @@
+//! From a planner's files to an instance, and from its answer to a plan.
+
+mod files;
+mod formats;
+mod generate;
+mod joining;
+mod optima;
+mod plans;
+mod round_trip;
+mod sheets;
+mod stopping;
+mod streets;
+mod town;
+mod towns;
+mod variants;

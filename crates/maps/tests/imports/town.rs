@@ -1,0 +1,167 @@
+//! Small towns, drawn in metres east and north of a point, and their plans.
+
+use api::Answer;
+use geo::{Destination, Geodesic};
+use gridwise_maps::gis::{Dataset, Source};
+use gridwise_maps::plan::Drawing;
+use gridwise_maps::variant::{Change, Variant};
+use gridwise_maps::{Atlas, Budget, Hints, Import, Imported, Rules};
+use local::{Options, Outcome};
+use search::Instance as _;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use steiner::{Instance, Settings};
+
+pub type Metres = [f64; 2];
+
+pub fn degrees([east, north]: Metres) -> [f64; 2] {
+    Geodesic.destination(geo::Point::new(9.0, 48.0), east.atan2(north).to_degrees(), east.hypot(north)).into()
+}
+
+fn feature(kind: &str, coordinates: Value, properties: Value) -> Value {
+    json!({"type": "Feature", "geometry": {"type": kind, "coordinates": coordinates}, "properties": properties})
+}
+
+pub fn line(polyline: &[Metres], properties: Value) -> Value {
+    feature("LineString", polyline.iter().map(|&at| json!(degrees(at))).collect(), properties)
+}
+
+pub fn point(at: Metres, properties: Value) -> Value {
+    feature("Point", json!(degrees(at)), properties)
+}
+
+pub fn area([west, south]: Metres, [east, north]: Metres, properties: Value) -> Value {
+    let ring = [[west, south], [east, south], [east, north], [west, north], [west, south]];
+    feature("Polygon", json!([ring.map(degrees)]), properties)
+}
+
+pub fn layer(features: impl IntoIterator<Item = Value>) -> Vec<u8> {
+    json!({"type": "FeatureCollection", "features": Vec::from_iter(features)}).to_string().into()
+}
+
+pub fn sites(places: &[Metres]) -> Vec<u8> {
+    layer(places.iter().map(|&at| point(at, json!({}))))
+}
+
+#[derive(Clone, Default)]
+pub struct Town {
+    pub roads: Vec<u8>,
+    pub sites: Vec<u8>,
+    pub tariffs: Option<&'static str>,
+    pub existing: Option<Vec<u8>>,
+    pub avoid: Option<Vec<u8>>,
+    pub barriers: Option<Vec<u8>>,
+    pub rules: Rules,
+    pub hints: Hints,
+}
+
+fn dataset(bytes: &[u8]) -> Dataset<'_> {
+    Source { name: "file", bytes }.into()
+}
+
+impl Town {
+    pub fn import(&self, budget: &Budget) -> Result<Imported, String> {
+        let import = Import {
+            name: "town",
+            roads: Some(dataset(&self.roads)),
+            sites: Some(dataset(&self.sites)),
+            tariffs: self.tariffs.map(|text| dataset(text.as_bytes())),
+            existing: self.existing.as_deref().map(dataset),
+            avoid: self.avoid.as_deref().map(dataset),
+            rules: self.rules,
+            barriers: self.barriers.as_deref().map(dataset),
+            hints: self.hints.clone(),
+            ..Import::default()
+        };
+        import.run(budget).map_err(|error| error.to_string())
+    }
+
+    pub fn plan(&self) -> Solved {
+        Solved::new(self.import(&Budget::unlimited()).unwrap().file)
+    }
+}
+
+impl Solved {
+    pub fn new(file: String) -> Self {
+        let instance = Arc::new(Instance::parse(file.as_bytes(), Settings::default()).unwrap());
+        let Ok(Outcome::Optimal { best, .. }) = local::solve(instance.clone(), &Options::default()) else {
+            panic!("no optimum:\n{file}")
+        };
+        let edges = instance.stated_edges_of(&best.bytes).unwrap().into_iter();
+        let edges = edges.map(|edge| instance.tolls().net(edge));
+        let edges: Vec<_> = edges.map(|(from, to, cost)| format!("[{from},{to},{cost}]")).collect();
+        let rest =
+            r#""job":"","name":"town","status":"optimal","nodes":0,"seconds":0,"share_done":1,"priority":0"#;
+        let answer: Answer =
+            serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
+        let cost = instance.scale().format(best.cost - instance.offset()).parse().unwrap();
+        let atlas = Atlas::new(file.as_bytes(), instance);
+        let (plan, mut geojson, mut geopackage, mut report) =
+            (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
+        plan.write_geojson(&mut geojson).unwrap();
+        plan.write_geopackage(&mut geopackage).unwrap();
+        plan.write_layer(&plan.report, &mut report).unwrap();
+        let [map, report] = [&geojson, &report].map(|bytes| serde_json::from_slice(bytes).unwrap());
+        Solved { file, atlas, answer, cost, geojson, geopackage, map, report }
+    }
+}
+
+pub struct Solved {
+    pub file: String,
+    pub atlas: Atlas,
+    pub answer: Answer,
+    pub cost: f64,
+    pub geojson: Vec<u8>,
+    pub geopackage: Vec<u8>,
+    pub map: Value,
+    report: Value,
+}
+
+fn properties<'a>(layer: &'a Value, name: &str, value: &str) -> Vec<&'a Value> {
+    let all = layer["features"].as_array().unwrap().iter().map(|feature| &feature["properties"]);
+    all.filter(|properties| properties[name] == value).collect()
+}
+
+impl Solved {
+    pub fn those(&self, name: &str, value: &str) -> Vec<&Value> {
+        properties(&self.map, name, value)
+    }
+
+    /// The features that have findings of this kind.
+    pub fn found(&self, kind: &str) -> Vec<&str> {
+        properties(&self.report, "finding", kind)
+            .iter()
+            .map(|found| found["feature"].as_str().unwrap())
+            .collect()
+    }
+
+    /// 0 if the bill has no such row.
+    pub fn billed(&self, class: &str, column: &str) -> f64 {
+        let row = self.map["bill"].as_array().unwrap().iter().find(|row| row["class"] == class);
+        row.map_or(0.0, |row| row[column].as_f64().unwrap())
+    }
+
+    /// `change` is JSON.
+    pub fn variant(&self, change: Value) -> Result<Variant, String> {
+        let instance = Instance::parse(self.file.as_bytes(), Settings::default()).unwrap();
+        let change: Change = serde_json::from_value(change).unwrap();
+        change
+            .apply(self.file.as_bytes(), &instance, ["old", "new"], &Budget::unlimited())
+            .map_err(|error| error.to_string())
+    }
+
+    pub fn what_if(&self, change: Value) -> Self {
+        let mut variant = self.variant(change).unwrap();
+        variant.start_from(&self.drawing(), self.answer.edges.as_deref()).unwrap();
+        Self::new(variant.imported.file)
+    }
+
+    pub fn drawing(&self) -> Drawing {
+        Drawing::read(&dataset(&self.geopackage), &Budget::unlimited()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_costs(&self, expected: f64) {
+        assert!((self.cost - expected).abs() <= 0.1 + expected * 1e-4, "{} is not {expected}", self.cost);
+    }
+}

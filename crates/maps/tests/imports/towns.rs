@@ -1,0 +1,142 @@
+//! Between towns: revenue, exchanges, existing cable, areas to avoid, and what if.
+
+use crate::town::{Solved, area, degrees, layer, line};
+use gridwise_maps::gis::{Dataset, Source};
+use gridwise_maps::{Budget, Import, Imported};
+use serde_json::{Value, json};
+
+/// A square with sides of a kilometre, and a town far off.
+const PLACES: [(&str, [f64; 2]); 5] =
+    [("a", [0.0, 0.0]), ("b", [1e3, 0.0]), ("c", [1e3, 1e3]), ("d", [0.0, 1e3]), ("e:1", [5e3, 0.0])];
+const ROUTES: &str = "from,to,cost\na,b,10\nb,c,11\nc,d,12\nd,a,20\nb,e:1,40";
+
+fn dataset(bytes: &[u8]) -> Dataset<'_> {
+    Source { name: "file", bytes }.into()
+}
+
+fn between(towns: &[u8]) -> Import<'_> {
+    Import { name: "towns", towns: Some(dataset(towns)), ..Import::default() }
+}
+
+/// Each town's `revenue,source`.
+fn import(terms: [&str; 5], routes: Option<&str>, existing: Option<&[u8]>, avoid: Option<&[u8]>) -> Imported {
+    let row = |((id, at), terms)| format!("\n{id},{},{},{terms}", degrees(at)[1], degrees(at)[0]);
+    let towns =
+        format!("id,lat,lon,revenue,source{}", PLACES.into_iter().zip(terms).map(row).collect::<String>());
+    let routes = routes.map(|routes| dataset(routes.as_bytes()));
+    Import { routes, existing: existing.map(dataset), avoid: avoid.map(dataset), ..between(towns.as_bytes()) }
+        .run(&Budget::unlimited())
+        .unwrap()
+}
+
+fn plan(terms: [&str; 5]) -> Solved {
+    Solved::new(import(terms, Some(ROUTES), None, None).file)
+}
+
+fn statuses(plan: &Solved) -> Value {
+    plan.those("kind", "town").into_iter().map(|town| town["status"].clone()).collect()
+}
+
+#[test]
+fn a_town_with_a_revenue_is_served_if_it_pays_and_the_bill_keeps_that_apart() {
+    let plan = plan([",", ",", "5,", "30,", "39.5,"]);
+    plan.assert_costs(33.0 + 39.5);
+    assert_eq!(statuses(&plan), json!(["served", "served", "served", "served", "does_not_pay"]));
+    assert_eq!([plan.billed("total", "cost"), plan.billed("per site served", "cost")], [33.0, 8.25]);
+    assert_eq!(
+        [plan.billed("revenue won", "revenue"), plan.billed("revenue forgone", "revenue")],
+        [35.0, 39.5]
+    );
+}
+
+#[test]
+fn exchanges_need_not_be_joined_to_each_other() {
+    plan([",1", ",0", ",", ",yes", ",1"]).assert_costs(21.0);
+    let apart = |terms| import(terms, Some("from,to,cost\na,b,1\nc,d,1\nc,e:1,1"), None, None).obstacle;
+    assert_eq!(apart([",1", ",", ",1", ",", ","]), None);
+    assert!(apart([",1", ",", "1,", "1,", ","]).unwrap().contains("from `e:1` to an exchange"));
+}
+
+#[test]
+fn existing_cable_is_free_and_nothing_new_enters_an_area_to_avoid() {
+    let (all, drawn) = ([","; 5], layer([line(&[PLACES[3].1, [-50.0, 500.0], PLACES[0].1], json!({}))]));
+    let with = |routes, existing, avoid| Solved::new(import(all, routes, existing, avoid).file);
+    for existing in [b"from,to\nd,a", &drawn[..]] {
+        let plan = with(Some(ROUTES), Some(existing), None);
+        plan.assert_costs(61.0);
+        assert_eq!(plan.those("status", "existing").len(), 1);
+    }
+    let (built, lake) = (plan(all), layer([area([400.0, -9.0], [600.0, 9.0], json!({}))]));
+    with(Some(ROUTES), None, Some(&lake)).assert_costs(83.0);
+    for routes in [Some(ROUTES), None] {
+        with(routes, Some(&built.geopackage), Some(&lake)).assert_costs(0.0);
+    }
+}
+
+#[test]
+fn a_route_that_is_drawn_as_an_area_is_refused() {
+    let cost = json!({"cost": 1});
+    let routes = layer([line(&[PLACES[0].1, PLACES[1].1], cost.clone()), area([0.0, 0.0], [1e3, 1e3], cost)]);
+    let import = Import { routes: Some(dataset(&routes)), ..between(b"id,lat,lon\na,48,9") };
+    assert!(
+        import.run(&Budget::unlimited()).err().unwrap().to_string().contains("feature 2: expected a line")
+    );
+}
+
+#[test]
+fn a_route_is_forced_or_banned_by_its_towns_or_its_place() {
+    let old = plan([","; 5]);
+    let [longitude, latitude] = degrees([500.0, -30.0]);
+    for ban in ["a:b".into(), "2:#1".into(), format!("{latitude},{longitude}")] {
+        old.what_if(json!({"ban": [ban]})).assert_costs(83.0);
+    }
+    let forced = old.what_if(json!({"force": ["a:d"]}));
+    forced.assert_costs(81.0);
+    assert_eq!(
+        (forced.those("from", "d")[0]["cost"].as_f64(), forced.those("kind", "town").len()),
+        (Some(20.0), 5)
+    );
+    let ring = forced.what_if(json!({"force": ["a:b", "b:c", "c:d", "d:a"]}));
+    assert_eq!((ring.cost, ring.billed("total", "cost"), ring.those("kind", "cable").len()), (93.0, 93.0, 5));
+    let both = forced.what_if(json!({"ban": ["a:b"]}));
+    assert_eq!(
+        (both.billed("total", "cost"), &both.map["notes"][0]),
+        (83.0, &json!("Variant of `old`: force a to d; ban a to b."))
+    );
+
+    assert!(
+        old.variant(json!({"ban": ["b:e:1"]})).unwrap().imported.obstacle.unwrap().contains("from `e:1`")
+    );
+    for (change, words) in [
+        (json!({"ban": ["a:c"]}), "no route leads straight from a to c"),
+        (json!({"ban": ["a:z"]}), "`z`"),
+        (json!({"ban": ["a:b"], "force": ["b:a"]}), "both forced and"),
+        (json!({"revenue_factor": 2}), "no site has a revenue"),
+        (json!({}), "name a change"),
+    ] {
+        assert!(old.variant(change).err().unwrap().contains(words), "{words}");
+    }
+}
+
+#[test]
+fn a_variant_changes_a_cost_a_town_or_all_revenues() {
+    let old = plan([",", ",", ",", ",", "30,"]);
+    old.what_if(json!({"revenue_factor": 1.1})).assert_costs(66.0);
+    old.what_if(json!({"tariff": ["b:e:1=7.5"]})).assert_costs(40.5);
+    old.what_if(json!({"site": ["d=skip", "e:1=serve"]})).assert_costs(61.0);
+    let forced = old.what_if(json!({"force": ["b:e:1"]}));
+    assert_eq!((forced.cost, forced.billed("revenue won", "revenue")), (73.0, 30.0));
+    assert!(old.variant(json!({"ban": ["b:e:1"]})).unwrap().imported.warnings[0].contains("cuts off `e:1`"));
+}
+
+#[test]
+fn a_proposed_junction_is_not_joined_for_nothing_to_a_cable_that_passes_near() {
+    let towns = [[0.0, 0.0], [1e3, 0.0], [500.0, 866.0]]
+        .map(degrees)
+        .map(|[lon, lat]| format!("\n{lon},{lat},{lon}"));
+    let (towns, cable) =
+        (format!("id,lat,lon{}", towns.concat()), layer([line(&[[0.0, 0.0], [600.0, 310.0]], json!({}))]));
+    let import = Import { junctions: true, ..between(towns.as_bytes()) };
+    let imported = Import { existing: Some(dataset(&cable)), ..import }.run(&Budget::unlimited()).unwrap();
+    assert!(Solved::new(imported.file).cost > 1.7, "{:?}", imported.remarks);
+}

@@ -1,0 +1,119 @@
+//! What if, along roads.
+
+use crate::town::{Metres, Solved, Town, area, degrees, layer, line, point};
+use gridwise_maps::Rules;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde_json::json;
+
+fn place(at: Metres) -> String {
+    format!("{},{}", degrees(at)[1], degrees(at)[0])
+}
+
+/// Bent streets round nine blocks, with a pond, a stream and a surveyed cable. `site` gives each its properties.
+fn suburb(seed: u64, site: impl Fn(usize, f64) -> serde_json::Value) -> Town {
+    let mut dice = Pcg64Mcg::seed_from_u64(seed);
+    let mut roads = Vec::new();
+    for [along, across] in
+        (0..3).flat_map(|along| (0..4).map(move |across| [along, across].map(|at| f64::from(at) * 100.0)))
+    {
+        for turn in [|[x, y]: Metres| [x, y], |[x, y]: Metres| [y, x]] {
+            let polyline = [
+                [along, across],
+                [along + 50.0, across + dice.random_range(-15.0..15.0)],
+                [along + 100.0, across],
+            ];
+            roads.push(line(
+                &polyline.map(turn),
+                json!({"class": (["lane", "street"][dice.random_range(0..2)])}),
+            ));
+        }
+    }
+    let sites = (0..7).map(|id| {
+        point([(); 2].map(|()| dice.random_range(0.0..300.0)), site(id, dice.random_range(0..300).into()))
+    });
+    Town {
+        roads: layer(roads),
+        sites: layer(sites),
+        tariffs: Some("class,crosses,price\nlane,,1\ndrop,yes,9\n*,,2"),
+        existing: Some(layer([line(&[[30.0, 4.0], [170.0, 96.0]], json!({}))])),
+        avoid: Some(layer([area([220.0, 120.0], [280.0, 180.0], json!({}))])),
+        barriers: Some(layer([line(&[[0.0, 230.0], [300.0, 270.0]], json!({}))])),
+        ..Town::default()
+    }
+}
+
+#[test]
+fn a_variant_is_what_an_import_of_changed_files_would_be() {
+    for seed in 0..20 {
+        let usual = |id, revenue: f64| json!({"revenue": (id > 0).then_some(revenue)});
+        let (town, reach) = (suburb(seed, usual), Rules { reach: Some(40.0), ..Rules::default() });
+        let old = town.plan();
+        let skipped = |id, revenue: f64| json!({"revenue": (id > 0).then_some(revenue), "serve": id != 3});
+        for (change, changed) in [
+            (json!({"reach": 40}), Town { rules: reach, ..town.clone() }),
+            (
+                json!({"tariff": ["street=3.5", "lane=0.5"]}),
+                Town {
+                    tariffs: Some("class,crosses,price\nlane,,0.5\ndrop,yes,9\n*,,2\nstreet,,3.5"),
+                    ..town.clone()
+                },
+            ),
+            (json!({"revenue_factor": 1.5}), suburb(seed, |id, revenue| usual(id, 1.5 * revenue))),
+            (json!({"site": ["4=skip"]}), suburb(seed, skipped)),
+        ] {
+            let [variant, anew] = [old.what_if(change.clone()), changed.plan()];
+            assert_eq!(
+                (variant.cost, &variant.map["bill"]),
+                (anew.cost, &anew.map["bill"]),
+                "seed {seed}: {change}"
+            );
+        }
+        assert_eq!(old.what_if(json!({"reach": 40})).what_if(json!({"reach": 0})).cost, old.cost);
+        assert!(old.variant(json!({"tariff": ["lame=3"]})).err().unwrap().contains("no such road"));
+        let added = old.what_if(json!({"site": [format!("new@{}", place([310.0, 310.0]))]}));
+        assert!(added.cost > old.cost && added.those("site", "new")[0]["served"] == true);
+    }
+}
+
+/// Two sites on the south side of a block.
+fn block(rules: Rules, revenue: Option<f64>) -> Solved {
+    let corners = [[0.0, 0.0], [400.0, 0.0], [400.0, 300.0], [0.0, 300.0], [0.0, 0.0]];
+    let sides = corners.windows(2).map(|side| line(side, json!({"name": "Ring"})));
+    let spurs = [[0.0, -50.0], [400.0, 350.0]]
+        .map(|x| line(&[[x[0], 300.0], [x[0] + x[1].signum() * 50.0, 300.0]], json!({})));
+    let sites =
+        [[100.0, -10.0], [300.0, -10.0], [200.0, 310.0]].into_iter().zip([revenue, revenue, Some(1.0)]);
+    let sites = layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue}))));
+    Town { roads: layer(sides.chain(spurs)), sites, rules, ..Town::default() }.plan()
+}
+
+#[test]
+fn a_place_on_a_road_is_banned_and_a_road_is_forced_from_junction_to_junction() {
+    let old = block(Rules { drops: 1, ..Rules::default() }, None);
+    old.assert_costs(221.0);
+    let banned = old.what_if(json!({"ban": [place([200.0, 3.0])]}));
+    banned.assert_costs(1221.0);
+    assert_eq!(banned.found("banned").len(), 1);
+    assert!((banned.billed("total", "metres") - 1220.0).abs() < 0.5);
+    let forced = old.what_if(json!({"force": [place([50.0, 300.0])]}));
+    forced.assert_costs(221.0 + 800.0);
+    assert!((forced.billed("total", "metres") - 1020.0).abs() < 0.5);
+    let cut = banned.variant(json!({"ban": [place([50.0, 300.0])]})).unwrap();
+    assert!(cut.imported.obstacle.unwrap().contains("Cut off: 1"));
+    assert!(banned.variant(json!({"reach": 5})).is_err());
+}
+
+#[test]
+fn a_forced_road_that_lies_wholly_within_reach_serves_the_site() {
+    let roads = [[[0.0, 0.0], [900.0, 0.0]], [[900.0, 0.0], [920.0, 0.0]], [[900.0, 0.0], [900.0, 9.0]]];
+    let sites = [([0.0, 0.0], 5000), ([300.0, 0.0], 5000), ([910.0, 20.0], 30)];
+    let town = Town {
+        roads: layer(roads.map(|ends| line(&ends, json!({})))),
+        sites: layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue})))),
+        rules: Rules { reach: Some(100.0), ..Rules::default() },
+        ..Town::default()
+    };
+    let change = json!({"force": [place([915.0, 0.0])], "ban": [place([600.0, 0.0])]});
+    town.plan().what_if(change).assert_costs(10_020.0);
+}

@@ -1,0 +1,69 @@
+//! From the protocol's view of a job to the answer that a user sees, on a fleet or alone.
+
+use crate::loader::{JobSettings, Loaded, fall_back_on_start};
+use api::{Answer, Assurance, Rounded, TimeLeft};
+use protocol::{JobOptions, JobView, Status};
+use search::outlook::Share;
+
+/// All of it that needs no file. It is not acknowledged.
+pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
+    let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
+    let until_limit = view.options.time_limit.map(|limit| limit.saturating_sub(view.elapsed).as_secs_f64());
+    let gap = cost.map(|cost| units.gap(cost, view.lower_bound));
+    Answer {
+        job: view.job.to_string(),
+        name: view.options.name.clone(),
+        owner: settings.owner.clone(),
+        status: status(view.status),
+        cost: cost.map(|cost| units.format(cost)),
+        lower_bound: (view.status != Status::Infeasible).then(|| units.format(view.lower_bound)),
+        edges: None,
+        nodes: view.nodes,
+        seconds: view.elapsed.as_micros() as f64 / 1e6,
+        gap,
+        share_done: if view.nodes == 0 {
+            gap.map_or(0.0, |gap| Share::of_root(gap, view.elapsed.as_secs_f64()))
+        } else {
+            view.share_done
+        },
+        time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
+        priority: view.options.priority,
+        acknowledged: None,
+        assurance: if view.is_bound_checked { settings.assurance } else { Assurance::Plain },
+        ended_by: view.ended_by.map(|peer| peer.address.to_string()),
+        failure: view.failure.clone(),
+        rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
+        notes: settings.notes.clone(),
+        start: settings.start.clone(),
+        resumes: resumes(&view.options),
+        restored: settings.origin.clone(),
+    }
+}
+
+/// Adds the tree that is shown, or the start if that is cheaper. `None` if the solution is not valid.
+pub fn with_edges(mut answer: Answer, view: &JobView, loaded: &Loaded) -> Option<Answer> {
+    if let Some(best) = view.cheapest.as_ref().or(view.best.as_ref()) {
+        answer = loaded.with_tree(answer, best)?;
+    }
+    if fall_back_on_start(&mut answer) {
+        answer.edges = loaded.edges_of_start();
+    }
+    Some(answer)
+}
+
+pub(crate) fn resumes(options: &JobOptions) -> Option<String> {
+    options.predecessors().next_back().map(|job| job.to_string())
+}
+
+pub(crate) fn status(status: Status) -> api::Status {
+    match status {
+        Status::Queued => api::Status::Queued,
+        Status::Running => api::Status::Running,
+        Status::Optimal => api::Status::Optimal,
+        Status::Infeasible => api::Status::Infeasible,
+        Status::TimeLimit => api::Status::TimeLimit,
+        Status::Cancelled => api::Status::Cancelled,
+        Status::Failed => api::Status::Failed,
+        Status::Forgotten => api::Status::Forgotten,
+    }
+}

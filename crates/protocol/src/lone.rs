@@ -1,0 +1,180 @@
+//! A fleet of one peer with one job, for a host that has threads and nothing else.
+//!
+//! It founds no keepers and sends nothing, so what it shows is not acknowledged. Its disk keeps nothing: the host takes
+//! a [checkpoint](Lone::checkpoint) when it likes, which the next process takes up as a resumed job would.
+
+use crate::base::snapshot::Snapshot;
+use crate::base::verdict::Verdict;
+use crate::base::version;
+use crate::truth::{Alone, Job, Search, job_view};
+use crate::{
+    Acknowledged, BlobId, Bytes, Config, Digest, Effect, Event, Founding, JobId, JobOptions, JobView, Key,
+    Loader, Needs, Note, Peer, PeerId, Report, Spec, Ticket, Time, Timing, VERSION,
+};
+use search::{Failure, Instance, Ledger, Plan};
+use std::sync::Arc;
+
+/// The verdict, and the plan or the draft with its ledgers.
+type Checkpoint = (Verdict, Option<(Snapshot, Bytes)>);
+
+pub struct Lone {
+    peer: Peer,
+    job: JobId,
+    instance: Arc<dyn Instance>,
+    /// For the host's workers.
+    effects: Vec<Effect>,
+    failure: Option<Failure>,
+}
+
+impl Loader for Arc<dyn Instance> {
+    fn load(&self, _: &[u8], _: &str, _: Needs) -> Result<Option<Self>, Failure> {
+        Ok(Some(self.clone()))
+    }
+}
+
+impl Lone {
+    /// Its time begins at zero. A `checkpoint` holds only for the instance and the build that made it: its solutions are
+    /// verified again, but its plan is believed (rule 7).
+    pub fn new(
+        instance: Arc<dyn Instance>,
+        threads: usize,
+        seed: u64,
+        gap_ppm: Option<u32>,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<Self, Failure> {
+        let decode =
+            |bytes| version::decode(VERSION, bytes).ok_or(Failure("the checkpoint is damaged".into()));
+        let (verdict, progress): Checkpoint = checkpoint.map(decode).transpose()?.unwrap_or_default();
+        let config = Config {
+            me: PeerId { site: 0, address: ([127, 0, 0, 1], 0).into() },
+            incarnation: seed,
+            sites: 1,
+            retired: Vec::new(),
+            threads,
+            memory: u16::MAX.into(),
+            api_port: None,
+            join: Vec::new(),
+            timing: Timing::default(),
+            version: VERSION,
+        };
+        let spec = Spec {
+            ticket: Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() },
+            options: JobOptions { gap_ppm, ..JobOptions::default() },
+            file: BlobId::of(&[]),
+        };
+        let (mut peer, id) = (Peer::boot(config, Time::ZERO, Vec::new()), spec.id());
+        let Peer { jobs, out, requests, .. } = &mut peer;
+        let job = jobs.learn(spec, out).expect("its spec is valid");
+        job.alone = Some(Alone { seed, last_search: None });
+        job.file.receive(Bytes::default());
+        job.take_up(instance.clone(), &verdict, progress, out);
+        requests.start_when_ready(id);
+        let mut lone = Self { peer, job: id, instance, effects: Vec::new(), failure: None };
+        lone.tick(Time::ZERO);
+        lone.failure.take().map_or(Ok(lone), Err)
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        if let Event::Report(_, Report::Ended(Err(failure))) = &event {
+            self.failure.get_or_insert_with(|| failure.clone());
+        }
+        self.peer.handle(now, event);
+        self.carry_out(now);
+    }
+
+    /// It may be called at any time, and stops the job if its gap has been reached.
+    pub fn tick(&mut self, now: Time) {
+        let Peer { jobs, out, .. } = &mut self.peer;
+        jobs.wake(self.job).into_iter().for_each(|job| job.stop_at_limits(out));
+        self.peer.tick(now);
+        self.carry_out(now);
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.peer.next_tick()
+    }
+
+    /// Each is a `Start` or an `Order`.
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// The first. No other peer could do the work instead, so the host should give up.
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.as_ref()
+    }
+
+    /// Whether the job has ended or failed, or every worker has reported since [`Event::Leave`].
+    pub fn is_over(&self) -> bool {
+        !self.job().is_running() || self.failure.is_some() || self.peer.has_left()
+    }
+
+    pub fn has_solution(&self) -> bool {
+        self.job().best_cost().is_some()
+    }
+
+    pub fn view(&mut self) -> JobView {
+        self.prepare_to_show();
+        job_view(self.job(), self.job().verdict(), Acknowledged::WithoutQuorum, &self.peer.out)
+    }
+
+    pub fn checkpoint(&mut self) -> impl FnOnce() -> Vec<u8> + use<> {
+        self.prepare_to_show();
+        let progress = self.latest().map(|latest| (latest.snapshot(), latest.plan_bytes().clone()));
+        let checkpoint: Checkpoint = (Verdict { end: None, ..self.job().verdict().clone() }, progress);
+        move || version::encode(VERSION, &checkpoint)
+    }
+
+    /// Names the plan that is searched, or was at the end.
+    pub fn plan(&self) -> Option<Digest> {
+        self.search().map(|search| search.offer().id.digest)
+    }
+
+    pub fn ledgers(&self) -> Option<(Arc<dyn Plan>, Vec<Ledger>)> {
+        self.search().map(|search| (search.plan().clone(), search.ledgers().cloned().collect()))
+    }
+
+    fn job(&self) -> &Job {
+        self.peer.jobs.get(self.job).expect("a peer drops no job")
+    }
+
+    fn latest(&self) -> Option<&Search> {
+        self.job().plans.latest().or(self.job().alone.as_ref()?.last_search.as_ref())
+    }
+
+    fn search(&self) -> Option<&Search> {
+        self.latest().filter(|latest| !latest.offer().is_draft())
+    }
+
+    fn prepare_to_show(&mut self) {
+        let Peer { jobs, out, .. } = &mut self.peer;
+        jobs.wake(self.job).into_iter().for_each(|job| job.prepare_to_show(out));
+    }
+
+    fn carry_out(&mut self, now: Time) {
+        while let effects = self.peer.take_effects()
+            && !effects.is_empty()
+        {
+            for effect in effects {
+                self.perform(effect).into_iter().for_each(|event| self.peer.handle(now, event));
+            }
+        }
+    }
+
+    /// Returns the effect's answer.
+    fn perform(&mut self, effect: Effect) -> Option<Event> {
+        match effect {
+            Effect::Write(id, ..) => return Some(Event::Written(id, Ok(()))),
+            Effect::Read(key) => {
+                return Some(Event::Read(key, matches!(key, Key::File(_)).then(Bytes::default)));
+            }
+            Effect::Load(load) => return Some(Event::Loaded(load.run(&self.instance))),
+            Effect::Start(..) | Effect::Order(..) => self.effects.push(effect),
+            Effect::Note(Note::Trouble { message, .. }) if self.peer.out.stats.setbacks > 0 => {
+                self.failure.get_or_insert(Failure(message));
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,115 @@
+//! One peer's copy of a job's verdict, with what only that peer knows of it.
+
+use crate::base::verdict::Verdict;
+use search::{Cost, Instance, Solution};
+use std::ops::Deref;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct HeldVerdict {
+    verdict: Verdict,
+    /// Its solutions were taken on another peer's word, and have not been verified since.
+    is_unread: bool,
+    /// The greatest checked bound that this peer has heard of. The verdict takes it in only when someone will look.
+    heard_bound: Cost,
+}
+
+/// What a peer goes by when it is offered a solution.
+#[derive(Clone, Copy)]
+pub enum Basis<'a> {
+    Instance(&'a dyn Instance),
+    /// The sender has verified it. Nothing here prunes with it until this peer has too.
+    SendersWord,
+    /// It takes none.
+    Nothing,
+}
+
+impl Deref for HeldVerdict {
+    type Target = Verdict;
+
+    fn deref(&self) -> &Verdict {
+        &self.verdict
+    }
+}
+
+impl HeldVerdict {
+    pub fn new(verdict: Verdict, is_unread: bool) -> Self {
+        Self { verdict, is_unread, heard_bound: 0 }
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.is_unread
+    }
+
+    /// The best whole solution, for a worker to prune with (rule 2).
+    pub fn verified_best(&self) -> Option<&Arc<Solution>> {
+        self.best.as_ref().filter(|_| !self.is_unread)
+    }
+
+    /// What is known of the optimum, whether or not it has been shown.
+    pub fn heard_bound(&self) -> Cost {
+        self.heard_bound.max(self.lower_bound())
+    }
+
+    pub fn hear_bound(&mut self, bound: Cost) {
+        self.heard_bound = self.heard_bound.max(bound);
+    }
+
+    /// For one that a client may be shown, or has been.
+    pub fn raise_bound(&mut self, bound: Option<Cost>) {
+        self.verdict.raise_bound(bound);
+    }
+
+    pub fn merge(&mut self, other: &Verdict, basis: Basis) {
+        let before = self.mark();
+        match basis {
+            Basis::Instance(instance) => self.verdict.merge(other, Some(instance)),
+            Basis::SendersWord => self.verdict.merge_unread(other),
+            Basis::Nothing => self.verdict.merge(other, None),
+        }
+        debug_assert!(self.mark().covers(before), "a verdict only grows (rule 9)");
+        match basis {
+            _ if !self.mark().is_cheaper_than(before) => {}
+            Basis::Instance(instance) => self.read(instance),
+            Basis::SendersWord | Basis::Nothing => self.is_unread = true,
+        }
+    }
+
+    /// Takes the solutions and the bound, and not the end, of a copy that is about the same file.
+    pub fn take_findings(&mut self, other: &Self) {
+        let theirs = other.mark();
+        if theirs.is_cheaper_than(self.mark()) {
+            self.is_unread |= other.is_unread;
+            self.verdict.merge_unread(&Verdict { end: None, ..other.verdict.clone() });
+        }
+        self.raise_bound(theirs.bound.0);
+    }
+
+    /// Verifies what was taken on trust.
+    pub fn read(&mut self, instance: &dyn Instance) {
+        let mut solutions = self.best.iter().chain(self.cheapest.iter().map(|(_, solution)| solution));
+        let is_false = |solution: &Arc<Solution>| instance.cost_of(&solution.bytes) != Some(solution.cost);
+        self.is_unread = self.is_unread && solutions.any(is_false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::Problem;
+    use search::synthetic::Synthetic;
+
+    #[test]
+    fn a_solution_on_trust_prunes_once_it_has_been_read_and_only_if_it_is_true() {
+        let tree = Synthetic::new(3, 0);
+        let true_one = tree.first_solution();
+        let false_one = Solution { cost: true_one.cost - 1, ..true_one.clone() };
+        for (solution, is_true) in [(true_one, true), (false_one, false)] {
+            let mut held = HeldVerdict::default();
+            held.merge(&Verdict::of(Arc::new(solution)), Basis::SendersWord);
+            assert!(held.best.is_some() && held.verified_best().is_none());
+            held.read(&tree);
+            assert_eq!((held.verified_best().is_some(), held.is_unread()), (is_true, !is_true));
+        }
+    }
+}

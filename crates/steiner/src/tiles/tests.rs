@@ -1,0 +1,58 @@
+use super::*;
+use crate::components::tests::{optimum, streets};
+use crate::evidence::{argument, search_of};
+use crate::{Assurance, Settings};
+use search::{Round as _, Unheeded};
+
+/// Its prices are too low, its edges are missing, and it says that nothing is shared.
+fn spoil(advice: &mut Sheet) {
+    advice.added.iter_mut().for_each(|edge| edge.cost -= edge.cost / 8);
+    (advice.edges, advice.shared) = Default::default();
+}
+
+#[test]
+fn bad_advice_costs_only_rounds() {
+    let (mut widened, mut repriced) = (0, 0);
+    for seed in 0..40 {
+        let settings = Settings::default().with_assurance(Assurance::Verify);
+        let shelf = Arc::new(Shelf::new(streets(seed, 24).into(), settings));
+        let Some(graph) = shelf.atlas().map(Atlas::graph) else { continue };
+        let (mut tiling, context, mut last) = (Tiling::new(shelf.clone(), 4), &mut Unheeded(|| false), None);
+        loop {
+            match tiling.run(1, context).unwrap() {
+                Turn::Paused => continue,
+                Turn::Round(round) => {
+                    let (task, mut tiler) = (round.task.clone(), Arc::new(round).tiler());
+                    for tile in 0..task.numbers().len() as u32 {
+                        tiling.merge(tile, &tiler.run(tile, context).unwrap().unwrap()).unwrap();
+                    }
+                    match task.kind {
+                        Kind::Advise => tiling.sheets.iter_mut().flatten().for_each(spoil),
+                        Kind::List { added, .. } => match last.replace(added.clone()) {
+                            Some(before) if before == added => widened += 1,
+                            Some(_) => repriced += 1,
+                            None => {}
+                        },
+                    }
+                    continue;
+                }
+                Turn::GaveUp => {}
+                Turn::Kept(_, edges) => {
+                    assert_eq!(optimum(&graph.with_edges(edges)), optimum(graph), "seed {seed}")
+                }
+                Turn::Proved(listing, rest, tree) => {
+                    let mut checker = search_of(graph, tree.cost);
+                    checker
+                        .play(
+                            &argument::relaxation(graph, (listing, rest), Assurance::Verify, &|| false)
+                                .take(),
+                        )
+                        .unwrap();
+                    assert!(checker.is_refuted() && tree.cost == optimum(graph), "seed {seed}");
+                }
+            }
+            break;
+        }
+    }
+    assert!(widened >= 5 && repriced >= 2, "{widened} rounds had wider windows, and {repriced} new prices");
+}

@@ -1,0 +1,123 @@
+//! The work of one tile: a home, seen through a window that has some of the cells around it too.
+
+use super::atlas::Atlas;
+use super::cells::Cell;
+use super::task::{Kind, Sheet, Task};
+use crate::bottlenecks::among;
+use crate::components::{self, Listing};
+use crate::evidence::check_window;
+use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::part::Part;
+use crate::tuning::{TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, VIRTUAL_SAMPLE_SIZE};
+use crate::virtual_edges::VirtualEdges;
+use crate::{Assurance, Technique};
+use proof::format::Window;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// `None` if this is no map whose components can be listed, or it was stopped.
+pub(super) fn run(atlas: &Atlas, task: &Task, number: u8, stop: &AtomicBool) -> Option<Sheet> {
+    let (home, started) =
+        (Home { atlas, homes: &atlas.cells.homes(task.homes), number }, std::time::Instant::now());
+    let sheet = match &task.kind {
+        Kind::Advise => home.advise(stop),
+        Kind::List { added, windows, .. } => home.list(&windows[usize::from(number)], added, stop),
+    };
+    tracing::trace!(number, took = ?started.elapsed(), edges = sheet.as_ref().map(|sheet| sheet.edges.len()), "tile");
+    Some(Sheet { atlas: atlas.name, ..sheet? })
+}
+
+/// One home among those of all cells.
+pub(super) struct Home<'a> {
+    pub atlas: &'a Atlas,
+    pub homes: &'a [u8],
+    pub number: u8,
+}
+
+impl Home<'_> {
+    pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        (0..).zip(self.homes).filter_map(|(cell, &home)| (home == self.number).then_some(cell))
+    }
+
+    /// What the checker is shown of a window with these cells.
+    pub fn witness(&self, cells: &[Cell], sheet: &Sheet) -> Window {
+        let (atlas, mut shared) = (self.atlas, vec![0; self.homes.len()]);
+        sheet.shared.iter().for_each(|&(cell, windows)| shared[cell as usize] = windows);
+        let (vertices, (receipt, work)) = (atlas.cells.vertices(cells), sheet.receipt.unzip());
+        let shared =
+            vertices.iter().map(|&vertex| shared[atlas.cells.of[vertex as usize] as usize]).collect();
+        let window = components::window(atlas.graph(), vertices, &sheet.edges);
+        Window { number: self.number, shared, receipt, work: work.unwrap_or(window.work), ..window }
+    }
+
+    /// By vertex.
+    pub fn all_homes(&self) -> Vec<u8> {
+        self.atlas.cells.of.iter().map(|&cell| self.homes[cell as usize]).collect()
+    }
+
+    /// The window is a graph of its own here, as if the map ended at its rim.
+    fn advise(&self, stop: &AtomicBool) -> Option<Sheet> {
+        let (cells, whole, home) = (&self.atlas.cells, self.atlas.graph(), Vec::from_iter(self.cells()));
+        let Some(&middle) = home.get(home.len() / 2) else { return Some(Sheet::default()) };
+        let window = cells.connected(&cells.widened(self.cells(), TILE_ADVICE_RINGS), middle);
+        // Long links make every place near to all others.
+        (window.len() <= TILE_MOST_WIDENING * home.len().max(TILE_LEAST_SIZE.0)).then_some(())?;
+        let vertices = cells.vertices(&window);
+        let (graph, origins) = whole.induced(&vertices);
+        let mut sheet = Sheet::default();
+        let mut note = |listing: &Listing| sheet.shared = self.shared(listing, &vertices);
+        let mut plain = Listing::new(&graph, &[])?;
+        // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
+        let stopped = || stop.load(Relaxed);
+        let ends = plain.complete_if_shrinking(&stopped)
+            || plain.label_counts().count() >= VIRTUAL_SAMPLE_SIZE
+                && VirtualEdges::complete(&mut plain, &stopped);
+        let (edges, added) = if ends {
+            note(&plain);
+            (plain.union(&|_| true), Vec::new())
+        } else {
+            drop(plain);
+            let settings = self.atlas.part.settings().with_assurance(Assurance::Plain);
+            let part = settings
+                .uses(Technique::VirtualEdges)
+                .then(|| Part::new(graph, Vec::new(), settings, self.atlas.part.solver))?;
+            VirtualEdges::new(part.into()).advise(&mut note, stop)?
+        };
+        // No virtual edge joins two homes. Their prices would not agree, and an optimum would take the lower of each.
+        let is_home =
+            |vertex: Vertex| self.homes[cells.of[vertices[vertex as usize] as usize] as usize] == self.number;
+        let in_whole = |edge: Edge| Edge { ends: edge.ends.map(|end| vertices[end as usize]), ..edge };
+        sheet.added = among(added, vertices.len(), is_home).into_iter().map(in_whole).collect();
+        sheet.edges = edges.into_iter().map(|edge: EdgeId| origins[edge as usize]).collect();
+        Some(sheet)
+    }
+
+    fn list(&self, cells: &[Cell], added: &[Edge], stop: &AtomicBool) -> Option<Sheet> {
+        let (graph, stop): (&Graph, _) = (self.atlas.graph(), || stop.load(Relaxed));
+        let (vertices, homes) = (self.atlas.cells.vertices(cells), self.all_homes());
+        let mut listing = Listing::within(graph, added, vertices.clone())?;
+        VirtualEdges::complete(&mut listing, &stop).then_some(())?;
+        let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
+        tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
+        let mut sheet = Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() };
+        drop(listing);
+        if self.atlas.part.settings().assurance != Assurance::Plain {
+            let listing = proof::format::Listing { homes, ..components::witness(graph, added, Vec::new()) };
+            sheet.receipt = Some(check_window(graph, &listing, &self.witness(cells, &sheet), &stop)?);
+        }
+        Some(sheet)
+    }
+
+    /// The listing is of these vertices of the atlas.
+    fn shared(&self, listing: &Listing, vertices: &[Vertex]) -> Vec<(Cell, u64)> {
+        let cells = || vertices.iter().map(|&vertex| self.atlas.cells.of[vertex as usize]);
+        let homes: Vec<_> = cells().map(|cell| 1 << self.homes[cell as usize]).collect();
+        let mut shared = BTreeMap::new();
+        for (cell, windows) in
+            cells().zip(listing.sharers(&homes, 1 << self.number)).filter(|pair| pair.1 != 0)
+        {
+            *shared.entry(cell).or_default() |= windows;
+        }
+        shared.into_iter().collect()
+    }
+}

@@ -1,0 +1,18 @@
+# Reports of runs
+
+Each page reports what was measured at one commit, and is not kept up to date. [The benchmarks](../../docs/benchmarks.md) have the
+present figures, and [the journal](../README.md) has the decisions.
+
+| | |
+|---|---|
+| [promise-checks](promise-checks.md) | Each check of the promises from recorded histories, and what failed |
+| [quarter-912](quarter-912.md) | 40 real maps on 912 cores with power cuts and a partition, a search on the same machines, and a million seeds |
+| [twenty-billion](twenty-billion.md) | One search for two hours on a small fleet, with faults, and what stayed flat |
+| [quarter-of-maps](quarter-of-maps.md) | 39 of 40 real maps on 312 cores, and why the last four take minutes |
+| [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
+| [three-hundred-cores](three-hundred-cores.md) | 304 real cores on 6,000-town maps, and why one core's rate is hard to know |
+| [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
+| [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
+| [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
+| [earlier-benchmarks](earlier-benchmarks.md) | The solver and the fleet at the commits before 0.3, beside `baseline`, `round-1` and the rivals |
+| [baseline](baseline.md) | The commit that later work is timed against, and its figures |

@@ -1,0 +1,59 @@
+# The checks of the promises
+
+Each check holds what clients saw against [the promises](../../docs/promises.md), while peers fail under load.
+[The index of tests](../../docs/promise-tests.md#checking-them-all) says how to repeat one.
+
+## The last check
+
+Last run at commit 35d2ce3d, after the last change to the code, by a reviewer who wrote none of the system. It had 20 to 24 cores of a machine with other work, and one disk for all peers.
+**No cost or bound was wrong, and nothing that was acknowledged was lost. But four runs failed, and two of them lost a quorum for good.** A fifth missed its own timing.
+
+There were 87 runs of the lab, 8 of them controls, with 1,676 deaths, 14,439 side jobs and 3,260,766 cases judged. 509 cases of `throughput` went unjudged, against 3,155 that were judged.
+In three runs beside release 0.2 a lower bound fell, in 442 answers, which promise 4 allows.
+
+| Check | Result |
+|---|---|
+| All 52 scenarios of `scripts/check-promises`, and seven more from `scenarios/`, once each on fresh seeds | All but three held. The upgrades were from the real release 0.2, with the two commands of `scripts/test-upgrade` |
+| Eleven seeds that had failed before, unchanged | Ten held: those of the keepers and upgrades at 53815d9 below, `site-wiped` (1138302700) and `old-disk` (2787516034). `real-large` failed again |
+| Four demanding country maps, ten moderate ones and four cities, in five runs on 6 or 21 peers, with 56 deaths | All were proved, every known optimum matched, and 13 certificates passed. Peers stole tiles from each other in every run. In mid-root, sites died in turn or were cut three ways, all peers died and a site returned with old disks, and release 0.2 was upgraded |
+| `solve` on eight such maps, killed or signalled 34 times, and resumed on 1, 2 or 4 threads | Every answer was right, and every certificate passed. No cost or bound went back after a signal, and each stop took 0.7 s at most |
+| A crash during a cut of half a minute, three ways or one way | Throughput was back after both heals |
+| `certificate-gaps`, with i320-315 for its map | Held |
+| The command line, with kills, wipes and blackouts; the attacks | Held, 877 and 356 checks |
+| A fleet grows from one site to three, loses the first and retires it, under load and with kills | Held, 281 jobs and 3,554 answers |
+
+The schedules of the real maps, of `solve`, of the heals and of the sites are not in the repository.
+
+| Failure | Load | What happened |
+|---|---|---|
+| Promise 4: `keepers-site-cut-off`, seed 379867367 | Cores 70% busy, and some task waited for the disk 32% of the time | The fleet was founded during a cut, with keepers in two sites. One of them was wiped 4 s after the heal, before the third site had keepers. Six of nine peers then refused until the run ended. In three replays for diagnosis the handover took 2.5 to 3 s, at cc5add4 too, so a second's delay is enough |
+| Promise 4: `real-large`, seed 1850105950 | The disk was calm | The new fleet had two foundings at once. The scenario wiped all the keepers that one had in two sites, within 6 s, while the third was cut off. Five of 170 side jobs were then refused for 270 s, to the end, while all others were served. Both graphs were proved, and throughput held |
+| Promise 5: `real-large`, seed 1120595177 | 54 peers on 11 cores, and disk waits of 30% | After one of 48 crashes and restarts, work came back to 85%. The workers were always busy, and did no less than the control's. Work for each CPU second swung between 326 and 452 million, so the machine is the likely cause. The control shared its cores with other work |
+| Promise 5: `one-leaf-survives`, seed 1010976695 | Cores 62% busy, and disk waits of 13%, at times 65% | The other 59 peers were wiped 1.2 s after the job was acknowledged, and the leaf's disk did not have its file yet. The leaf idled for 87 s, until a client happened to repeat the submission, and then found the optimum. Without that the job would have been lost, within the limit of promise 2 |
+| `certificate`, with terrain-demanding for its map, seed 1684808187 | | No promise was broken, and the certificate passed. But the map was proved before the last kill, so `expect running` failed |
+
+Both losses of a quorum fall under the limit of promise 4, since half of the keepers went at once. But the scenarios expect the fleet to outlive them, and most machines were well. None of these failures has been mended.
+
+Not played: `certificate` and `certificate-gaps` with their own map, whose proof takes 3 GB, and the scenarios for 900 peers or for measurement. The simulator was run apart: 1,003,200 seeds from 70000000 held at this commit.
+
+What is thinly tested:
+
+- **Promise 5 on graphs.** [By work](../weighing-nodes.md) it has held on 6 peers, and in one of two runs on 54. One good window is enough for the check: in the run on 54 that held, work took 128 s to stay back.
+- **Real maps in tiles.** No script of the repository plays them on real peers. The simulator has small ones.
+- **A certificate after a challenger has replaced the plan.** The one real graph known to do that, track2-124, was not tried again.
+- **Large sites.** Of the script's scenarios only `backbone-lost` and `wide-sites` have over 30 peers a site, and the simulator's seeds have at most 45.
+- **Users.** The recording clients all share one credential, and neither change priorities nor export.
+
+[Another page](../replaced-tests.md) reviews each test that was replaced.
+
+## Past checks
+
+| Commit | Seed | Result |
+|---|---|---|
+| 1a08b2e | 1339083418 | Nothing broke |
+| 8f3b122 | 323716133 | 21 scenarios held, with 841 deaths and 1,046,179 cases. So did 14 aimed schedules, with 0.6% repeated in `reserve-lost` and 6.8% in `heals-after-rescue`. One of 100,000 simulator seeds from 356692076 failed a [wrong limit on stalls](../replaced-tests.md) |
+| 482b709 | | Those seeds held, and 100,000 more from 1311100682 |
+| 7b8968f | 1048259092 | The whole script held, in 1,154 s |
+| 2c03e1d | 204402865 | The synthetic and rounded scenarios, with 884 deaths and 1,314,834 cases. Two failed by [faults of the tests](../replaced-tests.md) |
+| bf0fcaf | 1091906972 | 39 of 42 scenarios held, with 1,110 deaths and 1,600,305 cases, and no answer was wrong. `flapping` lost its quorum (715401154), `real-large` came back to 85% (1120595177), and one fault of `large-turnover` was not played. Simulator seed 817902717 took an answer back, which [is fixed](../bugs-found.md). Earlier that day the attacks found eight holes, and `real-small` came back to 79% (1621094592) |
+| 3cc959f, 53815d9 | | 52 runs, and no answer was wrong, but 13 scenarios were not played. With 250 peers on one saturated disk, `sites-wiped-in-turn` (1162280685) and `tiles` (1280292204) lost their quorums, and `rolling-upgrade` came back to 77% (1633637144). A job was not readable in 15 s in `hung-disks` (1305706673), `site-then-keepers` (1328679576), `upgrade-in-faults` (2123490614, 685868490) and, with 100 peers, `large-turnover` (2139953221). `real-large` came back to 80% (1120595177), and its control missed the timeout |

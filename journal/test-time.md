@@ -1,0 +1,52 @@
+# The tests' time and disk
+
+**Problem.** From a fresh clone on two cores, the tests of 0.2 took 35 minutes and left 8 GB. On 32 cores CI had grown to 29 minutes. The aim was half of each,
+with no check lost, and no fault test changed. All figures are real, from single runs on a machine with other heavy work.
+
+## Where it goes
+
+| | Processor, minutes |
+|---|---:|
+| Compiling the program and its dependencies | 23 |
+| Compiling the other tests. Each crate is compiled a second time, for the tests inside it | about 12 |
+| The simulator's tests | 18 |
+| The tests of the solver, the checker, `maps` and the model | 9 |
+| Real peers: the lab, end to end and Python | 15 |
+
+So two cores are bound by work. On 32, most of the time went to waiting: Cargo runs one program of tests at a time, and CI ran its steps in turn.
+
+## Compiling less
+
+The unit tests of `proof`, in seconds of processor:
+
+| | Compiling | Running |
+|---|---:|---:|
+| The `dev` profile: optimised, incremental, with line tables | 74 | 6.8 |
+| Neither incremental nor with line tables | 56 | 7.0 |
+| **That, and one unit of code generation** | **47** | **6.2** |
+| Four units, and no optimisation across them | 43 | 10.1 |
+| One unit, at level 1 | 43 | 6.3 |
+| Not optimised | 12 | 90 |
+
+The row in bold is the profile `suite`, which `scripts/test` uses. Plain `cargo test` stays incremental, for work on one crate.
+
+**Level 1 for the peer was a mistake.** A first profile had that, and no optimisation for the commands. A scenario then took 17% more of the processor. The lab's nine
+scenarios already fill two cores, and [three of them failed](bugs-found.md). With the peer optimised as before, they passed in the one run that followed. They still
+fill both cores for four minutes, so that margin is thin.
+
+## Side by side
+
+`scripts/suite.py` starts the tests with real peers as soon as they are built. The rest are built and run at the lowest priority meanwhile. On a small machine the lab's
+scenarios run alone. `.ci/run` runs the lints and the release beside the tests, each in a profile of its own. `cargo nextest` was not tried: it would be one more
+thing to build, and it too waits for the whole build.
+
+## The outcome
+
+| On two cores, from a fresh clone | 0.2 | With the first profile | Aim |
+|---|---:|---:|---:|
+| Minutes | 35 | 44 | 17 |
+| GB left in `target` | 8 | 1.9 | 4 |
+
+**The time is missed.** There is a sixth more code than in 0.2, and the simulator has more tests. Of the 44 minutes, 3 were a needless build that has since been mended, and the
+final profile compiles somewhat longer. It has not been timed whole. The next steps would be to make the simulator's peers cheaper, since each event advances all of a peer's jobs,
+and to move unit tests out of the large crates, so that those are compiled once.

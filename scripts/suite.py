@@ -1,0 +1,72 @@
+"""Builds and runs every test, side by side. `scripts/test` runs this.
+
+Cargo would build them all, and then run one program at a time. But the tests with real peers mostly wait, and the rest only
+compute. So the first kind start as soon as they are built, and the second are built and run in the time that is left over.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+# Always the whole workspace, since a part of it would have other features and be compiled again.
+CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--profile=suite"]
+# These crates' tests have no deadlines. Those that take longest come first.
+COMPUTING = ["sim", "steiner", "maps", "proof", "protocol"]
+IDLE = ["nice", "-n19"]
+CORES = len(os.sched_getaffinity(0))
+
+
+def build(command):
+    """For the crate and the name of each program of tests, a command that runs it as Cargo would."""
+    command = [*command, "--no-run", "--message-format=json-render-diagnostics"]
+    programs = {}
+    for built in map(json.loads, subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout.splitlines()):
+        if built.get("executable") and built["profile"]["test"]:
+            crate = Path(built["manifest_path"]).parent
+            name = crate.name, built["target"]["name"], *built["target"]["kind"]
+            programs[name] = crate, ["env", f"CARGO_MANIFEST_DIR={crate}", built["executable"]]
+    return programs
+
+
+def run(name, folder, command):
+    """Prints its output in one piece. Returns its name if it failed."""
+    began, name = time.monotonic(), ": ".join(name[:2])
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        child = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log)
+        _, status, usage = os.wait4(child.pid, 0)
+        log.seek(0)
+        cost = f"{time.monotonic() - began:.0f} s, {usage.ru_utime + usage.ru_stime:.0f} s of processor"
+        print(f"== {name} ({cost})\n{log.read()}", flush=True)
+    return name if status else None
+
+
+def main():
+    # The deadlines of the tests with real peers presume that others of their kind do not take their cores.
+    with ThreadPoolExecutor(max(1, CORES // 8)) as waiting, ThreadPoolExecutor(max(2, CORES // 2)) as computing:
+        first = build([*CARGO_TEST, "--test=end_to_end", "--test=lab"])
+        lab = "cli", "lab", "test"
+        runs = [waiting.submit(run, lab, *first[lab])]
+        # Its 81 peers leave a small machine no time over.
+        if CORES < 8:
+            runs[0].result()
+        runs += [waiting.submit(run, name, *first[name]) for name in first.keys() - {lab}]
+        runs.append(waiting.submit(run, ["Python"], ".", ["scripts/test-python", "--built"]))
+
+        rest = {name: program for name, program in build([*IDLE, *CARGO_TEST]).items() if name not in first}
+        runs += [waiting.submit(run, name, *rest[name]) for name in rest if name[0] not in COMPUTING]
+        for name in [name for crate in COMPUTING for name in sorted(rest) if name[0] == crate]:
+            folder, command = rest[name]
+            runs.append(computing.submit(run, name, folder, [*IDLE, *command]))
+        runs.append(computing.submit(run, ["examples in comments"], ".", [*IDLE, *CARGO_TEST, "--doc"]))
+    failed = [name for name in (one.result() for one in runs) if name]
+    print(*(f"FAILED {name}" for name in failed), f"programs: {len(runs) - len(failed)} passed, {len(failed)} failed", sep="\n")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
