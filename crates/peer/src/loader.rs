@@ -143,8 +143,10 @@ pub fn fall_back_on_start(answer: &mut Answer) -> bool {
         return false;
     }
     let bound = amount(answer.lower_bound.as_ref());
-    if answer.status == Status::OptimalRounded && bound.as_ref() == Some(&start) {
-        answer.status = Status::Optimal;
+    match answer.status {
+        Status::Queued => answer.status = Status::Running,
+        Status::OptimalRounded if bound.as_ref() == Some(&start) => answer.status = Status::Optimal,
+        _ => {}
     }
     (answer.cost, answer.gap) = (Some(json_number(&start)), bound.map(|bound| start.share_above(&bound)));
     true
@@ -245,5 +247,18 @@ impl JobSettings {
         });
         settings.rounding = self.round.as_deref().map(str::parse).transpose().map_err(Failure)?;
         settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_shows_its_start_is_not_queued() {
+        let start = Some(api::Start { cost: json_number(9), missing_edges: 0, added_edges: 0 });
+        let mut answer = Answer { status: Status::Queued, start, ..Answer::default() };
+        assert!(fall_back_on_start(&mut answer));
+        assert_eq!((answer.status, answer.cost), (Status::Running, Some(json_number(9))));
     }
 }
