@@ -33,6 +33,20 @@ def eventually(condition):
     return outcome
 
 
+def has_stopped(pid):
+    try:
+        threads = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+        return False
+    return all(thread.rpartition(") ")[2][0] in "TZ" for thread in threads)
+
+
+def known_bug(page, every_time=True):
+    """Marks a test whose assertion shows an open bug. If it shows every time, the mark cannot outlive the bug."""
+    assert (ROOT / f"journal/bugs/{page}.md").is_file(), f"there is no journal/bugs/{page}.md"
+    return pytest.mark.xfail(reason=f"journal/bugs/{page}.md", raises=AssertionError, strict=every_time)
+
+
 class Lab:
     """Three sites of one peer each."""
 
@@ -59,6 +73,9 @@ class Lab:
     def signal(self, number: signal.Signals, *peers):
         for peer in peers:
             os.kill(self.pids[peer], number)
+        # `kill` returns before a process of many threads has stopped.
+        for peer in peers if number == signal.SIGSTOP else ():
+            eventually(lambda: has_stopped(self.pids[peer]))
 
 
 @pytest.fixture(autouse=True)

@@ -185,3 +185,18 @@ fn answers_survive_a_torn_disk_at_each_peer_in_turn() {
         }
     }
 }
+
+#[test]
+fn a_paused_peer_has_stopped_when_the_harness_says_so() {
+    let fleet = Fleet::of("a");
+    let pid = fleet.pid(0);
+    assert_eq!(rustix::process::getpgid(Some(pid)), Ok(pid));
+    for _ in 0..200 {
+        fleet.signal(0, Signal::STOP);
+        for thread in std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap() {
+            let stat = std::fs::read_to_string(thread.unwrap().path().join("stat")).unwrap_or_default();
+            assert!(!stat.contains(") R") && !stat.contains(") S"), "{stat}");
+        }
+        fleet.signal(0, Signal::CONT);
+    }
+}

@@ -1,11 +1,14 @@
 //! Runs commands and fleets, and leaves nothing behind.
 
 use oracle::Case;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
+};
 use serde_json::Value;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
@@ -160,6 +163,7 @@ impl Fleet {
         let mut command = self.desk.command(&words);
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
         command.envs(self.flaw.map(|flaw| ("GRIDWISE_TEST_FLAW", flaw)));
+        tether(&mut command);
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
     }
@@ -172,8 +176,13 @@ impl Fleet {
         Pid::from_child(self.peers[peer].as_ref().unwrap())
     }
 
+    /// After a `STOP` it returns once every thread has stopped, which is later than `kill` does.
     pub fn signal(&self, peer: usize, signal: Signal) {
         kill_process(self.pid(peer), signal).unwrap();
+        if signal == Signal::STOP {
+            let events = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(self.pid(peer)), events).unwrap();
+        }
     }
 
     /// Returns the peer's exit code.
@@ -271,6 +280,14 @@ impl Drop for Fleet {
             log.lines().rev().take(6).for_each(|line| eprintln!("peer {peer}: {line}"));
         }
     }
+}
+
+/// A paused process in the tests' own group would bring SIGHUP on all of it when the shell that started them ends.
+/// Out of that group it misses Ctrl-C, so it dies with the thread that spawns it.
+#[allow(unsafe_code, reason = "only the child can ask for that, between fork and exec")]
+pub fn tether(command: &mut Command) -> &mut Command {
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.process_group(0).pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) }
 }
 
 pub fn request(address: &str, line: &str, headers: &str, body: &[u8]) -> TcpStream {
