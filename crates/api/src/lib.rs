@@ -9,6 +9,7 @@ mod connection;
 mod credential;
 mod decimal;
 mod error;
+mod export;
 mod fleet;
 mod request;
 
@@ -20,6 +21,7 @@ pub use connection::{cryptography, roots};
 pub use credential::{Credential, CredentialError, SERVER_NAME, exposure, parse_secret_toml};
 pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
+pub use export::Export;
 pub use fleet::{Fleet, Health, Keepers, Machine, MachineList, Member, Recovery, Site};
 pub use request::{
     Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, ReadParameters, RestoreParameters,

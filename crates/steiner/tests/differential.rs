@@ -7,7 +7,8 @@
 mod common;
 
 use common::{
-    Ends, LIMIT, bounds, cover, grid, hubs_and_towns, hypercube, priced_cover, streets_with_rims, tangle,
+    Ends, LIMIT, bounds, cover, grid, hub_with_low_tolls, hubs_and_towns, hypercube, priced_cover,
+    streets_with_rims, tangle,
 };
 use gridwise_steiner::{Assurance, Settings, Technique};
 use local::Options;
@@ -248,4 +249,9 @@ fn streets_that_many_rims_cut() {
     all_runs_agree(|random| {
         streets_with_rims(random.random_range(9..30), random.random_range(15..60), random)
     });
+}
+
+#[test]
+fn hubs_whose_sites_have_low_tolls() {
+    all_runs_agree(|random| hub_with_low_tolls(random.random_range(10..120), random));
 }

@@ -149,3 +149,17 @@ fn the_lp_on_chains_finds_the_optimum_and_the_checker_follows_it() {
         assert_eq!(optimum(&case, settings.with_assurance(Assurance::Verify), seed), expected, "seed {seed}");
     }
 }
+
+/// The hub's cut has the sink of an earlier one, whose vertices once counted as inside it too.
+#[test]
+fn the_first_cuts_of_the_lp_let_a_tree_pass_through_a_site() {
+    let ends = [(1, 5), (1, 2), (5, 6), (5, 2), (6, 2), (6, 0), (8, 5), (3, 0), (8, 0), (3, 1)];
+    let costs = [50, 525, 750, 575, 658, 627, 50, 509, 520, 50];
+    let edges = ends.into_iter().zip(costs).map(|((a, b), cost)| (a, b, cost)).collect();
+    let case = Case { vertices: 9, edges, terminals: vec![6, 2, 0, 5], decimals: 0 };
+    agrees_with_brute_force(&case, Settings::default().without([Technique::Presolve]), 1);
+    for seed in 0..600 {
+        let case = common::hub_with_low_tolls(4 + seed as usize % 7, &mut Pcg64Mcg::seed_from_u64(seed));
+        agrees_with_brute_force(&case, Settings::default().without([Technique::Presolve]), seed);
+    }
+}

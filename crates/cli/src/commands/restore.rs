@@ -2,7 +2,7 @@ use crate::exit::Exit;
 use crate::remote::{Remote, Session, reading};
 use crate::show;
 use anyhow::{Context, Result};
-use api::{Answer, Edges, JobEntry, RestoreParameters};
+use api::{Answer, Edges, Export, JobEntry, RestoreParameters};
 use std::path::{Path, PathBuf};
 
 /// Bring exported jobs back, under new ids
@@ -43,16 +43,20 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
-fn exported_job(export: &[u8]) -> Option<String> {
-    let mut archive = tar::Archive::new(export);
-    let mut entries = archive.entries().ok()?.raw(true).map_while(Result::ok);
-    let answer = entries.find(|entry| *entry.path_bytes() == *b"answer.json")?;
-    serde_json::from_reader(answer).ok().map(|answer: Answer| answer.job)
+fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<String> {
+    let (export, has_digests) = Export::unpack(export)?;
+    if !has_digests {
+        let path = path.display();
+        eprintln!(
+            "warning: {path}: an earlier release wrote it without digests, so some damage would not show"
+        );
+    }
+    Ok(serde_json::from_slice::<Answer>(&export.answer)?.job)
 }
 
 async fn restore(session: &Session, path: &Path, held: &[JobEntry], trust: bool) -> Result<Answer> {
     let export = std::fs::read(path)?;
-    let job = exported_job(&export).context("not an export")?;
+    let job = exported_job(path, &export).context("not an export")?;
     let is_it = |entry: &&JobEntry| entry.job == job || entry.restores.as_ref() == Some(&job);
     // An admin who vouches for a job that is being proved again wants the shortcut.
     for entry in held.iter().filter(is_it) {

@@ -103,16 +103,43 @@ fn another_fleet_proves_an_export_again_unless_an_admin_vouches_for_it() {
     assert_eq!(vouched["restored"]["vouched_by"], "shared");
 }
 
+/// As earlier releases wrote it. The digests take the first two blocks.
+fn without_digests(export: &[u8]) -> Vec<u8> {
+    export[1024..].to_vec()
+}
+
+#[test]
+fn an_export_with_another_file_is_refused_and_one_without_digests_is_held_against_its_answer() {
+    let (fleet, [proved, _]) = exported();
+    let export = fs::read(fleet.desk.path(format!("saved/{}.tar", id(&proved)))).unwrap();
+    fleet.ask(&format!("forget {}", id(&proved))).exits(0);
+    let (mut other, _) = api::Export::unpack(&export).unwrap();
+    other.instance =
+        api::Upload::new(PATH_OF_THREE.replace("E 1 2 ", "E 1 2 1").as_bytes()).unwrap().0.into();
+    let other = without_digests(&other.pack().unwrap());
+    for damaged in [[&export[..1024], &other].concat(), other] {
+        fs::write(fleet.desk.path("damaged.tar"), damaged).unwrap();
+        fleet.ask("restore damaged.tar").complains(2, "damaged:");
+    }
+    fs::write(fleet.desk.path("old.tar"), without_digests(&export)).unwrap();
+    assert_eq!(fleet.ask("restore old.tar").exits(0).answer()["edges"], proved["edges"]);
+}
+
 #[test]
 fn a_doctored_or_damaged_export_proves_nothing() {
     let (fleet, [_, stopped]) = exported();
     let export = fs::read(fleet.desk.path(format!("saved/{}.tar", id(&stopped)))).unwrap();
-    let with = |from: &str, to: &str| {
+    let damaged = |from: &str, to: &str| {
         let place = export.windows(from.len()).rposition(|window| window == from.as_bytes()).unwrap();
         [&export[..place], to.as_bytes(), &export[place + to.len()..]].concat()
     };
+    // A forger can make the digests fit.
+    let with = |from: &str, to: &str| {
+        api::Export::unpack(&without_digests(&damaged(from, to))).unwrap().0.pack().unwrap()
+    };
     let restore =
         |query, export: &[u8]| crate::http::insist(&fleet, 0, &format!("POST /v1/restore{query}"), export);
+    assert_eq!(restore("", &damaged(r#""priority":0"#, r#""priority":1"#)).0, 400);
     let (status, answer) = restore("", &with(r#""cancelled""#, r#""optimal"  "#));
     assert!(status == 200 && answer.contains(r#""status":"running""#), "{answer}");
     assert_eq!(restore("?trust=true", &with(r#""cancelled""#, r#""forgotten""#)).0, 400);

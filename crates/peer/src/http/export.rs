@@ -8,20 +8,17 @@ use super::audit::Entry;
 use super::submit::{Draft, receive};
 use super::{JobPath, Outcome, Parameters, Shared, bad_input, ticket};
 use crate::access::{User, check_name};
-use crate::loader::JobSettings;
-use api::{Answer, Assurance, Edges, ErrorKind, Origin, RestoreParameters, job_name};
+use crate::loader::{JobSettings, Loaded};
+use api::{Answer, Assurance, Edges, ErrorKind, Export, Origin, RestoreParameters, job_name};
 use axum::body::Body;
 use axum::{Extension, Json};
 use protocol::{Bytes, JobOptions, Outcome as Ending, Request, Status};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Read};
+use std::io;
 use std::sync::Arc;
+use steiner::format::Amount;
 
 const FORMAT: u32 = 1;
-const RECORD: &str = "job.json";
-const INSTANCE: &str = "instance.zst";
-/// For people and for `gridwise check`. Restoring does not read it.
-const ANSWER: &str = "answer.json";
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -62,27 +59,11 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
 
 fn pack(record: &Record, answer: &Answer, instance: &[u8]) -> io::Result<Vec<u8>> {
     let (record, answer) = (serde_json::to_vec(record)?, serde_json::to_vec(answer)?);
-    let mut archive = tar::Builder::new(Vec::new());
-    for (name, bytes) in [(ANSWER, &answer[..]), (RECORD, &record), (INSTANCE, instance)] {
-        let mut header = tar::Header::new_ustar();
-        header.set_size(bytes.len() as u64);
-        header.set_mode(0o644);
-        archive.append_data(&mut header, name, bytes)?;
-    }
-    archive.into_inner()
+    Export { answer: &answer[..], record: &record, instance }.pack()
 }
 
-fn unpack(archive: &[u8]) -> io::Result<(Record, Vec<u8>)> {
-    let mut parts: [Vec<u8>; 2] = Default::default();
-    // Raw entries are only as large as the archive. A sparse one could be of any size.
-    for entry in tar::Archive::new(archive).entries()?.raw(true) {
-        let mut entry = entry?;
-        let place = [RECORD, INSTANCE].iter().position(|name| entry.path_bytes() == name.as_bytes());
-        if let Some(place) = place.filter(|_| entry.header().entry_type().is_file()) {
-            entry.read_to_end(&mut parts[place])?;
-        }
-    }
-    let [record, instance] = parts;
+fn unpack(archive: &[u8]) -> io::Result<(Record, Answer, Vec<u8>)> {
+    let (Export { answer, record, instance }, _) = Export::unpack(archive)?;
     let record: Record = serde_json::from_slice(&record)?;
     if record.format != FORMAT || record.job.parse::<protocol::JobId>().is_err() {
         return Err(io::Error::other(format!("this release reads only format {FORMAT}")));
@@ -91,7 +72,23 @@ fn unpack(archive: &[u8]) -> io::Result<(Record, Vec<u8>)> {
         return Err(io::Error::other("its job searched only the gaps of another's proof"));
     }
     record.settings.owner.as_deref().map(check_name).transpose().map_err(io::Error::other)?;
-    Ok((record, instance))
+    Ok((record, serde_json::from_slice(&answer)?, instance))
+}
+
+/// An export of an earlier release has no digests. But its answer was made from its record and its file, so it shows
+/// most damage to them.
+fn agrees(answer: &Answer, job: &str, name: &str, settings: &JobSettings, loaded: &Loaded) -> bool {
+    let is_its_tree = match (loaded, &answer.edges, &answer.cost) {
+        (Loaded::Steiner(instance), Some(edges), Some(cost)) => {
+            let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
+            let tree = edges.iter().map(edge).collect::<Option<Vec<_>>>().zip(Amount::parse(cost.as_str()));
+            tree.is_some_and(|(edges, cost)| instance.check(&edges, &cost).is_ok())
+        }
+        _ => true,
+    };
+    is_its_tree
+        && (&*answer.job, &*answer.name, &answer.owner) == (job, name, &settings.owner)
+        && answer.rounded.as_ref().map(|rounded| rounded.decimals) == loaded.rounded_to()
 }
 
 /// Make a job of an export. The reply comes once it is acknowledged
@@ -110,7 +107,7 @@ pub async fn restore(
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
     let (body, _room) = receive(&state, body).await?;
     let unpack = move || unpack(&body).map_err(|error| bad_input(format!("not an export: {error}")).0);
-    let (Record { job, name, priority, settings, outcome, .. }, file) = state.offload(unpack).await?;
+    let (Record { job, name, priority, settings, outcome, .. }, answer, file) = state.offload(unpack).await?;
 
     // Only what a submitter could have chosen is taken over, and whose job it was since when.
     let JobSettings { without, round, assurance, owner, submitted, .. } = settings;
@@ -118,7 +115,7 @@ pub async fn restore(
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
         _ => (None, assurance, outcome.unproved()),
     };
-    let origin = Some(Origin { job, vouched_by });
+    let origin = Some(Origin { job: job.clone(), vouched_by });
     let settings =
         JobSettings { without, round, assurance, owner, submitted, origin, ..JobSettings::default() };
     let options = JobOptions {
@@ -126,8 +123,11 @@ pub async fn restore(
         priority: super::submit::priority(priority)?,
         ..JobOptions::default()
     };
-    let (draft, loaded) = Draft::check(&state, options, settings, Bytes::from(file)).await?;
+    let (draft, loaded) = Draft::check(&state, options, settings.clone(), Bytes::from(file)).await?;
     let verify = move || {
+        if !agrees(&answer, &job, &name, &settings, &loaded) {
+            return Err(bad_input("the export is damaged: its answer is not that of its job and its file").0);
+        }
         outcome.verified(&*loaded.instance()).ok_or_else(|| bad_input("the export's tree is not valid").0)
     };
     let outcome = Box::new(state.offload(verify).await?);

@@ -8,8 +8,9 @@ use std::mem::take;
 
 pub(super) struct Levels<'a> {
     digraph: &'a Digraph,
-    /// For each vertex, the last sink whose levels it was in.
-    inside: Vec<Vertex>,
+    /// For each vertex, the number of the last layer that it was in. A sink would not do, since it may have several.
+    inside: Vec<u32>,
+    layers: u32,
     pub rows: Vec<Row>,
     /// How many more arcs the rows may hold.
     room: usize,
@@ -18,7 +19,7 @@ pub(super) struct Levels<'a> {
 
 impl<'a> Levels<'a> {
     pub fn new(digraph: &'a Digraph, room: usize) -> Self {
-        Self { digraph, inside: vec![digraph.root; digraph.vertex_count()], rows: vec![], room, spacing: 0.0 }
+        Self { digraph, inside: vec![0; digraph.vertex_count()], layers: 0, rows: vec![], room, spacing: 0.0 }
     }
 
     /// Leaves a level's dual to the next, until so many vertices have come in for each arc of the cut.
@@ -28,6 +29,7 @@ impl<'a> Levels<'a> {
 
     /// A potential is in so many units of cost. That of the sink alone includes the `toll`, which the LP takes off.
     pub fn add(&mut self, Layer { sink, levels, vertices }: &Layer, unit: f64, toll: u64) {
+        self.layers += 1;
         let (mut cut, mut left, mut waiting, mut owed) = (vec![], &vertices[..], 0, 0);
         for (level, &(potential, count)) in levels.iter().enumerate() {
             (waiting, owed) = (
@@ -38,10 +40,10 @@ impl<'a> Levels<'a> {
                 continue;
             }
             let (new, rise) = (left.split_off(..take(&mut waiting)).unwrap_or_default(), take(&mut owed));
-            new.iter().for_each(|&vertex| self.inside[vertex as usize] = *sink);
-            cut.retain(|link: &(Vertex, Arc)| self.inside[link.0 as usize] != *sink);
+            new.iter().for_each(|&vertex| self.inside[vertex as usize] = self.layers);
+            cut.retain(|link: &(Vertex, Arc)| self.inside[link.0 as usize] != self.layers);
             let ways = new.iter().flat_map(|&vertex| self.digraph.incoming(vertex));
-            cut.extend(ways.filter(|link| self.inside[link.0 as usize] != *sink));
+            cut.extend(ways.filter(|link| self.inside[link.0 as usize] != self.layers));
             if new.contains(&self.digraph.root) || cut.len() > self.room {
                 return;
             }

@@ -156,3 +156,29 @@ pub fn streets_with_rims(corners: usize, sites: usize, random: &mut Random) -> C
         decimals: 0,
     }
 }
+
+/// A hub whose sites have tolls so low that an optimum may pass through one. It may also hang from a few places.
+pub fn hub_with_low_tolls(places: usize, random: &mut Random) -> Case {
+    let streets = if random.random() { grid(places, random) } else { tangle(places, places, random) };
+    let mut edges: Vec<_> = streets.into_iter().map(|(a, b)| (a, b, random.random_range(1..=20))).collect();
+    let (toll, worth): (Cost, Cost) = (10 * random.random_range(2..50), 10 * random.random_range(1..10));
+    let (hub, vertices) = (places, places + 1 + random.random_range(2..=places / 2));
+    for site in hub + 1..vertices {
+        let count = random.random_range(1..=3);
+        let drops = (0..places).choose_multiple(random, count);
+        edges.extend(drops.into_iter().map(|place| (site, place, toll + random.random_range(0..=10))));
+        edges.push((site, hub, toll + random.random_range(0..=worth)));
+    }
+    let hanging = toll * *[5, 11, 15, 30].choose(random).unwrap() / 10;
+    let [feeders, others] = [[0, 1, 3, places / 2], [1, 1, 2, 5]].map(|counts| {
+        let count = *counts.choose(random).unwrap();
+        (0..places).choose_multiple(random, count)
+    });
+    edges.extend(feeders.into_iter().map(|place| (hub, place, hanging)));
+    Case {
+        vertices,
+        edges: edges.into_iter().map(|(a, b, cost)| (a as u32, b as u32, cost)).collect(),
+        terminals: (hub..vertices).chain(others).map(|vertex| vertex as u32).collect(),
+        decimals: 0,
+    }
+}
