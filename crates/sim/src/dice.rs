@@ -18,6 +18,15 @@ impl Dice {
         Self::new(self.number())
     }
 
+    /// Other draws, such as any change to the protocol brings, if `GRIDWISE_TEST_DRAWS` numbers them. 0 is the usual ones.
+    #[cfg(test)]
+    pub fn redrawn(mut self) -> Self {
+        match std::env::var("GRIDWISE_TEST_DRAWS").map_or(0, |draws| draws.parse().expect("a number")) {
+            0 => self,
+            draws => Self::new(self.number() ^ mix(draws)),
+        }
+    }
+
     pub fn number(&mut self) -> u64 {
         self.0.random()
     }
