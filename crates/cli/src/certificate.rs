@@ -51,15 +51,11 @@ impl Draft {
     pub fn finish(&self, preamble: Option<Vec<u8>>) -> Result<()> {
         self.archive.trouble().map_or(Ok(()), Err)?;
         let preamble = preamble.context("the search did not finish")?;
-        let mut output = File::create(&self.path).with_context(|| self.path.display().to_string())?;
-        output.write_all(&preamble)?;
-        (&self.fragments).seek(SeekFrom::Start(self.archive.start()))?;
-        std::io::copy(&mut &self.fragments, &mut output)?;
-        // The saved run is deleted next. A pipe or a device cannot be synced.
-        if output.metadata()?.is_file() {
-            output.sync_all()?;
-        }
-        Ok(())
+        crate::output::write(&self.path, |out| {
+            out.write_all(&preamble)?;
+            (&self.fragments).seek(SeekFrom::Start(self.archive.start()))?;
+            std::io::copy(&mut &self.fragments, out).map(drop)
+        })
     }
 }
 
@@ -89,15 +85,15 @@ async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Re
             _ => tokio::time::sleep(POLL_EVERY).await,
         }
     };
-    let mut output = File::create(path).with_context(|| path.display().to_string())?;
+    let output = crate::output::Output::create(path)?;
     let mut offset = 0;
     while offset < length {
         let chunk = peer.certificate_from(job, offset).await?;
         ensure!(!chunk.is_empty(), "the peer's certificate is cut short");
-        output.write_all(&chunk)?;
+        output.file().write_all(&chunk)?;
         offset += chunk.len() as u64;
     }
-    Ok(())
+    output.finish()
 }
 
 /// What an answer says of its tree, in the file's own numbers and without tolls.

@@ -1,7 +1,7 @@
 //! GIS files and earlier plans, as the command line names them.
 
 use crate::input::{self, Input};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use api::Answer;
 use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
@@ -42,15 +42,7 @@ impl Opened {
                     .filter(|path| path.exists())
                     .try_for_each(|path| read(path).map(|file| files.push(file)))?;
             }
-            Some(Format::GeoPackage) => {
-                let is_open =
-                    std::fs::metadata(format!("{}-wal", path.display())).is_ok_and(|log| log.len() > 0);
-                ensure!(
-                    !is_open,
-                    "{}: its latest edits are still in its -wal file; close it first",
-                    path.display()
-                );
-            }
+            Some(Format::GeoPackage) => crate::output::ensure_closed(&path)?,
             _ => {}
         }
         Ok(Self { files, layer, drawn_from: None })

@@ -1,31 +1,155 @@
 //! Files that a command writes.
 
 use anyhow::{Context, Result, ensure};
+use durable::{Draft, folder_of};
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, ErrorKind, Read, Seek, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// Refuses, before any work is done, outputs that cannot be written or that would destroy an input or each other.
 pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs: &[&PathBuf]) -> Result<()> {
     let mut places = HashSet::new();
     for output in outputs {
-        let folder = output.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+        let folder = folder_of(output);
         let found = folder.canonicalize().ok().filter(|folder| folder.is_dir());
         let folder = found.with_context(|| format!("{} is not a folder", folder.display()))?;
         ensure!(!output.is_dir(), "{} is a folder", output.display());
         let is_input =
             file_id(output).is_some_and(|id| inputs.iter().any(|input| file_id(input) == Some(id)));
         ensure!(!is_input, "{} is an input, and would be overwritten", output.display());
+        ensure_closed(output)?;
         ensure!(places.insert((folder, output.file_name())), "{} is named for two outputs", output.display());
     }
     Ok(())
 }
 
-pub fn write(path: &Path, fill: impl FnOnce(&mut dyn Write) -> std::io::Result<()>) -> Result<()> {
-    let written = File::create(path).map(BufWriter::new).and_then(|mut out| fill(&mut out).and(out.flush()));
-    written.with_context(|| path.display().to_string())
+/// SQLite lays a log that it finds beside a GeoPackage over it, whichever file of that name the log was made for.
+pub fn ensure_closed(path: &Path) -> Result<()> {
+    for ending in ["-wal", "-journal"] {
+        let (mut log, mut first) = (path.as_os_str().to_owned(), [0]);
+        log.push(ending);
+        // A log that is done with is empty, or begins with zeros.
+        let _ = File::open(&log).and_then(|mut log| log.read_exact(&mut first));
+        ensure!(
+            first == [0],
+            "{}: its latest edits are still in its {ending} file; close it first",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+pub fn write(path: &Path, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
+    let output = Output::create(path)?;
+    let mut out = BufWriter::new(output.file());
+    fill(&mut out).and_then(|()| out.flush()).with_context(|| path.display().to_string())?;
+    drop(out);
+    output.finish()
+}
+
+/// A file in the making. The old one of its name stays until this one is whole and synced.
+pub struct Output {
+    path: PathBuf,
+    way: Way,
+}
+
+enum Way {
+    Replace(Draft),
+    /// The file may be written, but its folder may not.
+    Spool(File),
+    /// A pipe, a device, or what the shell has opened.
+    Stream(File),
+}
+
+impl Output {
+    pub fn create(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.into(), way: Way::to(path).with_context(|| path.display().to_string())? })
+    }
+
+    pub fn file(&self) -> &File {
+        match &self.way {
+            Way::Replace(draft) => draft.file(),
+            Way::Spool(file) | Way::Stream(file) => file,
+        }
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        ensure_closed(&self.path)?;
+        let outcome = match &mut self.way {
+            Way::Replace(draft) => match draft.commit() {
+                // It is mounted by itself, as in a container, or is another user's in a shared folder.
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::PermissionDenied) =>
+                {
+                    overwrite(&self.path, draft.file())
+                }
+                outcome => outcome,
+            },
+            Way::Spool(file) => overwrite(&self.path, file),
+            Way::Stream(file) => sync_if_regular(file),
+        };
+        outcome.with_context(|| self.path.display().to_string())
+    }
+}
+
+impl Way {
+    fn to(path: &Path) -> io::Result<Self> {
+        let old = match path.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            old => Some(old?),
+        };
+        let Some(place) = place_of(path).filter(|_| old.as_ref().is_none_or(fs::Metadata::is_file)) else {
+            return File::create(path).map(Self::Stream);
+        };
+        let Some(old) = old else { return Draft::new(&place, 0o666).map(Self::Replace) };
+        // A rename would not ask whether the file is protected.
+        File::options().write(true).open(path)?;
+        match Draft::new(&place, 0o600) {
+            Ok(draft) => {
+                // Not every user may, and not every file system can.
+                let _ = fchown(draft.file(), None, Some(old.gid()));
+                let _ = fchown(draft.file(), Some(old.uid()), None);
+                let _ = draft.file().set_permissions(old.permissions());
+                Ok(Self::Replace(draft))
+            }
+            Err(error)
+                if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) =>
+            {
+                tempfile::tempfile().map(Self::Spool)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Where a name's links lead. `None` for a descriptor, such as `/dev/stdout`.
+fn place_of(path: &Path) -> Option<PathBuf> {
+    let Ok(next) = fs::read_link(path) else { return Some(path.into()) };
+    let folder = folder_of(path).canonicalize().ok().filter(|folder| !folder.starts_with("/proc"))?;
+    place_of(&folder.join(next))
+}
+
+/// The last resort, for a file that cannot be replaced.
+fn overwrite(path: &Path, mut contents: &File) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    contents.rewind()?;
+    io::copy(&mut contents, &mut file)?;
+    file.sync_all()
+}
+
+fn sync_if_regular(file: &File) -> io::Result<()> {
+    if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
+}
+
+/// For an answer that the shell sends to a file, since its saved run or its job may be deleted next.
+pub fn sync_standard_output() -> io::Result<()> {
+    use std::os::fd::AsFd;
+    io::stdout().flush()?;
+    sync_if_regular(&io::stdout().as_fd().try_clone_to_owned()?.into())?;
+    let path = fs::read_link("/proc/self/fd/1").ok().filter(|path| path.is_file());
+    path.iter().try_for_each(|path| durable::sync_folder(folder_of(path)))
 }
 
 /// The same for every name of one file.

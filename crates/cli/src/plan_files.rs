@@ -3,6 +3,7 @@
 use crate::{output, show};
 use anyhow::{Context, Result, ensure};
 use api::Answer;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use maps::Atlas;
 use maps::gis::write;
 use maps::plan::Plan;
@@ -21,8 +22,8 @@ pub struct PlanFiles {
     geojson: Option<PathBuf>,
 
     /// Write cables.geojson, sites.geojson, report.geojson and bill.csv into this folder
-    #[arg(long, value_name = "DIR")]
-    layers: Option<PathBuf>,
+    #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().map(Layers::in_folder))]
+    layers: Option<Layers>,
 
     /// Write the plan as CSV: one row a cable
     #[arg(long, value_name = "OUT")]
@@ -33,9 +34,26 @@ pub struct PlanFiles {
     bill: Option<PathBuf>,
 }
 
+#[derive(Clone)]
+struct Layers {
+    folder: PathBuf,
+    files: [PathBuf; 4],
+}
+
+impl Layers {
+    fn in_folder(folder: PathBuf) -> Self {
+        let files =
+            ["cables.geojson", "sites.geojson", "report.geojson", "bill.csv"].map(|name| folder.join(name));
+        Self { folder, files }
+    }
+}
+
 impl PlanFiles {
     pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
-        [&self.gpkg, &self.geojson, &self.csv, &self.bill].into_iter().flatten()
+        // A folder that has yet to be made holds nothing that could be lost.
+        let layers =
+            self.layers.iter().filter(|layers| layers.folder.is_dir()).flat_map(|layers| &layers.files);
+        [&self.gpkg, &self.geojson, &self.csv, &self.bill].into_iter().flatten().chain(layers)
     }
 
     pub fn are_wanted(&self) -> bool {
@@ -50,11 +68,14 @@ impl PlanFiles {
             return Ok(None);
         }
         let atlas = loaded.atlas(file)?;
-        for (flag, path) in [("gpkg", &self.gpkg), ("geojson", &self.geojson), ("layers", &self.layers)] {
+        let folder = self.layers.as_ref().map(|layers| &layers.folder);
+        for (flag, path) in
+            [("gpkg", self.gpkg.as_ref()), ("geojson", self.geojson.as_ref()), ("layers", folder)]
+        {
             ensure!(path.is_none() || atlas.has_coordinates(), "--{flag} needs an instance with coordinates");
         }
-        if let Some(folder) = &self.layers {
-            std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        if let Some(folder) = folder {
+            durable::create_folder(folder, 0o777).with_context(|| folder.display().to_string())?;
         }
         Ok(Some(atlas))
     }
@@ -85,6 +106,7 @@ impl PlanFiles {
             }
             None => show::answer(answer)?,
         }
+        output::sync_standard_output()?;
         written
     }
 
@@ -92,15 +114,12 @@ impl PlanFiles {
         self.gpkg.iter().try_for_each(|path| output::write(path, |out| plan.write_geopackage(out)))?;
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
         self.csv.iter().try_for_each(|path| output::write(path, |out| plan.write_csv(out)))?;
-        for path in self.bill.iter().cloned().chain(self.layers.iter().map(|folder| folder.join("bill.csv")))
-        {
-            output::write(&path, |out| write::csv(&plan.bill.layer(), out))?;
-        }
-        let Some(folder) = &self.layers else { return Ok(()) };
-        [&plan.cables, &plan.sites, &plan.report].into_iter().try_for_each(|layer| {
-            output::write(&folder.join(layer.name).with_extension("geojson"), |out| {
-                plan.write_layer(layer, out)
-            })
-        })
+        let write_bill = |path: &PathBuf| output::write(path, |out| write::csv(&plan.bill.layer(), out));
+        self.bill.iter().try_for_each(write_bill)?;
+        let Some(Layers { files: [cables, sites, report, bill], .. }) = &self.layers else { return Ok(()) };
+        write_bill(bill)?;
+        [(cables, &plan.cables), (sites, &plan.sites), (report, &plan.report)]
+            .into_iter()
+            .try_for_each(|(path, layer)| output::write(path, |out| plan.write_layer(layer, out)))
     }
 }

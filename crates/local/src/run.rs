@@ -2,7 +2,9 @@
 //! its next task without waiting for anyone. The caller's thread keeps the time.
 
 use crate::{Options, Orders, Threads};
-use protocol::{Digest, Effect, Event, JobView, Line, Lone, Order, ProofPiece, Report, Time, WorkerId};
+use protocol::{
+    Digest, Effect, Event, Found, JobView, Line, Lone, Order, ProofPiece, Report, Time, WorkerId,
+};
 use search::{Archive, Contents, Failure, Instance, Ledger, Plan, catching};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -24,6 +26,12 @@ pub struct Checkpoint {
     job: Vec<u8>,
     /// The restored archive must write on from there. If those bytes are lost, so is what this says of them.
     pub proof: Contents,
+}
+
+impl Checkpoint {
+    pub fn found(&self) -> Option<Found> {
+        Found::in_checkpoint(&self.job)
+    }
 }
 
 struct Host {
@@ -60,6 +68,11 @@ impl Run {
         let host = Arc::new(Host { started: Instant::now(), state: state.into(), is_over: Condvar::new() });
         host.carry_out(&mut host.lock());
         Ok(Self { instance, threads, host })
+    }
+
+    /// It is shown and saved from now on, wherever it beats what this run finds.
+    pub fn offer(&self, found: &Found) {
+        self.host.lock().lone.offer(found);
     }
 
     /// Returns once the job has ended, or `is_wanted` has said no. That is asked about 20 times a second. The workers then

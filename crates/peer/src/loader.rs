@@ -88,6 +88,11 @@ impl Loaded {
         })
     }
 
+    pub fn solution_of_start(&self) -> Option<Solution> {
+        let Self::Steiner(instance) = self else { return None };
+        instance.start()?.solution.clone()
+    }
+
     pub fn edges_of_start(&self) -> Option<Vec<api::Edge>> {
         let Self::Steiner(instance) = self else { return None };
         Some(shown_edges(instance, instance.stated_edges_of_start()?))

@@ -47,7 +47,7 @@ pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Wa
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
 pub use conversion::{convert, sites_of_writer, without_hearsay};
-pub use lone::Lone;
+pub use lone::{Found, Lone};
 pub use peer::Peer;
 pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;

@@ -11,11 +11,33 @@ use crate::{
     Acknowledged, BlobId, Bytes, Config, Digest, Effect, Event, Founding, JobId, JobOptions, JobView, Key,
     Loader, Needs, Note, Peer, PeerId, Report, Spec, Ticket, Time, Timing, VERSION,
 };
-use search::{Failure, Instance, Ledger, Plan};
+use search::{Cost, Failure, Instance, Ledger, Plan, Solution};
 use std::sync::Arc;
 
 /// The verdict, and the plan or the draft with its ledgers.
 type Checkpoint = (Verdict, Option<(Snapshot, Bytes)>);
+
+/// Best trees and a lower bound. Unlike ledgers they hold under any plan, so one run can take over another's.
+pub struct Found(Verdict);
+
+impl Found {
+    pub fn tree(solution: Solution) -> Self {
+        Self(Verdict::of(Arc::new(solution)))
+    }
+
+    pub fn in_checkpoint(bytes: &[u8]) -> Option<Self> {
+        version::decode(VERSION, bytes).map(|(verdict, _): Checkpoint| Self(verdict))
+    }
+
+    pub fn lower_bound(&self) -> Cost {
+        self.0.lower_bound()
+    }
+
+    /// Whether both its trees and its bound are as good.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.0.mark().covers(other.0.mark())
+    }
+}
 
 pub struct Lone {
     peer: Peer,
@@ -72,6 +94,12 @@ impl Lone {
         let mut lone = Self { peer, job: id, instance, effects: Vec::new(), failure: None };
         lone.tick(Time::ZERO);
         lone.failure.take().map_or(Ok(lone), Err)
+    }
+
+    /// Its trees are verified. Its bound is believed, as a checkpoint's is.
+    pub fn offer(&mut self, Found(verdict): &Found) {
+        let Peer { jobs, out, .. } = &mut self.peer;
+        jobs.wake(self.job).map(|job| job.merge(verdict, out));
     }
 
     pub fn handle(&mut self, now: Time, event: Event) {

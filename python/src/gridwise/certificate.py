@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from pathlib import Path
 
+from . import durable
+
 
 class Certificate:
     def __init__(self, folder: Path) -> None:
@@ -13,9 +15,9 @@ class Certificate:
     @staticmethod
     def begin(folder: str | Path, instance: bytes) -> Certificate:
         """An earlier job's answer and proof must not pass for this one's."""
-        Path(folder).mkdir(parents=True, exist_ok=True)
+        durable.create_folder(Path(folder))
         files = Certificate(Path(folder))
         files.answer.unlink(missing_ok=True)
         files.proof.unlink(missing_ok=True)
-        files.instance.write_bytes(instance)
+        durable.replace(files.instance, [instance])
         return files

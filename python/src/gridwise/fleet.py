@@ -12,6 +12,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
+from . import durable
 from .answer import PROVED_STATUSES, Answer, Progress, Watcher, parse_answer, parse_progress
 from .certificate import Certificate
 from .errors import GridwiseError, Unavailable
@@ -44,6 +45,10 @@ ERRORS: dict[int, type[Exception]] = {
     http.HTTPStatus.REQUEST_TIMEOUT: Unavailable,
     http.HTTPStatus.SERVICE_UNAVAILABLE: Unavailable,
 }
+
+
+class _PeerFailed(Exception):
+    """Not an OSError, which is what a full disk raises."""
 
 
 class Fleet:
@@ -119,7 +124,7 @@ class Fleet:
         except Unavailable as error:
             raise Unavailable(f"job {answer['job']} goes on, but cannot be followed: {error}") from None
         if certificate:
-            certificate.answer.write_bytes(answer["text"])
+            durable.replace(certificate.answer, [answer["text"]])
             if answer["status"] in PROVED_STATUSES:
                 self._download_proof(answer["job"], certificate.proof)
         return answer
@@ -143,18 +148,17 @@ class Fleet:
             stage = json.loads(self._ask("POST", route, self._patience_while_waiting, WAIT_SECONDS))
             if stage["stage"] == "ready":
                 peer, seconds = self._peers[self._favourite], PART_BYTES / SLOWEST_BYTES_PER_SECOND
-                with path.open("wb") as file:
-                    for offset in range(0, stage["bytes"], PART_BYTES):
-                        try:
-                            part = self._send(
-                                peer, "GET", f"{route}?offset={offset}&length={PART_BYTES}", seconds, b""
-                            )
-                        except PEER_FAILURES:
-                            break
-                        file.write(part)
-                    else:
-                        return
+                offsets = range(0, stage["bytes"], PART_BYTES)
+                targets = (f"{route}?offset={offset}&length={PART_BYTES}" for offset in offsets)
+                with contextlib.suppress(_PeerFailed):
+                    return durable.replace(path, (self._part(peer, target, seconds) for target in targets))
             time.sleep(BETWEEN_ROUNDS_SECONDS)
+
+    def _part(self, peer: tuple[str, int], target: str, seconds: float) -> bytes:
+        try:
+            return self._send(peer, "GET", target, seconds, b"")
+        except PEER_FAILURES:
+            raise _PeerFailed from None
 
     def _ask(self, method: str, target: str, patience: float, seconds: float = 0, body: bytes = b"") -> bytes:
         """`seconds` is how long a healthy peer may take."""

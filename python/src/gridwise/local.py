@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from . import durable
 from .answer import PROVED_STATUSES, Answer, Watcher, parse_answer, parse_progress
 from .certificate import Certificate
 from .errors import GridwiseError
@@ -44,7 +45,7 @@ class Local:
             raise GridwiseError(f"{name}: {complaint}")
         answer = parse_answer(printed)
         if certificate:
-            certificate.answer.write_bytes(printed)
+            durable.replace(certificate.answer, [printed])
             if answer["status"] in PROVED_STATUSES and not certificate.proof.exists():
                 raise GridwiseError(f"{name}: {complaint}")
         if watcher:

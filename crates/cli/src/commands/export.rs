@@ -3,8 +3,7 @@ use crate::remote::Remote;
 use crate::show;
 use anyhow::{Context, Result};
 use api::{Edges, Status};
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// Save ended jobs as tar files, each with its instance and its answer, for `restore`
 #[derive(clap::Args)]
@@ -26,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    std::fs::create_dir_all(&args.output).with_context(|| args.output.display().to_string())?;
+    durable::create_folder(&args.output, 0o777).with_context(|| args.output.display().to_string())?;
     args.remote.session(async |session| {
         let listed = if args.all { session.client.jobs().await?.jobs } else { Vec::new() };
         let mut exit = Exit::Done;
@@ -39,7 +38,7 @@ pub fn run(args: Args) -> Result<Exit> {
                 }
                 anyhow::ensure!(crate::seen::is_job_id(&job), "the peer gave a bad id");
                 let path = args.output.join(format!("{job}.tar"));
-                save(&args.output, &path, &session.client.export(&job).await?)
+                durable::replace(&path, &session.client.export(&job).await?, 0o600)
                     .with_context(|| path.display().to_string())?;
                 anyhow::Ok(match args.remote.json {
                     true => show::json(
@@ -55,13 +54,4 @@ pub fn run(args: Args) -> Result<Exit> {
         }
         Ok(exit)
     })
-}
-
-/// Whole and synced, since the job may be forgotten next.
-fn save(directory: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    std::fs::File::open(directory)?.sync_all()
 }

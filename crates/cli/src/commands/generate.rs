@@ -1,5 +1,5 @@
 use crate::exit::Exit;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use maps::generate::Recipe;
 use std::io::Write;
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let map = recipe.generate();
     match &args.output {
         Some(path) => {
-            std::fs::write(path, map.file).with_context(|| path.display().to_string())?;
+            crate::output::write(path, |out| out.write_all(map.file.as_bytes()))?;
             eprintln!("{}: {}", path.display(), map.summary);
         }
         None => std::io::stdout().write_all(map.file.as_bytes())?,

@@ -1,6 +1,6 @@
 use crate::exit::Exit;
 use crate::show;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use peer::access::{Authority, Name, Rekeyed, rekey};
 use std::path::PathBuf;
 
@@ -33,10 +33,6 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     let [fleet, client, authority, certificate] =
         ["fleet.toml", "client.toml", Authority::FILE, "authority.pem"].map(|name| args.directory.join(name));
-    if let Some(path) = [&authority, &fleet].into_iter().find(|path| path.exists()) {
-        anyhow::bail!("{} exists; to change its secrets, use --rekey", path.display());
-    }
-    ensure!(!client.exists(), "{} exists, and is another fleet's credential", client.display());
     Authority::init(&args.directory, args.sites, &args.names)?;
     show::line(format!("{}: for every peer, and nobody else", fleet.display()))?;
     show::line(format!("{}: for planners, with every right", client.display()))?;

@@ -12,7 +12,7 @@ use local::{Options, Run};
 use maps::Atlas;
 use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, fall_back_on_start};
-use protocol::JobView;
+use protocol::{Found, JobView};
 use search::{ArchiveError, Failure, WORKER_STACK_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::cell::OnceCell;
@@ -114,6 +114,8 @@ pub(super) fn prove(
     let archive = draft.as_ref().map(|draft| draft.archive.clone());
     let run = Run::new(input.loaded.instance(), &options, gap_ppm, archive, checkpoint)
         .context("cannot continue the saved run")?;
+    let start = input.loaded.solution_of_start().map(Found::tree);
+    saves.others.drain(..).chain(start).for_each(|found| run.offer(&found));
 
     let settings = settings.for_file(&input.loaded, maps::brief_notes(&input.bytes));
     let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run };

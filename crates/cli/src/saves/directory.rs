@@ -3,7 +3,9 @@
 //! Each run has a folder of its own, so a run that starts afresh never overwrites a longer one.
 
 use super::folder::{Folder, Hash, Header, Locked};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use local::Checkpoint;
+use protocol::Found;
 use std::cell::OnceCell;
 use std::fs::File;
 use std::io;
@@ -18,6 +20,24 @@ pub struct Directory {
     file: Hash,
     settings: Hash,
     build: OnceCell<Hash>,
+}
+
+/// A run that can be continued.
+pub struct Usable {
+    pub folder: Folder,
+    pub header: Header,
+    pub found: Found,
+}
+
+impl Usable {
+    /// Nodes start again with each plan, and seconds pass while nothing is done. So both only break ties.
+    fn progress(&self) -> impl Ord + use<> {
+        (self.found.lower_bound(), self.header.nodes, self.header.elapsed)
+    }
+
+    fn leaves_nothing_to(&self, other: &Self) -> bool {
+        self.found.covers(&other.found) && self.header.nodes >= other.header.nodes
+    }
 }
 
 impl Directory {
@@ -35,7 +55,7 @@ impl Directory {
     }
 
     /// An error says why this run cannot continue that one. A folder's name is only a hint.
-    pub fn read(&self, folder: &Folder) -> Result<(Header, Vec<u8>)> {
+    pub fn read(&self, folder: &Folder) -> Result<(Header, Checkpoint)> {
         let (header, checkpoint) = folder.read()?;
         ensure!(header.file == self.file, "it is of another file");
         ensure!(
@@ -43,14 +63,17 @@ impl Directory {
             "it had other settings, such as --no-verify or --certificate"
         );
         ensure!(header.build == self.build()?, "another build of gridwise saved it");
-        Ok((header, checkpoint))
+        Ok((header, postcard::from_bytes(&checkpoint).context("it is damaged")?))
     }
 
     /// The runs that can be continued, the furthest last.
-    pub fn usable(&self) -> Vec<(Folder, Header)> {
-        let read = |folder| self.read(&folder).ok().map(|(header, _)| (folder, header));
+    pub fn usable(&self) -> Vec<Usable> {
+        let read = |folder| {
+            let (header, checkpoint) = self.read(&folder).ok()?;
+            Some(Usable { folder, header, found: checkpoint.found()? })
+        };
         let mut runs: Vec<_> = self.named(&self.prefix()).filter_map(read).collect();
-        runs.sort_by_key(|(_, header)| (header.nodes, header.elapsed));
+        runs.sort_by_key(Usable::progress);
         runs
     }
 
@@ -60,12 +83,25 @@ impl Directory {
         self.named(&short(&self.file)).filter(Folder::has_state).filter_map(fault).collect()
     }
 
-    /// Deletes the runs that another has overtaken, or that never saved.
+    /// Deletes the runs that another has overtaken in its tree, its bound and its nodes, or that never saved.
     /// One that cannot be read may be good for another build, and stays.
     pub fn tidy(&self) {
-        let overtaken = self.usable().into_iter().rev().skip(1).map(|(folder, _)| folder);
-        let empty = self.named(&self.prefix()).filter(|folder| !folder.has_state());
-        remove_idle(overtaken.chain(empty));
+        let (mut kept, mut overtaken) = (Vec::<Usable>::new(), Vec::new());
+        for run in self.usable().into_iter().rev() {
+            let is_overtaken = kept.iter().any(|other| other.leaves_nothing_to(&run));
+            if is_overtaken { overtaken.push(run) } else { kept.push(run) }
+        }
+        // Its process may have saved once more before it let go.
+        let is_unchanged =
+            |locked: &Locked, saved| locked.folder.read().is_ok_and(|(now, _)| now.elapsed == saved);
+        for Usable { folder, header, .. } in overtaken {
+            folder
+                .lock()
+                .into_iter()
+                .filter(|locked| is_unchanged(locked, header.elapsed))
+                .for_each(Locked::remove);
+        }
+        remove_idle(self.named(&self.prefix()).filter(|folder| !folder.has_state()));
     }
 
     /// Deletes all the runs, since their work is done.

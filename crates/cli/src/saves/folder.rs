@@ -3,9 +3,9 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -85,23 +85,20 @@ impl Locked {
     /// Only its owner can read it, since a plan gives the network away.
     pub fn create(directory: &Path, prefix: &str, source: &Path) -> Result<Self> {
         let path = directory.join(format!("{prefix}{:08x}", rand::random::<u32>()));
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        durable::create_folder(&path, 0o700)?;
         let locked = Folder(path).lock()?;
         fs::write(locked.folder.0.join("source"), source.display().to_string())?;
-        File::open(directory)?.sync_all()?;
         Ok(locked)
     }
 
     /// A crash at any moment leaves the old state or the new.
     pub fn write(&self, header: &Header, checkpoint: &impl Serialize) -> Result<()> {
         let (path, body) = (&self.folder.0, postcard::to_stdvec(&(header, checkpoint))?);
-        let mut file = File::create(path.join("state.new"))?;
+        let mut file = durable::Draft::named(path.join("state.new"), &path.join("state"))?;
         [&MAGIC[..], blake3::hash(&body).as_bytes(), &body]
             .iter()
             .try_for_each(|part| file.write_all(part))?;
-        file.sync_all()?;
-        fs::rename(path.join("state.new"), path.join("state"))?;
-        Ok(File::open(path)?.sync_all()?)
+        Ok(file.commit()?)
     }
 
     /// From now on the file goes when the folder does.

@@ -8,11 +8,12 @@ mod listing;
 pub use listing::{Place, SavedRun};
 
 use anyhow::{Context, Result, ensure};
-use directory::Directory;
+use directory::{Directory, Usable};
 use folder::{Header, Locked};
 use fragments::Fragments;
 use local::{Checkpoint, Run};
 use peer::loader::JobSettings;
+use protocol::Found;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -45,6 +46,8 @@ pub struct Saves {
     own: Option<Locked>,
     /// What the last process saved, if this one continues it.
     earlier: Option<Header>,
+    /// What the runs that it does not continue had found.
+    pub others: Vec<Found>,
     fragments: Option<Fragments>,
     started: Instant,
     due: Instant,
@@ -71,8 +74,16 @@ impl Saves {
             "--resume needs a --save-dir, and cannot go with --no-save"
         );
         let due = started + SHORTEST_PAUSE;
-        let mut saves =
-            Self { directory, own: None, earlier: None, fragments: None, started, due, is_failing: false };
+        let mut saves = Self {
+            directory,
+            own: None,
+            earlier: None,
+            others: Vec::new(),
+            fragments: None,
+            started,
+            due,
+            is_failing: false,
+        };
         let checkpoint = saves.look_back(flags.resume)?;
         Ok((saves, checkpoint))
     }
@@ -81,17 +92,19 @@ impl Saves {
         let Some(directory) = &self.directory else { return Ok(None) };
         let extent =
             |header: &Header| format!("{} nodes in {:.0} s", header.nodes, header.elapsed.as_secs_f64());
-        match directory.usable().pop() {
-            Some((folder, _)) if resume => {
+        let mut runs = directory.usable();
+        match runs.pop() {
+            Some(Usable { folder, .. }) if resume => {
                 let place = folder.0.display().to_string();
                 let own = folder.lock().with_context(|| format!("cannot continue {place}"))?;
                 // Again, since its process may have saved once more before it let go.
                 let (header, checkpoint) = directory.read(&own.folder).context(place)?;
                 say(format!("continuing the saved run, which searched {}", extent(&header)));
                 (self.own, self.earlier) = (Some(own), Some(header));
-                return Ok(Some(postcard::from_bytes(&checkpoint)?));
+                self.others = runs.into_iter().map(|run| run.found).collect();
+                return Ok(Some(checkpoint));
             }
-            Some((_, header)) => {
+            Some(Usable { header, .. }) => {
                 say(format!(
                     "starting afresh. An earlier run searched {}: --resume would continue it",
                     extent(&header)

@@ -23,3 +23,4 @@ mod solve;
 mod starting;
 mod tls;
 mod upgrades;
+mod writing;

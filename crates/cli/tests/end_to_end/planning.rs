@@ -3,8 +3,8 @@
 use crate::harness::{Desk, ENDLESS, Fleet, request};
 use serde_json::Value;
 
-const TOWNS: &str = "id,name,lat,lon,serve\nks,Kassel,51.317,9.5,1\nfd,Fulda,50.552,9.675,1\nhef,Bad Hersfeld,50.872,9.709,0\n";
-const ROUTES: &str = "from,to,cost\nks,hef,41200.50\nfd,hef,38000\nks,fd,90000\n";
+pub const TOWNS: &str = "id,name,lat,lon,serve\nks,Kassel,51.317,9.5,1\nfd,Fulda,50.552,9.675,1\nhef,Bad Hersfeld,50.872,9.709,0\n";
+pub const ROUTES: &str = "from,to,cost\nks,hef,41200.50\nfd,hef,38000\nks,fd,90000\n";
 
 #[test]
 fn a_spreadsheet_becomes_the_same_plan_on_one_machine_and_on_a_fleet() {

@@ -1,6 +1,6 @@
 //! Continuing a local solve after a stop or a crash.
 
-use crate::certificates::{BY_SEARCH, hypercube};
+use crate::certificates::{BY_LONG_SEARCH, BY_SEARCH, UNEVEN_OPTIMUM, hypercube, uneven_hypercube};
 use crate::harness::{Desk, ENDLESS, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
 use rustix::process::{Pid, Signal, kill_process};
@@ -215,4 +215,29 @@ fn an_old_run_stays_until_its_user_drops_it() {
     fs::create_dir(old.with_file_name("not a run")).unwrap();
     desk.run("saves --drop-all").exits(0);
     assert_eq!(folders(&desk), [old.with_file_name("not a run")]);
+}
+
+/// With the optimum in `good.json`, and the flags of a search that is slow to find it.
+fn desk_with_a_good_start() -> (Desk, String) {
+    let desk = desk_with(&uneven_hypercube());
+    desk.write("good.json", solve(&desk, "").exits(0).stdout);
+    (desk, format!("{BY_LONG_SEARCH},heuristics,weighting,diving,rounding"))
+}
+
+#[test]
+fn a_start_that_is_given_to_a_continued_run_is_saved() {
+    let (desk, slowly) = desk_with_a_good_start();
+    search_at_least(&desk, &slowly, 1);
+    solve(&desk, &format!("{slowly} --resume --start good.json --time-limit 0"));
+    assert_eq!(solve(&desk, &format!("{slowly} --resume --time-limit 0")).answer()["cost"], UNEVEN_OPTIMUM);
+}
+
+#[test]
+fn a_longer_run_with_a_worse_tree_does_not_cost_a_saved_run_its_better_one() {
+    let (desk, slowly) = desk_with_a_good_start();
+    let first = search_at_least(&desk, &format!("{slowly} --start good.json"), 1);
+    let is_longer =
+        |round| nodes(&solve(&desk, &format!("{slowly} --time-limit {}", 0.1 * 1.5f64.powi(round)))) > first;
+    assert!((0..16).any(is_longer));
+    assert_eq!(solve(&desk, &format!("{slowly} --resume --time-limit 0")).answer()["cost"], UNEVEN_OPTIMUM);
 }

@@ -2,13 +2,13 @@
 
 use super::certificates::{self, Name, Pem};
 use super::fleet_file::check_fleet;
+use super::key_folder::KeyFolder;
 use super::statement::{Holder, Kind, Signer, Statement, User, check_name};
 use super::{FleetFile, SHARED, Sites, files};
 use anyhow::{Context, Result, ensure};
 use api::{Credential, Role, Serial};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::path::Path;
 
 /// Not `Debug`, so that it cannot be logged.
@@ -94,15 +94,33 @@ impl Authority {
     /// Writes a new fleet's four files.
     pub fn init(directory: &Path, sites: Vec<String>, names: &[Name]) -> Result<()> {
         let (authority, fleet, client) = Self::generate(None, sites, names)?;
-        fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-        authority.write_with_certificate(directory)?;
-        fleet.write(&directory.join("fleet.toml"))?;
-        Self::write_credential(&client, &directory.join("client.toml"))
+        durable::create_folder(directory, 0o777).with_context(|| directory.display().to_string())?;
+        let folder = KeyFolder::open(directory)?;
+        if folder.was_interrupted && Self::read_held(directory)?.sites == authority.sites {
+            return Ok(());
+        }
+        let existing = |name| Some(directory.join(name)).filter(|path| path.exists());
+        if let Some(path) = existing(Self::FILE).or(existing("fleet.toml")) {
+            anyhow::bail!("{} exists; to change its secrets, use --rekey", path.display());
+        }
+        if let Some(path) = existing("client.toml") {
+            anyhow::bail!("{} exists, and is another fleet's credential", path.display());
+        }
+        folder.change(|new| {
+            authority.write_with_certificate(new)?;
+            fleet.write(&new.join("fleet.toml"))?;
+            Self::write_credential(&client, &new.join("client.toml"))
+        })
+    }
+
+    pub fn read(directory: &Path) -> Result<Self> {
+        let _folder = KeyFolder::open(directory)?;
+        Self::read_held(directory)
     }
 
     /// It takes in what the `fleet.toml` beside it has. That may be newer, if this file is from a backup, and an
     /// operator may have changed its token by hand.
-    pub fn read(directory: &Path) -> Result<Self> {
+    pub(super) fn read_held(directory: &Path) -> Result<Self> {
         let mut authority: Self = api::parse_secret_toml(&directory.join(Self::FILE), "an authority.toml")?;
         let Ok(shared) = FleetFile::read(&directory.join("fleet.toml")) else { return Ok(authority) };
         ensure!(
@@ -120,20 +138,17 @@ impl Authority {
 
     /// The change is on the disk before its outcome is returned, so that nothing is issued which is not listed.
     pub fn change<T>(directory: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let _lock = Self::lock(directory)?;
-        let mut authority = Self::read(directory)?;
+        let folder = KeyFolder::open(directory)?;
+        let mut authority = Self::read_held(directory)?;
         let outcome = change(&mut authority)?;
-        authority.write(directory)?;
-        let (shared, revocations) = (directory.join("fleet.toml"), authority.lines()?);
-        if let Some(fleet) = FleetFile::read(&shared).ok().filter(|fleet| fleet.revocations != revocations) {
-            FleetFile { revocations, ..fleet }.write(&shared)?;
-        }
+        let (shared, revocations) = (FleetFile::read(&directory.join("fleet.toml")), authority.lines()?);
+        folder.change(|new| {
+            if let Some(fleet) = shared.ok().filter(|fleet| fleet.revocations != revocations) {
+                FleetFile { revocations, ..fleet }.write(&new.join("fleet.toml"))?;
+            }
+            authority.write(new)
+        })?;
         Ok(outcome)
-    }
-
-    pub(super) fn lock(directory: &Path) -> Result<File> {
-        let lock = File::open(directory).and_then(|lock| lock.lock().map(|()| lock));
-        lock.with_context(|| directory.display().to_string())
     }
 
     fn write(&self, directory: &Path) -> Result<()> {
@@ -281,7 +296,11 @@ impl Authority {
         Ok(Sites::new(&self.sites, self.statements()?))
     }
 
+    /// One that is in use is left as it is, so that the command can be repeated.
     pub fn add_site(&mut self, name: &str) -> Result<()> {
+        if self.sites()?.in_use().any(|(_, site)| site == name) {
+            return Ok(());
+        }
         check_fleet(&self.id, &[self.sites()?.names, vec![name.into()]].concat())?;
         let added = Statement::SiteAdded(name.into(), self.next_serial());
         self.record(&added).map(drop)

@@ -8,6 +8,7 @@ mod certificates;
 pub(crate) mod files;
 mod fleet_file;
 mod hearsay;
+mod key_folder;
 mod rekey;
 mod revocations;
 mod sites;

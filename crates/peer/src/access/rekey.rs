@@ -1,11 +1,11 @@
 //! New keys for a fleet. Its disks, its sites, and who may use it all stay.
 
 use super::certificates::{Name, names_of};
+use super::key_folder::KeyFolder;
 use super::statement::Verifier;
 use super::{Authority, Issued, Kind, SHARED, files};
 use anyhow::{Context, Result};
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 const FILES: [&str; 4] = [Authority::FILE, "authority.pem", "fleet.toml", "client.toml"];
@@ -30,9 +30,9 @@ struct Fleet {
 
 /// Without `names` it keeps those that the authority had.
 pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
-    let _lock = Authority::lock(directory)?;
+    let folder = KeyFolder::open(directory)?;
     let old = if directory.join(Authority::FILE).exists() {
-        Authority::read(directory)
+        Authority::read_held(directory)
     } else {
         stand_in(directory)
     }?;
@@ -46,10 +46,10 @@ pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
     let latest = |kind, name| old.issued_to(kind, name).filter(|one| one.is_valid()).last();
     let client = latest(Kind::User, SHARED).map(|_| new.issue_shared_token());
     let fleet = latest(Kind::Machine, SHARED).map(|_| new.issue_shared_machine(&names, client.as_ref()));
-    let mut machines = Vec::from_iter(fleet.transpose()?.map(|fleet| (directory.join("fleet.toml"), fleet)));
-    let mut users = Vec::from_iter(client.map(|client| (directory.join("client.toml"), client)));
+    let mut machines = Vec::from_iter(fleet.transpose()?.map(|fleet| (PathBuf::from("fleet.toml"), fleet)));
+    let mut users = Vec::from_iter(client.map(|client| (PathBuf::from("client.toml"), client)));
     for Issued { holder, role, expires, site, hosts, .. } in &old.issued {
-        let path = |folder| directory.join(format!("{folder}/{}.toml", holder.name));
+        let path = |folder| PathBuf::from(format!("{folder}/{}.toml", holder.name));
         let is_latest = latest(holder.kind, &holder.name).is_some_and(|one| one.holder == *holder);
         match role {
             _ if holder.name == SHARED || !is_latest => {}
@@ -60,16 +60,22 @@ pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
     }
 
     let backup = set_aside(directory).context("cannot back up the old keys")?;
-    let credentials: Vec<_> =
-        machines.iter().map(|one| &one.0).chain(users.iter().map(|one| &one.0)).cloned().collect();
-    credentials
-        .iter()
-        .filter_map(|path| path.parent())
-        .try_for_each(|folder| private_folder().create(folder))?;
-    new.write_with_certificate(directory)?;
-    machines.iter().try_for_each(|(path, file)| file.write(path))?;
-    users.iter().try_for_each(|(path, credential)| Authority::write_credential(credential, path))?;
-    Ok(Rekeyed { backup, credentials })
+    let paths = Vec::from_iter(machines.iter().map(|one| &one.0).chain(users.iter().map(|one| &one.0)));
+    folder.change(|next| {
+        // A shared credential that was revoked has no successor, and its old file goes.
+        for name in FILES[2..].iter().filter(|name| !paths.iter().any(|path| *path == Path::new(name))) {
+            files::replace(&next.join(name), "", files::PRIVATE)?;
+        }
+        paths
+            .iter()
+            .try_for_each(|path| durable::create_folder(durable::folder_of(&next.join(path)), 0o700))?;
+        new.write_with_certificate(next)?;
+        machines.iter().try_for_each(|(path, file)| file.write(&next.join(path)))?;
+        users
+            .iter()
+            .try_for_each(|(path, credential)| Authority::write_credential(credential, &next.join(path)))
+    })?;
+    Ok(Rekeyed { backup, credentials: paths.into_iter().map(|path| directory.join(path)).collect() })
 }
 
 /// For an authority that is lost: one that knows what `fleet.toml` says.
@@ -81,24 +87,17 @@ fn stand_in(directory: &Path) -> Result<Authority> {
     Ok(authority)
 }
 
-/// Copies first, so that a crash leaves a whole set of the old files in one place.
+/// The files are only copied, so that a rekeying that fails can be repeated from them.
 fn set_aside(directory: &Path) -> Result<PathBuf> {
     let backup = directory.join(format!("before-rekey-{}", crate::since_1970().as_millis()));
-    private_folder().create(&backup)?;
+    durable::create_folder(&backup, 0o700)?;
     let present = |names: &[&'static str]| {
         Vec::from_iter(names.iter().copied().filter(|name| directory.join(name).exists()))
     };
     for name in present(&FILES) {
         files::replace(&backup.join(name), &fs::read_to_string(directory.join(name))?, files::PRIVATE)?;
     }
-    fs::File::open(directory)?.sync_all()?;
     present(&FOLDERS).into_iter().try_for_each(|name| fs::rename(directory.join(name), backup.join(name)))?;
-    present(&FILES[1..]).into_iter().try_for_each(|name| fs::remove_file(directory.join(name)))?;
+    durable::sync_folder(&backup)?;
     Ok(backup)
-}
-
-fn private_folder() -> DirBuilder {
-    let mut builder = DirBuilder::new();
-    builder.recursive(true).mode(0o700);
-    builder
 }

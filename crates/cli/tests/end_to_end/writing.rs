@@ -1,0 +1,186 @@
+//! What a command writes is whole and synced, and what it replaces stays until then.
+
+use crate::harness::{Desk, Fleet, Ran};
+use crate::planning::{ROUTES, TOWNS};
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
+
+/// With a map in `q.stp`, and `failing_disk.c` built.
+fn furnish(desk: &Desk) {
+    desk.write("towns.csv", TOWNS);
+    desk.write("routes.csv", ROUTES);
+    desk.run("import --towns towns.csv --routes routes.csv -o q.stp").exits(0);
+    desk.write("disk.c", include_str!("failing_disk.c"));
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "disk.so", "disk.c", "-ldl"]).current_dir(desk.path(""));
+    assert!(compile.status().unwrap().success());
+}
+
+fn furnished() -> Desk {
+    let desk = Desk::new();
+    furnish(&desk);
+    desk
+}
+
+/// With a `step` of 0, nothing fails.
+fn failing_at(desk: &Desk, step: u32, words: &str) -> Command {
+    let mut command = desk.command(words);
+    command.env("LD_PRELOAD", desk.path("disk.so")).env("FAIL_AT", step.to_string());
+    command
+}
+
+/// Fails each write, sync and rename in turn. `judge` is called after each failure.
+fn fail_each_step(desk: &Desk, words: &str, prepare: impl Fn(), judge: impl Fn(Ran)) {
+    for step in 1.. {
+        prepare();
+        let ran = Ran::from(failing_at(desk, step, words).output().unwrap());
+        if !ran.stderr.contains("disk: full") {
+            ran.exits(0);
+            return assert!(step > 1, "`{words}` wrote nothing");
+        }
+        judge(ran);
+    }
+}
+
+fn assert_old_or_new(desk: &Desk, words: &str, outputs: &[&str]) {
+    desk.run(words).exits(0);
+    let read = |name: &str| fs::read(desk.path(name)).unwrap();
+    let lengths = Vec::from_iter(outputs.iter().map(|name| read(name).len()));
+    let prepare = || outputs.iter().for_each(|name| desk.write(name, "old"));
+    fail_each_step(desk, words, prepare, |ran| {
+        for (name, &length) in outputs.iter().zip(&lengths) {
+            let is_kept =
+                read(name) == b"old" && (ran.code != Some(0) || ran.stderr.contains("no certificate"));
+            assert!(is_kept || read(name).len() == length, "`{words}` broke {name}: {}", ran.stderr);
+        }
+    });
+    let names = fs::read_dir(desk.path("")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(names.into_iter().all(|name| !name.to_string_lossy().ends_with(".draft")));
+}
+
+#[test]
+fn whichever_step_of_a_command_fails_each_file_is_the_old_one_or_the_whole_new_one() {
+    let fleet = Fleet::of("a");
+    let desk = &fleet.desk;
+    furnish(desk);
+    let plans = ["p.gpkg", "p.geojson", "p.csv", "b.csv", "l/cables.geojson", "l/bill.csv"];
+    let flags = "--gpkg p.gpkg --geojson p.geojson --csv p.csv --bill b.csv --layers l";
+    assert_old_or_new(desk, "generate --towns 5 --seed 1 -o g.stp", &["g.stp"]);
+    assert_old_or_new(desk, "import --towns towns.csv --routes routes.csv -o i.stp", &["i.stp"]);
+    assert_old_or_new(desk, "what-if q.stp --ban ks:hef -o v.stp", &["v.stp"]);
+    assert_old_or_new(desk, &format!("solve q.stp --threads 1 {flags}"), &plans);
+    desk.run("solve q.stp --gpkg p.gpkg").exits(0);
+    assert_old_or_new(desk, "compare p.gpkg p.gpkg --geojson c.geojson", &["c.geojson"]);
+    assert_old_or_new(desk, "solve q.stp --threads 1 --no-save --certificate proof", &["proof"]);
+
+    let job =
+        fleet.ask("submit q.stp --certify --wait").exits(0).answer()["job"].as_str().unwrap().to_owned();
+    let at = format!("--client client.toml --peer {}", fleet.api(0));
+    assert_old_or_new(
+        desk,
+        &format!("result {job} --certificate proof --csv p.csv {at}"),
+        &["proof", "p.csv"],
+    );
+}
+
+#[test]
+fn whichever_step_of_a_key_command_fails_it_can_be_repeated() {
+    let desk = furnished();
+    let cases = [
+        ("init keys --sites a,b", &["authority.toml", "authority.pem", "fleet.toml", "client.toml"][..]),
+        ("site add c --keys keys", &[]),
+        ("machine add m --site a --keys keys -o m.toml", &[]),
+        ("init keys --rekey", &[]),
+        ("init keys --rekey", &["authority.toml"]),
+    ];
+    for (words, lacking) in cases {
+        let prepare = || {
+            let _ = fs::remove_dir_all(desk.path("keys"));
+            let _ = ["ann.toml", "m.toml"].map(|name| fs::remove_file(desk.path(name)));
+            desk.run("init keys --sites a,b").exits(0);
+            desk.run("user add ann --role reader --keys keys -o ann.toml").exits(0);
+            lacking.iter().for_each(|name| fs::remove_file(desk.path("keys").join(name)).unwrap());
+        };
+        fail_each_step(&desk, words, prepare, |_| {
+            // Only the last sync can fail after a credential has been written.
+            if peer::access::FleetFile::read(&desk.path("m.toml")).is_err() {
+                desk.run(words).exits(0);
+            }
+            let authority = peer::access::Authority::read(&desk.path("keys")).unwrap();
+            let fleet = peer::access::FleetFile::read(&desk.path("keys/fleet.toml")).unwrap();
+            let client = api::Credential::read(&desk.path("keys/client.toml")).unwrap();
+            assert!(fleet.user(&client.token).is_some(), "{words}");
+            let shared: toml::Table = desk.read("keys/fleet.toml").parse().unwrap();
+            let added = shared.get("revocations").map_or(0, |lines| lines.as_array().unwrap().len());
+            assert_eq!(authority.sites().unwrap().names.len(), 2 + added, "{words}");
+        });
+    }
+}
+
+#[test]
+fn the_answer_and_its_files_are_synced_before_the_saved_run_goes() {
+    let desk = furnished();
+    let mut solve = failing_at(&desk, 0, "solve q.stp --json --layers new/deep --certificate proof");
+    let log = Ran::from(solve.stdout(fs::File::create(desk.path("answer")).unwrap()).output().unwrap())
+        .exits(0)
+        .stderr;
+    let (before, _) = log.split_once("disk: remove lock").expect("a saved run");
+    let here = desk.path("").canonicalize().unwrap();
+    for path in [here.join("answer"), here.join("new"), here.join("new/deep"), here] {
+        assert!(before.contains(&format!("disk: sync {}\n", path.display())), "{path:?}: {before}");
+    }
+    let steps = Vec::from_iter(before.lines().filter(|line| line.starts_with("disk:")));
+    let renames = Vec::from_iter(steps.windows(3).filter(|steps| steps[1].contains("rename")));
+    assert!(
+        renames.len() >= 5
+            && renames.iter().all(|steps| steps[0].contains("sync") && steps[2].contains("sync"))
+    );
+}
+
+#[test]
+fn a_new_folder_is_synced_into_its_parent() {
+    let fleet = Fleet::of("a");
+    furnish(&fleet.desk);
+    fleet.ask("submit q.stp --wait").exits(0);
+    let export = format!("export q -o archive/q1 --client client.toml --peer {}", fleet.api(0));
+    for (words, parent) in [(&*export, "archive"), ("init new/keys --sites a", "new")] {
+        let ran = Ran::from(failing_at(&fleet.desk, 0, words).output().unwrap());
+        ran.complains(
+            0,
+            &format!("disk: sync {}\n", fleet.desk.path(parent).canonicalize().unwrap().display()),
+        );
+    }
+}
+
+#[test]
+fn a_plan_is_not_written_under_the_log_of_another() {
+    let desk = furnished();
+    desk.write("p.gpkg", "old");
+    for log in ["p.gpkg-wal", "p.gpkg-journal"] {
+        desk.write(log, "edits");
+        desk.run("solve q.stp --gpkg p.gpkg").complains(2, "close it first");
+        assert_eq!(desk.read("p.gpkg"), "old");
+        desk.write(log, "");
+    }
+    desk.run("solve q.stp --gpkg p.gpkg").exits(0);
+}
+
+#[test]
+fn layers_overwrite_no_input() {
+    let desk = furnished();
+    desk.run("solve q.stp --layers l").exits(0);
+    desk.run("what-if q.stp --ban ks:hef -o v.stp --start l/cables.geojson --layers l")
+        .complains(2, "is an input");
+}
+
+#[test]
+fn an_output_keeps_its_link_and_its_mode_and_may_be_a_stream() {
+    let desk = furnished();
+    desk.write("real.csv", "old");
+    fs::set_permissions(desk.path("real.csv"), fs::Permissions::from_mode(0o640)).unwrap();
+    symlink("real.csv", desk.path("link.csv")).unwrap();
+    let ran = desk.run("solve q.stp --csv link.csv --geojson /dev/stdout --bill /dev/null").exits(0);
+    assert!(ran.stdout.contains("FeatureCollection") && desk.read("real.csv").contains("Kassel"));
+    assert_eq!(desk.path("real.csv").metadata().unwrap().permissions().mode() & 0o777, 0o640);
+}
