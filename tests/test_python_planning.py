@@ -108,6 +108,36 @@ def test_a_study_of_a_graph_proves_what_each_change_costs(on, tmp_path):
     assert "3: via e" in (tmp_path / "plot.svg").read_text()
 
 
+def test_a_study_changes_just_one_of_several_parallel_edges():
+    graph = nx.MultiGraph()
+    graph.add_weighted_edges_from([("a", "b", 10), ("a", "b", 12), ("a", "c", 50), ("c", "b", 50)])
+    study = gridwise.Study(graph, "ab")
+    for change, cost_change, edges in [
+        ({"ban": [("a", "b", 0)]}, 2, [("a", "b", 1)]),
+        ({"ban": [("b", "a")]}, 90, [("a", "c", 0), ("b", "c", 0)]),
+        ({"tariffs": {("a", "b", 0): 50}}, 2, [("a", "b", 1)]),
+        ({"tariffs": {("a", "b", 1): 3}, "force": [("a", "b")]}, -7, [("a", "b", 1)]),
+        ({"force": [("b", "a", 1)]}, 2, [("a", "b", 1)]),
+    ]:
+        plan = study.what_if(**change)
+        laid = sorted((*sorted(ends), key) for *ends, key in plan.tree.edges(keys=True))
+        assert (plan.cost_change, plan.proved, laid) == (cost_change, True, edges)
+    with pytest.raises(ValueError, match="no usable edge"):
+        study.what_if(ban=[("a", "b", 2)])
+
+    # A street is one street, in whichever direction it is named.
+    streets = nx.MultiDiGraph(crs="epsg:4326")
+    streets.add_edges_from((*ends, {"osmid": id, "length": length}) for id, length in [(1, 10), (2, 12)] for ends in ["ab", "ba"])
+    assert gridwise.Study(streets, "ab").what_if(ban=[("b", "a", 0)]).cost == 12
+
+
+def test_a_study_may_begin_with_no_plan():
+    graph = nx.Graph([("a", "b"), ("c", "d")])
+    study = gridwise.Study(graph, "abc")
+    mended = study.what_if(sites={"c": "skip"})
+    assert (study.plan.status, mended.cost, mended.cost_change, mended.proved) == ("infeasible", 1, None, True)
+
+
 def test_a_study_of_an_imported_file_changes_a_tariff_and_the_reach(tmp_path):
     line = '{"type": "LineString", "coordinates": [[9, 48], [9.01, 48]]}'
     (tmp_path / "roads.json").write_text(f'{{"features": [{{"geometry": {line}, "properties": {{"class": "lane"}}}}]}}')

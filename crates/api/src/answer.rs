@@ -38,6 +38,9 @@ pub struct Answer {
     pub ended_by: Option<String>,
     /// Why the job failed.
     pub failure: Option<String>,
+    /// The hash of the file that this is about, without any starting tree. A read that leaves out the edges may leave it out too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub instance: Option<String>,
     /// Only if some cost was rounded for the search. All that is above is still in the file's own numbers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rounded: Option<Rounded>,

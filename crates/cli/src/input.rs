@@ -1,6 +1,6 @@
 //! Instance files, and the flags that say how to solve them.
 
-use crate::layers::Opened;
+use crate::layers::{self, Opened};
 use anyhow::{Context, Result, ensure};
 use api::{Assurance, MAX_FILE_BYTES, Upload};
 use peer::loader::{JobSettings, Loaded};
@@ -123,13 +123,18 @@ impl Input {
     }
 }
 
-/// By place, unless it is an answer that has no places or is about this very file.
+/// By place, unless it is about this very file, or is an answer that has no places.
 fn read_start(path: &Path, file: &Path, name: &str) -> Result<Vec<u8>> {
+    let input = Input::read(file, any_rounding())?;
+    if let Some(edges) = layers::own_answer(path, &input)?.and_then(|answer| answer.edges) {
+        return Ok(start::write(edges.into_iter().map(|(from, to, _)| [from, to])));
+    }
     let by_numbers = || start_of_answer(path, name).with_context(|| path.display().to_string());
     let Some(plan) = Opened::plan(path)? else { return by_numbers() };
-    let Input { bytes, loaded, .. } = Input::read(file, any_rounding())?;
-    let atlas = loaded.atlas(&bytes)?;
-    if plan.was_drawn_from(&bytes) || (plan.was_answer() && !atlas.is_geographic()) {
+    let atlas = input.loaded.atlas(&input.bytes)?;
+    // The tree of an answer that names no instance may still be one of this file's, and is then best left as it is.
+    let fits = layers::answers(path).iter().any(|answer| layers::fits(answer, &input));
+    if plan.was_answer() && (fits || !atlas.is_geographic()) {
         return by_numbers();
     }
     Ok(start::write(atlas.edges_along(&plan.drawing()?)?.into_iter()))

@@ -2,7 +2,7 @@
 
 use crate::input::{self, Input};
 use anyhow::{Context, Result};
-use api::Answer;
+use api::{Answer, Status};
 use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
 use maps::plan::{Drawing, Figures};
@@ -15,8 +15,7 @@ pub struct Opened {
     /// Each with its name. A Shapefile's companions follow it.
     files: Vec<(String, Vec<u8>)>,
     layer: Option<String>,
-    /// The instance, if it was an answer.
-    drawn_from: Option<blake3::Hash>,
+    was_answer: bool,
 }
 
 /// `FILE:LAYER` names one layer of several.
@@ -45,7 +44,7 @@ impl Opened {
             Some(Format::GeoPackage) => crate::output::ensure_closed(&path)?,
             _ => {}
         }
-        Ok(Self { files, layer, drawn_from: None })
+        Ok(Self { files, layer, was_answer: false })
     }
 
     /// A plan's file, or an answer that is made one. `None` for an answer whose instance is not to be found.
@@ -60,22 +59,17 @@ impl Opened {
         let keys =
             serde_json::Deserializer::from_slice(bytes).into_iter::<Keys>().next().and_then(Result::ok);
         if keys.is_some_and(|keys| keys.features.or(keys.r#type).is_none()) {
-            let Some((plan, instance)) =
-                <[_; 1]>::try_from(answers(path)).ok().and_then(|[answer]| draw(&answer, path))
+            let Some(plan) = <[_; 1]>::try_from(answers(path)).ok().and_then(|[answer]| draw(&answer, path))
             else {
                 return Ok(None);
             };
-            (*bytes, opened.drawn_from) = (plan, Some(instance));
+            (*bytes, opened.was_answer) = (plan, true);
         }
         Ok(Some(opened))
     }
 
     pub fn was_answer(&self) -> bool {
-        self.drawn_from.is_some()
-    }
-
-    pub fn was_drawn_from(&self, instance: &[u8]) -> bool {
-        self.drawn_from == Some(blake3::hash(instance))
+        self.was_answer
     }
 
     pub fn dataset(&self) -> Dataset<'_> {
@@ -108,15 +102,34 @@ pub fn figures(path: &Path) -> Result<Vec<Figures>> {
     Ok(answers.iter().map(of).collect())
 }
 
-/// Whether it has a tree, and that is one of this instance's.
+/// The answer to this very instance that a file holds, as such or as a plan. Of several it is the last.
+pub fn own_answer(path: &Path, input: &Input) -> Result<Option<Answer>> {
+    let mut answers = answers(path);
+    if answers.is_empty()
+        && let Some(plan) = Opened::plan(path)?
+    {
+        // A plan with no places on Earth cannot be read as one, and is refused later.
+        answers.extend(
+            plan.drawing().ok().and_then(|plan| input.loaded.atlas(&input.bytes).ok()?.answer_of(&plan)),
+        );
+    }
+    Ok(answers.into_iter().rfind(|answer| answer.instance.is_some() && fits(answer, input)))
+}
+
+/// Whether it names no other instance, and its tree, or that there is none, is true of this one.
 pub fn fits(answer: &Answer, input: &Input) -> bool {
+    let Loaded::Steiner(instance) = &input.loaded else { return false };
     let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
     let edges = answer.edges.as_ref().and_then(|edges| edges.iter().map(edge).collect::<Option<Vec<_>>>());
     let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
-    matches!((&input.loaded, edges, cost), (Loaded::Steiner(instance), Some(edges), Some(cost)) if instance.check(&edges, &cost).is_ok())
+    answer.instance.as_ref().is_none_or(|hash| hash == instance.hash())
+        && match edges.zip(cost) {
+            Some((edges, cost)) => instance.check(&edges, &cost).is_ok(),
+            None => answer.status == Status::Infeasible && !instance.is_feasible(),
+        }
 }
 
-/// An answer has only vertex numbers. The rest is in the instance of its name, beside it or here, if it fits that.
+/// An answer has only vertex numbers. The rest is in its instance, which is sought under its name, beside it or here.
 fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
     let name = format!("{}.stp", answer.name);
     let read =
@@ -124,8 +137,8 @@ fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
     [path.parent()?.join(&name), name.into()].iter().find_map(read)
 }
 
-fn draw(answer: &Answer, path: &Path) -> Option<(Vec<u8>, blake3::Hash)> {
-    let Input { bytes, loaded, .. } = instance_of(answer, path)?;
+fn draw(answer: &Answer, path: &Path) -> Option<Vec<u8>> {
+    let Input { bytes, loaded, .. } = answer.edges.as_ref().and_then(|_| instance_of(answer, path))?;
     let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
-    atlas.plan(answer).write_geojson(&mut plan).ok().map(|()| (plan, blake3::hash(&bytes)))
+    atlas.plan(answer).write_geojson(&mut plan).ok().map(|()| plan)
 }

@@ -3,6 +3,7 @@
 use crate::earth::Position;
 use crate::error::quote;
 use crate::legend::{self, Entry};
+use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use steiner::Instance;
@@ -10,6 +11,8 @@ use steiner::format::{Amount, Scale};
 
 /// So many names are listed in words.
 const MOST_NAMES: usize = 5;
+pub const NO_PLAN: &str = "No plan can exist";
+const BYTES_PER_VERTEX: usize = 100;
 
 #[derive(Clone, PartialEq)]
 pub enum Demand {
@@ -47,14 +50,15 @@ pub struct Draft {
 
 impl Draft {
     /// `instance` is what `file` was parsed to.
-    pub fn of(file: &[u8], instance: &Instance) -> Self {
+    pub fn of(file: &[u8], instance: &Instance, budget: &Budget) -> Result<Self, ImportError> {
         let (graph, sites) = (instance.graph(), instance.sites());
         let own = |vertex| instance.number_of(vertex) as usize - 1;
         let edge = |(edge, number): (&steiner::graph::Edge, _)| Edge {
             ends: edge.ends.map(own),
-            cost: match instance.rounded_to() {
-                None => Cost::Units(edge.cost),
-                Some(_) => Cost::Exact(instance.stated_cost(number).into()),
+            // The solver's units may have been rounded, or capped.
+            cost: match instance.stated_cost(number) {
+                stated if stated == instance.scale().amount(edge.cost) => Cost::Units(edge.cost),
+                stated => Cost::Exact(stated.into()),
             },
         };
         let demands = (graph.terminals().iter().map(|&site| (own(site), Demand::Required)))
@@ -62,17 +66,18 @@ impl Draft {
             .chain(sites.roots.iter().map(|&root| (own(root), Demand::Root)));
         let legend: Vec<_> = legend::read(file).flatten().collect();
         let named = legend.iter().filter_map(|entry| Some(entry.named_vertex()?.0));
-        let most = steiner::format::MAX_VERTICES as u32;
         let numbers = (0..graph.vertex_count() as u32).map(|vertex| instance.number_of(vertex));
-        let last = numbers.chain(named.filter(|&number| number <= most)).max().unwrap_or(0);
-        Self {
+        let last =
+            numbers.chain(named.filter(|&number| instance.coordinates(number).is_some())).max().unwrap_or(0);
+        budget.spend(BYTES_PER_VERTEX * last as usize)?;
+        Ok(Self {
             positions: (1..=last).map(|number| instance.coordinates(number)).collect(),
             edges: graph.edges().iter().zip(0..).map(edge).collect(),
             scale: instance.scale(),
             demands: demands.collect(),
             groups: sites.groups.iter().copied().map(own).collect(),
             legend,
-        }
+        })
     }
 
     pub fn add_vertex(&mut self, position: Option<Position>) -> usize {
@@ -99,12 +104,6 @@ impl Draft {
                 self.scale.parse_rounded(&amount.to_string()).unwrap_or(steiner::graph::TOO_DEAR)
             }
         }
-    }
-
-    pub fn revenues(&mut self) -> impl Iterator<Item = &mut Amount> {
-        self.demands
-            .values_mut()
-            .filter_map(|demand| if let Demand::Prize(prize) = demand { Some(prize) } else { None })
     }
 
     /// The legend counts edges by their places, so it changes with them.
@@ -154,7 +153,8 @@ impl Draft {
         }
         let largest = || sizes.iter().rev().max_by_key(|(_, size)| **size).map(|(part, _)| *part);
         let Some(mainland) = roots.first().map(|&root| parts.root_of(root)).or_else(largest) else {
-            return self.those(&Demand::Required).collect();
+            let housed: HashSet<_> = homes.iter().map(|home| home.0).collect();
+            return self.demands.keys().copied().filter(|site| !housed.contains(site)).collect();
         };
         self.demands.keys().copied().filter(|&site| !homes.contains(&(site, mainland))).collect()
     }
@@ -169,8 +169,7 @@ impl Draft {
         let stranded: Vec<_> = self.those(&Demand::Required).filter(|site| cut_off.contains(site)).collect();
         let rest = if self.those(&Demand::Root).next().is_some() { "an exchange" } else { "the others" };
         let (names, count) = (self.names(&stranded), stranded.len());
-        (count > 0)
-            .then(|| format!("No plan can exist: no routes lead from {names} to {rest}. Cut off: {count}."))
+        (count > 0).then(|| format!("{NO_PLAN}: no routes lead from {names} to {rest}. Cut off: {count}."))
     }
 
     /// The first few of them.

@@ -4,9 +4,9 @@
 const QUOTED_LETTERS: usize = 40;
 const LISTED_FAULTS: usize = 5;
 
-/// Names the file, and the row and the column or the feature and the property.
+/// Names the file, and the row and the column or the feature and the property. What a file holds cannot steer a terminal.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
+#[error("{}", .0.replace(|letter: char| letter.is_control() && letter != '\n', " "))]
 pub struct ImportError(pub(crate) String);
 
 impl ImportError {

@@ -17,6 +17,8 @@ const MOST_BRIEF_BYTES: usize = 560;
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
+    /// The hashes of the instances that this one was made of, the nearest first. It is the first entry.
+    VariantOf(Vec<String>),
     /// The Coordinates section holds longitudes and latitudes.
     Geographic,
     /// For whoever reads a plan: where the data is from, or what the optimum is over.

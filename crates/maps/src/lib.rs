@@ -13,6 +13,7 @@ pub mod gis;
 mod import;
 mod join;
 mod legend;
+mod lineage;
 pub mod plan;
 mod roads;
 mod sites;

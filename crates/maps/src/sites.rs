@@ -36,6 +36,14 @@ pub struct Site {
         deserialize_with = "read"
     )]
     pub revenue: Option<Amount>,
+    /// Only if that was rounded. A variant starts from this.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "write",
+        deserialize_with = "read"
+    )]
+    pub stated_revenue: Option<Amount>,
     /// Whether it is an exchange.
     #[serde(rename = "source", default, skip_serializing_if = "Not::not")]
     pub is_source: bool,
@@ -44,6 +52,9 @@ pub struct Site {
     #[serde(rename = "unwanted", default, skip_serializing_if = "Not::not")]
     pub is_unwanted: bool,
     pub attributes: Attributes,
+    /// In a variant: it is part of the problem even if no cable can reach it, or cutting it off would save its cost.
+    #[serde(skip)]
+    pub stays: bool,
 }
 
 fn write<S: Serializer>(revenue: &Option<Amount>, out: S) -> Result<S::Ok, S::Error> {
@@ -55,6 +66,12 @@ fn read<'de, D: Deserializer<'de>>(text: D) -> Result<Option<Amount>, D::Error> 
 }
 
 impl Site {
+    /// Of an instance's legend, for a variant.
+    pub fn as_stated(&self) -> Self {
+        let revenue = self.stated_revenue.clone().or(self.revenue.clone());
+        Self { revenue, stated_revenue: None, stays: self.vertex.is_some(), ..self.clone() }
+    }
+
     pub fn demand(&self) -> Option<Demand> {
         let own = || self.revenue.clone().map_or(Demand::Required, Demand::Prize);
         if self.is_source { Some(Demand::Root) } else { (!self.is_unwanted).then(own) }
@@ -154,6 +171,8 @@ impl Reading<'_> {
             is_source,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
             attributes: fields.into(),
+            stated_revenue: None,
+            stays: false,
         })
     }
 

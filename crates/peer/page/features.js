@@ -30,7 +30,10 @@ export function look({ kind, change, status, serve, served, source }) {
   return served ? "served" : "unserved";
 }
 
-export function describe(facts) {
+export function describe(properties) {
+  // An attribute may be any JSON, and an object may have no way to become text.
+  const asText = ([name, value]) => [name, value && typeof value === "object" ? JSON.stringify(value) : value];
+  const facts = Object.fromEntries(Object.entries(properties).map(asText));
   const join = (...parts) => parts.filter(Boolean).join(", ");
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
   if (facts.kind !== "cable") {

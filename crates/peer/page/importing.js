@@ -58,7 +58,8 @@ export async function importAll(fields) {
   }
   if (chosen("routes") && !chosen("towns")) throw new Error("Routes need their towns.");
   if (chosen("towns")) {
-    const options = { junctions: fields.junctions.checked, price_per_km: +fields.price_per_km.value || undefined };
+    const price = fields.price_per_km.value;
+    const options = { junctions: fields.junctions.checked, price_per_km: price ? +price : undefined };
     instances.push(await imported(fields, stem(chosen("towns")), ["towns", "routes"], options));
   }
   const unused = ROAD_NUMBERS.find((name) => fields[name].value && !chosen("roads"));

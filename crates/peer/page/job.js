@@ -4,10 +4,11 @@ import * as api from "./api.js";
 import { showTimeline } from "./chart.js";
 import { element, find, mirror, save, write } from "./dom.js";
 import * as format from "./format.js";
+import { findParent, relatives } from "./lineage.js";
 import { clearPlan, explainNoPlan, isOfRoads, showLayer, showPlan, showRoads } from "./map.js";
 import { showBill, showChanges } from "./tables.js";
 import { remarks } from "./upload.js";
-import { origin, showVariants } from "./variants.js";
+import { showVariants } from "./variants.js";
 import { offerChanges, parents } from "./whatif.js";
 
 const planAs = (format) => (job) => `watch/${job}/plan?format=${format}`;
@@ -39,26 +40,39 @@ let plan = null;
 let changes = null;
 /** Whether a variant has yet to be set beside the job that it was made of. */
 let awaitsParent = false;
+/** The id of that job, once it is known. */
+let parent = null;
+let others = [];
 
 const [compareWith, wantsFindings] = [find("#compare-with"), find("#findings")];
 const priority = find("#set-priority");
 /** The job and the priority that the control was last set from. An answer that repeats them leaves a choice alone. */
 let shownPriority = null;
 
-/** Loads again whenever the version changes, one load at a time, and drops a load for a job since left. */
-function follower(load, show, fail) {
-  let loaded = null;
-  let isLoading = false;
-  return async (job, version) => {
-    if (isLoading || loaded === `${job} ${version}`) return;
+/**
+ * Follows one thing about a subject, such as a job's plan. What it showed of another subject is cleared at once, and
+ * whatever comes for that later is dropped. It loads again whenever the version changes, one load at a time.
+ */
+function follower(load, show, fail, clear = () => {}) {
+  let [current, loaded, isLoading] = [null, null, false];
+  return async (job, about, version) => {
+    const subject = `${visits} ${about}`;
+    if (subject !== current) {
+      [current, loaded] = [subject, null];
+      clear();
+    }
+    if (isLoading || loaded === `${version}`) return;
+    const isWanted = () => current === subject && subject === `${visits} ${about}`;
     isLoading = true;
     try {
-      const content = await load(job);
-      if (shown?.job === job) show(content);
-      loaded = shown?.job === job ? `${job} ${version}` : null;
+      const content = await load(job, about);
+      if (!isWanted()) return;
+      show(content);
+      loaded = `${version}`;
     } catch (error) {
-      if (shown?.job === job) fail(error);
-      loaded = error.kind === "refused" ? `${job} ${version}` : null;
+      if (!isWanted()) return;
+      fail(error);
+      if (error.kind === "refused") loaded = `${version}`;
     } finally {
       isLoading = false;
     }
@@ -85,17 +99,33 @@ const followRoads = follower(
   () => {},
 );
 const followFindings = follower(
-  async (job) => (wantsFindings.checked ? api.json(planAs("report")(job)) : null),
+  async (job, areWanted) => (areWanted ? api.json(planAs("report")(job)) : null),
   (findings) => showLayer("findings", findings),
   complain,
 );
+function setChanges(newer) {
+  showLayer("changes", (changes = newer));
+  showTable();
+}
 const followChanges = follower(
-  async (job) => (compareWith.value ? api.json(`watch/${job}/compare?with=${compareWith.value}`) : null),
+  async (job, earlier) => (earlier ? api.json(`watch/${job}/compare?with=${earlier}`) : null),
   (newer) => {
-    showLayer("changes", (changes = newer));
-    showTable();
+    write(find("#compare-error"), "");
+    setChanges(newer);
   },
-  complain,
+  (error) => {
+    write(find("#compare-error"), `No comparison: ${error.message}.`);
+    setChanges(null);
+  },
+  () => {
+    write(find("#compare-error"), "");
+    setChanges(null);
+  },
+);
+const followParent = follower(
+  (job) => findParent(shown, plan, others),
+  (found) => (parent = found),
+  () => {},
 );
 
 function showTable() {
@@ -111,11 +141,11 @@ function showTable() {
 }
 
 /** The choice stays with its job as the list changes. */
-function offerComparisons(own, others) {
-  const isParent = ({ job, name }) => (parents.has(own.job) ? job === parents.get(own.job) : name === origin(own));
-  const parent = awaitsParent && others.find((other) => isParent(other) && other.answer?.cost != null);
-  if (parent) awaitsParent = false;
-  const chosen = parent ? parent.job : compareWith.value;
+function offerComparisons(own) {
+  const wanted = awaitsParent && (parents.get(own.job) ?? parent);
+  const isThere = others.some(({ job, answer }) => job === wanted && answer?.cost != null);
+  if (isThere) awaitsParent = false;
+  const chosen = isThere ? wanted : compareWith.value;
   const choices = [{ job: "", name: "No other job" }, ...others.filter((job) => job.answer?.cost != null)];
   mirror(
     compareWith,
@@ -138,7 +168,8 @@ export function showJob(job, jobs, absence) {
     write(find("#job-error"), "");
     showTimeline([]);
     clearPlan();
-    [plan, changes, compareWith.value, awaitsParent] = [null, null, "", true];
+    write(find("#compare-error"), "");
+    [plan, changes, compareWith.value, awaitsParent, parent] = [null, null, "", true, null];
     showTable();
     explainNoPlan(job ? "Drawing the map…" : absence);
   }
@@ -148,18 +179,27 @@ export function showJob(job, jobs, absence) {
   if (!job) return;
   showFigures(job);
   if (!job.answer) return;
-  followTimeline(job.job, `${visits} ${job.answer.seconds} ${job.answer.status}`);
-  followPlan(job.job, `${visits} ${job.answer.cost}`);
-  const earlier = offerComparisons(job, jobs.filter((other) => other !== job));
+  followTimeline(job.job, "", `${job.answer.seconds} ${job.answer.status}`);
+  followPlan(job.job, "", job.answer.cost);
+  others = jobs.filter((other) => other !== job);
+  compare();
   if (!plan?.geographic) return;
-  const state = ({ answer }) => `${answer.cost} ${answer.status}`;
-  if (job.answer.cost != null) {
-    followChanges(job.job, `${visits} ${earlier.job && `${earlier.job} ${state(earlier)} ${state(job)}`}`);
-  }
-  followRoads(job.job, visits);
-  if (!isOfRoads(plan)) return;
-  followFindings(job.job, `${visits} ${wantsFindings.checked}`);
+  if (awaitsParent && plan.variant_of) followParent(job.job, "", relatives(job, others).map((other) => other.job));
+  followRoads(job.job, "", "");
+  if (isOfRoads(plan)) followFindings(job.job, wantsFindings.checked, "");
 }
+
+function compare() {
+  const earlier = offerComparisons(shown);
+  const state = ({ answer }) => `${answer?.cost} ${answer?.status}`;
+  const canCompare = plan?.geographic && shown.answer?.cost != null;
+  followChanges(shown.job, canCompare ? earlier.job : "", `${state(earlier)} ${state(shown)}`);
+}
+
+compareWith.onchange = () => {
+  awaitsParent = false;
+  compare();
+};
 
 function showFigures(job) {
   const { answer } = job;

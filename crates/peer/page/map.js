@@ -57,6 +57,8 @@ export function clearPlan() {
   scale.remove();
   tooltip.remove();
   for (const group of groups) group.clearLayers();
+  write(find("#map-notes"), "");
+  find("#map-key").replaceChildren();
 }
 
 /** A map that is already drawn stays, even if a newer one cannot be had. */
@@ -98,7 +100,7 @@ export function showLayer(name, collection) {
 
 /** A comparison has only what one of its plans serves, and every site is to be shown. */
 function withUnserved({ plan, changes }) {
-  const id = ({ properties }) => properties.site ?? properties.town;
+  const id = ({ properties, geometry }) => `${properties.site ?? properties.town} ${geometry?.coordinates}`;
   const shown = new Set(changes.features.map(id));
   const others = plan.features.filter((feature) => look(feature.properties) === "unserved" && !shown.has(id(feature)));
   return [...changes.features, ...others];
@@ -230,7 +232,9 @@ function routeAt({ facts, positions, flat, leg }, latlng) {
   const foot = L.LineUtil.closestPointOnSegment(flatten(latlng), from, to);
   const share = Math.min(0.8, Math.max(0.2, from.distanceTo(foot) / from.distanceTo(to) || 0));
   const along = (axis) => positions[start][axis] + share * (positions[start + 1][axis] - positions[start][axis]);
-  return `${along(1)},${along(0)}`;
+  // Between towns, several routes may pass one place.
+  const ends = facts && !isOfRoads(layers.plan) ? `${facts.from}:${facts.to}@` : "";
+  return `${ends}${along(1)},${along(0)}`;
 }
 
 function ask({ latlng }) {

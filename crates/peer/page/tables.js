@@ -32,8 +32,9 @@ export function showChanges({ table, added_sites, dropped_sites, difference }) {
   ]);
   const remark = `${count(added_sites.length, "site")} added, ${number(dropped_sites.length)} dropped.`;
   showTable(["Class", "Added m", "Dropped m", "Cost"], rows, remark);
-  const { cost_change, least, most, proved } = difference;
+  const { cost_change, least, most, proved, doubt } = difference;
   const range = least != null && most != null ? `. The optima differ by ${signed(least)} to ${signed(most)}` : "";
-  const words = cost_change != null && `${signed(cost_change)} in cost, ${proved ? "proved" : `unproved${range}`}.`;
+  const hedge = doubt ? `unproved: ${doubt}` : `unproved${range}`;
+  const words = cost_change != null && `${signed(cost_change)} in cost, ${proved ? "proved" : hedge}.`;
   write(find("#difference"), words || "");
 }

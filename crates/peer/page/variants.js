@@ -3,6 +3,7 @@
 import * as api from "./api.js";
 import { element, find, save, write } from "./dom.js";
 import * as format from "./format.js";
+import { family, origin, relatives } from "./lineage.js";
 
 const dialog = find("#variants");
 const everyJob = find("#every-job");
@@ -15,32 +16,41 @@ const AMOUNTS = {
   cost: "Cost",
 };
 
-/** The jobs and their costs that were last asked for. */
-let asked = null;
+/** What the table is of, and the jobs' costs when it was last loaded. */
+let [subject, loaded] = [null, null];
 let isLoading = false;
 let latest = null;
 
-/** The name of the job that it is a variant of, by the first note of its file. */
-export const origin = (job) => job.answer?.notes?.[0]?.match(/^Variant of `([^`]*)`/)?.[1];
+function clear() {
+  latest = loaded = null;
+  dialog.querySelector("table").replaceChildren();
+  dialog.querySelector("img").removeAttribute("src");
+}
 
 /** `jobs` are newest first. */
 export async function showVariants(job, jobs) {
   const planned = jobs.filter((each) => each.answer?.cost != null).toReversed();
-  const family = (each) => origin(each) ?? each.name;
-  const own = planned.filter((each) => job && family(each) === family(job));
+  const own = job ? relatives(job, planned) : [];
   find("#show-variants").hidden = planned.length < 2 || own.length === 0;
   if (!dialog.open) everyJob.checked = own.length < 2;
-  // The others are held against the first.
-  const listed = (everyJob.checked ? planned : own).toSorted((one, other) => !!origin(one) - !!origin(other));
-  const version = listed.map(({ job, answer }) => `${job} ${answer.status} ${answer.cost}`).join();
-  if (!dialog.open || isLoading || version === asked || listed.length === 0) return;
+  const asked = everyJob.checked ? "every job" : job?.job;
+  if (asked !== subject) clear();
+  subject = asked;
+  const candidates = everyJob.checked ? planned : own;
+  const version = candidates.map(({ job, answer }) => `${job} ${answer.status} ${answer.cost}`).join();
+  if (!dialog.open || isLoading || version === loaded || candidates.length === 0) return;
   isLoading = true;
   try {
-    latest = await api.json(`watch/variants?jobs=${listed.map((each) => each.job)}`, { seconds: 600 });
-    asked = version;
+    // The others are held against the first.
+    const members = everyJob.checked ? planned : await family(job, own);
+    const listed = members.toSorted((one, other) => !!origin(one) - !!origin(other));
+    const table = await api.json(`watch/variants?jobs=${listed.map((each) => each.job)}`, { seconds: 600 });
+    if (asked !== subject) return;
+    [latest, loaded] = [table, version];
     write(find("#variants-error"), "");
     draw(listed);
   } catch (error) {
+    clear();
     write(find("#variants-error"), `That failed: ${error.message}.`);
   } finally {
     isLoading = false;

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { element, find, write } from "./dom.js";
 import { describe } from "./features.js";
 import { closePopup, keepView, onRouteClick } from "./map.js";
-import { submit } from "./upload.js";
+import { remarks, submit } from "./upload.js";
 
 const dialog = find("#again");
 const form = dialog.querySelector("form");
@@ -18,9 +18,12 @@ let chosen = null;
 async function solve(change) {
   const { job } = chosen;
   const body = JSON.stringify(change);
-  const { name, file, obstacle } = await api.json(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600 });
+  const reply = await api.json(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600 });
+  const { name, file, obstacle, parameters, warnings } = reply;
   if (obstacle) throw new Error(obstacle);
-  const variant = await submit(new File([file], name), new URLSearchParams({ name }));
+  const query = Object.entries({ name, ...parameters }).filter(([, value]) => value != null);
+  const variant = await submit(new File([file], name), new URLSearchParams(query));
+  remarks.set(variant, warnings);
   parents.set(variant, job);
   keepView();
   location.hash = `job=${variant}`;
@@ -47,11 +50,13 @@ function changeOfForm() {
   if (!text("tariff") !== !text("price")) throw new Error("A tariff needs both its fields.");
   if (!text("site") && (text("revenue") || text("place"))) throw new Error("Give the site's id.");
   const site = [text("site"), text("place")].filter(Boolean).join("@");
+  const terms = text("terms") === "same" ? "" : `=${text("terms") || text("revenue")}`;
+  if (site && !terms && !text("place")) throw new Error("Say what changes for the site.");
   return {
     reach: number("reach"),
     revenue_factor: number("revenue_factor"),
     tariff: text("tariff") ? [`${text("tariff")}=${text("price")}`] : [],
-    site: site ? [`${site}=${text("terms") || text("revenue")}`] : [],
+    site: site ? [site + terms] : [],
   };
 }
 

@@ -13,6 +13,7 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
+        instance: None,
         owner: settings.owner.clone(),
         status: status(view.status),
         cost: cost.map(|cost| units.format(cost)),
@@ -40,8 +41,9 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     }
 }
 
-/// Adds the tree that is shown, or the start if that is cheaper. `None` if the solution is not valid.
+/// Adds the file's hash, and the tree that is shown, or the start if that is cheaper. `None` if the solution is not valid.
 pub fn with_edges(mut answer: Answer, view: &JobView, loaded: &Loaded) -> Option<Answer> {
+    answer.instance = loaded.hash();
     if let Some(best) = view.cheapest.as_ref().or(view.best.as_ref()) {
         answer = loaded.with_tree(answer, best)?;
     }

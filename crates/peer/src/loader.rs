@@ -47,6 +47,12 @@ impl Loaded {
         }
     }
 
+    /// It is not among a job's settings: they go into its id, which must be the same at a peer of the previous release.
+    pub fn hash(&self) -> Option<String> {
+        let Self::Steiner(instance) = self else { return None };
+        Some(instance.hash().into())
+    }
+
     /// The memory that a worker takes before it can first be stopped.
     pub fn bytes_to_start(&self) -> u64 {
         match self {

@@ -21,6 +21,7 @@ pub type StatedEdge = (u32, u32, Amount);
 /// Its solutions do not depend on any plan.
 pub struct Instance {
     name: Option<String>,
+    hash: String,
     graph: Arc<Graph>,
     sites: Sites,
     model: Model,
@@ -67,6 +68,7 @@ impl Instance {
         let instance = Self {
             shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
             name,
+            hash: blake3::hash(bytes).to_hex()[..32].to_owned(),
             graph,
             sites,
             model,
@@ -117,6 +119,11 @@ impl Instance {
     /// The name in the file's comment.
     pub fn name(&self) -> Option<&str> {
         self.name.as_deref()
+    }
+
+    /// Of the file without its starting tree: 32 hexadecimal digits of BLAKE3.
+    pub fn hash(&self) -> &str {
+        &self.hash
     }
 
     /// What the file calls a vertex of the graph.

@@ -67,11 +67,14 @@ class Instance(Generic[Node]):
         sites = [f"T {number}" for number in sorted(self._numbers[node] for node in self._required)]
         sites += [f"TP {self._numbers[node]} {as_decimal(prize)}" for node, prize in self._prizes.items()]
         lines = [
-            *["SECTION Graph", f"Nodes {len(self._graph)}", f"Edges {len(self._edges)}"],
+            *["SECTION Graph", f"Nodes {self._vertex_count()}", f"Edges {len(self._edges)}"],
             *(f"E {start} {end} {as_decimal(edge.weight)}" for (start, end), edge in self._edges.items()),
             *["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF"],
         ]
         return "\n".join(lines).encode()
+
+    def _vertex_count(self) -> int:
+        return len(self._graph)
 
     def _weight_of(self, data: Mapping[str, Any]) -> Any:
         return 1 if self._weight is None else data.get(self._weight, 1)
@@ -106,21 +109,13 @@ class Instance(Generic[Node]):
     def node(self, number: int) -> Node:
         return list(self._numbers)[number - 1]
 
-    def _chosen(self, answer: Answer, forced: Iterable[tuple[Node, Node]]) -> list[Edge]:
-        """A variant has edges of its own, which bear the costs of those that are forced."""
-        ends = [*(edge[:2] for edge in answer["edges"] or ()), *(tuple(map(self.number, edge)) for edge in forced)]
-        pairs = dict.fromkeys((min(pair), max(pair)) for pair in ends)
-        return [self._edges[pair] for pair in pairs if pair in self._edges]
-
-    def subgraph(self, answer: Answer, forced: Iterable[tuple[Node, Node]] = ()) -> nx.Graph[Node]:
-        return self._graph.edge_subgraph(edge.name for edge in self._chosen(answer, forced)).copy()
-
     def tree(self, answer: Answer) -> nx.Graph[Node]:
         if answer["status"] == "infeasible":
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
-        tree, chosen = self.subgraph(answer), self._chosen(answer, ())
+        chosen = [self._edges[min(edge[:2]), max(edge[:2])] for edge in answer["edges"]]
+        tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
         # A tree that may lie anywhere and has no edge is the node of the highest prize.
         alone = [] if chosen or self._required else sorted(self._prizes, key=lambda node: -value(self._prizes[node]))[:1]
         tree.add_nodes_from((node, self._graph.nodes[node]) for node in [*self._required, *alone])

@@ -15,15 +15,16 @@ from typing import Any
 import networkx as nx
 
 from .answer import Answer
+from .bundles import Bundles
 from .errors import GridwiseError, Infeasible
 from .fleet import Fleet
-from .instance import Instance
+from .instance import Edge
 from .local import Local
 from .weights import as_decimal, ensure_amount
 
 Amount = Decimal | int | None
-# Its two ends, or `"LAT,LON"` for the one nearest to a place.
-Route = tuple[Any, Any] | str
+# Its two ends, with a key for one edge of a multigraph, or `"LAT,LON"` for the one nearest to a place.
+Route = tuple[Any, Any] | tuple[Any, Any, Any] | str
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ class Plan:
     per_site_served: Amount
     revenue_won: Amount
     revenue_forgone: Amount
-    # From the study's first plan. It is proved if both are optimal.
+    # From the study's first plan. It is proved if both are, and are over the same sites but for those that were changed.
     cost_change: Amount
     proved: bool
     # Only in a study of a graph.
@@ -49,6 +50,7 @@ class Plan:
 
 class Study:
     """Solves an instance file, or a graph as `solve` takes it, and then its variants. Each starts from the first plan.
+    That may have the status `infeasible`, and no amounts.
 
     `folder` keeps the instances and the answers, for the command to read. By default they go with the study.
     """
@@ -64,7 +66,7 @@ class Study:
         time_limit: float | None = None,
         folder: str | Path | None = None,
     ) -> None:
-        self._graph = Instance(source, terminals, weight, prizes) if isinstance(source, nx.Graph) else None
+        self._graph = Bundles(source, terminals, weight, prizes) if isinstance(source, nx.Graph) else None
         self._on, self._scratch = on or Local(), tempfile.TemporaryDirectory()
         self._program = Local(on.binary) if isinstance(on, Local) else Local()
         self._folder = Path(folder or self._scratch.name)
@@ -94,10 +96,12 @@ class Study:
         each to a revenue, or to `"serve"`, `"skip"` or `"source"`. Raises `Infeasible` if a ban cuts off a site that
         must be served, and names it.
         """
-        forced = list(force)
-        flags = [f"--force={self._route(route)}" for route in forced]
-        flags += [f"--ban={self._route(route)}" for route in ban]
-        flags += [f"--tariff={self._route(key)}={_terms(price)}" for key, price in (tariffs or {}).items()]
+        prices = {key: _terms(price) for key, price in (tariffs or {}).items()}
+        flags, forced = self._edge_flags(self._graph, force, ban, prices) if self._graph else ([], [])
+        if not self._graph:
+            flags += [f"--force={_route(route)}" for route in force]
+            flags += [f"--ban={_route(route)}" for route in ban]
+            flags += [f"--tariff={_route(key)}={price}" for key, price in prices.items()]
         flags += [f"--site={self._site(site)}={_terms(terms)}" for site, terms in (sites or {}).items()]
         flags += [f"--reach={reach}"] * (reach is not None)
         flags += [f"--revenue-factor={revenue_factor}"] * (revenue_factor is not None)
@@ -123,29 +127,47 @@ class Study:
         answers = [self._path(each.name, "json") for each in (self.plan, plan)]
         self._ask("compare", *answers, "--gpkg" if Path(path).suffix == ".gpkg" else "--geojson", path)
 
-    def _solve(self, name: str, forced: list[Route]) -> Plan:
+    @staticmethod
+    def _edge_flags(
+        graph: Bundles[Any], force: Iterable[Route], ban: Iterable[Route], prices: Mapping[Any, str]
+    ) -> tuple[list[str], list[Edge]]:
+        """With the edges that are forced. Of several that a route names, that is the cheapest that is not banned."""
+        banned = [own[0] for route in ban for _, own in graph.edges_of(route)]
+        priced = {own[0]: price for route, price in prices.items() for _, own in graph.edges_of(route)}
+        if words := [price for price in priced.values() if price.isalpha()]:
+            raise ValueError(f"an edge's price is an amount, and not {words[0]!r}")
+        forced = [
+            min(graph.edges_of(route), key=lambda each: (each[1][0] in banned, Decimal(priced.get(each[1][0], as_decimal(each[0].weight)))))
+            for route in force
+        ]
+        flags = [f"--force={_route(pair)}" for _, own in forced for pair in own]
+        flags += [f"--ban={_route(pair)}" for pair in banned]
+        flags += [f"--tariff={_route(pair)}={price}" for pair, price in priced.items()]
+        return flags, [edge for edge, _ in forced]
+
+    def _solve(self, name: str, forced: list[Edge]) -> Plan:
         file, on = self._path(name, "stp").read_bytes(), self._on
         answer: Answer
         if isinstance(on, Fleet):
             answer = on.follow(on.submit(file, name, self._options), None, None)
         else:
             answer = on.run(file, name, self._options)
-        if answer["status"] == "infeasible":
+        if answer["status"] == "infeasible" and self.plans:
             raise Infeasible("no tree joins the terminals")
-        if answer["edges"] is None:
+        if answer["edges"] is None and answer["status"] != "infeasible":
             raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
         self._path(name, "json").write_bytes(answer["text"])
-        [row] = self._ask("compare", self._path(name, "json"))
-        first = self.plans[0] if self.plans else None
-        figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone"]
+        first = self.plans[0].name if self.plans else name
+        # With --csv, two plans make a table too.
+        *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
+        figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change"]
         plan = Plan(
             name=name,
             status=row["status"],
             sites=row["sites"],
             sites_served=row["sites_served"],
-            cost_change=row["cost"] - (first.cost if first else row["cost"]),
-            proved=row["status"] == "optimal" and (first is None or first.proved),
-            tree=self._graph.subgraph(answer, [(route[0], route[1]) for route in forced]) if self._graph else None,
+            proved=row["proved"],
+            tree=self._graph.plan(answer, forced) if self._graph and answer["edges"] is not None else None,
             **{key: row.get(key) for key in figures},
         )
         self.plans.append(plan)
@@ -169,12 +191,15 @@ class Study:
     def _site(self, site: Any) -> str:
         return str(self._graph.number(site) if self._graph else site)
 
-    def _route(self, route: Route) -> str:
-        return route if isinstance(route, str) and not self._graph else ":".join(map(self._site, route[:2]))
-
     def _with_nodes(self, text: str) -> str:
         graph = self._graph
-        return re.sub(r"vertex (\d+)", lambda found: repr(graph.node(int(found[1]))), text) if graph else text
+        return re.sub(r"vertex (\d+)", lambda found: graph.describe(int(found[1])), text) if graph else text
+
+
+def _route(route: Route) -> str:
+    if not isinstance(route, str) and len(route) != 2:
+        raise ValueError(f"a route of a file is its two ends, and not {route!r}")
+    return route if isinstance(route, str) else ":".join(map(str, route))
 
 
 def _terms(terms: Any) -> str:

@@ -72,7 +72,7 @@ fn tabulate(args: &Args) -> Result<()> {
         .try_for_each(|path| output::write(path, |out| out.write_all(Figures::plot(&plans)?.as_bytes())))?;
     match args.json {
         true => Ok(table.rows.iter().try_for_each(|row| show::json(&row.fields))?),
-        false => Ok(show::layer::<9>(&table, 2)?),
+        false => Ok(show::layer::<10>(&table, 2)?),
     }
 }
 
@@ -114,16 +114,18 @@ fn by_numbers(paths: [&PathBuf; 2], as_json: bool) -> Result<()> {
         };
         edges.into_iter().map(edge).collect::<Result<BTreeSet<_>>>()
     };
-    let answers = paths.map(|path| layers::answers(path));
-    let difference: Option<Difference> = match answers.each_ref().map(Vec::as_slice) {
-        [[a], [b]] => Some(Figures::of_answer(b).difference_from(&Figures::of_answer(a))),
+    let figures = paths.map(|path| layers::figures(path).unwrap_or_default());
+    let difference: Option<Difference> = match figures.each_ref().map(Vec::as_slice) {
+        [[a], [b]] => Some(b.difference_from(a)),
         _ => None,
     };
     let (entry, words) = (
         format!(r#""difference":{}"#, serde_json::to_string(&difference)?),
         difference.map(|found| found.words),
     );
-    if let Some(words) = words.as_ref().filter(|_| answers[1][0].status == api::Status::Infeasible) {
+    if let Some(words) =
+        words.as_ref().filter(|_| figures.iter().flatten().any(|plan| plan.status == "infeasible"))
+    {
         return Ok(show::line(if as_json { format!("{{{entry}}}") } else { words.clone() })?);
     }
     let (a, b) = (read(paths[0])?, read(paths[1])?);

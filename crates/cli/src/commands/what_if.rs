@@ -1,10 +1,9 @@
 use super::{compare, solve};
 use crate::exit::Exit;
 use crate::input::{self, Input};
-use crate::layers::{self, Opened};
-use crate::{logging, output, show};
+use crate::{layers, logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
-use api::{Answer, Edge, Status};
+use api::{Answer, Status};
 use maps::plan::{Comparison, Drawing};
 use maps::variant::{Change, Variant};
 use maps::{Atlas, Budget};
@@ -22,7 +21,7 @@ pub struct Args {
     #[arg(short, long, value_name = "OUT")]
     output: PathBuf,
 
-    /// Solve it too, and show the difference. Without --start, the original is solved first
+    /// Solve it too, and show the difference. The original is solved first, unless --start is its own answer or plan
     #[arg(long)]
     solve: bool,
 
@@ -41,7 +40,7 @@ pub struct Args {
 #[command(next_help_heading = "The change")]
 struct ChangeFlags {
     /// Lay this route, and pay for it. A and B are ids or vertex numbers. A place names the nearest route, and along
-    /// roads all of it from junction to junction
+    /// roads all of it from junction to junction. A:B@LAT,LON is the route from A to B that passes a place
     #[arg(long, value_name = "A:B|LAT,LON", allow_hyphen_values = true)]
     force: Vec<String>,
 
@@ -57,7 +56,8 @@ struct ChangeFlags {
     #[arg(long, value_name = "METRES")]
     reach: Option<f64>,
 
-    /// ID=serve, ID=skip, ID=source or ID=REVENUE. Along roads, ID@LAT,LON adds a site or moves one
+    /// ID=serve, ID=skip, ID=source or ID=REVENUE. Along roads, ID@LAT,LON adds a site, or moves one
+    /// on the terms that it has
     #[arg(long, value_name = "ID=TERMS")]
     site: Vec<String>,
 
@@ -65,9 +65,6 @@ struct ChangeFlags {
     #[arg(long, value_name = "FACTOR")]
     revenue_factor: Option<f64>,
 }
-
-/// With its answer's edges, if those are the original's.
-struct OldPlan(Drawing, Option<Vec<Edge>>);
 
 pub fn run(args: Args) -> Result<Exit> {
     let Args { output, changes, original, .. } = &args;
@@ -83,21 +80,11 @@ pub fn run(args: Args) -> Result<Exit> {
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 
     logging::show_remarks();
-    let mut old = start.map(|path| read_plan(path, &input)).transpose()?;
-    if solves && old.is_none() {
-        solve::prove(original, file, None, |_, answer, input| {
-            eprintln!("{}: {}", answer.name, show::summary(answer));
-            ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
-            old = Some(OldPlan(draw(input, answer)?.1, answer.edges.clone()));
-            Ok(())
-        })?;
-        ensure!(old.is_some(), "stopped before the variant was written");
-    }
-    if let Some(OldPlan(plan, edges)) = old.as_ref().filter(|_| variant.imported.obstacle.is_none()) {
-        variant.start_from(plan, edges.as_deref())?;
-    }
+    let old = old_answer(original, &input, solves)?;
+    let (status, plan) = (old.status, draw(&input, &old)?.1);
+    old.edges.iter().try_for_each(|edges| variant.start_from(&plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
-    let Some(OldPlan(old, _)) = old.filter(|_| solves) else {
+    if !solves {
         if original.json {
             let Variant { imported, words, .. } = variant;
             show::json(
@@ -105,13 +92,39 @@ pub fn run(args: Args) -> Result<Exit> {
             )?;
         }
         return Ok(Exit::Done);
-    };
-    drop((input, variant));
+    }
+    drop((input, variant, old));
     let exit = solve::prove(original, output, None, |atlas, answer, input| {
         let delivered = original.plan_files.deliver(atlas, answer, original.json);
-        show_difference(&old, input, answer, changes.as_deref(), original.json).and(delivered)
+        show_difference(&plan, input, answer, changes.as_deref(), original.json).and(delivered)
     })?;
-    Ok(if old.figures().status.starts_with("optimal") { exit } else { exit.worst(Exit::Unproved) })
+    Ok(if status.is_proved() { exit } else { exit.worst(Exit::Unproved) })
+}
+
+/// The original's. One that is about another version of the file proves nothing of this one, and is only a start.
+fn old_answer(original: &solve::Args, input: &Input, solves: bool) -> Result<Answer> {
+    let (file, mut start) = (&original.file, original.solving.start.as_deref());
+    if let Some(path) = start {
+        if let Some(own) = layers::own_answer(path, input)? {
+            return Ok(own);
+        }
+        eprintln!("{} does not name this version of {}, so it is only a start.", path.display(), input.name);
+        start = start.filter(|path| !matches!(&layers::answers(path)[..], [Answer { edges: None, .. }]));
+    }
+    if !solves {
+        let mend = |start| Input::read_with_start(file, input::any_rounding(), Some(start));
+        let edges = start.map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
+        return Ok(Answer { edges, ..Answer::default() });
+    }
+    let mut solved = None;
+    solve::prove(original, file, start, |_, answer, _| {
+        eprintln!("{}: {}", answer.name, show::summary(answer));
+        ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
+        ensure!(answer.instance == input.loaded.hash(), "{} has changed meanwhile", file.display());
+        solved = Some(answer.clone());
+        Ok(())
+    })?;
+    solved.context("stopped before the variant was written")
 }
 
 impl ChangeFlags {
@@ -129,15 +142,6 @@ fn draw(input: &Input, answer: &Answer) -> Result<(Atlas, Drawing)> {
     let atlas = input.loaded.atlas(&input.bytes)?;
     let drawing = atlas.plan(answer).into_drawing();
     Ok((atlas, drawing))
-}
-
-fn read_plan(path: &Path, input: &Input) -> Result<OldPlan> {
-    if let Some(answer) = layers::answers(path).into_iter().find(|answer| layers::fits(answer, input)) {
-        return Ok(OldPlan(draw(input, &answer)?.1, answer.edges));
-    }
-    let plan =
-        Opened::plan(path)?.with_context(|| format!("{} is no answer for {}", path.display(), input.name))?;
-    Ok(OldPlan(plan.drawing()?, None))
 }
 
 /// As JSON, the comparison is a second line after the answer.

@@ -23,4 +23,5 @@ mod solve;
 mod starting;
 mod tls;
 mod upgrades;
+mod what_if;
 mod writing;

@@ -65,10 +65,9 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     Ok(())
 }
 
-pub fn facts(bytes: &[u8]) -> Option<Fields> {
+pub fn facts(bytes: &[u8], names: &[&str]) -> Option<Fields> {
     let all: std::collections::HashMap<&str, &RawValue> = serde_json::from_slice(bytes).ok()?;
-    let wanted = ["name", "status", "cost", "lower_bound"].into_iter();
-    Some(wanted.fold(Fields::default(), |facts, name| facts.with(name, all.get(name))))
+    Some(names.iter().fold(Fields::default(), |facts, name| facts.with(name, all.get(name))))
 }
 
 fn feature(number: i64, parsed: serde_json::Result<Unparsed>) -> Feature {

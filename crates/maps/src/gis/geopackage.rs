@@ -5,7 +5,7 @@ use geozero::GeomProcessor;
 use geozero::error::{GeozeroError, Result as Processed};
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension, Row};
 use std::io::Read;
 
 /// A table may be a view that never ends. Reading a real one takes under one step for each byte.
@@ -47,14 +47,20 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     Ok(())
 }
 
-pub fn facts(bytes: &[u8]) -> Result<Fields, Fault> {
+pub fn facts(bytes: &[u8], names: &[&str]) -> Result<Fields, Fault> {
     let (database, mut facts) = (open(bytes)?, Fields::default());
-    let mut query = database.prepare("SELECT about, value FROM about LIMIT 4")?;
-    for row in query.query_map([], |row| Ok((row.get::<_, String>(0)?, row.get::<_, String>(1)?)))? {
-        let (name, value) = row?;
-        facts.set(&name, value);
+    let mut query = database.prepare("SELECT value FROM about WHERE about = ?1")?;
+    for name in names {
+        facts.set(name, query.query_row([name], |row| row.get::<_, String>(0)).optional()?);
     }
     Ok(facts)
+}
+
+/// Whether any layer has a plan's sites, by its name or by its points. If that cannot be told, reading it will say why.
+pub fn has_sites(bytes: &[u8]) -> bool {
+    let any = "SELECT count(*) > 0 FROM gpkg_geometry_columns \
+               WHERE table_name LIKE 'sites' OR (geometry_type_name LIKE '%POINT%' AND table_name <> 'report')";
+    open(bytes).ok().and_then(|database| database.query_row(any, [], |row| row.get(0)).ok()).unwrap_or(true)
 }
 
 fn open(bytes: &[u8]) -> Result<Connection, Fault> {

@@ -204,14 +204,23 @@ impl Reader<'_> {
     }
 }
 
-/// What a plan's file says of its answer: the name, the status, the cost and the lower bound.
-pub fn facts(bytes: &[u8]) -> Fields {
+/// What a plan's file says of its answer under these names.
+pub fn facts(bytes: &[u8], names: &[&str]) -> Fields {
     match Format::of(bytes) {
-        Some(Format::GeoJson) => geojson::facts(bytes),
-        Some(Format::GeoPackage) => geopackage::facts(bytes).ok(),
+        Some(Format::GeoJson) => geojson::facts(bytes, names),
+        Some(Format::GeoPackage) => geopackage::facts(bytes, names).ok(),
         _ => None,
     }
     .unwrap_or_default()
+}
+
+/// Of a file of cables. A Shapefile has shapes of one kind, and so has one layer of a GeoPackage.
+pub fn may_hold_sites_too(dataset: &Dataset) -> bool {
+    match Format::of(dataset.file.bytes) {
+        Some(Format::GeoJson) => true,
+        Some(Format::GeoPackage) => dataset.layer.is_none() && geopackage::has_sites(dataset.file.bytes),
+        _ => false,
+    }
 }
 
 /// The layer or sheet that was asked for, or the only one, or the one with the usual name. Beside `sites (2)`, that one

@@ -90,10 +90,18 @@ pub fn csv(layer: &Layer, out: impl Write) -> io::Result<()> {
     out.flush()
 }
 
-/// A spreadsheet would run a name that starts like a formula.
+/// A spreadsheet would run a name that starts like a formula. Where the decimal mark is a comma it splits at semicolons and
+/// heeds none of our quotes, so each part of a cell may be one of its own.
 fn defuse_formula(cell: String) -> String {
-    let is_formula = cell.starts_with(['=', '+', '-', '@', '\t', '\r']) && cell.parse::<f64>().is_err();
-    if is_formula { format!("'{cell}") } else { cell }
+    if cell.parse::<f64>().is_ok() {
+        return cell;
+    }
+    let defuse = |part: &str| {
+        let is_formula = part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+        if is_formula { format!("'{part}") } else { part.to_owned() }
+    };
+    let guard = if cell.starts_with(['\t', '\r']) { "'" } else { "" };
+    [guard.to_owned()].into_iter().chain(cell.split_inclusive([';', '\t', '\r', '\n']).map(defuse)).collect()
 }
 
 pub fn geopackage(layers: &[&Layer], is_geographic: bool, mut out: impl Write) -> io::Result<()> {

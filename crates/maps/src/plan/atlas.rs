@@ -2,6 +2,7 @@
 
 use crate::earth::Position;
 use crate::legend::{self, Entry, Finding, Role, Stretch};
+use crate::lineage::Lineage;
 use crate::sites::Site;
 use api::Decimal;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -16,6 +17,7 @@ const MOST_DRAWN_ROUTES: usize = 200_000;
 /// A file that was not imported has its terminals as towns, named by number.
 pub struct Atlas {
     pub(super) instance: Arc<Instance>,
+    pub(super) lineage: Lineage,
     pub(super) is_geographic: bool,
     notes: Vec<String>,
     pub(super) towns: BTreeMap<u32, Town>,
@@ -58,6 +60,7 @@ impl Atlas {
         let (notes, towns, sites, findings, forgone, forced, banned, stretches, bends) = Default::default();
         let is_geographic = false;
         let mut atlas = Self {
+            lineage: Lineage::of(file, &instance),
             instance,
             is_geographic,
             notes,
@@ -116,7 +119,7 @@ impl Atlas {
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(held.insert(vertex, revenue)),
             Entry::Banned(polyline) => self.banned.push(polyline),
-            Entry::Recipe(_) => {}
+            Entry::Recipe(_) | Entry::VariantOf(_) => {}
         }
     }
 
@@ -148,7 +151,7 @@ impl Atlas {
         )
     }
 
-    /// In the answer's order. An edge that the file has not is left out, and a forced one has its cost again.
+    /// In the answer's order. An edge that the file has not is left out.
     pub(super) fn find(&self, edges: &[api::Edge]) -> Vec<Laid> {
         let mut parallel: HashMap<_, Vec<usize>> =
             edges.iter().map(|&(from, to, _)| ([from, to], Vec::new())).collect();
@@ -157,23 +160,30 @@ impl Atlas {
                 parallel.entry(ends).and_modify(|edges| edges.push(edge));
             }
         }
-        let forced: HashSet<_> = self.forced.values().collect();
         let laid = |&(from, to, ref cost): &api::Edge| {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
             let is_it = |edge: &&usize| self.instance.stated_cost(**edge as u32 - 1) == stated;
             let edge = *parallel[&[from, to]].iter().find(is_it)?;
-            let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
-            let ends = self
-                .instance
-                .graph()
-                .edges()
-                .get(edge.checked_sub(1)?)?
-                .ends
-                .map(|end| self.instance.number_of(end));
-            Some(Laid { edge, ends, cost })
+            Some(Laid { edge, ends: self.ends(edge)?, cost })
         };
         edges.iter().filter_map(laid).collect()
+    }
+
+    /// A forced edge has its cost again.
+    pub(super) fn as_built(&self, found: Vec<Laid>) -> Vec<Laid> {
+        let forced: HashSet<_> = self.forced.values().collect();
+        let built = |Laid { edge, cost, .. }| {
+            let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
+            Some(Laid { edge, ends: self.ends(edge)?, cost })
+        };
+        found.into_iter().filter_map(built).collect()
+    }
+
+    /// In the file's own numbers.
+    pub(super) fn ends(&self, edge: usize) -> Option<[u32; 2]> {
+        let edge = self.instance.graph().edges().get(edge.checked_sub(1)?)?;
+        Some(edge.ends.map(|end| self.instance.number_of(end)))
     }
 
     /// `None` for an edge that is no cable, such as one that says that a site is within reach.

@@ -1,17 +1,17 @@
 //! What one plan adds to another, and drops from it.
 
 use super::bill::{self, Bill, Item};
-use super::cover::Cover;
-use super::{Difference, Figures, decimal, to_centimetres};
+use super::drawing::{Drawing, is_drop};
+use super::{Difference, decimal, to_centimetres, twins};
 use crate::earth::{self, Position};
 use crate::gis::write::{self, Layer, Row};
-use crate::gis::{Dataset, Fields, Format, Purpose, Reader, Shape};
+use crate::gis::{Fields, Shape};
 use crate::{Budget, ImportError};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use steiner::format::Amount;
 
-/// Two cables are the same where they run this close. Two surveys of one road differ by about as much.
+/// Two cables, or two sites, are the same where they are this close. Two surveys of one road differ by about as much.
 const SAME_METRES: f64 = 3.0;
 const TABLE_COLUMNS: &[&str] = &[
     "class",
@@ -25,89 +25,6 @@ const TABLE_COLUMNS: &[&str] = &[
     "dropped_cost",
     "cost_change",
 ];
-
-/// A plan as its file has it.
-pub struct Drawing {
-    pub(super) head: Fields,
-    pub(super) cables: Vec<Row>,
-    pub(super) sites: Vec<Row>,
-}
-
-impl Drawing {
-    /// Half a plan would mislead, so a feature that cannot be read fails it.
-    pub fn read(dataset: &Dataset, budget: &Budget) -> Result<Self, ImportError> {
-        let rows = |purpose: Purpose| {
-            let mut rows = Vec::new();
-            for feature in (Reader { crs: None, budget }).read(dataset, purpose)? {
-                let fault = |fault| {
-                    ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number))
-                };
-                let Some(geometry) =
-                    feature.geometry.map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
-                else {
-                    continue;
-                };
-                let mut fields = feature.attributes.fields();
-                let mut amounts = ["cost", "revenue"].into_iter().filter_map(|name| fields.text(&[name]));
-                if let Some(text) = amounts.find(|text| Amount::parse(text).is_none()) {
-                    return Err(fault(format!(
-                        "expected an amount of zero or more, found {}",
-                        crate::error::quote(&text)
-                    )));
-                }
-                for polyline in geometry.parts {
-                    budget.spend(
-                        fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum(),
-                    )?;
-                    rows.push(Row { polyline, fields: fields.clone() });
-                    // The first part bears it all.
-                    fields.remove("cost");
-                }
-            }
-            Ok::<_, ImportError>(rows)
-        };
-        let cables = rows(Purpose::Cables)?;
-        // A file of cables alone has no such layer.
-        let sites = rows(Purpose::Sites).or_else(|error| match Format::of(dataset.file.bytes) {
-            Some(Format::GeoJson) => Err(error),
-            _ => Ok(Vec::new()),
-        })?;
-        Ok(Self { head: crate::gis::facts(dataset.file.bytes), cables, sites })
-    }
-
-    pub fn figures(&self) -> Figures {
-        Figures::new(&self.head, &self.bill())
-    }
-
-    fn bill(&self) -> Bill {
-        Bill::of(&self.cables, &self.sites)
-    }
-
-    /// Of its drops, or of the rest. A drop may run beside a road without being that road.
-    pub(super) fn cover(&self, of_drops: bool) -> Cover {
-        Cover::new(
-            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.polyline[..]),
-        )
-    }
-
-    fn served(&self) -> impl Iterator<Item = (String, &Row)> {
-        let is_served = |site: &&Row| {
-            let is_wanted = site.fields.flag("serve") != Some(false);
-            let status = site.fields.text(&["status"]).filter(|_| crate::legend::is_of_plan(&site.fields));
-            is_wanted
-                && status
-                    .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)
-        };
-        self.sites
-            .iter()
-            .filter(is_served)
-            .filter_map(|site| Some((site.fields.text(&["site", "town", "id"])?, site)))
-    }
-}
-
-pub(super) fn is_drop(cable: &Row) -> bool {
-    bill::class(&cable.fields) == "drop"
-}
 
 /// For each of the two plans: all of it, and what the other has not.
 #[derive(Default)]
@@ -129,6 +46,8 @@ impl Comparison {
     /// From `a` to `b`. A cable's cost is shared out by length among its parts.
     pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
         let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
+        let served = [a, b].map(Drawing::served);
+        let has_twin = twins::find([&served[0], &served[1]], SAME_METRES)?;
         for (side, (plan, other, change)) in [(a, b, "dropped"), (b, a, "added")].into_iter().enumerate() {
             let covers = [false, true].map(|of_drops| other.cover(of_drops));
             for cable in &plan.cables {
@@ -160,13 +79,11 @@ impl Comparison {
                     }
                 }
             }
-            let others: HashSet<_> = other.served().map(|(id, _)| id).collect();
-            for (id, Row { polyline, fields }) in
-                plan.served().filter(|(id, _)| side == 1 || !others.contains(id))
-            {
-                let fields =
-                    fields.clone().with("change", if others.contains(&id) { "kept" } else { change });
-                sites.push(Row { polyline: polyline.clone(), fields });
+            for (&Row { polyline, fields }, &is_kept) in served[side].iter().zip(&has_twin[side]) {
+                if side == 1 || !is_kept {
+                    let fields = fields.clone().with("change", if is_kept { "kept" } else { change });
+                    sites.push(Row { polyline: polyline.clone(), fields });
+                }
             }
         }
         let bills = [a, b].map(Drawing::bill);
@@ -185,7 +102,7 @@ impl Comparison {
     pub fn sites_that_are(&self, change: &str) -> Vec<String> {
         let changed =
             self.sites.rows.iter().filter(|site| site.fields.text(&["change"]).as_deref() == Some(change));
-        changed.filter_map(|site| site.fields.text(&["site", "town", "id"])).collect()
+        changed.filter_map(twins::id).collect()
     }
 
     /// The table, and the ids of the sites that only one plan serves.

@@ -65,12 +65,19 @@ impl Cover {
             let (along, aside) = (end - start, end_off - off);
             let is_parallel =
                 along >= LEAST_COSINE * along.hypot(aside) - SLACK_METRES || length < 4.0 * SLACK_METRES;
-            let beside = |at: f64| (off + aside * ((at - start) / along.max(1e-9)).clamp(0.0, 1.0)).abs();
-            let widest = beside(0.0).max(beside(length));
+            let slope = aside / along.max(1e-9);
+            let beside = |at: f64| (off + slope * (at - start)).abs();
+            // The stretch of the leg that has the other line near enough beside it.
+            let [near, far] = [-metres, metres].map(|limit| start + (limit - off) / slope);
+            let (first, last) = match slope == 0.0 {
+                true => (start.max(0.0), if off.abs() <= metres { end.min(length) } else { f64::MIN }),
+                false => (near.min(far).max(start).max(0.0), near.max(far).min(end).min(length)),
+            };
             // On the outside of a bend, a line that runs beside another is the longer.
-            let margin = widest + SLACK_METRES;
-            let [from, to] = [start - margin, end + margin].map(|at| (at / length).clamp(0.0, 1.0));
-            (is_parallel && widest <= metres && start < length && end > 0.0).then_some([from, to])
+            let margin = |at: f64, own: f64| if at == own { beside(at) + SLACK_METRES } else { 0.0 };
+            let span = [first - margin(first, start), last + margin(last, end)];
+            (is_parallel && first <= last && start < length && end > 0.0)
+                .then(|| span.map(|at| (at / length).clamp(0.0, 1.0)))
         };
         let mut spans: Vec<_> = self.segments.along(leg, metres)?.into_iter().filter_map(span).collect();
         spans.sort_by(|one, other| one[0].total_cmp(&other[0]));

@@ -4,6 +4,7 @@ use super::bill::{self, Bill};
 use super::decimal;
 use crate::gis::Fields;
 use crate::gis::write::{Layer, Row};
+use crate::lineage::Lineage;
 use api::Decimal;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -19,6 +20,7 @@ const COLUMNS: &[&str] = &[
     "revenue_forgone",
     "cost",
     "cost_change",
+    "proved",
 ];
 
 /// The amounts are `None` without a tree.
@@ -35,6 +37,9 @@ pub struct Figures {
     /// What was minimised.
     cost: Option<Decimal>,
     lower_bound: Option<Decimal>,
+    /// A digest of the sites that the cost is over, and of their revenues.
+    terms: Option<String>,
+    lineage: Lineage,
 }
 
 /// By how much a second optimum is dearer than a first. Each amount may be negative.
@@ -46,6 +51,8 @@ pub struct Difference {
     least: Option<Box<RawValue>>,
     most: Option<Box<RawValue>>,
     proved: bool,
+    /// Why the bounds say nothing of it, if they do not.
+    doubt: Option<&'static str>,
     pub words: String,
 }
 
@@ -54,6 +61,7 @@ impl Figures {
     pub(super) fn new(head: &Fields, bill: &Bill) -> Self {
         let stated = |name| bill::amount(head, name).as_ref().and_then(decimal);
         let status = head.text(&["status"]).unwrap_or_default();
+        let ancestors = head.text(&["variant_of"]).unwrap_or_default();
         let has_tree = stated("cost").is_some() || status.is_empty();
         let shown = |amount: &Amount| decimal(amount).filter(|_| has_tree);
         let revenue = |amount| shown(amount).filter(|_| bill.has_revenues());
@@ -68,6 +76,11 @@ impl Figures {
             cost: stated("cost")
                 .or_else(|| shown(&[&bill.spent.cost, &bill.forgone.revenue].into_iter().sum())),
             lower_bound: stated("lower_bound"),
+            terms: head.text(&["terms"]),
+            lineage: Lineage {
+                instance: head.text(&["instance"]),
+                variant_of: ancestors.split_whitespace().map(str::to_owned).collect(),
+            },
             status,
         }
     }
@@ -80,7 +93,31 @@ impl Figures {
             status,
             cost: answer.cost.clone(),
             lower_bound: answer.lower_bound.clone(),
+            lineage: Lineage { instance: answer.instance.clone(), variant_of: Vec::new() },
             ..Self::default()
+        }
+    }
+
+    fn is_proved(&self) -> bool {
+        let is_optimal = self.status == "optimal" && self.cost.is_some() && self.cost == self.lower_bound;
+        self.lineage.instance.is_some() && (is_optimal || self.status == "infeasible")
+    }
+
+    /// Whether their costs are known to be over other sites or revenues.
+    fn has_other_terms_than(&self, other: &Self) -> bool {
+        self.terms.as_ref().zip(other.terms.as_ref()).is_some_and(|(own, its)| own != its)
+    }
+
+    fn doubt(&self, earlier: &Self) -> Option<&'static str> {
+        let plans = [self, earlier];
+        if plans.iter().any(|plan| plan.lineage.instance.is_none()) {
+            Some("one of them was edited, or does not name its instance")
+        } else if plans.iter().any(|plan| plan.terms.is_none()) {
+            Some("the instance of one of them is not beside it")
+        } else if self.lineage.is_kin_of(&earlier.lineage) {
+            None
+        } else {
+            self.has_other_terms_than(earlier).then_some("they are not over the same sites and revenues")
         }
     }
 
@@ -89,44 +126,55 @@ impl Figures {
             let [later, earlier] = [later, earlier].map(|amount| Amount::parse(amount.as_ref()?.as_str()));
             Some(later?.change_from(&earlier?))
         };
-        let found = change(&self.cost, &earlier.cost);
+        let (found, doubt) = (change(&self.cost, &earlier.cost), self.doubt(earlier));
         let [least, most] =
-            [change(&self.lower_bound, &earlier.cost), change(&self.cost, &earlier.lower_bound)];
-        let proved = [self, earlier].iter().all(|plan| plan.status == "optimal");
-        let than = |change: &str| match change.strip_prefix('-') {
-            Some(less) => format!("{less} less than"),
-            None if change == "0" => "the same as".into(),
-            None => format!("{change} more than"),
-        };
-        let (name, other) = (&self.name, &earlier.name);
-        let words = match (&found, least.as_ref().zip(most.as_ref())) {
-            (None, _) if self.status == "infeasible" => {
-                format!("{name} has no plan at all, and that is proved.")
+            [change(&self.lower_bound, &earlier.cost), change(&self.cost, &earlier.lower_bound)]
+                .map(|bound| bound.filter(|_| doubt.is_none()));
+        let proved = doubt.is_none() && self.is_proved() && earlier.is_proved();
+        let words = match found.as_deref() {
+            None => [earlier, self].map(Self::words).join(" "),
+            Some(found) => {
+                let than = match found.strip_prefix('-') {
+                    Some(less) => format!("{less} less than"),
+                    None if found == "0" => "the same as".into(),
+                    None => format!("{found} more than"),
+                };
+                let ending = match (doubt, least.as_ref().zip(most.as_ref())) {
+                    _ if proved => "and that is proved".into(),
+                    (Some(doubt), _) => format!("unproved: {doubt}"),
+                    (_, Some((least, most))) => format!("unproved. The optima differ by {least} to {most}"),
+                    _ => "unproved".into(),
+                };
+                let is_asked = doubt.is_none() && self.has_other_terms_than(earlier);
+                let opening = if is_asked { "With its other sites or revenues, " } else { "" };
+                format!("{opening}{} costs {than} {}, {ending}.", self.name, earlier.name)
             }
-            (None, _) => "One of the two has no tree.".into(),
-            (Some(found), _) if proved => {
-                format!("{name} costs {} {other}, and that is proved.", than(found))
-            }
-            (Some(found), Some((least, most))) => {
-                format!(
-                    "{name} costs {} {other}, unproved. The optima differ by {least} to {most}.",
-                    than(found)
-                )
-            }
-            (Some(found), None) => format!("{name} costs {} {other}, unproved.", than(found)),
         };
         let [cost_change, least, most] =
             [found, least, most].map(|change| RawValue::from_string(change?).ok());
-        Difference { cost_change, least, most, proved, words: words.replace(char::is_control, " ") }
+        Difference { cost_change, least, most, proved, doubt, words: words.replace(char::is_control, " ") }
     }
 
-    /// Each cost is also shown as a change from the first.
+    /// For when there is no difference to state.
+    fn words(&self) -> String {
+        let (name, ending) = (&self.name, if self.is_proved() { "and that is proved" } else { "unproved" });
+        match &self.cost {
+            Some(cost) => format!("{name} costs {cost}, {ending}."),
+            None if self.status == "infeasible" => format!("{name} has no plan at all, {ending}."),
+            None => format!("{name} has no tree."),
+        }
+    }
+
+    /// Each cost is also shown as a change from the first, unless it is over other sites than were asked for.
     pub fn table(plans: &[Self]) -> Layer {
         let row = |plan: &Self| {
             let all =
                 serde_json::to_string(plan).ok().and_then(|json| serde_json::from_str::<Fields>(&json).ok());
-            let fields = crate::gis::Attributes::from(all.unwrap_or_default()).fields();
-            Row::plain(fields.with("cost_change", plan.difference_from(&plans[0]).cost_change))
+            let mut fields = crate::gis::Attributes::from(all.unwrap_or_default()).fields();
+            ["terms", "lineage"].into_iter().for_each(|name| fields.remove(name));
+            let Difference { cost_change, proved, doubt, .. } = plan.difference_from(&plans[0]);
+            let change = cost_change.filter(|_| doubt.is_none() || !plan.has_other_terms_than(&plans[0]));
+            Row::plain(fields.with("cost_change", change).with("proved", proved))
         };
         Layer { name: "variants", shape: None, columns: COLUMNS, rows: plans.iter().map(row).collect() }
     }
@@ -139,7 +187,7 @@ impl Figures {
                 mark: number.to_string(),
                 name: plan.name.clone(),
                 at,
-                is_solid: plan.status == "optimal",
+                is_solid: plan.is_proved(),
             })
         };
         let dots: Vec<_> = plans.iter().zip(1..).filter_map(dot).collect();

@@ -4,13 +4,18 @@ mod atlas;
 mod bill;
 mod compare;
 mod cover;
+mod drawing;
 mod figures;
 mod runs;
+mod seal;
 mod start;
+mod tree;
+mod twins;
 
 pub use atlas::Atlas;
 pub use bill::Bill;
-pub use compare::{Comparison, Drawing};
+pub use compare::Comparison;
+pub use drawing::Drawing;
 pub use figures::{Difference, Figures};
 
 use crate::earth;
@@ -30,7 +35,7 @@ const CABLE_COLUMNS: &[&str] = &["kind", "class", "status", "metres", "cost"];
 const SITE_COLUMNS: &[&str] = &["kind", "site", "name", "served", "status", "revenue", "source"];
 
 pub struct Plan {
-    /// The answer's name, status and costs.
+    /// The answer's name, status and costs, and what they are about.
     head: Fields,
     is_geographic: bool,
     pub notes: Vec<String>,
@@ -83,8 +88,16 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
 }
 
 impl Atlas {
+    /// For the answer of the job whose file this is. A peer of the previous release does not name the instance.
+    pub fn adopt(&self, answer: Answer) -> Answer {
+        Answer { instance: self.lineage.instance.clone(), ..answer }
+    }
+
+    /// The plan names this instance only if the answer does. Without that it proves nothing.
     pub fn plan(&self, answer: &Answer) -> Plan {
-        let laid = self.find(answer.edges.as_deref().unwrap_or_default());
+        let found = self.find(answer.edges.as_deref().unwrap_or_default());
+        let tree = answer.edges.as_ref().map(|_| tree::write(found.iter().map(|laid| laid.edge).collect()));
+        let laid = self.as_built(found);
         let edges = answer.edges.as_deref();
         let forgone = laid.iter().filter(|laid| self.forgone.contains(&laid.edge)).map(|laid| laid.ends[0]);
         let unpaying = self.instance.forgone(edges.unwrap_or_default()).into_iter().map(|(site, _)| site);
@@ -102,10 +115,17 @@ impl Atlas {
                 (TOWN_COLUMNS, self.town_rows(&laid, status)),
             ),
         };
-        let head = Fields::default()
+        let mut head = Fields::default()
             .with("name", &answer.name)
             .with("status", answer.status)
-            .with("cost", &answer.cost);
+            .with("cost", &answer.cost)
+            .with("lower_bound", &answer.lower_bound)
+            .with("rounded", &answer.rounded)
+            .with("terms", seal::terms(&sites, self.is_geographic));
+        if answer.instance == self.lineage.instance {
+            let ancestors = Some(self.lineage.variant_of.join(" ")).filter(|hashes| !hashes.is_empty());
+            head = head.with("instance", &answer.instance).with("variant_of", ancestors).with("tree", tree);
+        }
         let ban = |polyline: &Vec<earth::Position>| {
             let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
             Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
@@ -114,7 +134,7 @@ impl Atlas {
         let count = format!("Drops of this plan that cross a river or a railway: {}.", crossings.len());
         let notes = (!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned());
         Plan {
-            head: head.with("lower_bound", &answer.lower_bound).with("rounded", &answer.rounded),
+            head,
             is_geographic: self.is_geographic,
             notes: notes.collect(),
             bill: Bill::of(&cables, &sites),
@@ -187,6 +207,12 @@ impl Plan {
         Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
     }
 
+    /// The head of a file that has these layers.
+    fn sealed(&self, layers: &[&Layer]) -> Fields {
+        let rows = layers.iter().flat_map(|layer| &layer.rows);
+        self.head.clone().with(seal::SEAL, seal::of(&self.head, rows))
+    }
+
     fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {
         let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
         write::geojson(
@@ -198,16 +224,18 @@ impl Plan {
 
     /// Its cables and its sites in one collection. What has no coordinates has a null geometry.
     pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
-        self.geojson(self.head.clone(), &[&self.cables, &self.sites], out)
+        let layers = [&self.cables, &self.sites];
+        self.geojson(self.sealed(&layers), &layers, out)
     }
 
     /// One of its layers alone.
     pub fn write_layer(&self, layer: &Layer, out: impl Write) -> io::Result<()> {
-        self.geojson(self.head.clone().with("name", layer.name), &[layer], out)
+        self.geojson(self.sealed(&[layer]).with("name", layer.name), &[layer], out)
     }
 
     pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
-        let facts = self.head.iter().map(|(name, value)| (name, Fields::plain(value)));
+        let head = self.sealed(&[&self.cables, &self.sites]);
+        let facts = head.iter().map(|(name, value)| (name, Fields::plain(value)));
         let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
         let rows =
             facts.map(|(name, value)| Row::plain(Fields::default().with("about", name).with("value", value)));

@@ -1,7 +1,7 @@
-//! An earlier plan as a starting tree. Vertex numbers change with the roads, so it is matched by place.
+//! An earlier plan as a starting tree. Vertex numbers change with the roads, so it is matched by place,
+//! unless it is of this very instance.
 
-use super::compare::Drawing;
-use super::{Atlas, bill};
+use super::{Atlas, Drawing, bill};
 use crate::ImportError;
 use crate::earth;
 use crate::legend::Role;
@@ -14,6 +14,9 @@ const ENOUGH_SHARE: f64 = 0.9;
 impl Atlas {
     /// The ends of the edges that lie along a plan's cables. They need not be a tree.
     pub fn edges_along(&self, plan: &Drawing) -> Result<Vec<[u32; 2]>, ImportError> {
+        if let Some(edges) = self.answer_of(plan).and_then(|answer| answer.edges) {
+            return Ok(edges.into_iter().map(|(from, to, _)| [from, to]).collect());
+        }
         if !self.is_geographic {
             return Err(ImportError(
                 "a plan can only start an instance that was imported, with its places".into(),

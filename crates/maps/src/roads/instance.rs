@@ -31,13 +31,19 @@ struct Graph<'a> {
 
 impl Survey {
     pub fn draft(self, budget: &Budget) -> Result<Drafted, ImportError> {
-        let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes } = self;
+        let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes, is_variant } = self;
         let (warnings, scale) = (ground.tariffs.warnings(), Scale { places: ground.tariffs.places() });
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         sites.iter_mut().for_each(|site| round_revenue(site, scale, &mut report));
         let access = access::find(&sites, &mut streets, &ground, rules, budget, &mut report)?;
+        let stay = |(site, access): (&Site, Access)| {
+            if site.stays && !access.is_some() { Access::Reach(Vec::new()) } else { access }
+        };
+        let access: Vec<_> = sites.iter().zip(access).map(stay).collect();
         let served: Vec<_> = sites.iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
-        check_reached(&sites, &access, rules)?;
+        if !is_variant {
+            check_reached(&sites, &access, rules)?;
+        }
 
         let draft =
             Draft { scale, positions: served.iter().map(|(site, _)| site.at).collect(), ..Draft::default() };
@@ -104,6 +110,7 @@ fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {
     let text = revenue.to_string();
     if scale.parse(&text).is_none() {
         let places = scale.places as usize;
+        site.stated_revenue = Some(revenue.clone());
         *revenue = Amount::parse(&format!("{:.places$}", text.parse().unwrap_or(0.0))).unwrap_or_default();
         let detail = format!("its revenue of {text} counts as {revenue}");
         report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);

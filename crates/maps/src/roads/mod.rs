@@ -41,6 +41,8 @@ pub(crate) struct Survey {
     report: Report,
     /// Where the data is from, and what was assumed in reading it.
     notes: Vec<String>,
+    /// A variant may have nothing to serve, or no way to serve it. In an import that is a mistake.
+    is_variant: bool,
 }
 
 impl Import<'_> {
@@ -76,6 +78,7 @@ impl Import<'_> {
             rules: self.rules,
             report,
             notes: credits.chain(notes).collect(),
+            is_variant: false,
         };
         let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;
         remarks.extend(remark);

@@ -51,14 +51,14 @@ impl Recipe {
         for entry in &draft.legend {
             match entry {
                 Entry::Finding(finding) => report.carry_over(finding),
-                Entry::Site(site) => sites.push(site.clone()),
+                Entry::Site(site) => sites.push(site.as_stated()),
                 _ => {}
             }
         }
         let streets = self.streets(&draft, &mut report).ok_or_else(damaged)?;
         let Self { rules, tariffs, areas, barriers, notes, .. } = self;
         let ground = Ground { areas: Areas::new(areas)?, barriers: Barriers::new(barriers), tariffs };
-        Ok(Survey { streets, sites, ground, rules, report, notes })
+        Ok(Survey { streets, sites, ground, rules, report, notes, is_variant: true })
     }
 
     /// Its nodes are the draft's vertices. Those that only sites needed are on no piece.

@@ -3,22 +3,23 @@
 //! Tariffs, a reach and sites along roads change the drops, so the import is run again from its [`Recipe`]. All else is an
 //! edit of the graph.
 
+mod forcing;
+mod notes;
 mod routes;
 mod sites;
 
 use crate::draft::Draft;
 use crate::import::Imported;
 use crate::legend::Entry;
+use crate::lineage::Lineage;
 use crate::plan::{Atlas, Drawing};
 use crate::roads::{Drafted, Recipe, insides};
 use crate::{Budget, ImportError};
 use serde::Deserialize;
+use std::collections::HashSet;
 use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::{Amount, start};
-
-/// The page tells a job's variants by this note.
-const NOTE: &str = "Variant of `";
 
 /// The texts are as `gridwise what-if --help` explains them.
 #[derive(Default, Deserialize)]
@@ -54,40 +55,35 @@ impl Change {
         if instance.tolls().total() > 0 {
             return Err(ImportError("this file was made by an older release; import it again first".into()));
         }
-        budget.spend(12 * file.len() + 100 * instance.graph().vertex_count())?;
-        let mut draft = Draft::of(file, instance);
-        let (origin, mut words) =
-            take_history(&mut draft).unwrap_or((old_name.replace('`', "'"), Vec::new()));
-        let (before, mut imported) = (words.len(), Imported::default());
+        budget.spend(12 * file.len())?;
+        let mut draft = Draft::of(file, instance, budget)?;
+        let mut ancestors = Vec::from_iter(Lineage::of(file, instance).hashes().cloned());
+        let (origin, mut words) = notes::take(&mut draft).unwrap_or((old_name.replace('`', "'"), Vec::new()));
+        let (before, was_cut_off, mut imported) = (words.len(), notes::cut_off(&draft), Imported::default());
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
-        let mut reach = recipe(&draft).and_then(|recipe| recipe.rules.reach);
         if is_imported_again {
-            let Drafted { draft: anew, remarks, warnings } = self.import_again(draft, &mut words, budget)?;
-            reach = recipe(&anew).and_then(|recipe| recipe.rules.reach);
+            let (Drafted { draft: anew, remarks, warnings }, left_out) =
+                self.import_again(draft, &mut words, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);
+            if let Some(warning) = sites::newcomers(&draft, &left_out) {
+                imported.warnings.push(warning);
+                ancestors.clear();
+            }
         } else {
             self.edit(&mut draft, &mut words)?;
         }
-        let was_cut_off = draft.cut_off();
-        words.extend(routes::force_and_ban(&mut draft, &self.force, &self.ban)?);
+        words.extend(forcing::force_and_ban(&mut draft, &self.force, &self.ban)?);
         if words.len() == before {
             return Err(ImportError("name a change".into()));
         }
+        let reach = recipe(&draft).and_then(|recipe| recipe.rules.reach);
         reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
         imported.obstacle = draft.obstacle();
-        let lost = Vec::from_iter(&draft.cut_off() - &was_cut_off);
-        if imported.obstacle.is_none() && !lost.is_empty() {
-            imported.warnings.push(format!(
-                "This cuts off {}. Revenues that are forgone for that: {}.",
-                draft.names(&lost),
-                lost.len()
-            ));
-        }
+        let cut_off = notes::cut_off(&draft).filter(|now| Some(now) != was_cut_off.as_ref());
+        imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
-        let notes = [format!("{NOTE}{origin}`: {words}.")].into_iter().chain(imported.obstacle.clone());
-        let notes = notes.chain(imported.warnings.last().filter(|_| !lost.is_empty()).cloned());
-        draft.legend.splice(..0, notes.map(Entry::Note));
+        notes::write(&mut draft, ancestors, &origin, &words);
         imported.file = draft.file(name);
         Ok(Variant { imported, origin, words, keeps_numbers: !is_imported_again })
     }
@@ -103,12 +99,13 @@ impl Change {
         factor.map(Some).ok_or_else(|| ImportError("a factor is from 0 to a million".into()))
     }
 
+    /// Also returns the ids of the sites that were no part of the problem, and that the change does not name.
     fn import_again(
         &self,
         draft: Draft,
         words: &mut Vec<String>,
         budget: &Budget,
-    ) -> Result<Drafted, ImportError> {
+    ) -> Result<(Drafted, HashSet<String>), ImportError> {
         if draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_))) {
             return Err(ImportError("change the original first, and then force or ban its routes".into()));
         }
@@ -128,7 +125,8 @@ impl Change {
         for site in &self.site {
             words.push(sites::change_along_roads(&mut survey.sites, site)?);
         }
-        survey.draft(budget)
+        let left_out = survey.sites.iter().filter(|site| !site.stays).map(|site| site.id.clone()).collect();
+        Ok((survey.draft(budget)?, left_out))
     }
 
     fn edit(&self, draft: &mut Draft, words: &mut Vec<String>) -> Result<(), ImportError> {
@@ -138,7 +136,7 @@ impl Change {
         for tariff in &self.tariff {
             words.push(routes::reprice(draft, tariff)?);
         }
-        self.factor(words)?.iter().try_for_each(|factor| sites::multiply(draft.revenues(), factor))?;
+        self.factor(words)?.iter().try_for_each(|factor| sites::multiply_in_graph(draft, factor))?;
         for site in &self.site {
             words.push(sites::change_in_graph(draft, site)?);
         }
@@ -153,22 +151,16 @@ fn recipe(draft: &Draft) -> Option<&Recipe> {
         .find_map(|entry| if let Entry::Recipe(recipe) = entry { Some(&**recipe) } else { None })
 }
 
-/// What a variant was made of, and how.
-fn take_history(draft: &mut Draft) -> Option<(String, Vec<String>)> {
-    let Some(Entry::Note(note)) = draft.legend.first() else { return None };
-    let (origin, words) = note.strip_prefix(NOTE)?.strip_suffix('.')?.split_once("`: ")?;
-    let history = (origin.into(), vec![words.into()]);
-    draft.legend.remove(0);
-    Some(history)
-}
-
 impl Variant {
-    /// Puts the old plan in front of the file, as its starting tree. `edges` are its answer's, if that is at hand.
-    pub fn start_from(&mut self, plan: &Drawing, edges: Option<&[api::Edge]>) -> Result<(), ImportError> {
+    /// Puts the old plan in front of the file, as its starting tree. `edges` are its answer's.
+    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError> {
+        if self.imported.obstacle.is_some() {
+            return Ok(());
+        }
         let file = &mut self.imported.file;
-        let ends = match edges.filter(|_| self.keeps_numbers) {
-            Some(edges) => edges.iter().map(|&(from, to, _)| [from, to]).collect(),
-            None => {
+        let ends = match self.keeps_numbers {
+            true => edges.iter().map(|&(from, to, _)| [from, to]).collect(),
+            false => {
                 let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
                 settings.rounding = Some(steiner::format::Rounding::Auto);
                 let instance = Instance::parse(file.as_bytes(), settings)

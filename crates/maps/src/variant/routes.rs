@@ -1,9 +1,6 @@
-//! Routes that a plan must use, or must not.
-//!
-//! A banned edge is removed. A forced one is made free, and its ends terminals, so that some best tree has it. Its cost
-//! moves to a *stub*: a new terminal with that one edge, which every tree pays for. The plan shows the two as one route.
+//! The route that a change names, by its ends or by a place.
 
-use crate::draft::{Cost, Demand, Draft, Edge};
+use crate::draft::{Cost, Draft};
 use crate::earth::{self, Plane, Position};
 use crate::error::{ImportError, quote};
 use crate::legend::{Entry, Role, Stretch};
@@ -15,7 +12,7 @@ const FARTHEST_METRES: f64 = 1000.0;
 const SAME_METRES: f64 = 0.1;
 
 /// What the legend says of each edge.
-struct Routes<'a> {
+pub struct Routes<'a> {
     draft: &'a Draft,
     stretches: Vec<Option<&'a Stretch>>,
     bends: HashMap<usize, &'a [Position]>,
@@ -23,78 +20,11 @@ struct Routes<'a> {
 }
 
 /// Edges between the same two places.
-struct Route {
-    edges: Vec<usize>,
-    words: String,
-    is_by_place: bool,
-}
-
-/// Returns what was done, in words.
-pub fn force_and_ban(
-    draft: &mut Draft,
-    force: &[String],
-    ban: &[String],
-) -> Result<Vec<String>, ImportError> {
-    let routes = Routes::new(draft);
-    let (mut words, mut forced, mut banned) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-    for text in force {
-        let route = routes.find(text)?;
-        let cheapest = route.edges.iter().copied().min_by_key(|&edge| draft.amount(&draft.edges[edge].cost));
-        let whole = |edge| {
-            if route.is_by_place && routes.is_of_roads { routes.between_junctions(edge) } else { vec![edge] }
-        };
-        forced.extend(cheapest.into_iter().flat_map(whole));
-        words.push(format!("force {}", route.words));
-    }
-    for text in ban {
-        let route = routes.find(text)?;
-        banned.extend(route.edges);
-        words.push(format!("ban {}", route.words));
-    }
-    let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.polyline(edge))).collect();
-    let held = draft
-        .legend
-        .iter()
-        .filter_map(|entry| if let Entry::Forced(edge, stub) = entry { Some([*edge, *stub]) } else { None });
-    let held: BTreeSet<_> = held.flatten().map(|number| number.wrapping_sub(1)).collect();
-    for &edge in forced.difference(&held) {
-        banned.extend(hold(draft, edge));
-    }
-    if let Some(&edge) = banned.iter().find(|edge| forced.contains(edge) || held.contains(edge)) {
-        let [from, to] = draft.edges[edge].ends.map(|end| draft.name(end));
-        return Err(ImportError(format!("the route from {from} to {to} is both forced and ruled out")));
-    }
-    draft.legend.extend(marks);
-    draft.remove_edges(&banned);
-    Ok(words)
-}
-
-/// Returns the edges that it rules out: a site has only one drop.
-fn hold(draft: &mut Draft, edge: usize) -> Vec<usize> {
-    let ends = draft.edges[edge].ends;
-    if let Some(site) = ends.into_iter().find(|end| draft.groups.contains(end)) {
-        require(draft, site);
-        draft.legend.push(Entry::Forced(edge + 1, edge + 1));
-        return (0..draft.edges.len())
-            .filter(|&other| other != edge && draft.edges[other].ends.contains(&site))
-            .collect();
-    }
-    let (stub, cost) =
-        (draft.add_vertex(None), std::mem::replace(&mut draft.edges[edge].cost, Cost::Units(0)));
-    [ends[0], ends[1], stub].into_iter().for_each(|vertex| require(draft, vertex));
-    draft.edges.push(Edge { ends: [ends[0], stub], cost });
-    draft.legend.push(Entry::Forced(edge + 1, draft.edges.len()));
-    Vec::new()
-}
-
-fn require(draft: &mut Draft, vertex: usize) {
-    let revenue = match draft.demands.get(&vertex) {
-        Some(Demand::Required | Demand::Root) => return,
-        Some(Demand::Prize(prize)) => prize.to_string().parse().ok(),
-        None => None,
-    };
-    draft.demands.insert(vertex, Demand::Required);
-    draft.legend.push(Entry::Held(vertex as u32 + 1, revenue));
+pub struct Route {
+    pub edges: Vec<usize>,
+    pub words: String,
+    /// If it was named by a place.
+    at: Option<Position>,
 }
 
 /// `A:B=COST`, where there are no tariffs.
@@ -103,7 +33,15 @@ pub fn reprice(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
     let fault =
         || ImportError(format!("{}: routes have costs here and no tariffs, so write A:B=COST", quote(text)));
     let (route, cost) = parts.filter(|(route, _)| route.contains([':', ','])).ok_or_else(fault)?;
-    let Route { edges, words, .. } = Routes::new(draft).find(route)?;
+    let routes = Routes::new(draft);
+    let Route { mut edges, words, .. } = routes.find(route)?;
+    edges.retain(|&edge| routes.stretches[edge].is_none_or(|stretch| stretch.1 != Role::Existing));
+    if edges.is_empty() {
+        return Err(ImportError(format!(
+            "{}: the cable from {words} is already built, and has no price",
+            quote(text)
+        )));
+    }
     for edge in edges {
         let stub = |entry: &Entry| {
             if let Entry::Forced(own, stub) = entry {
@@ -119,10 +57,12 @@ pub fn reprice(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
     Ok(format!("{words} at {cost}"))
 }
 
-/// By its id, or else by its number. A plan writes that after a `#`.
+/// By its id, or else by its number. A plan writes that after a `#`, which is needed wherever an id is a number too.
 pub fn vertex(draft: &Draft, text: &str) -> Option<usize> {
-    let named = draft.legend.iter().filter_map(Entry::named_vertex).find(|&(_, id, _)| id == text);
-    let number = named.map(|named| named.0 as usize).or_else(|| text.trim_start_matches('#').parse().ok());
+    let named = || draft.legend.iter().filter_map(Entry::named_vertex);
+    let is_clear = text.starts_with('#') || named().all(|(_, id, _)| id.parse::<u64>().is_err());
+    let by_number = || text.trim_start_matches('#').parse().ok().filter(|_| is_clear);
+    let number = named().find(|&(_, id, _)| id == text).map(|named| named.0 as usize).or_else(by_number);
     number?.checked_sub(1).filter(|&vertex| vertex < draft.positions.len())
 }
 
@@ -137,7 +77,7 @@ pub fn place(text: &str) -> Option<Position> {
 }
 
 impl<'a> Routes<'a> {
-    fn new(draft: &'a Draft) -> Self {
+    pub fn new(draft: &'a Draft) -> Self {
         let mut routes = Self {
             draft,
             stretches: vec![None; draft.edges.len()],
@@ -167,7 +107,7 @@ impl<'a> Routes<'a> {
         self.stretches[edge].is_some_and(|stretch| stretch.1 == Role::Drop)
     }
 
-    fn polyline(&self, edge: usize) -> Vec<Position> {
+    pub fn polyline(&self, edge: usize) -> Vec<Position> {
         let [from, to] = self.draft.edges[edge].ends.map(|end| self.draft.positions[end]);
         from.into_iter()
             .chain(self.bends.get(&edge).copied().unwrap_or_default().iter().copied())
@@ -175,30 +115,55 @@ impl<'a> Routes<'a> {
             .collect()
     }
 
-    fn find(&self, text: &str) -> Result<Route, ImportError> {
-        let fault = |fault: &str| ImportError(format!("{}: {fault}", quote(text)));
-        if let Some(at) =
-            place(text).filter(|_| self.draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)))
-        {
-            return self.nearest(at).ok_or_else(|| fault("no route is near; the latitude comes first"));
-        }
+    /// The edges to hold, and the route in words. Of parallel edges it is the cheapest.
+    pub fn to_force(&self, text: &str) -> Result<(Vec<usize>, String), ImportError> {
+        let Route { edges, words, at } = self.find(text)?;
+        let cheapest = edges.into_iter().min_by_key(|&edge| self.draft.amount(&self.draft.edges[edge].cost));
+        Ok(match cheapest.zip(at).filter(|_| self.is_of_roads) {
+            Some((edge, at)) => (self.between_junctions(edge), self.words(edge, at)),
+            None => (Vec::from_iter(cheapest), words),
+        })
+    }
+
+    pub fn find(&self, text: &str) -> Result<Route, ImportError> {
+        let is_geographic = self.draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic));
+        let place = |text| place(text).filter(|_| is_geographic);
+        let both = text.rsplit_once('@').and_then(|(ends, at)| Some((ends, place(at)?)));
+        let found = match (place(text), both) {
+            (Some(at), _) => self.nearest(self.all(), at),
+            (_, Some((ends, at))) => {
+                self.by_ends(ends).and_then(|all| self.nearest(all.edges.into_iter(), at))
+            }
+            _ => self.by_ends(text),
+        };
+        found.map_err(|fault| ImportError(format!("{}: {fault}", quote(text))))
+    }
+
+    fn by_ends(&self, text: &str) -> Result<Route, String> {
         // An id may have a colon of its own.
         let halves = Vec::from_iter(text.match_indices(':').map(|(at, _)| [&text[..at], &text[at + 1..]]));
-        let found =
-            halves.iter().find_map(|[from, to]| Some([vertex(self.draft, from)?, vertex(self.draft, to)?]));
-        let [from, to] = found.ok_or_else(|| {
+        let mut readings =
+            halves.iter().filter_map(|[from, to]| Some([vertex(self.draft, from)?, vertex(self.draft, to)?]));
+        let [from, to] = readings.next().ok_or_else(|| {
             match halves.iter().flatten().find(|half| vertex(self.draft, half).is_none()) {
-                Some(unknown) => fault(&format!("nothing has the id or the number {}", quote(unknown))),
-                None => fault("expected A:B, or LAT,LON"),
+                Some(unknown) => format!("nothing has the id or the number {}", quote(unknown)),
+                None => "expected A:B, or LAT,LON".into(),
             }
         })?;
+        if readings.next().is_some() {
+            return Err(format!(
+                "it can be read in two ways; give the vertices' numbers, as #{}:#{}",
+                from + 1,
+                to + 1
+            ));
+        }
         let joins =
             |&edge: &usize| from != to && [[from, to], [to, from]].contains(&self.draft.edges[edge].ends);
         let (edges, words) = (Vec::from_iter(self.all().filter(joins)), self.between([from, to]));
         if edges.is_empty() {
-            return Err(fault(&format!("no route leads straight from {words}")));
+            return Err(format!("no route leads straight from {words}"));
         }
-        Ok(Route { edges, words, is_by_place: false })
+        Ok(Route { edges, words, at: None })
     }
 
     fn between(&self, ends: [usize; 2]) -> String {
@@ -206,30 +171,38 @@ impl<'a> Routes<'a> {
     }
 
     /// Most drops are never laid, so one is taken only if the place is on it.
-    fn nearest(&self, at: Position) -> Option<Route> {
+    fn nearest(&self, among: impl Iterator<Item = usize>, at: Position) -> Result<Route, String> {
         let plane = Plane::at(at);
         let metres = |edge| {
             self.polyline(edge).windows(2).map(|leg| plane.foot([leg[0], leg[1]]).1).fold(f64::MAX, f64::min)
         };
-        let mut near: Vec<_> = self.all().map(|edge| (metres(edge), edge)).collect();
+        let mut near: Vec<_> = among.map(|edge| (metres(edge), edge)).collect();
         near.retain(|&(metres, edge)| {
             metres <= if self.is_drop(edge) { SAME_METRES } else { FARTHEST_METRES }
         });
-        let &(least, first) = near.iter().min_by(|one, other| one.0.total_cmp(&other.0))?;
+        let nearest = near.iter().min_by(|one, other| one.0.total_cmp(&other.0));
+        let &(least, first) = nearest.ok_or("no route is near; the latitude comes first")?;
         near.retain(|&(metres, edge)| {
             metres <= least + SAME_METRES && self.is_drop(edge) == self.is_drop(first)
         });
-        let [longitude, latitude] = earth::to_centimetres(at);
-        let words = match self.stretches[first].filter(|_| self.is_of_roads) {
-            Some(Stretch(_, _, class, attributes)) => {
-                format!(
-                    "{} at {latitude:.5},{longitude:.5}",
-                    attributes.fields().text(&["name"]).as_ref().unwrap_or(class)
-                )
-            }
-            None => self.between(self.draft.edges[first].ends),
+        let edges = Vec::from_iter(near.into_iter().map(|(_, edge)| edge));
+        let ends = |edge: usize| BTreeSet::from(self.draft.edges[edge].ends);
+        if let Some(&other) = edges.iter().find(|&&edge| !self.is_of_roads && ends(edge) != ends(first)) {
+            let [one, other] = [first, other].map(|edge| self.words(edge, at));
+            return Err(format!("the routes from {one} and from {other} both pass there; name one as A:B"));
+        }
+        Ok(Route { edges, words: self.words(first, at), at: Some(at) })
+    }
+
+    fn words(&self, edge: usize, at: Position) -> String {
+        let Some(Stretch(_, _, class, attributes)) = self.stretches[edge].filter(|_| self.is_of_roads) else {
+            return self.between(self.draft.edges[edge].ends);
         };
-        Some(Route { edges: near.into_iter().map(|(_, edge)| edge).collect(), words, is_by_place: true })
+        let [longitude, latitude] = earth::to_centimetres(at);
+        format!(
+            "{} at {latitude:.5},{longitude:.5}",
+            attributes.fields().text(&["name"]).as_ref().unwrap_or(class)
+        )
     }
 
     /// A road is cut wherever a site can tap it, and to force one such part would only lay a stub up to it.

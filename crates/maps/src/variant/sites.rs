@@ -1,11 +1,13 @@
 //! A site that is added, left out, or wanted on other terms.
 
+use super::forcing::set_demand;
 use super::routes::{place, vertex};
 use crate::draft::{Demand, Draft};
 use crate::earth;
 use crate::error::{ImportError, quote};
 use crate::legend::Entry;
 use crate::sites::Site;
+use std::collections::HashSet;
 use steiner::format::Amount;
 
 /// Splits `SITE=TERMS`. No demand leaves the site out.
@@ -36,12 +38,31 @@ pub fn change_along_roads(sites: &mut Vec<Site>, text: &str) -> Result<String, I
         return Err(ImportError(format!("no site has the id {}; a new one is ID@LAT,LON", quote(id))));
     }
     sites.extend(known.is_none().then(|| Site { id: id.into(), name: id.into(), ..Site::default() }));
-    let place = known.unwrap_or(sites.len() - 1);
-    let site = &mut sites[place];
-    (site.at, site.is_unwanted, site.is_source) =
-        (at.or(site.at), demand.is_none(), demand == Some(Demand::Root));
+    let number = known.unwrap_or(sites.len() - 1);
+    let site = &mut sites[number];
+    site.at = at.or(site.at);
+    if known.is_some() && at.is_some() && !text.contains('=') {
+        site.stays = !site.is_unwanted;
+        return Ok(format!("{} moved", site.name));
+    }
+    if site.at.is_none() && demand.is_some() {
+        return Err(ImportError(format!("{} has no place; give it as ID@LAT,LON", quote(id))));
+    }
+    (site.stays, site.is_unwanted, site.is_source) =
+        (demand.is_some(), demand.is_none(), demand == Some(Demand::Root));
     site.revenue = if let Some(Demand::Prize(revenue)) = demand { Some(revenue) } else { None };
     Ok(format!("{} {words}", site.name))
+}
+
+/// Of the sites that were `left_out`, and have come within reach. The old cost has nothing for them.
+pub fn newcomers(draft: &Draft, left_out: &HashSet<String>) -> Option<String> {
+    let named = draft.legend.iter().filter_map(Entry::named_vertex);
+    let sites =
+        Vec::from_iter(named.filter(|named| left_out.contains(named.1)).map(|named| named.0 as usize - 1));
+    let (names, count) = (draft.names(&sites), sites.len());
+    (count > 0).then(|| {
+        format!("This takes in {names}, out of reach until now, so the two costs are over other sites. Taken in: {count}.")
+    })
 }
 
 pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
@@ -53,26 +74,26 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
         )
     };
     let site = vertex(draft, named).ok_or_else(|| ImportError(unknown()))?;
-    let is_held = |entry: &Entry| match entry {
-        Entry::Forced(edge, _) => {
-            draft.edges.get(edge.wrapping_sub(1)).is_some_and(|edge| edge.ends.contains(&site))
-        }
-        _ => false,
-    };
-    if draft.legend.iter().any(is_held) {
-        return Err(ImportError(format!(
-            "{} is on a forced route; change the original first",
-            draft.name(site)
-        )));
-    }
-    if demand == Some(Demand::Root) {
-        draft.groups.remove(&site);
-    }
-    match demand {
-        Some(demand) => draft.demands.insert(site, demand),
-        None => draft.demands.remove(&site),
-    };
+    set_demand(draft, site, demand)?;
     Ok(format!("{} {words}", draft.name(site).replace('`', "")))
+}
+
+/// A town on a forced route is a terminal, and its revenue is in the legend.
+pub fn multiply_in_graph(draft: &mut Draft, factor: &Amount) -> Result<(), ImportError> {
+    let held = draft.legend.iter_mut().filter_map(|entry| match entry {
+        Entry::Held(_, Some(stated)) => Some((Amount::parse(stated.as_str())?, stated)),
+        _ => None,
+    });
+    let mut held = Vec::from_iter(held);
+    let prizes = draft.demands.values_mut().filter_map(|demand| match demand {
+        Demand::Prize(prize) => Some(prize),
+        _ => None,
+    });
+    multiply(prizes.chain(held.iter_mut().map(|held| &mut held.0)), factor)?;
+    for (revenue, stated) in held {
+        *stated = revenue.to_string().parse().expect("an amount is a JSON number");
+    }
+    Ok(())
 }
 
 pub fn multiply<'a>(

@@ -94,8 +94,10 @@ impl Solved {
             r#""job":"","name":"town","status":"optimal","nodes":0,"seconds":0,"share_done":1,"priority":0"#;
         let answer: Answer =
             serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
-        let cost = instance.scale().format(best.cost - instance.offset()).parse().unwrap();
-        let atlas = Atlas::new(file.as_bytes(), instance);
+        let stated = instance.scale().format(best.cost - instance.offset());
+        let (cost, atlas) = (stated.parse().unwrap(), Atlas::new(file.as_bytes(), instance));
+        let answer =
+            atlas.adopt(Answer { cost: stated.parse().ok(), lower_bound: stated.parse().ok(), ..answer });
         let (plan, mut geojson, mut geopackage, mut report) =
             (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
         plan.write_geojson(&mut geojson).unwrap();
@@ -152,7 +154,7 @@ impl Solved {
 
     pub fn what_if(&self, change: Value) -> Self {
         let mut variant = self.variant(change).unwrap();
-        variant.start_from(&self.drawing(), self.answer.edges.as_deref()).unwrap();
+        variant.start_from(&self.drawing(), self.answer.edges.as_deref().unwrap()).unwrap();
         Self::new(variant.imported.file)
     }
 

@@ -69,7 +69,16 @@ fn a_variant_is_what_an_import_of_changed_files_would_be() {
                 "seed {seed}: {change}"
             );
         }
-        assert_eq!(old.what_if(json!({"reach": 40})).what_if(json!({"reach": 0})).cost, old.cost);
+        // A site in the pond has no drop. Once a reach has taken it in, it stays.
+        let (near, back) = (old.what_if(json!({"reach": 40})), json!({"reach": 0}));
+        let taken_in = old
+            .those("status", "left_out")
+            .into_iter()
+            .filter(|site| near.those("site", site["site"].as_str().unwrap())[0]["status"] != "left_out");
+        match taken_in.map(|site| site["revenue"].as_f64()).sum::<Option<f64>>() {
+            Some(forgone) => assert!((near.what_if(back).cost - old.cost - forgone).abs() < 1e-6),
+            None => assert!(near.variant(back).unwrap().imported.obstacle.is_some()),
+        }
         assert!(old.variant(json!({"tariff": ["lame=3"]})).err().unwrap().contains("no such road"));
         let added = old.what_if(json!({"site": [format!("new@{}", place([310.0, 310.0]))]}));
         assert!(added.cost > old.cost && added.those("site", "new")[0]["served"] == true);

@@ -40,6 +40,10 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     let needs_tree = (shows_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
     if !needs_tree || view.best.is_none() && answer.start.is_none() {
         fall_back_on_start(&mut answer);
+        if shows_edges && view.status == Status::Infeasible {
+            // The verdict is not held back for want of the file.
+            answer.instance = hash(state, view.job, settings).await.ok().flatten();
+        }
         return Ok(Json(answer));
     }
     let (file, library, view) = (packed_file(state, view.job).await?, state.library.clone(), view.clone());
@@ -49,6 +53,11 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     };
     let answer = state.offload(add_tree).await?;
     Ok(Json(Answer { edges: answer.edges.filter(|_| shows_edges), ..answer }))
+}
+
+async fn hash(state: &State, job: JobId, settings: JobSettings) -> Outcome<Option<String>> {
+    let (file, library) = (packed_file(state, job).await?, state.library.clone());
+    state.offload(move || Ok(library.open(&file, &settings)?.hash())).await
 }
 
 pub fn owner(options: &JobOptions) -> Option<String> {

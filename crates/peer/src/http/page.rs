@@ -28,6 +28,7 @@ const FILES: &[(&str, &[u8])] = files![
     "job.js",
     "jobs.js",
     "land.js",
+    "lineage.js",
     "map.js",
     "peers.js",
     "sites.js",

@@ -31,7 +31,8 @@ pub(super) fn find(
 
 /// On one thread, the rounds delay the proof, and the first gains most.
 fn rounds(graph: &Graph) -> usize {
-    let affordable = graph.edges().len() / (FIRST_TREE_EDGES_PER_TERMINAL * graph.terminals().len());
+    let per_round = FIRST_TREE_EDGES_PER_TERMINAL * graph.terminals().len();
+    let Some(affordable) = graph.edges().len().checked_div(per_round) else { return 0 };
     if rayon::current_num_threads() > 1 { FIRST_TREE_MOST_ROUNDS } else { affordable.min(1) }
 }
 

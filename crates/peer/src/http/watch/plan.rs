@@ -36,7 +36,7 @@ pub enum Format {
     Report,
     /// All its roads or routes, as one GeoJSON MultiLineString.
     Roads,
-    /// Its row in a table of variants, as JSON.
+    /// Its row in a table of variants, and the hashes of its instance and of those that it was made of, as JSON.
     Figures,
 }
 
@@ -171,7 +171,7 @@ async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> 
             (library.open(&packed, &settings)?, library.unpack(&packed, ATLAS_GROWTH)?);
         let atlas = loaded.atlas(&file);
         let atlas = atlas.map_err(|failure| ErrorKind::Refused.because(failure))?;
-        let mut plan = Vec::new();
+        let (answer, mut plan) = (atlas.adopt(answer), Vec::new());
         let written = match format {
             Format::Geojson => atlas.plan(&answer).write_geojson(&mut plan),
             Format::Gpkg => atlas.plan(&answer).write_geopackage(&mut plan),

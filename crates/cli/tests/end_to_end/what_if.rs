@@ -1,0 +1,112 @@
+//! A difference that is called proved is true.
+
+use crate::harness::{Desk, Fleet};
+use serde_json::{Value, json};
+
+const TOWNS: &str = "id,lat,lon,serve\na,50,9,1\nb,50,9.1,1\nc,50.05,9.05,0\nd,49.95,9.05,0\n";
+
+/// Leaves the instance, its answer and its plan under this name.
+fn quarter(desk: &Desk, name: &str, towns: &str, routes: &str) {
+    desk.write("towns.csv", towns);
+    desk.write("routes.csv", format!("from,to,cost\na,b,100\na,d,500\nd,b,500\n{routes}"));
+    desk.run(&format!("import --towns towns.csv --routes routes.csv -o {name}.stp")).exits(0);
+    let solved = desk.run(&format!("solve {name}.stp --json --gpkg {name}.gpkg --geojson {name}.geojson"));
+    desk.write(&format!("{name}.json"), solved.exits(0).stdout);
+}
+
+/// The change in cost, and whether it is proved.
+fn difference(desk: &Desk, command: &str) -> Value {
+    let last = desk.run(&format!("{command} --json")).exits(0).answers().pop().unwrap();
+    json!([last["difference"]["cost_change"], last["difference"]["proved"]])
+}
+
+fn write_graph(desk: &Desk, name: &str, edges: &[&str], terminals: &[u32]) {
+    let edges = Vec::from_iter(edges.iter().map(|edge| format!("E {edge}\n")));
+    let sites: String = terminals.iter().map(|site| format!("T {site}\n")).collect();
+    let graph = format!("SECTION Graph\nNodes 4\nEdges {}\n{}END\n", edges.len(), edges.concat());
+    desk.write(name, format!("{graph}SECTION Terminals\nTerminals {}\n{sites}END\nEOF\n", terminals.len()));
+}
+
+#[test]
+fn an_answer_to_an_older_version_of_the_file_is_only_a_start() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    ["json", "gpkg", "geojson"].into_iter().for_each(|kind| {
+        std::fs::rename(desk.path(format!("q.{kind}")), desk.path(format!("last.{kind}"))).unwrap()
+    });
+    quarter(&desk, "q", TOWNS, "a,c,20\nc,b,20");
+    for start in ["last.json", "last.gpkg", "last.geojson", "q.json", "q.gpkg", "q.geojson"] {
+        let command = format!("what-if q.stp --ban a:d -o v.stp --solve --start {start}");
+        assert_eq!(difference(&desk, &command), json!([0, true]), "{start}");
+        assert_eq!(desk.run(&command).stderr.contains("only a start"), start.starts_with("last"));
+    }
+    // Its tree is still one of the file that now has its name.
+    assert_eq!(difference(&desk, "compare last.json q.json"), json!([-60, false]));
+    assert_eq!(difference(&desk, "compare last.gpkg q.json"), json!([-60, true]));
+}
+
+#[test]
+fn a_file_that_was_edited_or_names_no_instance_opens_and_proves_nothing() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    let read = |name| serde_json::from_str::<Value>(&desk.read(name)).unwrap();
+    let (mut edited, mut plan, mut answer) = (read("q.geojson"), read("q.geojson"), read("q.json"));
+    edited["features"][0]["properties"]["cost"] = 70.into();
+    plan.as_object_mut().unwrap().retain(|key, _| !["instance", "seal", "terms", "tree"].contains(&&**key));
+    answer.as_object_mut().unwrap().remove("instance");
+    for (file, change) in [(edited, -30), (plan, 0), (answer, 0)] {
+        desk.write("other.json", file.to_string());
+        assert_eq!(difference(&desk, "compare q.gpkg other.json"), json!([change, false]));
+        let command = "what-if q.stp --ban a:b -o v.stp --solve --start other.json";
+        assert_eq!(difference(&desk, command), json!([900, true]));
+    }
+}
+
+#[test]
+fn costs_over_other_sites_prove_nothing_unless_that_was_the_change() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    quarter(&desk, "more", &TOWNS.replace("49.95,9.05,0", "49.95,9.05,1"), "");
+    assert_eq!(difference(&desk, "compare q.gpkg more.gpkg"), json!([500, false]));
+    assert!(
+        desk.run("compare q.json more.json q.json --json").exits(0).answers()[1]["cost_change"].is_null()
+    );
+    assert_eq!(difference(&desk, "what-if q.stp --site d=serve -o v.stp --gpkg v.gpkg"), json!([500, true]));
+    assert_eq!(difference(&desk, "compare v.gpkg more.geojson"), json!([0, true]));
+}
+
+#[test]
+fn an_original_with_no_plan_has_variants_also_from_a_fleets_answer() {
+    let fleet = Fleet::of("a");
+    let desk = &fleet.desk;
+    write_graph(desk, "q.stp", &["1 2 100", "3 4 1"], &[1, 2, 3]);
+    desk.write("q.json", fleet.ask("submit q.stp --wait").exits(0).stdout);
+    for start in ["", " --start q.json"] {
+        let ran = desk.run(&format!("what-if q.stp --site 3=skip -o v.stp --solve{start}")).exits(0);
+        assert!(
+            ran.stdout.ends_with("no plan at all, and that is proved. v costs 100, and that is proved.\n")
+        );
+        assert!(!ran.stderr.contains("only a start"));
+    }
+}
+
+#[test]
+fn a_variant_may_have_nothing_to_serve() {
+    let desk = Desk::new();
+    write_graph(&desk, "q.stp", &["1 2 5", "2 3 5"], &[1, 3]);
+    let command = "what-if q.stp --site 1=skip --site 3=skip -o v.stp --solve";
+    assert_eq!(difference(&desk, command), json!([-10, true]));
+}
+
+#[test]
+fn a_variant_keeps_costs_that_are_too_dear_for_the_solvers_units() {
+    let desk = Desk::new();
+    write_graph(
+        &desk,
+        "q.stp",
+        &["1 2 5.000000000000001", "1 3 9000", "1 4 2000", "3 2 0", "4 2 0"],
+        &[1, 2],
+    );
+    desk.run("what-if q.stp --ban 1:2 -o v.stp").exits(0);
+    assert_eq!(desk.run("solve v.stp --json").exits(0).answer()["cost"], 2000);
+}

@@ -1,0 +1,91 @@
+//! A plan as its file has it.
+
+use super::bill::{self, Bill};
+use super::cover::Cover;
+use super::{Figures, seal};
+use crate::error::quote;
+use crate::gis::write::Row;
+use crate::gis::{self, Dataset, Fields, Purpose, Reader};
+use crate::{Budget, ImportError};
+use steiner::format::Amount;
+
+pub struct Drawing {
+    /// It names an instance only if the rest is what was drawn from that.
+    pub(super) head: Fields,
+    pub(super) cables: Vec<Row>,
+    pub(super) sites: Vec<Row>,
+}
+
+impl Drawing {
+    /// Half a plan would mislead, so a feature that cannot be read fails it.
+    pub fn read(dataset: &Dataset, budget: &Budget) -> Result<Self, ImportError> {
+        let cables = rows(dataset, Purpose::Cables, "cost", budget)?;
+        let sites = match gis::may_hold_sites_too(dataset) {
+            true => rows(dataset, Purpose::Sites, "revenue", budget)?,
+            false => Vec::new(),
+        };
+        let mut head = gis::facts(dataset.file.bytes, &seal::facts());
+        match head.text(&[seal::SEAL]) {
+            Some(stated) if stated == seal::of(&head, cables.iter().chain(&sites)) => {}
+            // It was edited, so it costs what its features add up to.
+            Some(_) => head = Fields::default().with("name", head.get("name")),
+            None => head.remove("instance"),
+        }
+        Ok(Self { head, cables, sites })
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures::new(&self.head, &self.bill())
+    }
+
+    pub(super) fn bill(&self) -> Bill {
+        Bill::of(&self.cables, &self.sites)
+    }
+
+    /// Of its drops, or of the rest. A drop may run beside a road without being that road.
+    pub(super) fn cover(&self, of_drops: bool) -> Cover {
+        Cover::new(
+            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.polyline[..]),
+        )
+    }
+
+    pub(super) fn served(&self) -> Vec<&Row> {
+        let is_served = |site: &&Row| {
+            let is_wanted = site.fields.flag("serve") != Some(false);
+            let status = site.fields.text(&["status"]).filter(|_| crate::legend::is_of_plan(&site.fields));
+            is_wanted
+                && status
+                    .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)
+        };
+        self.sites.iter().filter(is_served).filter(|site| !site.polyline.is_empty()).collect()
+    }
+}
+
+pub(super) fn is_drop(cable: &Row) -> bool {
+    bill::class(&cable.fields) == "drop"
+}
+
+/// `amount` is the one attribute that counts for these. A site's `cost`, or a cable's `revenue`, is the user's own.
+fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> Result<Vec<Row>, ImportError> {
+    let mut rows = Vec::new();
+    for feature in (Reader { crs: None, budget }).read(dataset, purpose)? {
+        let fault =
+            |fault| ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number));
+        let Some(geometry) =
+            feature.geometry.map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
+        else {
+            continue;
+        };
+        let mut fields = feature.attributes.fields();
+        if let Some(text) = fields.text(&[amount]).filter(|text| Amount::parse(text).is_none()) {
+            return Err(fault(format!("expected an amount of zero or more, found {}", quote(&text))));
+        }
+        for polyline in geometry.parts {
+            budget.spend(fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum())?;
+            rows.push(Row { polyline, fields: fields.clone() });
+            // The first part bears it all.
+            fields.remove(amount);
+        }
+    }
+    Ok(rows)
+}

@@ -1,0 +1,49 @@
+//! Digests of a plan. A GIS can edit its file and keep the head, which would go on saying "optimal".
+
+use super::bill;
+use crate::gis::Fields;
+use crate::gis::write::Row;
+
+/// What a plan's file says of its answer, which the seal covers.
+const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
+pub const SEAL: &str = "seal";
+
+/// All that is read of a head.
+pub fn facts() -> Vec<&'static str> {
+    [&["name", SEAL][..], &SEALED].concat()
+}
+
+/// It is the same in every format, and in any order of the rows. A row with no place is never read back.
+pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
+    let said = SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n");
+    let row = |row: &Row| {
+        let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
+        format!("{} {:?} {:?}", place(row), row.fields.text(&["status"]), number(&row.fields, amount))
+    };
+    digest(rows.filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
+}
+
+/// Of what a cost is over: the sites that are part of the problem, and what each is worth. An id may be only a row's number.
+pub fn terms(sites: &[Row], is_geographic: bool) -> String {
+    let is_in = |site: &&Row| site.fields.text(&["status"]).is_some_and(|status| status != bill::LEFT_OUT);
+    let terms = |site: &Row| {
+        let which = if is_geographic { Some(place(site)) } else { site.fields.text(&["site", "town"]) };
+        format!("{which:?} {:?} {:?}", site.fields.text(&["revenue"]), site.fields.flag("source"))
+    };
+    digest(sites.iter().filter(is_in).map(terms))
+}
+
+fn place(row: &Row) -> String {
+    row.polyline.iter().flatten().map(|degrees| format!("{degrees:.7},")).collect()
+}
+
+/// A GeoPackage holds it as a float.
+fn number(fields: &Fields, name: &str) -> Option<f64> {
+    fields.text(&[name])?.parse().ok()
+}
+
+fn digest(lines: impl Iterator<Item = String>) -> String {
+    let mut hashes: Vec<_> = lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()).collect();
+    hashes.sort_unstable();
+    blake3::hash(hashes.as_flattened()).to_hex()[..32].to_owned()
+}

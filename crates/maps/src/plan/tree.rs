@@ -1,0 +1,49 @@
+//! A plan carries its tree as the numbers of its edges, such as `1-5 9`. They mean something only in the instance that it names.
+
+use super::{Atlas, Drawing, bill, decimal};
+use api::Answer;
+
+pub fn write(mut edges: Vec<usize>) -> String {
+    edges.sort_unstable();
+    let run = |run: &[usize]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    Vec::from_iter(edges.chunk_by(|one, next| one + 1 == *next).map(run)).join(" ")
+}
+
+/// `None` unless they are in order, and none is above `most`.
+fn read(text: &str, most: usize) -> Option<Vec<usize>> {
+    let mut edges = Vec::new();
+    for run in text.split_whitespace() {
+        let (first, last) = run.split_once('-').unwrap_or((run, run));
+        let (first, last) = (first.parse().ok()?, last.parse().ok()?);
+        (edges.last() < Some(&first) && last <= most).then(|| edges.extend(first..=last))?;
+    }
+    Some(edges)
+}
+
+impl Atlas {
+    /// The answer that a plan was drawn from, if that was about this instance.
+    pub fn answer_of(&self, Drawing { head, .. }: &Drawing) -> Option<Answer> {
+        let instance = head.text(&["instance"]).filter(|hash| hash == self.instance.hash())?;
+        let stated = |name| bill::amount(head, name).as_ref().and_then(decimal);
+        let edge = |edge: usize| {
+            let [from, to] = self.ends(edge)?;
+            let (.., cost) =
+                self.instance.tolls().net((from, to, self.instance.stated_cost(edge as u32 - 1)));
+            Some((from, to, decimal(&cost)?))
+        };
+        let numbers = read(&head.text(&["tree"]).unwrap_or_default(), self.instance.graph().edges().len())?;
+        let edges = numbers.into_iter().map(edge).collect::<Option<_>>()?;
+        Some(Answer {
+            name: head.text(&["name"]).unwrap_or_default(),
+            instance: Some(instance),
+            status: serde_json::from_value(head.text(&["status"])?.into()).ok()?,
+            cost: stated("cost"),
+            lower_bound: stated("lower_bound"),
+            edges: stated("cost").map(|_| edges),
+            ..Answer::default()
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! Routes that a plan must use, or must not.
+//!
+//! A banned edge is removed. A forced one is made free, and its ends terminals, so that some best tree has it. Its cost
+//! moves to a *stub*: a new terminal with that one edge, which every tree pays for. The plan shows the two as one route.
+
+use super::routes::Routes;
+use crate::ImportError;
+use crate::draft::{Cost, Demand, Draft, Edge};
+use crate::legend::Entry;
+use std::collections::BTreeSet;
+
+/// Returns what was done, in words.
+pub fn force_and_ban(
+    draft: &mut Draft,
+    force: &[String],
+    ban: &[String],
+) -> Result<Vec<String>, ImportError> {
+    let routes = Routes::new(draft);
+    let (mut words, mut forced, mut banned) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    for text in force {
+        let (edges, route) = routes.to_force(text)?;
+        forced.extend(edges);
+        words.push(format!("force {route}"));
+    }
+    for text in ban {
+        let route = routes.find(text)?;
+        banned.extend(route.edges);
+        words.push(format!("ban {}", route.words));
+    }
+    let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.polyline(edge))).collect();
+    let held = draft
+        .legend
+        .iter()
+        .filter_map(|entry| if let Entry::Forced(edge, stub) = entry { Some([*edge, *stub]) } else { None });
+    let held: BTreeSet<_> = held.flatten().map(|number| number.wrapping_sub(1)).collect();
+    for &edge in forced.difference(&held) {
+        banned.extend(hold(draft, edge));
+    }
+    if let Some(&edge) = banned.iter().find(|edge| forced.contains(edge) || held.contains(edge)) {
+        let [from, to] = draft.edges[edge].ends.map(|end| draft.name(end));
+        return Err(ImportError(format!("the route from {from} to {to} is both forced and ruled out")));
+    }
+    draft.legend.extend(marks);
+    draft.remove_edges(&banned);
+    Ok(words)
+}
+
+/// Returns the edges that it rules out: a site has only one drop.
+fn hold(draft: &mut Draft, edge: usize) -> Vec<usize> {
+    let ends = draft.edges[edge].ends;
+    if let Some(site) = ends.into_iter().find(|end| draft.groups.contains(end)) {
+        require(draft, site);
+        draft.legend.push(Entry::Forced(edge + 1, edge + 1));
+        return (0..draft.edges.len())
+            .filter(|&other| other != edge && draft.edges[other].ends.contains(&site))
+            .collect();
+    }
+    let (stub, cost) =
+        (draft.add_vertex(None), std::mem::replace(&mut draft.edges[edge].cost, Cost::Units(0)));
+    [ends[0], ends[1], stub].into_iter().for_each(|vertex| require(draft, vertex));
+    draft.edges.push(Edge { ends: [ends[0], stub], cost });
+    draft.legend.push(Entry::Forced(edge + 1, draft.edges.len()));
+    Vec::new()
+}
+
+fn require(draft: &mut Draft, vertex: usize) {
+    let demand = draft.demands.get(&vertex).cloned();
+    if !matches!(demand, Some(Demand::Required | Demand::Root)) {
+        set_demand_of_held(draft, vertex, demand);
+    }
+}
+
+/// The vertex stays in every plan, and the legend keeps what it is otherwise wanted for.
+fn set_demand_of_held(draft: &mut Draft, vertex: usize, demand: Option<Demand>) {
+    let number = vertex as u32 + 1;
+    draft.demands.insert(vertex, if demand == Some(Demand::Root) { Demand::Root } else { Demand::Required });
+    draft.legend.extend(match demand {
+        Some(Demand::Required | Demand::Root) => None,
+        Some(Demand::Prize(prize)) => Some(Entry::Held(number, prize.to_string().parse().ok())),
+        None => Some(Entry::Held(number, None)),
+    });
+}
+
+/// Gives a vertex other terms, and leaves every forced route forced.
+pub fn set_demand(draft: &mut Draft, vertex: usize, demand: Option<Demand>) -> Result<(), ImportError> {
+    let ends = |edge: usize| draft.edges.get(edge.wrapping_sub(1)).map_or(&[][..], |edge| &edge.ends);
+    let (mut is_held, mut bears_a_route) = (false, false);
+    for entry in &draft.legend {
+        let &Entry::Forced(edge, stub) = entry else { continue };
+        // A drop is forced by being the only one of a site that must be served.
+        let is_drop = edge == stub;
+        is_held |= ends(edge).contains(&vertex) && (!is_drop || draft.groups.contains(&vertex));
+        bears_a_route |= match is_drop {
+            true => is_held && draft.groups.contains(&vertex) && demand == Some(Demand::Root),
+            false => ends(stub).contains(&vertex) && !ends(edge).contains(&vertex),
+        };
+    }
+    if bears_a_route {
+        let name = draft.name(vertex);
+        return Err(ImportError(format!("{name} bears a forced route; change the original first")));
+    }
+    if demand == Some(Demand::Root) {
+        draft.groups.remove(&vertex);
+    }
+    draft.legend.retain(|entry| !matches!(entry, Entry::Held(held, _) if *held as usize == vertex + 1));
+    match demand {
+        _ if is_held => set_demand_of_held(draft, vertex, demand),
+        Some(demand) => _ = draft.demands.insert(vertex, demand),
+        None => _ = draft.demands.remove(&vertex),
+    }
+    Ok(())
+}

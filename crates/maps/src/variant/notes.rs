@@ -1,0 +1,37 @@
+//! What a variant says of itself. The next change takes all of that out, and says anew what is still so.
+
+use crate::draft::{Demand, Draft, NO_PLAN};
+use crate::legend::Entry;
+use crate::sites::FORGONE_NOTE;
+
+/// The page looks for a job's relatives among those with this note.
+const VARIANT: &str = "Variant of `";
+const CUT_OFF: &str = "This cuts off ";
+
+/// Takes the notes out. Returns the name of the first instance, and the changes since in words.
+pub fn take(draft: &mut Draft) -> Option<(String, Vec<String>)> {
+    draft.legend.retain(|entry| !matches!(entry, Entry::VariantOf(_)));
+    let Some(Entry::Note(note)) = draft.legend.first() else { return None };
+    let (origin, words) = note.strip_prefix(VARIANT)?.strip_suffix('.')?.split_once("`: ")?;
+    let history = (origin.into(), vec![words.into()]);
+    let is_own = |note: &str| [VARIANT, CUT_OFF, NO_PLAN].iter().any(|start| note.starts_with(start));
+    draft.legend.retain(|entry| !matches!(entry, Entry::Note(note) if is_own(note)));
+    Some(history)
+}
+
+/// Of the sites with a revenue that no plan can reach.
+pub fn cut_off(draft: &Draft) -> Option<String> {
+    let sites = Vec::from_iter(draft.cut_off());
+    let (names, count) = (draft.names(&sites), sites.len());
+    (count > 0).then(|| format!("{CUT_OFF}{names}. Revenues that are forgone for that: {count}."))
+}
+
+pub fn write(draft: &mut Draft, ancestors: Vec<String>, origin: &str, words: &str) {
+    let has_revenues = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
+    let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
+    draft.legend.retain(|entry| has_revenues || !is_forgone(entry));
+    let forgone = (has_revenues && !draft.legend.iter().any(is_forgone)).then(|| FORGONE_NOTE.to_owned());
+    let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
+    let notes = notes.chain(draft.obstacle().or_else(|| cut_off(draft))).chain(forgone);
+    draft.legend.splice(..0, [Entry::VariantOf(ancestors)].into_iter().chain(notes.map(Entry::Note)));
+}

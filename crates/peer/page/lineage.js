@@ -1,0 +1,41 @@
+// Which jobs are variants of which. A name only says where to look: the hashes of their instances decide.
+
+import * as api from "./api.js";
+
+/** By job. They never change. */
+const known = new Map();
+
+/** The hash of its instance, and then of those that it was made of. */
+async function hashesOf({ job }) {
+  if (!known.has(job)) {
+    const { lineage } = await api.json(`watch/${job}/plan?format=figures`, { seconds: 600 });
+    known.set(job, [lineage.instance, ...lineage.variant_of]);
+  }
+  return known.get(job);
+}
+
+/** The name of the instance that it says it is a variant of. */
+export const origin = (job) => job.answer?.notes?.join("\n").match(/^Variant of `([^`]*)`/m)?.[1];
+
+/** Those with a tree that go by the same name, or by that of their original. */
+export function relatives(job, jobs) {
+  const name = (each) => origin(each) ?? each.name.replaceAll("`", "'");
+  return jobs.filter((each) => each.answer?.cost != null && name(each) === name(job));
+}
+
+/** The id of a job whose instance this plan's was made of, a proved one if there is any. */
+export async function findParent(job, plan, jobs) {
+  const ancestors = plan.variant_of.split(" ");
+  const rank = (each) => 2 * (!origin(each) !== (ancestors.length === 1)) + (each.answer.status !== "optimal");
+  for (const each of relatives(job, jobs).toSorted((one, other) => rank(one) - rank(other))) {
+    if ((await hashesOf(each))[0] === ancestors[0]) return each.job;
+  }
+  return null;
+}
+
+/** Those that have the same original as this job. */
+export async function family(job, jobs) {
+  const [first, members] = [(await hashesOf(job)).at(-1), []];
+  for (const each of relatives(job, jobs)) if ((await hashesOf(each)).at(-1) === first) members.push(each);
+  return members;
+}

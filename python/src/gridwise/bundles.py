@@ -1,0 +1,74 @@
+"""An instance for a study of a graph. A change may name any one of several parallel edges, so its file has them all."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from typing import Any
+
+import networkx as nx
+
+from .answer import Answer
+from .instance import Edge, Instance, Node
+
+# The numbers of two vertices.
+Pair = tuple[int, int]
+
+
+class Bundles(Instance[Node]):
+    """`what-if` names an edge by its ends. So each but the cheapest of a bundle leads to a vertex of its own, and on for nothing."""
+
+    def _cheapest_edges(self) -> dict[Pair, Edge]:
+        edges, graph = super()._cheapest_edges(), self._graph
+        # For the ends of each bundle: each of its edges, and its pairs in the file. The first pair bears the weight.
+        self._bundles = {pair: [(edge, [pair])] for pair, edge in edges.items()}
+        self._middles: dict[int, tuple[Any, ...]] = {}
+        listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
+        for name in listed:
+            edge, (start, end) = Edge(self._weight_of(graph.edges[name]), name), self._ends(name)
+            bundle = self._bundles.get((start, end), [])
+            if edge.weight != math.inf and start != end and not any(self._is_same(name, own.name) for own, _ in bundle):
+                middle = len(graph) + len(self._middles) + 1
+                self._middles[middle] = name
+                edges[start, middle], edges[end, middle] = edge, Edge(0, name)
+                bundle.append((edge, [(start, middle), (end, middle)]))
+        return edges
+
+    def _vertex_count(self) -> int:
+        return len(self._graph) + len(self._middles)
+
+    def _ends(self, name: tuple[Any, ...]) -> Pair:
+        start, end = sorted(map(self.number, name[:2]))
+        return start, end
+
+    def _is_same(self, one: tuple[Any, ...], other: tuple[Any, ...]) -> bool:
+        """Of two edges of a bundle. OSMnx lists a street once for each direction of its traffic."""
+        if not self._graph.is_directed():
+            return one[2:] == other[2:]
+        if one[:2] == other[:2]:
+            return one == other
+        ways = [self._graph.edges[name].get("osmid") for name in (one, other)]
+        ids = [set(way) if isinstance(way, list) else way for way in ways]
+        lengths = [float(self._graph.edges[name].get("length", self._weight_of(self._graph.edges[name]))) for name in (one, other)]
+        return ids[0] == ids[1] and math.isclose(*lengths)
+
+    def edges_of(self, route: Any) -> list[tuple[Edge, list[Pair]]]:
+        """All that join two nodes, or with a key only that one."""
+        name = tuple(route)
+        if len(name) not in (2, 2 + self._graph.is_multigraph()):
+            raise ValueError(f"a route is its two ends, and in a multigraph perhaps a key, and not {route!r}")
+        bundle = self._bundles.get(self._ends(name), [])
+        if len(name) == 3:
+            bundle = [own for own in bundle if name[2] in self._graph.get_edge_data(name[0], name[1], default={}) and self._is_same(name, own[0].name)]
+        if not bundle:
+            raise ValueError(f"the graph has no usable edge {name!r}")
+        return bundle
+
+    def describe(self, number: int) -> str:
+        return f"the edge {self._middles[number]!r}" if number in self._middles else repr(self.node(number))
+
+    def plan(self, answer: Answer, forced: Iterable[Edge]) -> nx.Graph[Node]:
+        """A variant has edges of its own, which bear the costs of those that are forced."""
+        pairs = {(min(edge[:2]), max(edge[:2])) for edge in answer["edges"] or ()}
+        laid = [edge for bundle in self._bundles.values() for edge, own in bundle if pairs.issuperset(own)]
+        return self._graph.edge_subgraph(edge.name for edge in [*laid, *forced]).copy()
