@@ -154,6 +154,8 @@ Four of those were looser in one respect. The next review read their mending, an
 | The test of a restart on a hung disk also covers a pause (5165c38c) | No, and it was new | Yes, with the same times. The peer is now away for the first 25 s, where its disk had hung |
 | The tests of sides, of the check of leaves, of added edges and of a listing on several threads are gone (1dd7f902, 91bd916e, 4d250ae6, d6a484f0) | Their mechanisms are gone too | The tests of windows now add edges. Nothing is left for the others to test |
 | `a_doctored_or_damaged_export_proves_nothing` makes the digests fit each doctored export | Exports have digests, so each would be refused before the checks that it tests | The same cases with the same expectations, and one more that is left damaged |
+| Three tests of `round_trip.rs` measure on the ellipsoid, and one's triangle is equilateral there | Yes. They held lengths between towns [to a sphere](bugs/town-lengths-on-a-sphere.md) | Yes, with the same tolerances |
+| `a_variant_is_what_an_import_of_changed_files_would_be` compares the two instances, their costs and the bills' totals, and not each row of the bills | Yes. Two optimal plans may use different lengths of free cable | Stricter: every edge, terminal and place must be the same |
 
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 

@@ -2,26 +2,41 @@
 
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::gis::{Dataset, Purpose, Reader};
-use crate::join::{Crowded, Index};
+use crate::gis::{Dataset, Purpose, Reader, Region};
+use crate::join::{Crowded, Index, TOUCH_METRES};
 use geo::indexed::IntervalTreeMultiPolygon;
-use geo::line_intersection::{LineIntersection, line_intersection};
-use geo::{BoundingRect, Contains, LineLocatePoint, LineString, Polygon};
+use geo::{Area, BoundingRect, Contains, LineLocatePoint, LineString, Polygon};
 
-/// What lies inside an odd number of them is inside the area.
+/// A line is in an area if the area lies this far on both its sides. So a border is outside, however its positions were
+/// rounded, and the border between two areas is inside.
+const DEPTH_METRES: f64 = 0.02;
+/// A line is cut back by this, so that its ends on the two sides of a narrow area do not touch.
+const CLEAR_METRES: f64 = 0.55 * TOUCH_METRES;
+/// A ring that jumps the date line is taken the short way round, but only if it is then narrower than this.
+const MOST_DEGREES_ACROSS: f64 = 10.0;
+
+/// A hole turns against its outline.
 pub type Rings = Vec<Vec<Position>>;
 
 pub struct Areas {
     pub all: Vec<Rings>,
-    /// Each with the number of its area.
-    rings: Vec<(usize, IntervalTreeMultiPolygon<f64>)>,
+    rings: Vec<Ring>,
     boxes: Index<usize>,
     borders: Index<[Position; 2]>,
 }
 
+struct Ring {
+    area: usize,
+    /// 1 or -1.
+    turn: i32,
+    middle: Position,
+    inside: IntervalTreeMultiPolygon<f64>,
+}
+
 impl Areas {
-    pub fn read(dataset: Option<&Dataset>, reader: Reader) -> Result<Self, ImportError> {
-        let areas = dataset.map_or(Ok(Vec::new()), |dataset| reader.read_all(dataset, Purpose::Areas))?;
+    pub fn read(dataset: Option<&Dataset>, reader: Reader, region: &Region) -> Result<Self, ImportError> {
+        let areas =
+            dataset.map_or(Ok(Vec::new()), |dataset| reader.read_near(dataset, Purpose::Areas, region))?;
         Self::new(areas.into_iter().map(|(geometry, _)| geometry.parts).collect())
     }
 
@@ -29,29 +44,52 @@ impl Areas {
         let (mut rings, mut boxes, mut borders) = (Vec::new(), Vec::new(), Vec::new());
         for (area, parts) in all.iter().cloned().enumerate() {
             for ring in parts {
-                let ring = Polygon::new(LineString::from(ring), Vec::new());
+                let unbroken = earth::unbroken(&ring);
+                let (jumps, ring) = (unbroken != ring, Polygon::new(LineString::from(unbroken), Vec::new()));
                 let Some(bounds) = ring.bounding_rect().filter(|_| ring.exterior().0.len() > 3) else {
                     continue;
                 };
-                if bounds.width() > 180.0 {
+                if bounds.width() > 180.0 || (jumps && !(1e-9..MOST_DEGREES_ACROSS).contains(&bounds.width()))
+                {
                     return Err(ImportError("an area to avoid spans over half the world; cut it up".into()));
                 }
                 boxes.push(([bounds.min().into(), bounds.max().into()], rings.len()));
                 borders.extend(ring.exterior().lines().map(|side| [side.start.into(), side.end.into()]));
-                rings.push((area, IntervalTreeMultiPolygon::new(&ring.into())));
+                let (turn, middle) = (ring.signed_area().signum() as i32, bounds.center().into());
+                rings.push(Ring { area, turn, middle, inside: IntervalTreeMultiPolygon::new(&ring.into()) });
             }
         }
-        let borders = Index::new(borders.into_iter().map(|side| (side, side)));
+        let borders = Index::new(borders.into_iter().map(|side| (side, side))).for_wide_searches();
         Ok(Self { all, rings, boxes: Index::new(boxes.into_iter()), borders })
     }
 
-    /// A border is outside.
     fn holds(&self, position: Position) -> Result<bool, Crowded> {
         let near = self.boxes.within([position; 2])?.into_iter().map(|ring| &self.rings[ring]);
-        let mut areas: Vec<_> =
-            near.filter(|ring| ring.1.contains(&geo::Coord::from(position))).map(|ring| ring.0).collect();
-        areas.sort_unstable();
-        Ok(areas.chunk_by(PartialEq::eq).any(|rings| rings.len() % 2 == 1))
+        let holds =
+            |ring: &&Ring| ring.inside.contains(&geo::Coord::from(earth::beside(ring.middle, position)));
+        let mut turns: Vec<_> = near.filter(holds).map(|ring| (ring.area, ring.turn)).collect();
+        turns.sort_unstable();
+        Ok(turns
+            .chunk_by(|one, other| one.0 == other.0)
+            .any(|own| own.iter().map(|own| own.1).sum::<i32>() != 0))
+    }
+
+    /// Whether they hold both sides of a place, on a line that has this heading in metres.
+    fn flank(&self, at: Position, [east, north]: [f64; 2]) -> Result<bool, Crowded> {
+        let (scale, depth) = (earth::metres_per_degree(at), DEPTH_METRES / east.hypot(north));
+        let side =
+            |sign: f64| [at[0] + sign * north * depth / scale[0], at[1] - sign * east * depth / scale[1]];
+        Ok(depth.is_finite() && self.holds(side(1.0))? && self.holds(side(-1.0))?)
+    }
+
+    /// Whether no straight line leads out from a place.
+    pub fn surround(&self, at: Position) -> Result<bool, Crowded> {
+        Ok(self.flank(at, [1.0, 0.0])? && self.flank(at, [0.0, 1.0])?)
+    }
+
+    /// At least the borders in the box with these corners.
+    pub fn sides(&self, corners: [Position; 2]) -> Result<Vec<[Position; 2]>, Crowded> {
+        self.borders.within(corners)
     }
 
     /// What is left of a polyline, and a place where it was inside, if there is one.
@@ -59,18 +97,32 @@ impl Areas {
         if self.rings.is_empty() {
             return Ok((vec![polyline], None));
         }
-        let (mut runs, mut inside) = (Vec::<Vec<Position>>::new(), None);
-        for leg in polyline.windows(2).map(|leg| [leg[0], leg[1]]) {
+        let (mut runs, mut inside, mut was_inside) = (Vec::<(Vec<Position>, [bool; 2])>::new(), None, None);
+        for leg in polyline.windows(2).map(|leg| [leg[0], leg[1]]).filter(|leg| leg[0] != leg[1]) {
+            let (scale, to) = (earth::metres_per_degree(leg[0]), earth::beside(leg[0], leg[1]));
+            let heading = [0, 1].map(|axis| (to[axis] - leg[0][axis]) * scale[axis]);
             for step in self.stops(leg)?.windows(2).map(|step| [step[0], step[1]]) {
                 let middle = earth::between(step, 0.5);
-                match runs.last_mut() {
-                    _ if self.holds(middle)? => inside = inside.or(Some(middle)),
-                    Some(run) if run.last() == Some(&step[0]) => run.push(step[1]),
-                    _ => runs.push(step.into()),
+                let is_inside = self.flank(middle, heading)?;
+                inside = inside.or(is_inside.then_some(middle));
+                match (was_inside.replace(is_inside), is_inside, runs.last_mut()) {
+                    (Some(false), false, Some((run, _))) => run.push(step[1]),
+                    (Some(false), true, Some((_, is_cut))) => is_cut[1] = true,
+                    (was_inside, false, _) => runs.push((step.into(), [was_inside.is_some(), false])),
+                    _ => {}
                 }
             }
         }
-        Ok((runs, inside))
+        let runs = runs.into_iter().map(|(mut run, is_cut)| {
+            for is_cut in is_cut {
+                run.reverse();
+                if is_cut {
+                    cut_back(&mut run);
+                }
+            }
+            run
+        });
+        Ok((runs.filter(|run| run.len() > 1).collect(), inside))
     }
 
     pub fn blocks(&self, leg: [Position; 2]) -> Result<bool, Crowded> {
@@ -79,14 +131,9 @@ impl Areas {
 
     /// Its ends, and in order between them wherever it crosses a border.
     fn stops(&self, leg @ [from, to]: [Position; 2]) -> Result<Vec<Position>, Crowded> {
-        let line = geo::Line::new(from, to);
+        let line = geo::Line::new(from, earth::beside(from, to));
         let crossing =
-            |[one, other]: [Position; 2]| match line_intersection(line, geo::Line::new(one, other))? {
-                LineIntersection::SinglePoint { intersection, .. } => {
-                    line.line_locate_point(&intersection.into())
-                }
-                LineIntersection::Collinear { .. } => None,
-            };
+            |side| line.line_locate_point(&earth::beside(from, earth::intersection(leg, side)?).into());
         let mut shares: Vec<_> = self.borders.within(leg)?.into_iter().filter_map(crossing).collect();
         shares.retain(|&share| 0.0 < share && share < 1.0);
         shares.sort_by(f64::total_cmp);
@@ -95,5 +142,18 @@ impl Areas {
             .chain(shares.into_iter().map(|share| earth::between(leg, share)))
             .chain([to])
             .collect())
+    }
+}
+
+fn cut_back(run: &mut Vec<Position>) {
+    let Some(mut end) = run.pop() else { return };
+    let mut left = CLEAR_METRES;
+    while let Some(&before) = run.last() {
+        let metres = earth::metres(before, end);
+        if metres > left {
+            return run.push(earth::between([end, before], left / metres));
+        }
+        (end, left) = (before, left - metres);
+        run.pop();
     }
 }

@@ -1,5 +1,6 @@
-//! Positions on the Earth.
+//! Positions on the Earth. Whatever subtracts longitudes does it here, the short way round, so that the date line is no border.
 
+use geo::line_intersection::{LineIntersection, line_intersection};
 use geo::{Bearing, Distance, Geodesic, Haversine, LineLocatePoint};
 
 /// Longitude and latitude in degrees, in GeoJSON's order.
@@ -24,13 +25,62 @@ pub fn length(polyline: &[Position]) -> f64 {
     polyline.windows(2).fold(0.0, |sum, leg| sum + metres(leg[0], leg[1]))
 }
 
+pub fn is_within(one: Position, other: Position, metres: f64) -> bool {
+    1e3 * kilometres(one, other) <= metres
+}
+
 pub fn to_centimetres(position: Position) -> Position {
     position.map(|degrees| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE + 0.0)
 }
 
+/// The same for two ways to write one position: 0 and -0, or 180 and -180.
+pub fn key([longitude, latitude]: Position) -> [u64; 2] {
+    [if longitude == -180.0 { 180.0 } else { longitude }, latitude].map(|degrees| (degrees + 0.0).to_bits())
+}
+
+/// The same place, with its longitude within 180 degrees of another's.
+pub fn beside([centre, _]: Position, at @ [longitude, latitude]: Position) -> Position {
+    let ahead = longitude - centre;
+    if ahead.abs() > 180.0 { [longitude - 360f64.copysign(ahead), latitude] } else { at }
+}
+
+/// With a longitude from -180 to 180.
+pub fn wrapped(position: Position) -> Position {
+    beside([0.0; 2], position)
+}
+
+/// With no jump at the date line, so longitudes may pass 180.
+pub fn unbroken(polyline: &[Position]) -> Vec<Position> {
+    let follow = |last: &mut Position, &at: &Position| {
+        *last = beside(*last, at);
+        Some(*last)
+    };
+    polyline.iter().scan(polyline.first().copied().unwrap_or_default(), follow).collect()
+}
+
+/// The corners of a box round a few places.
+pub fn bounds<const N: usize>(places: [Position; N]) -> [Position; 2] {
+    let places = places.map(|at| beside(places[0], at));
+    [f64::min, f64::max]
+        .map(|pick| [0, 1].map(|axis| places.iter().map(|at| at[axis]).fold(places[0][axis], pick)))
+}
+
 /// As GeoJSON has it, a segment is straight in longitude and latitude.
 pub fn between([from, to]: [Position; 2], share: f64) -> Position {
-    [0, 1].map(|axis| from[axis] + share * (to[axis] - from[axis]))
+    let to = beside(from, to);
+    wrapped([0, 1].map(|axis| from[axis] + share * (to[axis] - from[axis])))
+}
+
+/// Where two segments meet, or begin to lie on one another.
+pub fn intersection(one: [Position; 2], other: [Position; 2]) -> Option<Position> {
+    let line = |[from, to]: [Position; 2]| {
+        let from = beside(one[0], from);
+        geo::Line::new(from, beside(from, to))
+    };
+    Some(wrapped(match line_intersection(line(one), line(other))? {
+        LineIntersection::SinglePoint { intersection, .. } => intersection.into(),
+        LineIntersection::Collinear { intersection } => intersection.start.into(),
+    }))
 }
 
 /// Metres east and north of a centre, for what is near it.
@@ -47,6 +97,7 @@ impl Plane {
     }
 
     pub fn flat(&self, position: Position) -> geo::Coord {
+        let position = beside(self.centre, position);
         [0, 1].map(|axis| (position[axis] - self.centre[axis]) * self.metres_per_degree[axis]).into()
     }
 
@@ -60,6 +111,22 @@ impl Plane {
         let line = geo::Line::new(self.flat(segment[0]), self.flat(segment[1]));
         let share = line.line_locate_point(&geo::Point::new(0.0, 0.0)).unwrap_or(0.0);
         (share, self.metres(between(segment, share)))
+    }
+
+    /// The shares of a segment where its line enters and leaves a circle, if the segment itself comes that near.
+    pub fn span(&self, segment: [Position; 2], radius: f64) -> Option<[f64; 2]> {
+        let [from, to] = segment.map(|end| self.flat(end));
+        let (step, dot) = (to - from, |one: geo::Coord, other: geo::Coord| one.x * other.x + one.y * other.y);
+        let middle = -dot(from, step) / dot(step, step);
+        let half = (middle * middle - (dot(from, from) - radius * radius) / dot(step, step)).sqrt();
+        (middle - half <= 1.0 && middle + half >= 0.0).then_some([middle - half, middle + half])
+    }
+
+    /// Those shares of a span that are on its segment.
+    pub fn rim(span: [f64; 2]) -> impl Iterator<Item = f64> {
+        span.into_iter()
+            .filter(|share| (-1e-9..=1.0 + 1e-9).contains(share))
+            .map(|share| share.clamp(0.0, 1.0))
     }
 }
 

@@ -88,9 +88,15 @@ pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
     lines.map(|line| serde_json::from_slice(line).ok())
 }
 
-/// Whether a feature is one of a plan's.
+/// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
 pub fn is_of_plan(fields: &Fields) -> bool {
-    fields.text(&["kind"]).is_some_and(|kind| ["cable", "site", "town"].contains(&kind.as_str()))
+    let marks: &[_] = match fields.text(&["kind"]).as_deref() {
+        Some("cable") => &["metres", "from_name"],
+        Some("site") => &["served"],
+        Some("town") => &["connected"],
+        _ => &[],
+    };
+    fields.text(marks).is_some()
 }
 
 /// Leaves of a plan's feature only what it had from its road or its site.

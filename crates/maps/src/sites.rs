@@ -2,7 +2,7 @@
 
 use crate::Budget;
 use crate::draft::Demand;
-use crate::earth::Position;
+use crate::earth::{self, Position};
 use crate::error::{ImportError, quote};
 use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape};
 use crate::table::columns::{Column, ID, LATITUDE, LONGITUDE, NAME, REVENUE, SERVE, SOURCE, X, Y};
@@ -220,6 +220,7 @@ impl Reading<'_> {
 
 /// A building's is the middle of its walls.
 fn middle(rings: &[Vec<Position>]) -> Position {
-    let walls: geo::MultiLineString = rings.iter().cloned().collect();
-    walls.centroid().map_or(rings[0][0], Into::into)
+    let ring = |ring: &Vec<Position>| Vec::from_iter(ring.iter().map(|&at| earth::beside(rings[0][0], at)));
+    let walls: geo::MultiLineString = rings.iter().map(ring).collect();
+    walls.centroid().map_or(rings[0][0], |middle| earth::wrapped(middle.into()))
 }

@@ -12,6 +12,12 @@ pub struct Attributes(Box<RawValue>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Fields(IndexMap<String, Box<RawValue>>);
 
+/// Whatever their case, and the spaces round them.
+pub fn is_same_word(one: &str, other: &str) -> bool {
+    let (one, other) = (one.trim(), other.trim());
+    one.eq_ignore_ascii_case(other) || (!one.is_ascii() && one.to_lowercase() == other.to_lowercase())
+}
+
 impl Attributes {
     pub fn json(&self) -> &str {
         self.0.get()
@@ -53,7 +59,7 @@ impl Fields {
 
     /// Whatever the case of its name.
     pub fn remove(&mut self, name: &str) {
-        self.0.retain(|own, _| !own.eq_ignore_ascii_case(name));
+        self.0.retain(|own, _| !is_same_word(own, name));
     }
 
     pub fn get(&self, name: &str) -> Option<&RawValue> {
@@ -67,8 +73,8 @@ impl Fields {
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
         let named = |wanted: &&str| {
-            let (_, value) = self.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted))?;
-            Some(Self::plain(value).trim().to_owned()).filter(|text| !text.is_empty())
+            let values = self.iter().filter(|(name, _)| is_same_word(name, wanted));
+            values.map(|(_, value)| Self::plain(value).trim().to_owned()).find(|text| !text.is_empty())
         };
         names.iter().find_map(named)
     }

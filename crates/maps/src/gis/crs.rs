@@ -88,16 +88,21 @@ pub fn degrees(crs: Option<&Crs>, position: Position) -> Result<Position, String
             moved.map(|moved| Position::from(moved).map(f64::to_degrees))
         }
     };
-    moved.filter(|[longitude, latitude]| longitude.abs() <= 180.0 && latitude.abs() <= 90.0).ok_or_else(
-        || {
-            let advice =
-                if crs.is_some() { "in its coordinate system" } else { "; name its system with --crs" };
-            format!("{position:?} is not a longitude and a latitude {advice}").replace(" ;", ";")
-        },
-    )
+    moved.filter(|&at| is_in_degrees(at)).ok_or_else(|| {
+        let advice = if crs.is_some() { "in its coordinate system" } else { "; name its system with --crs" };
+        format!("{position:?} is not a longitude and a latitude {advice}").replace(" ;", ";")
+    })
+}
+
+pub fn is_in_degrees([longitude, latitude]: Position) -> bool {
+    longitude.abs() <= 180.0 && latitude.abs() <= 90.0
 }
 
 impl Crs {
+    pub fn is_projected(&self) -> bool {
+        !self.from.is_latlong()
+    }
+
     pub fn degrees(&self, position: Position) -> Result<Position, String> {
         degrees(Some(self), position)
     }

@@ -1,6 +1,6 @@
 //! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
 
-use super::{BYTE_ORDER_MARK, Fault, Feature, Fields, Found, Geometry, Shape};
+use super::{BYTE_ORDER_MARK, Crs, Fault, Feature, Fields, Found, Geometry, Shape, Source};
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -15,6 +15,11 @@ struct Object<'a> {
     features: Option<Vec<&'a RawValue>>,
     /// From before RFC 7946. GDAL and QGIS still write it for a projected layer.
     crs: Option<NamedCrs>,
+    #[serde(borrow)]
+    name: Option<&'a RawValue>,
+    /// A plan has this, and is in WGS 84.
+    #[serde(borrow)]
+    geographic: Option<&'a RawValue>,
     #[serde(borrow)]
     geometry: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -41,12 +46,24 @@ struct Unparsed<'a> {
     properties: Option<Fields>,
 }
 
-pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
+pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fault> {
+    let stem = std::path::Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or_default();
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
     found.reader.budget.borrow(LIST_GROWTH * 2 * bytes.iter().filter(|&&byte| byte == b',').count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
     let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
-    found.set_crs(object.crs.map(|crs| crs.properties.name.parse()))?;
+    found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;
+    let (is_stated, is_plan) = (object.crs.is_some(), object.geographic.is_some());
+    found.set_crs(object.crs.as_ref().map(|crs| crs.properties.name.parse()))?;
+    add_features(bytes, object, found)?;
+    // By RFC 7946 it is in WGS 84. The system that was given is then meant for another file, if it cannot be this one's.
+    if !is_stated && (is_plan || found.crs.as_ref().is_some_and(Crs::is_projected)) && found.fits_degrees() {
+        found.crs = None;
+    }
+    Ok(())
+}
+
+fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<(), Fault> {
     let whole = || serde_json::from_slice::<&RawValue>(bytes);
     let features = match object.features {
         Some(features) => features,
@@ -87,17 +104,25 @@ fn feature(number: i64, parsed: serde_json::Result<Unparsed>) -> Feature {
 }
 
 fn parts(value: GeometryValue) -> Result<Geometry, String> {
+    let mut outlines = vec![0];
     let (shape, parts) = match value {
         GeometryValue::Point { coordinates } => (Shape::Point, vec![vec![coordinates]]),
         GeometryValue::MultiPoint { coordinates } => (Shape::Point, vec![coordinates]),
         GeometryValue::LineString { coordinates } => (Shape::Line, vec![coordinates]),
         GeometryValue::MultiLineString { coordinates } => (Shape::Line, coordinates),
         GeometryValue::Polygon { coordinates } => (Shape::Area, coordinates),
-        GeometryValue::MultiPolygon { coordinates } => (Shape::Area, coordinates.concat()),
+        GeometryValue::MultiPolygon { coordinates } => {
+            coordinates.iter().for_each(|rings| outlines.push(outlines[outlines.len() - 1] + rings.len()));
+            (Shape::Area, coordinates.concat())
+        }
         GeometryValue::GeometryCollection { .. } => return Err("a collection of shapes is not read".into()),
     };
     // A height may follow.
     let flat = |at: Position| at.as_slice().first_chunk().copied().ok_or("a position needs two numbers");
     let parts = parts.into_iter().map(|part| part.into_iter().map(flat).collect());
-    Ok(Geometry { shape, parts: parts.collect::<Result<_, _>>()? })
+    let mut parts: Vec<Vec<_>> = parts.collect::<Result<_, _>>()?;
+    for (index, ring) in parts.iter_mut().enumerate().filter(|_| shape == Shape::Area) {
+        super::wind(ring, outlines.binary_search(&index).is_ok());
+    }
+    Ok(Geometry { shape, parts })
 }

@@ -163,6 +163,13 @@ impl GeomProcessor for Parts {
         Ok(())
     }
 
+    fn linestring_end(&mut self, _: bool, index: usize) -> Processed<()> {
+        if let Some(Geometry { shape: Shape::Area, parts }) = &mut self.0 {
+            parts.iter_mut().rev().take(1).for_each(|ring| super::wind(ring, index == 0));
+        }
+        Ok(())
+    }
+
     fn polygon_begin(&mut self, _: bool, _: usize, _: usize) -> Processed<()> {
         self.begin(Shape::Area);
         Ok(())

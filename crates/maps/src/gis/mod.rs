@@ -5,11 +5,14 @@ mod crs;
 mod geojson;
 mod geopackage;
 mod osm;
+mod region;
 mod shapefile;
 pub mod write;
 
-pub use attributes::{Attributes, Fields};
+pub use attributes::{Attributes, Fields, is_same_word};
 pub use crs::Crs;
+pub(crate) use osm::{RAILS, WATERS};
+pub(crate) use region::Region;
 
 use crate::earth::Position;
 use crate::{Budget, ImportError};
@@ -49,7 +52,7 @@ impl<'a> From<Source<'a>> for Dataset<'a> {
 pub enum Shape {
     Point,
     Line,
-    /// Its parts are rings. What lies inside an odd number of them is inside it.
+    /// Its parts are rings. A hole turns against its outline, so that outlines that overlap do not cancel.
     Area,
 }
 
@@ -71,7 +74,9 @@ pub struct Feature {
 impl Feature {
     /// For a reader of the report.
     pub fn name(&self, purpose: Purpose) -> String {
-        format!("{} {}", purpose.noun(), self.id.clone().unwrap_or_else(|| self.number.to_string()))
+        let id =
+            self.id.as_ref().map_or_else(|| self.number.to_string(), |id| id.replace(char::is_control, " "));
+        format!("{} {id}", purpose.noun())
     }
 }
 
@@ -98,7 +103,8 @@ impl Purpose {
 
     /// A plan holds both its cables and its sites, and may be read for either.
     pub fn passes_over(self, attributes: &Attributes) -> bool {
-        let kind = attributes.fields().text(&["kind"]);
+        let fields = attributes.fields();
+        let kind = fields.text(&["kind"]).filter(|_| crate::legend::is_of_plan(&fields));
         matches!(
             (self, kind.as_deref()),
             (Self::Sites, Some("cable")) | (Self::Roads | Self::Cables, Some("site" | "town"))
@@ -160,14 +166,25 @@ pub struct Reader<'a> {
     pub budget: &'a Budget<'a>,
 }
 
+/// All that was read for one purpose.
+pub struct Contents {
+    pub features: Vec<Feature>,
+    /// Where a file that numbers its nodes has more than one.
+    pub twins: Vec<Position>,
+}
+
 impl Reader<'_> {
     /// A feature that cannot be read is still listed, with the reason.
     pub fn read(self, dataset: &Dataset, purpose: Purpose) -> Result<Vec<Feature>, ImportError> {
-        let mut found =
-            Found { reader: self, purpose, layer: dataset.layer, crs: None, features: Vec::new() };
+        Ok(self.layer(dataset, purpose)?.features)
+    }
+
+    pub fn layer(self, dataset: &Dataset, purpose: Purpose) -> Result<Contents, ImportError> {
+        let (crs, features, twins) = Default::default();
+        let mut found = Found { reader: self, purpose, layer: dataset.layer, crs, features, twins };
         let bytes = dataset.file.bytes;
         let read = || match Format::of(bytes) {
-            Some(Format::GeoJson) => geojson::read(bytes, &mut found),
+            Some(Format::GeoJson) => geojson::read(dataset.file, &mut found),
             Some(Format::GeoPackage) => geopackage::read(bytes, &mut found),
             Some(Format::Osm) => osm::read(bytes, &mut found),
             Some(Format::Shapefile) => shapefile::read(dataset.file, &dataset.companions, &mut found),
@@ -181,7 +198,8 @@ impl Reader<'_> {
         let outcome =
             catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
         outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))?;
-        Ok(found.features)
+        found.place();
+        Ok(Contents { features: found.features, twins: found.twins })
     }
 
     /// For a file of which no feature may be missed, since a plan would then be wrong.
@@ -250,6 +268,7 @@ struct Found<'a> {
     /// `None` for longitudes and latitudes.
     crs: Option<Crs>,
     features: Vec<Feature>,
+    twins: Vec<Position>,
 }
 
 impl Found<'_> {
@@ -271,12 +290,35 @@ impl Found<'_> {
         Ok(choose("layer", layers, self.layer, usual)?)
     }
 
-    fn add(&mut self, mut feature: Feature) -> Result<(), Fault> {
+    /// For a file that is one layer, perhaps with a name of its `own`. Any other name was meant to pick a part of it.
+    fn choose_all(&self, own: &str) -> Result<(), Fault> {
+        match self.layer.filter(|&asked| {
+            ![own, self.purpose.usual_layer(), "towns", "routes"].iter().any(|name| is_same_word(name, asked))
+        }) {
+            Some(asked) => Err(format!("it has no layer {}; leave that out", crate::error::quote(asked)))?,
+            None => Ok(()),
+        }
+    }
+
+    fn add(&mut self, feature: Feature) -> Result<(), Fault> {
         let parts = feature.geometry.iter().flatten().flat_map(|geometry| &geometry.parts);
         let size: usize = parts.map(|part| BYTES_PER_FEATURE + BYTES_PER_POSITION * part.len()).sum();
         let letters = feature.attributes.json().len() + feature.id.as_ref().map_or(0, String::len);
         self.reader.budget.spend(size.max(BYTES_PER_FEATURE) + BYTES_PER_LETTER * letters)?;
-        if let Ok(Some(geometry)) = &mut feature.geometry {
+        self.features.push(feature);
+        Ok(())
+    }
+
+    /// Whether every position could be a longitude and a latitude as it stands.
+    fn fits_degrees(&self) -> bool {
+        let geometries = self.features.iter().flat_map(|feature| feature.geometry.iter().flatten());
+        geometries.flat_map(|geometry| geometry.parts.iter().flatten()).all(|&at| crs::is_in_degrees(at))
+    }
+
+    /// Brings all features to longitude and latitude.
+    fn place(&mut self) {
+        for feature in &mut self.features {
+            let Ok(Some(geometry)) = &mut feature.geometry else { continue };
             geometry.parts.retain(|part| !part.is_empty());
             let to_degrees =
                 |at: &mut Position| crs::degrees(self.crs.as_ref(), *at).map(|degrees| *at = degrees);
@@ -286,7 +328,14 @@ impl Found<'_> {
                 Err(fault) => feature.geometry = Err(fault),
             }
         }
-        self.features.push(feature);
-        Ok(())
+    }
+}
+
+/// Turns a ring as [`Shape::Area`] has it.
+fn wind(ring: &mut [Position], is_outline: bool) {
+    let is_in_degrees = ring.iter().all(|&at| crs::is_in_degrees(at));
+    let flat = if is_in_degrees { crate::earth::unbroken(ring) } else { ring.to_vec() };
+    if (geo::Area::signed_area(&geo::Polygon::new(flat.into(), Vec::new())) >= 0.0) != is_outline {
+        ring.reverse();
     }
 }

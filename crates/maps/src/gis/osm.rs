@@ -4,10 +4,10 @@
 
 use super::{BYTES_PER_FEATURE, Fault, Feature, Fields, Found, Geometry, Purpose, Shape};
 use crate::Budget;
-use crate::earth::Position;
+use crate::earth::{self, Position};
 use flate2::read::ZlibDecoder;
 use osmpbf::{BlobDecode, BlobReader, Element, RelMemberType};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Read;
 
 /// The most that the library takes for each byte of a block. A real one takes a tenth of that.
@@ -17,10 +17,12 @@ const MOST_RESERVED: usize = 80_000_000;
 /// A file may unpack to this many times its size. Real ones come to about three.
 const MOST_GROWTH: u64 = 100;
 const BYTES_PER_NODE: usize = 80;
-/// These have a `highway`, but are no road on the ground.
-const UNBUILT: &[&str] = &["proposed", "planned", "abandoned", "razed", "no"];
-const WATERS: &[&str] = &["river", "canal", "stream", "riverbank"];
-const RAILS: &[&str] = &["rail", "light_rail", "narrow_gauge", "tram", "subway", "funicular", "preserved"];
+pub const WATERS: &[&str] = &["river", "canal", "stream", "riverbank"];
+pub const RAILS: &[&str] =
+    &["rail", "light_rail", "narrow_gauge", "tram", "subway", "funicular", "preserved"];
+
+/// The only features that a file may require. With any other, such as history, its elements mean something else.
+const KNOWN: &[&str] = &["OsmSchema-V0.6", "DenseNodes"];
 
 struct Wanted {
     number: i64,
@@ -36,6 +38,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Purpose::Sites => Shape::Area,
         Purpose::Cables | Purpose::Areas => Err("OpenStreetMap files give only roads and buildings")?,
     };
+    found.choose_all("buildings")?;
     let budget = found.reader.budget;
     budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes, budget)?)?;
     let wanted = ways(bytes, found.purpose, budget)?;
@@ -67,13 +70,21 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         }
         Ok(())
     })?;
+    budget.borrow(BYTES_PER_NODE * places.len())?;
+    let mut taken = HashSet::new();
+    found.twins.extend(
+        places.values().flatten().filter(|&&at| !taken.insert(earth::key(earth::to_centimetres(at)))),
+    );
+    drop(taken);
     for Wanted { number, id, fields, parts } in wanted {
         // An extract may end in the middle of a way.
         let runs = parts.iter().flat_map(|part| part.split(|node| places[node].is_none()));
         let runs: Vec<Vec<_>> =
             runs.map(|run| run.iter().filter_map(|node| places[node]).collect()).collect();
         let attributes = fields.into();
-        if runs.len() > parts.len() && found.purpose == Purpose::Roads {
+        if (runs.len() > parts.len() || runs.iter().all(|run| run.len() < 2))
+            && found.purpose == Purpose::Roads
+        {
             let geometry = Err("some of its nodes are not in the file; the rest of it is used".into());
             found.add(Feature { number, id: Some(id.clone()), geometry, attributes: Default::default() })?;
         }
@@ -100,8 +111,17 @@ fn each(
 ) -> Result<(), Fault> {
     for blob in BlobReader::new(bytes) {
         budget.go_on()?;
-        if let BlobDecode::OsmData(block) = blob?.decode()? {
-            block.elements().try_for_each(&mut take)?;
+        match blob?.decode()? {
+            BlobDecode::OsmData(block) => block.elements().try_for_each(&mut take)?,
+            BlobDecode::OsmHeader(header) => {
+                if let Some(other) =
+                    header.required_features().iter().find(|own| !KNOWN.contains(&own.as_str()))
+                {
+                    let advice = "If it has history, `osmium time-filter` makes today's map of it";
+                    Err(format!("it needs {}, which is not read. {advice}", crate::error::quote(other)))?;
+                }
+            }
+            BlobDecode::Unknown(_) => {}
         }
     }
     Ok(())
@@ -151,7 +171,7 @@ fn pick<'a>(
     budget: &Budget,
 ) -> Result<Option<Wanted>, Fault> {
     let is_wanted = |(key, value): (&str, &str)| match purpose {
-        Purpose::Roads => key == "highway" && !UNBUILT.contains(&value),
+        Purpose::Roads => key == "highway",
         Purpose::Barriers => {
             (key == "waterway" && WATERS.contains(&value)) || (key == "railway" && RAILS.contains(&value))
         }

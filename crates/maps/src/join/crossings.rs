@@ -1,9 +1,8 @@
 //! Finds where lines cross without being joined.
 
-use super::index::{Index, spans_date_line};
+use super::index::Index;
 use super::{Joined, Piece};
-use crate::earth::Position;
-use geo::line_intersection::{LineIntersection, line_intersection};
+use crate::earth::{self, Position};
 use std::collections::HashSet;
 
 /// Every line may cross every other. So no more are listed than this, and one for every few segments.
@@ -25,7 +24,6 @@ pub fn find(joined: &Joined) -> Crossings {
             || [&joined.nodes[*from]].into_iter().chain(bends).chain([&joined.nodes[*to]]).copied();
         segments.extend(polyline().zip(polyline().skip(1)).map(|(from, to)| ([from, to], *line)));
     }
-    segments.retain(|&(ends, _)| !spans_date_line(ends));
     let index = Index::new(segments.iter().map(|&(ends, _)| ends).zip(0..));
     let (mut crossings, mut seen) = (Crossings::default(), HashSet::new());
     for (number, &(ends, line)) in segments.iter().enumerate() {
@@ -47,11 +45,6 @@ pub fn find(joined: &Joined) -> Crossings {
 }
 
 fn crossing(one: [Position; 2], other: [Position; 2]) -> Option<Position> {
-    if one.iter().any(|end| other.contains(end)) {
-        return None;
-    }
-    match line_intersection(geo::Line::new(one[0], one[1]), geo::Line::new(other[0], other[1]))? {
-        LineIntersection::SinglePoint { intersection, .. } => Some(intersection.into()),
-        LineIntersection::Collinear { intersection } => Some(intersection.start.into()),
-    }
+    let is_joined = one.iter().any(|end| other.map(earth::key).contains(&earth::key(*end)));
+    earth::intersection(one, other).filter(|_| !is_joined)
 }

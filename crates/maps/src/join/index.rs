@@ -37,10 +37,12 @@ struct Search<'a> {
 }
 
 impl<T: Copy> Index<T> {
-    /// A segment that spans the date line is left out, since its box would be the rest of the world.
+    /// Each leads the short way round, so its box may pass the date line.
     pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
-        let segments = segments.filter(|&(ends, _)| !spans_date_line(ends));
-        let entries = segments.map(|([from, to], item)| Entry::new(Rectangle::from_corners(from, to), item));
+        let entry = |([from, to], item): ([Position; 2], T)| {
+            Entry::new(Rectangle::from_corners(from, earth::beside(from, to)), item)
+        };
+        let entries = segments.map(entry);
         Self {
             tree: RTree::bulk_load(entries.collect()),
             visits_left: Cell::new(FREE_VISITS),
@@ -62,21 +64,31 @@ impl<T: Copy> Index<T> {
     pub fn along(&self, [from, to]: [Position; 2], metres: f64) -> Result<Vec<T>, Crowded> {
         // The ellipsoid's degrees are up to 0.6% shorter.
         let steps = earth::metres_per_degree(from).map(|per_degree| 1.01 * metres / per_degree);
-        let low = [0, 1].map(|axis| from[axis].min(to[axis]) - steps[axis]);
-        self.within([low, [0, 1].map(|axis| from[axis].max(to[axis]) + steps[axis])])
+        let [low, high] = earth::bounds([from, to]);
+        self.search([0, 1].map(|axis| low[axis] - steps[axis]), [0, 1].map(|axis| high[axis] + steps[axis]))
     }
 
     /// Everything whose box meets the box with these corners.
-    pub fn within(&self, [from, to]: [Position; 2]) -> Result<Vec<T>, Crowded> {
-        self.visits_left.update(|left| left.saturating_add(self.visits_per_search));
-        let search = Search { area: AABB::from_corners(from, to), visits_left: &self.visits_left };
-        let found = self.tree.locate_with_selection_function(search).map(|entry| entry.data).collect();
-        if self.visits_left.get() == 0 { Err(Crowded(from)) } else { Ok(found) }
+    pub fn within(&self, corners: [Position; 2]) -> Result<Vec<T>, Crowded> {
+        let [low, high] = earth::bounds(corners);
+        self.search(low, high)
     }
-}
 
-pub fn spans_date_line([from, to]: [Position; 2]) -> bool {
-    (from[0] - to[0]).abs() > 180.0
+    fn search(&self, low: Position, high: Position) -> Result<Vec<T>, Crowded> {
+        self.visits_left.update(|left| left.saturating_add(self.visits_per_search));
+        let turn =
+            |degrees: f64| AABB::from_corners([low[0] + degrees, low[1]], [high[0] + degrees, high[1]]);
+        // Near a pole a search goes all the way round, and would find things twice.
+        let everywhere =
+            (high[0] - low[0] >= 180.0).then(|| AABB::from_corners([-360.0, low[1]], [360.0, high[1]]));
+        let turns = [0.0, -360.0, 360.0].map(turn).into_iter().filter(|_| everywhere.is_none());
+        let mut found = Vec::new();
+        for area in turns.chain(everywhere).filter(|area| area.intersects(&self.tree.root().envelope())) {
+            let search = Search { area, visits_left: &self.visits_left };
+            found.extend(self.tree.locate_with_selection_function(search).map(|entry| entry.data));
+        }
+        if self.visits_left.get() == 0 { Err(Crowded(low)) } else { Ok(found) }
+    }
 }
 
 impl Search<'_> {

@@ -2,7 +2,7 @@
 
 use super::index::{Crowded, Index};
 use super::{Gap, Line, NEAR_METRES, TOUCH_METRES};
-use crate::earth::{self, Position};
+use crate::earth::{self, Position, key};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -45,6 +45,9 @@ pub struct Meetings {
     point_at: Vec<usize>,
     /// How often lines pass, end at or touch each place.
     uses: Vec<usize>,
+    /// The same, without the lines that are built.
+    new_uses: Vec<usize>,
+    is_built: Vec<bool>,
     /// The lines that each point's place lies on.
     lies_on: HashSet<(Place, usize)>,
     cuts_left: usize,
@@ -78,12 +81,17 @@ pub fn find(lines: &[Line], points: &[Position], reach: f64) -> Result<Meetings,
     for place in probes {
         misses.extend(meetings.touch(place, lines, &segments)?.map(|foot| (place, foot)));
     }
-    let mut snapped = meetings.snap_ends(lines, reach)?;
+    let mut snapped = meetings.snap_ends(lines, false, reach)?;
+    let joined_to_new = snapped.clone();
+    snapped.extend(meetings.snap_ends(lines, true, reach)?);
     for place in 0..meetings.point_at.len() {
-        if meetings.uses[place] == 0
-            && !snapped.contains(&place)
-            && meetings.snap_to_line(place, &segments, reach)?
-        {
+        let is_alone = meetings.uses[place] == 0 && !snapped.contains(&place);
+        if is_alone && meetings.snap_to_line(place, &segments, reach, true)? {
+            snapped.insert(place);
+        }
+        // Built cable never keeps a point from the line that it would have had.
+        let is_alone = meetings.new_uses[place] == 0 && !joined_to_new.contains(&place);
+        if is_alone && meetings.snap_to_line(place, &segments, reach, false)? {
             snapped.insert(place);
         }
     }
@@ -101,20 +109,18 @@ fn ends(line: &[Vertex]) -> [Place; 2] {
     [line[0].place, line[line.len() - 1].place]
 }
 
-/// Adding zero makes -0 equal to 0.
-fn key(position: Position) -> [u64; 2] {
-    position.map(|degrees| (degrees + 0.0).to_bits())
-}
-
 /// Where a level other than the ground passes through a position, and so does another. Some layers have a vertex at
 /// every crossing, bridges included.
 fn flyovers(lines: &[Line]) -> HashSet<([u64; 2], i8)> {
-    let lines = || lines.iter().filter(|line| !line.is_noded);
-    let raised = lines().filter(|line| line.level != 0).flat_map(|line| &line.positions);
+    let raised = lines.iter().filter(|line| line.level != 0).flat_map(|line| &line.positions);
     let mut arms: HashMap<_, BTreeMap<i8, usize>> = raised.map(|&at| (key(at), BTreeMap::new())).collect();
-    for line in lines() {
-        for &at in line.positions.windows(2).filter(|leg| leg[0] != leg[1]).flatten() {
-            arms.entry(key(at)).and_modify(|arms| *arms.entry(line.level).or_default() += 1);
+    for line in lines {
+        let legs = (1..line.positions.len()).filter(|&end| line.positions[end - 1] != line.positions[end]);
+        for index in
+            legs.flat_map(|end| [end - 1, end]).filter(|&index| line.is_noded.get(index) != Some(&true))
+        {
+            arms.entry(key(line.positions[index]))
+                .and_modify(|arms| *arms.entry(line.level).or_default() += 1);
         }
     }
     arms.values_mut().for_each(|arms| arms.retain(|_, arms| *arms > 1));
@@ -151,9 +157,11 @@ impl Meetings {
                 };
                 vertices.push(Vertex { place, along });
                 this.uses[place] += 1;
+                this.new_uses[place] += usize::from(!line.is_built);
             }
             this.lines.push(vertices);
         }
+        this.is_built = lines.iter().map(|line| line.is_built).collect();
         this.cuts = vec![Vec::new(); lines.len()];
         this.cuts_left = FREE_CUTS + points.len() + this.uses.iter().sum::<usize>();
         this
@@ -162,6 +170,7 @@ impl Meetings {
     fn add_place(&mut self, position: Position) -> Place {
         self.positions.push(position);
         self.uses.push(0);
+        self.new_uses.push(0);
         self.sets.add_singleton()
     }
 
@@ -207,11 +216,12 @@ impl Meetings {
         Ok(nearest(missed, |foot| foot.metres))
     }
 
-    /// Joins ends to points within reach. Returns the places that it joined.
-    fn snap_ends(&mut self, lines: &[Line], reach: f64) -> Result<HashSet<Place>, Crowded> {
+    /// Joins the ends of the built lines, or of the others, to points within reach. Returns the places that it joined.
+    fn snap_ends(&mut self, lines: &[Line], is_built: bool, reach: f64) -> Result<HashSet<Place>, Crowded> {
         let points = Index::new((0..self.point_at.len()).map(|place| ([self.positions[place]; 2], place)));
         let (mut seen, mut gaps, mut has_dead_ends) = (HashSet::new(), Vec::new(), false);
-        for (line, given) in lines.iter().enumerate() {
+        let uses = if is_built { &self.uses } else { &self.new_uses };
+        for (line, given) in lines.iter().enumerate().filter(|(_, line)| line.is_built == is_built) {
             for (end, _) in ends(&self.lines[line]).into_iter().zip(given.may_snap).filter(|&(_, may)| may) {
                 let at = self.positions[end];
                 if !seen.insert(end) {
@@ -220,7 +230,7 @@ impl Meetings {
                 let apart = |point: Place| (point, 1e3 * earth::kilometres(self.positions[point], at));
                 let candidates = points.around(at, reach)?.into_iter().map(apart);
                 match nearest(candidates, |&(_, metres)| metres).filter(|&(_, metres)| metres <= reach) {
-                    None => has_dead_ends |= self.uses[end] == 1,
+                    None => has_dead_ends |= uses[end] == 1,
                     Some((point, _))
                         if self.lies_on.contains(&(point, line)) || self.sets.is_joined(end, point) => {}
                     Some((point, metres)) => {
@@ -231,7 +241,7 @@ impl Meetings {
         }
         let mut snapped = HashSet::new();
         for (end, point, gap) in gaps {
-            if has_dead_ends || (self.uses[end] > 1 && self.uses[point] > 0) {
+            if has_dead_ends || (uses[end] > 1 && uses[point] > 0) {
                 self.misses.push(gap);
             } else {
                 self.sets.join(end, point);
@@ -243,8 +253,15 @@ impl Meetings {
     }
 
     /// Joins a place to the nearest line, if one is within reach.
-    fn snap_to_line(&mut self, place: Place, segments: &Index<Segment>, reach: f64) -> Result<bool, Crowded> {
-        let near = segments.around(self.positions[place], reach)?;
+    fn snap_to_line(
+        &mut self,
+        place: Place,
+        segments: &Index<Segment>,
+        reach: f64,
+        may_be_built: bool,
+    ) -> Result<bool, Crowded> {
+        let mut near = segments.around(self.positions[place], reach)?;
+        near.retain(|&(line, _)| may_be_built || !self.is_built[line]);
         let feet = near.into_iter().map(|segment| self.foot(place, segment));
         let Some(foot) = nearest(feet, |foot| foot.metres).filter(|foot| foot.metres <= reach) else {
             return Ok(false);
@@ -264,6 +281,10 @@ impl Meetings {
         self.sets.join(place, on_line);
         self.uses[place] += 1;
         self.uses[on_line] += 1;
+        if !self.is_built[foot.line] && (self.new_uses[place] > 0 || place < self.point_at.len()) {
+            self.new_uses[place] += 1;
+            self.new_uses[on_line] += 1;
+        }
         Ok(())
     }
 
@@ -274,7 +295,7 @@ impl Meetings {
     /// As GeoJSON has it, a segment is straight in longitude and latitude.
     fn foot(&self, place: Place, segment: Segment) -> Foot {
         let (centre, vertices) = (self.positions[place], self.vertices(segment));
-        let [from, to] = vertices.map(|vertex| self.positions[vertex.place]);
+        let [from, to] = vertices.map(|vertex| earth::beside(centre, self.positions[vertex.place]));
         let scale = earth::metres_per_degree(centre);
         let flat = |position: Position| [0, 1].map(|axis| (position[axis] - centre[axis]) * scale[axis]);
         let share = geo::Line::new(flat(from), flat(to)).line_locate_point(&geo::Point::new(0.0, 0.0));
@@ -285,7 +306,7 @@ impl Meetings {
         let vertex = nearest(vertices, off).filter(|vertex| off(vertex) <= TOUCH_METRES);
         let [east, north] = flat(position);
         let (line, vertex) = (segment.0, vertex.map(|vertex| vertex.place));
-        Foot { line, vertex, position, along, metres: east.hypot(north) }
+        Foot { line, vertex, position: earth::wrapped(position), along, metres: east.hypot(north) }
     }
 
     fn gap(&self, place: Place, foot: &Foot) -> Gap {

@@ -4,7 +4,7 @@
 //! 1. Whatever shares a position is joined, unless two levels both pass through it.
 //! 2. A point or a line's end that lies on a line is joined to it there, if it is on that level or comes down to it.
 //! 3. An end is joined to the nearest point within reach, unless both are joined to something already. This is
-//!    only for lines that have no dead ends. Among roads, an end near a point need not lead to it.
+//!    only for files that have no dead ends. Among roads, an end near a point need not lead to it.
 //! 4. A point that is still alone is joined to the nearest line within reach.
 //!
 //! Lines that merely cross are left apart, since one may be a bridge. All of it is reported.
@@ -15,7 +15,7 @@ mod meetings;
 mod pieces;
 
 pub use crossings::Crossings;
-pub use index::{Crowded, Index, spans_date_line};
+pub use index::{Crowded, Index};
 pub use meetings::bytes_of_cuts;
 
 use crate::earth::Position;
@@ -25,6 +25,7 @@ pub const TOUCH_METRES: f64 = 0.2;
 /// What is this close to a line may have been meant to lie on it.
 pub const NEAR_METRES: f64 = 10.0;
 
+#[derive(Default)]
 pub struct Line {
     /// At least one.
     pub positions: Vec<Position>,
@@ -32,8 +33,10 @@ pub struct Line {
     pub may_snap: [bool; 2],
     /// Above the ground or below it.
     pub level: i8,
-    /// Whether it meets all that shares a position with it, on whatever level.
-    pub is_noded: bool,
+    /// For each position, whether the line meets all that shares it, on whatever level. It may be empty for none.
+    pub is_noded: Vec<bool>,
+    /// Whether it is cable that is built. The other lines are drawn to their points as if it were not there.
+    pub is_built: bool,
 }
 
 pub struct Joined {

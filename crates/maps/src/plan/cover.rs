@@ -54,7 +54,9 @@ impl Cover {
     /// As shares of the leg, in order and apart.
     fn spans(&self, leg: [Position; 2], metres: f64) -> Result<Vec<[f64; 2]>, Crowded> {
         let scale = earth::metres_per_degree(leg[0]);
-        let flat = |at: Position| Coord::from([0, 1].map(|axis| (at[axis] - leg[0][axis]) * scale[axis]));
+        let flat = |at: Position| {
+            Coord::from([0, 1].map(|axis| (earth::beside(leg[0], at)[axis] - leg[0][axis]) * scale[axis]))
+        };
         let length = flat(leg[1]).magnitude();
         let ahead = flat(leg[1]) / length;
         let span = |other: [Position; 2]| {

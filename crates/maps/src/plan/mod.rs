@@ -148,8 +148,7 @@ impl Atlas {
         let town =
             |vertex| self.towns.get(&vertex).cloned().unwrap_or_else(|| Town::numbered("junction", vertex));
         let ([from, to], polyline) = (laid.ends.map(town), self.polyline(laid.edge, laid.ends));
-        let km = polyline.windows(2).map(|leg| earth::kilometres(leg[0], leg[1])).sum::<f64>();
-        let km = (self.is_geographic && !polyline.is_empty()).then(|| (km * 1e3).round() / 1e3);
+        let km = (self.is_geographic && !polyline.is_empty()).then(|| earth::length(&polyline).round() / 1e3);
         let fields = Fields::default()
             .with("kind", "cable")
             .with("from", from.id)

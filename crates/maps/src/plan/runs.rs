@@ -7,6 +7,7 @@ use crate::earth;
 use crate::gis::Fields;
 use crate::gis::write::Row;
 use crate::legend::{Role, Stretch};
+use crate::roads::Level;
 use indexmap::{IndexMap, IndexSet};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -21,7 +22,7 @@ struct Cable<'a> {
 struct Road {
     fields: Fields,
     /// What must be the same along a run, besides the role and the class.
-    name_and_level: (Option<String>, i8),
+    name_and_level: (Option<String>, Level),
 }
 
 /// The cables at each vertex, and which are still to be merged.
@@ -37,7 +38,7 @@ pub fn merge<'a>(atlas: &'a Atlas, laid: &'a [Laid]) -> Vec<Row> {
         let stretch = atlas.stretch(laid.edge)?;
         let road = roads.entry(stretch.0).or_insert_with(|| {
             let fields = stretch.3.fields();
-            Rc::new(Road { name_and_level: (fields.text(&["name"]), crate::roads::level(&fields)), fields })
+            Rc::new(Road { name_and_level: (fields.text(&["name"]), Level::of(&fields)), fields })
         });
         Some(Cable { laid, stretch, road: road.clone() })
     };

@@ -1,11 +1,12 @@
 //! Rivers and railways. A drop is a straight line, and one that crosses them costs far more than its length says.
 
-use super::ways::level;
-use crate::ImportError;
-use crate::earth::{Position, to_centimetres};
-use crate::gis::{Dataset, Fields, Purpose, Reader};
+use super::level::Level;
+use crate::earth::{self, Position, to_centimetres};
+use crate::gis::{Feature, Fields, Geometry, RAILS, WATERS, is_same_word};
 use crate::join::{Crowded, Index};
-use geo::Intersects;
+
+const RAILWAY: &str = "railway";
+const WATERWAY: &str = "waterway";
 
 /// Its kind and its polyline.
 pub type Barrier = (String, Vec<Position>);
@@ -17,49 +18,56 @@ pub struct Barriers {
 }
 
 impl Barriers {
-    pub fn read<'a>(
-        datasets: impl Iterator<Item = &'a Dataset<'a>>,
-        reader: Reader,
-    ) -> Result<Self, ImportError> {
+    pub fn of(features: Vec<(Geometry, Feature)>) -> Self {
         let mut lines = Vec::new();
-        for dataset in datasets {
-            for (geometry, feature) in reader.read_all(dataset, Purpose::Barriers)? {
-                let fields = feature.attributes.fields();
-                // A drop passes under a viaduct, and over a culvert.
-                if level(&fields) == 0
-                    || !["bridge", "tunnel"].iter().any(|tag| fields.text(&[tag]).is_some())
-                {
-                    lines.extend(
-                        geometry.parts.into_iter().map(|polyline| {
-                            (kind(&fields), polyline.into_iter().map(to_centimetres).collect())
-                        }),
-                    );
-                }
+        for (geometry, feature) in features {
+            let fields = feature.attributes.fields();
+            // A drop passes under a viaduct, and over a culvert.
+            if Level::of(&fields).is_on_ground {
+                let line = |part: Vec<_>| (kind(&fields), part.into_iter().map(to_centimetres).collect());
+                lines.extend(geometry.parts.into_iter().map(line));
             }
         }
-        Ok(Self::new(lines))
+        Self::new(lines)
     }
 
     pub fn new(all: Vec<Barrier>) -> Self {
         let segments = all.iter().enumerate().flat_map(|(line, (_, polyline))| {
             polyline.windows(2).map(move |leg| ([leg[0], leg[1]], ([leg[0], leg[1]], line)))
         });
-        Self { segments: Index::new(segments), all }
+        Self { segments: Index::new(segments).for_wide_searches(), all }
     }
 
-    /// The kind of the first in the files that a straight line crosses.
-    pub fn across(&self, leg @ [from, to]: [Position; 2]) -> Result<Option<&str>, Crowded> {
-        let crosses = |&([one, other], _): &([Position; 2], usize)| {
-            geo::Line::<f64>::new(from, to).intersects(&geo::Line::new(one, other))
-        };
-        let line = self.segments.within(leg)?.into_iter().filter(crosses).map(|(_, line)| line).min();
-        Ok(line.map(|line| self.all[line].0.as_str()))
+    /// Each kind that a straight line crosses, once.
+    pub fn across(&self, leg: [Position; 2]) -> Result<Vec<&str>, Crowded> {
+        let near = self.near(leg)?.filter(|&(side, _)| earth::intersection(leg, side).is_some());
+        let mut kinds: Vec<_> = near.map(|(_, kind)| kind).collect();
+        kinds.sort_unstable();
+        kinds.dedup();
+        Ok(kinds)
+    }
+
+    /// At least the segments in the box with these corners, each with its kind.
+    pub fn near(
+        &self,
+        corners: [Position; 2],
+    ) -> Result<impl Iterator<Item = ([Position; 2], &str)>, Crowded> {
+        Ok(self.segments.within(corners)?.into_iter().map(|(side, line)| (side, self.all[line].0.as_str())))
     }
 }
 
 fn kind(fields: &Fields) -> String {
-    let railway = fields.text(&["railway"]).map(|_| "railway".to_owned());
-    railway
-        .or_else(|| fields.text(&["waterway", "class", "fclass", "type"]))
-        .unwrap_or_else(|| "barrier".into())
+    let railway = fields.text(&[RAILWAY]).filter(|text| crate::table::yes_or_no(text) != Some(false));
+    let own =
+        railway.map(|_| RAILWAY.to_owned()).or_else(|| fields.text(&[WATERWAY, "class", "fclass", "type"]));
+    own.unwrap_or_else(|| "barrier".into())
+}
+
+/// Whether a tariff's word is for a barrier of this kind. A layer may say `rail` where the tariffs say `railway`.
+pub fn is_a(kind: &str, word: &str) -> bool {
+    let (kind, word) = (&*kind.to_lowercase(), &*word.to_lowercase());
+    is_same_word(kind, word)
+        || matches!((kind, word), (RAILWAY, "rail") | ("riverbank", "river"))
+        || (word == RAILWAY && RAILS.contains(&kind))
+        || (word == WATERWAY && WATERS.contains(&kind))
 }

@@ -45,7 +45,9 @@ pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Im
 fn trunk(draft: &Draft) -> Index<usize> {
     let mut vertices = Vec::new();
     for entry in &draft.legend {
-        if let Entry::Stretch(Stretch((first, count), Role::Road | Role::Existing, ..)) = entry {
+        if let Entry::Stretch(Stretch((first, count), role, ..)) = entry
+            && *role != Role::Drop
+        {
             let edges = draft.edges.iter().skip(first.saturating_sub(1)).take(*count);
             vertices.extend(edges.flat_map(|edge| edge.ends));
         }

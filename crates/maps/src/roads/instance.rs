@@ -1,19 +1,24 @@
 //! Numbers the vertices and edges, prices them, and writes the legend.
 
-use super::access::{self, Access, Ground, SPARE_METRES};
+use super::access::{self, Access};
+use super::drops::SPARE_METRES;
+use super::ground::{Ground, Rate};
 use super::report::{Kind, Report};
 use super::streets::Streets;
 use super::tariffs::{CROSSES, DROP, Price};
-use super::{Recipe, Rules, Survey, insides};
+use super::{Recipe, Rules, Survey, insides, links};
 use crate::draft::{Draft, Edge};
-use crate::earth::{self, Position};
+use crate::earth::{self, Plane, Position};
 use crate::error::quote;
 use crate::gis::{Attributes, Fields};
+use crate::join::Index;
 use crate::legend::{Entry, Role, Stretch};
 use crate::sites::Site;
 use crate::{Budget, ImportError};
 use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
 use steiner::graph::TOO_DEAR;
+
+const BYTES_PER_RIM: usize = 800;
 
 pub struct Drafted {
     pub draft: Draft,
@@ -26,18 +31,24 @@ struct Graph<'a> {
     /// The sites that are part of the problem are its first vertices.
     draft: Draft,
     streets: &'a Streets,
+    ground: &'a Ground,
     vertex_of_node: Vec<Option<usize>>,
+    /// The reach, and the sites that are served by cable within it.
+    circles: Option<(f64, Index<usize>)>,
+    /// From each site to its rim.
+    rims: Vec<[usize; 2]>,
+    budget: &'a Budget<'a>,
 }
 
 impl Survey {
     pub fn draft(self, budget: &Budget) -> Result<Drafted, ImportError> {
         let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes, is_variant } = self;
-        let (warnings, scale) = (ground.tariffs.warnings(), Scale { places: ground.tariffs.places() });
-        warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
+        let scale = Scale { places: ground.tariffs.places() };
         sites.iter_mut().for_each(|site| round_revenue(site, scale, &mut report));
+        links::add(&mut streets, &ground, rules.snap, budget, &mut report)?;
         let access = access::find(&sites, &mut streets, &ground, rules, budget, &mut report)?;
         let stay = |(site, access): (&Site, Access)| {
-            if site.stays && !access.is_some() { Access::Reach(Vec::new()) } else { access }
+            if site.stays && !access.is_some() { Access { is_in_reach: true, ..access } } else { access }
         };
         let access: Vec<_> = sites.iter().zip(access).map(stay).collect();
         let served: Vec<_> = sites.iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
@@ -45,26 +56,31 @@ impl Survey {
             check_reached(&sites, &access, rules)?;
         }
 
-        let draft =
+        let mut draft =
             Draft { scale, positions: served.iter().map(|(site, _)| site.at).collect(), ..Draft::default() };
-        let mut graph = Graph { draft, streets: &streets, vertex_of_node: vec![None; streets.nodes.len()] };
-        let pieces = graph.add_streets(drop_price(&ground, &mut report), budget)?;
         for (vertex, (site, access)) in served.iter().enumerate() {
-            budget.go_on()?;
-            graph.add_site(vertex, site, access, &ground, &mut report)?;
-            graph.draft.demands.extend(site.demand().map(|demand| (vertex, demand)));
-            // Cable through a site could come within reach of another from inside its rim.
-            if !site.is_source && (rules.reach.is_some() || site.is_building || !rules.transit) {
-                graph.draft.groups.insert(vertex);
+            draft.demands.extend(site.demand().map(|demand| (vertex, demand)));
+            // The edges to a rim are no cable, so none can pass through a site that has them.
+            if !site.is_source && (access.is_in_reach || site.is_building || !rules.transit) {
+                draft.groups.insert(vertex);
             }
         }
-        let cuts = streets
-            .cuts_of_links()
-            .filter_map(|(node, piece, along)| Some((graph.vertex_of_node[node]?, piece, along)));
-        let (cuts, Graph { mut draft, .. }) = (cuts.collect(), graph);
+        report_drop_price(&ground, &mut report);
+        let mut graph = Graph::new(draft, &streets, &ground, rules.reach, budget);
+        let pieces = graph.add_streets()?;
+        for (vertex, (site, access)) in served.iter().enumerate() {
+            budget.go_on()?;
+            graph.add_site(vertex, site, access, &mut report)?;
+        }
+        let Graph { mut draft, rims, .. } = graph;
+        rims.into_iter().for_each(|ends| draft.add_edge(ends, 0));
+        let warnings = ground.tariffs.hidden();
+        warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
         drop(streets);
+        // What follows adds costs up.
+        check_size(&draft)?;
         rules.reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
         check_size(&draft)?;
 
@@ -85,15 +101,8 @@ impl Survey {
             Entry::Site(Site { vertex: access.is_some().then(|| vertices.next()).flatten(), ..site })
         };
         let Ground { areas, barriers, tariffs } = ground;
-        let recipe = Recipe {
-            rules,
-            tariffs,
-            pieces,
-            cuts,
-            areas: areas.all,
-            barriers: barriers.all,
-            notes: own_notes,
-        };
+        let recipe =
+            Recipe { rules, tariffs, pieces, areas: areas.all, barriers: barriers.all, notes: own_notes };
         let head = [Entry::Geographic]
             .into_iter()
             .chain(notes.iter().chain(&warnings).cloned().map(Entry::Note))
@@ -142,9 +151,8 @@ fn check_size(draft: &Draft) -> Result<(), ImportError> {
     Err(ImportError(fault.into()))
 }
 
-fn drop_price(ground: &Ground, report: &mut Report) -> f64 {
-    let price = ground.tariffs.of_drops(None);
-    if let Price::Dearest(price) = price {
+fn report_drop_price(ground: &Ground, report: &mut Report) {
+    if let Price::Dearest(price) = ground.tariffs.of_drops(None) {
         report.add(
             Kind::NoTariff,
             "drops",
@@ -152,7 +160,6 @@ fn drop_price(ground: &Ground, report: &mut Report) -> f64 {
             None,
         );
     }
-    price.amount().unwrap_or_default()
 }
 
 /// What the optimum is over (rule 12).
@@ -168,7 +175,20 @@ fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
     [format!("{access} Each stretch is priced to {}.", scale.format(1))].into_iter().chain(revenues).collect()
 }
 
-impl Graph<'_> {
+impl<'a> Graph<'a> {
+    fn new(
+        draft: Draft,
+        streets: &'a Streets,
+        ground: &'a Ground,
+        reach: Option<f64>,
+        budget: &'a Budget,
+    ) -> Self {
+        let sites = || draft.groups.iter().filter_map(|&site| Some(([draft.positions[site]?; 2], site)));
+        let circles = reach.map(|reach| (reach, Index::new(sites()).for_wide_searches()));
+        let vertex_of_node = vec![None; streets.nodes.len()];
+        Self { draft, streets, ground, vertex_of_node, circles, rims: Vec::new(), budget }
+    }
+
     fn vertex(&mut self, node: usize) -> usize {
         *self.vertex_of_node[node]
             .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])))
@@ -195,27 +215,62 @@ impl Graph<'_> {
         }
     }
 
-    fn add_straight(&mut self, ends: [usize; 2], price: f64) {
-        let [from, to] = self.leg(ends);
-        self.draft.add_edge(ends, self.units(price * earth::metres(from, to)));
+    /// Drops or links, from their first ends. Returns what each crosses, in order.
+    fn add_straights(
+        &mut self,
+        all: Vec<[usize; 2]>,
+        role: Role,
+        class: &str,
+    ) -> Result<Vec<Option<&'a str>>, ImportError> {
+        let mut rated = Vec::new();
+        for ends in all {
+            rated.extend(self.ground.rate(self.leg(ends))?.map(|rate| (rate, ends)));
+        }
+        rated.sort_by_key(|&(rate, ends)| (rate.crosses, ends));
+        for alike in rated.chunk_by(|one, other| one.0 == other.0) {
+            let (first, Rate { crosses, price }) = (self.draft.edges.len(), alike[0].0);
+            alike.iter().try_for_each(|&(_, ends)| self.add_straight(ends, price))?;
+            self.describe(first, role, class, &Fields::default().with(CROSSES, crosses).into());
+        }
+        Ok(rated.into_iter().map(|(rate, _)| rate.crosses).collect())
+    }
+
+    /// It is cut where it comes within reach of a site, as a road is. A drop that leads only to its own site is not.
+    fn add_straight(&mut self, ends: [usize; 2], price: f64) -> Result<(), ImportError> {
+        let (leg, mut cuts) = (self.leg(ends), Vec::new());
+        if let Some((reach, sites)) = self.circles.as_ref().filter(|_| !self.draft.groups.contains(&ends[0]))
+        {
+            for site in sites.along(leg, *reach)? {
+                let span = Plane::at(self.leg([site; 2])[0]).span(leg, *reach);
+                cuts.extend(span.into_iter().flat_map(Plane::rim).map(|share| (share, site)));
+            }
+        }
+        self.budget.spend(BYTES_PER_RIM * cuts.len())?;
+        cuts.sort_by(|one, other| one.0.total_cmp(&other.0).then(one.1.cmp(&other.1)));
+        let (whole, mut last, mut paid) = (price * earth::metres(leg[0], leg[1]), ends[0], 0);
+        for (share, site) in cuts {
+            let next = self.draft.add_vertex(Some(earth::to_centimetres(earth::between(leg, share))));
+            let due = self.units(whole * share);
+            self.draft.add_edge([last, next], due - paid);
+            self.rims.push([site, next]);
+            (last, paid) = (next, due);
+        }
+        self.draft.add_edge([last, ends[1]], self.units(whole) - paid);
+        Ok(())
     }
 
     /// Returns how many edges each piece became.
-    fn add_streets(&mut self, drop_price: f64, budget: &Budget) -> Result<Vec<usize>, ImportError> {
+    fn add_streets(&mut self) -> Result<Vec<usize>, ImportError> {
         let (streets, mut counts) = (self.streets, Vec::new());
         let used: Vec<_> = (0..streets.pieces.len()).filter(|&piece| streets.pieces[piece].is_used).collect();
         for pieces in used.chunk_by(|&one, &other| streets.pieces[one].way == streets.pieces[other].way) {
-            budget.go_on()?;
+            self.budget.go_on()?;
             let (way, first) = (&streets.ways[streets.pieces[pieces[0]].way], self.draft.edges.len());
             counts.extend(pieces.iter().map(|&piece| self.add_piece(piece, way.price)));
             self.describe(first, way.role, &way.class, &way.attributes);
         }
-        let first = self.draft.edges.len();
-        for link in &streets.links {
-            let ends = link.map(|node| self.vertex(node));
-            self.add_straight(ends, drop_price);
-        }
-        self.describe(first, Role::Link, "link", &Attributes::default());
+        let links = streets.links.iter().map(|link| link.map(|node| self.vertex(node))).collect();
+        self.add_straights(links, Role::Link, "link")?;
         Ok(counts)
     }
 
@@ -242,26 +297,14 @@ impl Graph<'_> {
         vertex: usize,
         site: &Site,
         access: &Access,
-        ground: &Ground,
         report: &mut Report,
     ) -> Result<(), ImportError> {
-        let mut drops = Vec::new();
-        for &node in access.nodes() {
-            let ends = [vertex, self.vertex(node)];
-            match access {
-                Access::Reach(_) => self.draft.add_edge(ends, 0),
-                Access::Drops(_) => drops.push((ground.barriers.across(self.leg(ends))?, ends)),
-            }
-        }
-        drops.sort_unstable();
-        for alike in drops.chunk_by(|one, other| one.0 == other.0) {
-            let (first, crosses) = (self.draft.edges.len(), alike[0].0);
-            let Some(price) = ground.tariffs.of_drops(crosses).amount() else { continue };
-            alike.iter().for_each(|&(_, ends)| self.add_straight(ends, price));
-            self.describe(first, Role::Drop, DROP, &Fields::default().with(CROSSES, crosses).into());
-        }
-        if let Some(&(Some(what), _)) = drops.last() {
-            let share = if drops[0].0.is_some() { "every one" } else { "one" };
+        let [drops, rim] = [&access.drops, &access.rim]
+            .map(|nodes| Vec::from_iter(nodes.iter().map(|&node| [vertex, self.vertex(node)])));
+        self.rims.extend(rim);
+        let crossed = self.add_straights(drops, Role::Drop, DROP)?;
+        if let Some(Some(what)) = crossed.last() {
+            let share = if crossed[0].is_some() { "every one" } else { "one" };
             report.add(
                 Kind::Barrier,
                 &format!("site {}", site.id),

@@ -1,12 +1,17 @@
 //! A road network and the sites beside it become an instance file.
 //!
-//! Lines are read and priced (`ways`), joined into a graph (`streets`), and tapped by sites (`access`). A road that cannot be used fails
-//! nothing else, and is never dropped without a word (`report`).
+//! Lines are read and priced (`ways`), joined into a graph (`streets`, `links`), and tapped by sites (`access`). A road that
+//! cannot be used fails nothing else, and is never dropped without a word (`report`).
 
 mod access;
 mod barriers;
+mod drops;
+mod ground;
 pub(crate) mod insides;
 mod instance;
+mod islands;
+mod level;
+mod links;
 mod recipe;
 mod report;
 mod streets;
@@ -14,19 +19,20 @@ mod tariffs;
 mod ways;
 
 pub(crate) use instance::Drafted;
+pub(crate) use level::Level;
 pub(crate) use recipe::Recipe;
 pub(crate) use tariffs::CROSSES;
-pub(crate) use ways::level;
 
 use crate::avoid::Areas;
-use crate::gis::{Dataset, Format};
+use crate::gis::{Dataset, Format, Purpose, Region};
 use crate::import::{Import, Imported, Rules};
 use crate::legend::Entry;
 use crate::sites::{Site, Sites};
 use crate::{Budget, ImportError};
-use access::Ground;
 use barriers::Barriers;
+use ground::Ground;
 use report::{Kind, Report};
+use std::collections::HashSet;
 use streets::Streets;
 use tariffs::Tariffs;
 
@@ -61,14 +67,25 @@ impl Import<'_> {
         let mut sites = Sites::read(sites, "sites", Some(roads), &self.hints, budget)?;
         let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
         let sites = tidy(sites, &mut report);
-        let areas = Areas::read(self.avoid.as_ref(), reader)?;
+        let region = Region::of(sites.iter().filter_map(|site| site.at));
+        let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
         ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
         if let Some(existing) = &self.existing {
-            ways.add_existing(existing, reader, &tariffs, &mut report)?;
+            let cables = reader.read_near(existing, Purpose::Cables, &region)?;
+            let added = ways.add_existing(cables, &tariffs, &mut report);
+            added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }
-        let barriers = Barriers::read([roads].into_iter().filter(is_osm).chain(&self.barriers), reader)?;
-        let streets = Streets::join(ways, self.rules.snap, &areas, budget, &mut report)?;
+        let mut barriers =
+            if is_osm(&roads) { reader.read_all(roads, Purpose::Barriers)? } else { Vec::new() };
+        if let Some(dataset) = &self.barriers {
+            barriers.extend(reader.read_near(dataset, Purpose::Barriers, &region)?);
+        }
+        let barriers = Barriers::of(barriers);
+        let doubts = tariffs.report_unused(&barriers.all, &mut report).map_err(|fault| {
+            ImportError::in_file(self.tariffs.as_ref().map_or("", |sheet| sheet.file.name), fault)
+        })?;
+        let streets = Streets::join(ways, budget, &mut report)?;
         let ground = Ground { areas, barriers, tariffs };
         let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
         let survey = Survey {
@@ -82,6 +99,7 @@ impl Import<'_> {
         };
         let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;
         remarks.extend(remark);
+        let warnings = [doubts, warnings].concat();
         let findings = draft
             .legend
             .iter()
@@ -95,9 +113,13 @@ impl Import<'_> {
 fn tidy(sites: Sites, report: &mut Report) -> Vec<Site> {
     let (twins, mut all) = (sites.twins(), sites.all);
     all.iter_mut().for_each(|site| site.at = site.at.map(crate::earth::to_centimetres));
+    let mut ids: HashSet<_> = all.iter().map(|site| site.id.clone()).collect();
     for [twin, _] in twins {
         let Site { id, at, .. } = &mut all[twin];
-        let own = format!("{id}#{}", twin + 1);
+        let mut own = format!("{id}#{}", twin + 1);
+        while !ids.insert(own.clone()) {
+            own.push('#');
+        }
         report.add(Kind::Renamed, &format!("site {id}"), format!("its id is taken, so it is {own}"), *at);
         *id = own;
     }

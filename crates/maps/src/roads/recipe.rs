@@ -1,12 +1,13 @@
 //! An instance holds its roads and its sites. With a little more, it can be made again with one change and without the
 //! files that it came from.
 
-use super::access::Ground;
 use super::barriers::{Barrier, Barriers};
-use super::report::Report;
+use super::ground::Ground;
+use super::level::Level;
+use super::report::{Kind, Report};
 use super::streets::{Piece, Streets};
 use super::tariffs::Tariffs;
-use super::ways::{Way, level};
+use super::ways::Way;
 use super::{Rules, Survey};
 use crate::ImportError;
 use crate::avoid::{Areas, Rings};
@@ -21,8 +22,6 @@ pub struct Recipe {
     pub(super) tariffs: Tariffs,
     /// The file's first edges are the streets'. Each piece was cut into so many.
     pub(super) pieces: Vec<usize>,
-    /// Where links end inside a piece: the vertex, counted from 0, the piece, and the metres along it.
-    pub(super) cuts: Vec<(usize, usize, f64)>,
     pub(super) areas: Vec<Rings>,
     pub(super) barriers: Vec<Barrier>,
     pub(super) notes: Vec<String>,
@@ -41,7 +40,9 @@ impl Recipe {
             }
             _ => None,
         });
-        self.tariffs.change(text, roads)
+        let is_forbidden =
+            |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
+        self.tariffs.change(text, roads, &self.barriers, draft.legend.iter().any(is_forbidden))
     }
 
     /// What `draft` was made of, under these rules and tariffs.
@@ -70,32 +71,28 @@ impl Recipe {
                 bends.insert(*edge, passed);
             }
         }
-        let (mut ways, mut pieces, mut links, mut numbers) =
-            (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
-        let (mut counts, mut unpriced) = (self.pieces.iter().enumerate(), Default::default());
+        let (mut ways, mut pieces) = (Vec::new(), Vec::new());
+        let (mut counts, mut unpriced) = (self.pieces.iter(), Default::default());
         for entry in &draft.legend {
             let Entry::Stretch(Stretch((first, count), role, class, attributes)) = entry else { continue };
             let (mut first, mut edges) = (*first, draft.edges.get(first.checked_sub(1)?..)?.get(..*count)?);
             let (fields, at) = (attributes.fields(), Some(nodes[edges.first()?.ends[0]]));
             let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
             let price = match role {
-                Role::Drop => continue,
-                Role::Link => {
-                    links.extend(edges.iter().map(|edge| edge.ends));
-                    continue;
-                }
+                Role::Drop | Role::Link => continue,
                 Role::Road => {
                     self.tariffs.of_road(class, &fields).reported(class, &name, at, &mut unpriced, report)
                 }
-                Role::Existing | Role::ExistingDrop => self.tariffs.of_existing().amount(),
+                Role::Existing | Role::ExistingDrop => {
+                    self.tariffs.of_existing(&fields).reported(class, &name, at, &mut unpriced, report)
+                }
             };
             while !edges.is_empty() {
-                let (number, &count) = counts.next()?;
+                let &count = counts.next()?;
                 let own = edges.split_off(..count)?;
                 let passed =
                     (first..first + count).filter_map(|edge| bends.get(&edge)).flat_map(|bends| bends.iter());
                 if price.is_some() {
-                    numbers.insert(number, pieces.len());
                     pieces.push(Piece::new(
                         ways.len(),
                         [own.first()?.ends[0], own.last()?.ends[1]],
@@ -105,14 +102,9 @@ impl Recipe {
                 }
                 first += count;
             }
-            let (class, level, attributes) = (class.clone(), level(&fields), attributes.clone());
+            let (class, level, attributes) = (class.clone(), Level::of(&fields), attributes.clone());
             ways.extend(price.map(|price| Way { name, role: *role, class, price, level, attributes }));
         }
-        let cuts = self.cuts.iter().filter(|cut| cut.0 < nodes.len());
-        let cuts: Vec<_> =
-            cuts.filter_map(|&(node, piece, along)| Some((node, *numbers.get(&piece)?, along))).collect();
-        let mut streets = Streets::new(ways, nodes, pieces);
-        streets.restore_links(links, &cuts);
-        Some(streets)
+        Some(Streets::new(ways, nodes, pieces))
     }
 }

@@ -12,6 +12,7 @@ pub enum Kind {
     Unwanted,
     Unreadable,
     Forbidden,
+    Unbuilt,
     Avoided,
     Island,
     Joined,
@@ -21,6 +22,8 @@ pub enum Kind {
     NearMiss,
     Barrier,
     HiddenTariff,
+    UnusedTariff,
+    UnknownWord,
     NoTariff,
     Rounded,
     Renamed,
@@ -35,6 +38,7 @@ impl Kind {
             Self::Unwanted => ["unwanted", "NOT SERVED", "sites with `serve` 0"],
             Self::Unreadable => ["unreadable", "Skipped", "unreadable roads"],
             Self::Forbidden => ["forbidden", "Skipped", "forbidden roads"],
+            Self::Unbuilt => ["unbuilt", "Skipped", "roads that are not built"],
             Self::Avoided => ["avoided", "Skipped", "roads in avoided areas"],
             Self::Island => ["island", "Skipped", "islands of roads"],
             Self::Joined => ["joined", "Joined", "ends that lie on a road"],
@@ -44,6 +48,8 @@ impl Kind {
             Self::NearMiss => ["near_miss", "Not joined", "near misses"],
             Self::Barrier => ["barrier", "Beware", "sites with a drop across a river or a railway"],
             Self::HiddenTariff => ["hidden_tariff", "Beware", "tariffs hidden by a row above"],
+            Self::UnusedTariff => ["unused_tariff", "Beware", "tariffs that price nothing"],
+            Self::UnknownWord => ["unknown_word", "Assumed", "unknown words for no bridge or tunnel"],
             Self::Rounded => ["rounded", "Assumed", "rounded revenues"],
             Self::NoTariff => ["no_tariff", "Assumed", "classes at the dearest tariff"],
             Self::Renamed => ["renamed", "Assumed", "new ids"],
@@ -70,15 +76,31 @@ impl Report {
         });
     }
 
-    /// For an import that is run again. What is found of sites and tariffs is then found anew.
+    /// For an import that is run again. What is found of sites, links and prices is then found anew.
     pub fn carry_over(&mut self, Finding { kind, feature, detail, at }: &Finding) {
         use Kind::*;
-        let lasting =
-            [Unreadable, Forbidden, Avoided, Island, Joined, Linked, Bridge, Crossing, NearMiss, Renamed];
+        let lasting = [
+            Unreadable,
+            Forbidden,
+            Unbuilt,
+            Avoided,
+            Island,
+            Joined,
+            Bridge,
+            Crossing,
+            UnusedTariff,
+            UnknownWord,
+            Renamed,
+        ];
         lasting
             .into_iter()
             .filter(|own| own.words()[0] == kind)
             .for_each(|own| self.add(own, feature, detail, *at));
+    }
+
+    /// Whether a finding is of this kind.
+    pub fn is(finding: &Finding, kind: Kind) -> bool {
+        finding.kind == kind.words()[0]
     }
 
     /// `first` is how many findings there were before this file's.

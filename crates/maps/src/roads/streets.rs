@@ -2,18 +2,17 @@
 
 use super::report::{Kind, Report};
 use super::ways::{Way, Ways};
-use crate::avoid::Areas;
 use crate::earth::{self, Plane, Position};
-use crate::join::{self, Crowded, Index, Joined, NEAR_METRES};
+use crate::join::{self, Crowded, Index, Joined};
 use crate::legend::Role;
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 
 const BYTES_PER_FINDING: usize = 600;
 /// A cut this near an end is that end.
-const SAME_METRES: f64 = 0.02;
+pub const SAME_METRES: f64 = 0.02;
 
 /// The part of a way between two nodes.
 pub struct Piece {
@@ -21,6 +20,8 @@ pub struct Piece {
     pub ends: [usize; 2],
     /// Each position, and how many metres from the start it is.
     pub polyline: Vec<(Position, f64)>,
+    /// The same for all pieces that are joined, or linked.
+    pub part: usize,
     /// False on an island.
     pub is_used: bool,
 }
@@ -35,6 +36,15 @@ pub struct Spot {
     pub at: Position,
 }
 
+/// Where a segment comes nearest to some place.
+#[derive(Clone, Copy)]
+pub struct Foot {
+    pub spot: Spot,
+    pub segment: Segment,
+    pub share: f64,
+    pub metres: f64,
+}
+
 pub struct Streets {
     pub ways: Vec<Way>,
     pub nodes: Vec<Position>,
@@ -44,6 +54,7 @@ pub struct Streets {
     /// By piece, and by centimetres along it.
     cuts: BTreeMap<(usize, u64), usize>,
     index: Index<Segment>,
+    roles: Vec<Role>,
 }
 
 impl Piece {
@@ -58,7 +69,13 @@ impl Piece {
             *last = (at, last.1 + if last.0 == at { 0.0 } else { earth::metres(last.0, at) });
             Some(*last)
         };
-        Self { way, ends, polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(), is_used: true }
+        Self {
+            way,
+            ends,
+            polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(),
+            part: 0,
+            is_used: true,
+        }
     }
 
     pub fn metres(&self) -> f64 {
@@ -76,32 +93,21 @@ impl Streets {
                 .map(move |(start, leg)| ([leg[0].0, leg[1].0], (number, start)))
         });
         let index = Index::new(segments).for_wide_searches();
-        Self { ways, nodes, pieces, links: Vec::new(), cuts: BTreeMap::new(), index }
+        let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
+        let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
+        Self { ways, nodes, pieces, links: Vec::new(), cuts: BTreeMap::new(), index, roles }
     }
 
-    /// Each node where a link ends inside a piece, that piece's place among those that are used, and the metres along it.
-    pub fn cuts_of_links(&self) -> impl Iterator<Item = (usize, usize, f64)> {
-        let used: Vec<_> = (0..self.pieces.len()).filter(|&piece| self.pieces[piece].is_used).collect();
-        let ends: HashSet<_> = self.links.iter().flatten().collect();
-        let cuts = self.cuts.iter().filter(move |(_, node)| ends.contains(node));
-        cuts.filter_map(move |(&(piece, along), &node)| {
-            Some((node, used.binary_search(&piece).ok()?, along as f64 / 100.0))
-        })
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
     }
 
-    /// `cuts` are as [`Self::cuts_of_links`] gave them. A link to a piece that is gone goes with it.
-    pub fn restore_links(&mut self, mut links: Vec<[usize; 2]>, cuts: &[(usize, usize, f64)]) {
-        self.cuts.extend(cuts.iter().map(|&(node, piece, along)| ((piece, centimetres(along)), node)));
-        let nodes: HashSet<_> =
-            self.pieces.iter().flat_map(|piece| piece.ends).chain(cuts.iter().map(|cut| cut.0)).collect();
-        links.retain(|link| link.iter().all(|end| nodes.contains(end)));
-        self.links = links;
+    pub fn way_of(&self, piece: usize) -> &Way {
+        &self.ways[self.pieces[piece].way]
     }
 
     pub fn join(
         Ways { ways, lines, way_of_line }: Ways,
-        snap: f64,
-        areas: &Areas,
         budget: &Budget,
         report: &mut Report,
     ) -> Result<Self, ImportError> {
@@ -113,18 +119,14 @@ impl Streets {
         let road_ends: HashSet<_> = ends.map(|at| at.map(f64::to_bits)).collect();
         joined.touches.retain(|gap| road_ends.contains(&gap.at.map(f64::to_bits)));
         drop((lines, road_ends));
-        budget.spend(
-            BYTES_PER_FINDING * (joined.touches.len() + joined.misses.len() + joined.crossings.found.len()),
-        )?;
+        budget.spend(BYTES_PER_FINDING * (joined.touches.len() + joined.crossings.found.len()))?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {
             Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes)
         };
         let pieces = std::mem::take(&mut joined.pieces).into_iter().map(piece).collect();
-        let mut streets = Self::new(ways, nodes, pieces);
+        let streets = Self::new(ways, nodes, pieces);
         streets.report_meetings(&joined, &way_of_line, report);
-        streets.close_gaps(&joined, &way_of_line, snap, areas, report)?;
-        streets.tie_in_existing(areas, report)?;
         Ok(streets)
     }
 
@@ -143,7 +145,7 @@ impl Streets {
         }
         for &([one, other], at) in &joined.crossings.found {
             let Some((one, other)) = road(one).zip(road(other)) else { continue };
-            let (kind, why) = match one.level == other.level {
+            let (kind, why) = match one.level.layer == other.level.layer {
                 true => (Kind::Crossing, "with no shared point, so one was taken for a bridge"),
                 false => (Kind::Bridge, "on another level"),
             };
@@ -154,95 +156,24 @@ impl Streets {
         }
     }
 
-    fn close_gaps(
-        &mut self,
-        joined: &Joined,
-        way_of_line: &[usize],
-        snap: f64,
-        areas: &Areas,
-        report: &mut Report,
-    ) -> Result<(), Crowded> {
-        let key = |at: Position| at.map(f64::to_bits);
-        let missing: HashSet<_> = joined.misses.iter().map(|gap| key(gap.at)).collect();
-        let road_ends = self
-            .pieces
-            .iter()
-            .filter(|piece| self.ways[piece.way].role == Role::Road)
-            .flat_map(|piece| piece.ends);
-        let ends: HashMap<_, _> =
-            road_ends.map(|end| (key(self.nodes[end]), end)).filter(|(at, _)| missing.contains(at)).collect();
-        for gap in &joined.misses {
-            let way = way_of_line[gap.line];
-            let Some(&end) = ends.get(&key(gap.at)).filter(|_| self.ways[way].role == Role::Road) else {
-                continue;
-            };
-            let is_other = |piece: &Piece| piece.way == way && !piece.ends.contains(&end);
-            let feet =
-                if gap.metres <= snap { self.feet(gap.at, NEAR_METRES, is_other)? } else { Vec::new() };
-            if !self.link(end, feet.first(), areas, report)? {
-                let detail = format!("a road ends {:.1} m from it", gap.metres);
-                report.add(Kind::NearMiss, &self.ways[way].name, detail, Some(gap.at));
-            }
-        }
-        Ok(())
-    }
-
-    /// A cable may have been surveyed apart from the roads, or drawn along older ones. Where the two do not lie on one
-    /// another, a node of either can be linked to the other if that is near.
-    fn tie_in_existing(&mut self, areas: &Areas, report: &mut Report) -> Result<(), Crowded> {
-        if self.ways.iter().all(|way| way.role != Role::Existing) {
-            return Ok(());
-        }
-        let [mut on_road, mut on_cable] = [(); 2].map(|()| vec![false; self.nodes.len()]);
-        for piece in &self.pieces {
-            let marks = if self.ways[piece.way].role == Role::Road { &mut on_road } else { &mut on_cable };
-            piece.ends.iter().for_each(|&end| marks[end] |= self.ways[piece.way].role != Role::ExistingDrop);
-        }
-        for node in (0..on_road.len()).filter(|&node| on_road[node] != on_cable[node]) {
-            let is_other = |piece: &Piece| match &self.ways[piece.way] {
-                Way { role: Role::Road, level: 0, .. } => on_cable[node],
-                Way { role: Role::Existing, level: 0, .. } => {
-                    on_road[node]
-                        && (piece.polyline.len() > 2
-                            || !piece.ends.iter().all(|&end| on_road.get(end) == Some(&true)))
-                }
-                _ => false,
-            };
-            let feet = self.feet(self.nodes[node], NEAR_METRES, is_other)?;
-            self.link(node, feet.first(), areas, report)?;
-        }
-        Ok(())
-    }
-
-    fn link(
-        &mut self,
-        node: usize,
-        foot: Option<&(Spot, f64)>,
-        areas: &Areas,
-        report: &mut Report,
-    ) -> Result<bool, Crowded> {
-        let Some(&(spot, metres)) = foot else { return Ok(false) };
-        if areas.blocks([self.nodes[node], spot.at])? {
-            return Ok(false);
-        }
-        let link = [node, self.cut(spot)];
-        self.links.push(link);
-        let detail = format!("cable may cross a gap of {metres:.1} m to it, at the price of a drop");
-        report.add(
-            Kind::Linked,
-            &self.ways[self.pieces[spot.piece].way].name,
-            detail,
-            Some(self.nodes[node]),
-        );
-        Ok(true)
-    }
-
     /// At least those within so many metres.
     pub fn segments(&self, centre: Position, metres: f64) -> Result<Vec<Segment>, Crowded> {
         let mut segments = self.index.around(centre, metres)?;
         segments.retain(|&(piece, _)| self.pieces[piece].is_used);
         segments.sort_unstable();
         Ok(segments)
+    }
+
+    /// At least those that cross a straight line.
+    pub fn segments_along(&self, leg: [Position; 2]) -> Result<Vec<Segment>, Crowded> {
+        let mut segments = self.index.within(leg)?;
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    pub fn vertex(&self, piece: usize, index: usize) -> Spot {
+        let (at, along) = self.pieces[piece].polyline[index];
+        Spot { piece, along, at }
     }
 
     pub fn ends(&self, (piece, start): Segment) -> [Position; 2] {
@@ -255,23 +186,22 @@ impl Streets {
         Spot { piece, along: from + share * (to - from), at }
     }
 
-    /// The nearest spot of each wanted piece within so many metres, with its distance, nearest first.
+    /// Of each segment of the wanted pieces that is within so many metres, nearest first.
     pub fn feet(
         &self,
         centre: Position,
         most: f64,
         is_wanted: impl Fn(&Piece) -> bool,
-    ) -> Result<Vec<(Spot, f64)>, Crowded> {
+    ) -> Result<Vec<Foot>, Crowded> {
         let mut segments = self.segments(centre, most)?;
         segments.retain(|&(piece, _)| is_wanted(&self.pieces[piece]));
         let plane = std::cell::LazyCell::new(|| Plane::at(centre));
-        let nearest = |segments: &[Segment]| {
-            let feet = segments.iter().map(|&segment| (segment, plane.foot(self.ends(segment))));
-            let (segment, (share, metres)) = feet.min_by(|one, other| one.1.1.total_cmp(&other.1.1))?;
-            (metres <= most).then(|| (self.spot(segment, share), metres))
+        let foot = |segment: Segment| {
+            let (share, metres) = plane.foot(self.ends(segment));
+            (metres <= most).then(|| Foot { spot: self.spot(segment, share), segment, share, metres })
         };
-        let mut feet: Vec<_> = segments.chunk_by(|one, other| one.0 == other.0).filter_map(nearest).collect();
-        feet.sort_by(|one, other| one.1.total_cmp(&other.1));
+        let mut feet: Vec<_> = segments.into_iter().filter_map(foot).collect();
+        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
         Ok(feet)
     }
 
@@ -304,9 +234,7 @@ impl Streets {
         first.into_iter().chain(cuts.map(|(&(_, along), &node)| (node, along as f64 / 100.0))).chain(last)
     }
 
-    /// A plan can use only the connected parts of the streets that have one of the `sources`. With none it is one tree, on
-    /// the part that most of `wanted` is in. Both are pieces.
-    pub fn keep_usable(&mut self, sources: &[usize], wanted: &[usize], report: &mut Report) {
+    pub fn find_parts(&mut self) {
         let mut parts = DisjointSet::with_len(self.nodes.len());
         let cuts = self.cuts.iter().map(|(&(piece, _), &node)| [self.pieces[piece].ends[0], node]);
         for [one, other] in
@@ -314,28 +242,29 @@ impl Streets {
         {
             parts.join(one, other);
         }
-        // Each part's sites, its length and its first piece.
-        let mut sizes: BTreeMap<usize, (usize, f64, usize)> = BTreeMap::new();
+        self.pieces.iter_mut().for_each(|piece| piece.part = parts.root_of(piece.ends[0]));
+    }
+
+    /// Each part's metres, and its first piece.
+    pub fn lengths(&self) -> BTreeMap<usize, (f64, usize)> {
+        let mut lengths = BTreeMap::new();
         for (number, piece) in self.pieces.iter().enumerate() {
-            sizes.entry(parts.root_of(piece.ends[0])).or_insert((0, 0.0, number)).1 += piece.metres();
+            lengths.entry(piece.part).or_insert((0.0, number)).0 += piece.metres();
         }
-        for &piece in wanted {
-            sizes.entry(parts.root_of(self.pieces[piece].ends[0])).and_modify(|size| size.0 += 1);
-        }
-        let largest =
-            sizes.iter().max_by(|(_, one), (_, other)| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
-        let mut usable: HashSet<_> =
-            sources.iter().map(|&piece| parts.root_of(self.pieces[piece].ends[0])).collect();
-        usable.extend(largest.map(|(&part, _)| part).filter(|_| sources.is_empty()));
-        for (_, &(_, metres, first)) in sizes.iter().filter(|(part, _)| !usable.contains(part)) {
-            let Piece { way, ends, .. } = self.pieces[first];
+        lengths
+    }
+
+    /// All other parts are islands.
+    pub fn keep(&mut self, parts: &BTreeSet<usize>, report: &mut Report) {
+        for (_, (metres, first)) in self.lengths().into_iter().filter(|(part, _)| !parts.contains(part)) {
             let detail = format!("it is part of {metres:.0} m that meet none of the other roads");
-            report.add(Kind::Island, &self.ways[way].name, detail, Some(self.nodes[ends[0]]));
+            report.add(Kind::Island, &self.way_of(first).name, detail, Some(self.vertex(first, 0).at));
         }
-        self.pieces
-            .iter_mut()
-            .for_each(|piece| piece.is_used = usable.contains(&parts.root_of(piece.ends[0])));
-        self.links.retain(|link| usable.contains(&parts.root_of(link[0])));
+        self.pieces.iter_mut().for_each(|piece| piece.is_used = parts.contains(&piece.part));
+        let ends = self.pieces.iter().filter(|piece| !piece.is_used).flat_map(|piece| piece.ends);
+        let cuts = self.cuts.iter().filter(|((piece, _), _)| !self.pieces[*piece].is_used);
+        let lost: HashSet<_> = ends.chain(cuts.map(|(_, &node)| node)).collect();
+        self.links.retain(|link| !lost.contains(&link[0]));
     }
 }
 

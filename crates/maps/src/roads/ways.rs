@@ -1,16 +1,19 @@
 //! Roads and existing cables, priced and ready to be joined.
 
+use super::level::{self, Level};
 use super::report::{Kind, Report};
-use super::tariffs::{CLASS, DROP, EXISTING, Price, Tariffs};
+use super::tariffs::{CLASS, DROP, EXISTING, Tariffs};
 use crate::ImportError;
 use crate::avoid::Areas;
 use crate::earth::{self, Position};
-use crate::gis::{Attributes, Dataset, Fields, Format, Purpose, Reader, Shape};
-use crate::join::{Line, spans_date_line};
+use crate::error::quote;
+use crate::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, Shape};
+use crate::join::Line;
 use crate::legend::{Role, strip_plan};
-use crate::table::yes_or_no;
 use std::collections::HashSet;
 
+/// These have a `highway`, but are no road on the ground. They are used only if a tariff names them.
+const UNBUILT: &[&str] = &["proposed", "planned", "abandoned", "razed", "no"];
 const UNCLASSED: &str = "road";
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;
@@ -21,7 +24,7 @@ pub struct Way {
     pub role: Role,
     pub class: String,
     pub price: f64,
-    pub level: i8,
+    pub level: Level,
     pub attributes: Attributes,
 }
 
@@ -30,15 +33,6 @@ pub struct Ways {
     pub ways: Vec<Way>,
     pub lines: Vec<Line>,
     pub way_of_line: Vec<usize>,
-}
-
-/// Above the ground or below it, as OpenStreetMap and the layers made from it say.
-pub fn level(fields: &Fields) -> i8 {
-    let is = |name| {
-        fields.text(&[name]).is_some_and(|text| yes_or_no(&text).unwrap_or(text != "building_passage"))
-    };
-    let layer = fields.text(&["layer"]).and_then(|text| text.parse::<f64>().ok()).map(|layer| layer as i8);
-    layer.filter(|&layer| layer != 0).unwrap_or_else(|| i8::from(is("bridge")) - i8::from(is("tunnel")))
 }
 
 impl Ways {
@@ -50,10 +44,14 @@ impl Ways {
         areas: &Areas,
         report: &mut Report,
     ) -> Result<(), ImportError> {
-        // There a shared node is a junction, by definition.
-        let is_noded = Format::of(dataset.file.bytes) == Some(Format::Osm);
-        let (mut unpriced, first) = (HashSet::new(), report.findings.len());
-        for feature in reader.read(dataset, Purpose::Roads)? {
+        let (is_osm, layer) =
+            (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.layer(dataset, Purpose::Roads)?);
+        let (mut unpriced, mut words, first) = (HashSet::new(), HashSet::new(), report.findings.len());
+        let twins: HashSet<_> =
+            layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
+        // There a shared node is a junction, by definition. A shared position need not be one.
+        let is_junction = |at: &Position| is_osm && !twins.contains(&earth::key(*at));
+        for feature in layer.features {
             reader.budget.go_on()?;
             let name = feature.name(Purpose::Roads);
             let geometry = match feature.geometry {
@@ -67,6 +65,23 @@ impl Ways {
             };
             let (fields, at) = (feature.attributes.fields(), Some(geometry.parts[0][0]));
             let class = fields.text(CLASS).unwrap_or_else(|| UNCLASSED.into());
+            if is_osm && UNBUILT.contains(&&*class) && !tariffs.names(&class, &fields) {
+                report.add(
+                    Kind::Unbuilt,
+                    &name,
+                    format!("its `highway` is {class}, and no tariff names that"),
+                    at,
+                );
+                continue;
+            }
+            for word in level::unknown_words(&fields).filter(|word| words.insert(word.clone())) {
+                report.add(
+                    Kind::UnknownWord,
+                    &name,
+                    format!("{} counts as no, here and elsewhere", quote(&word)),
+                    at,
+                );
+            }
             let Some(price) =
                 tariffs.of_road(&class, &fields).reported(&class, &name, at, &mut unpriced, report)
             else {
@@ -83,8 +98,8 @@ impl Ways {
                 let share = if polylines.is_empty() { "all" } else { "part" };
                 report.add(Kind::Avoided, &name, format!("{share} of it is in an area to avoid"), inside);
             }
-            let (level, attributes) = (level(&fields), feature.attributes);
-            self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_noded);
+            let (level, attributes) = (Level::of(&fields), feature.attributes);
+            self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_junction);
         }
         if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
     }
@@ -92,33 +107,31 @@ impl Ways {
     /// It needs no digging, so it may run through an area to avoid.
     pub fn add_existing(
         &mut self,
-        dataset: &Dataset,
-        reader: Reader,
+        cables: Vec<(Geometry, Feature)>,
         tariffs: &Tariffs,
         report: &mut Report,
-    ) -> Result<(), ImportError> {
-        let Price::Listed(price) = tariffs.of_existing() else {
-            return Err(ImportError::in_file(dataset.file.name, "the tariffs forbid existing cable"));
-        };
-        for (geometry, feature) in reader.read_all(dataset, Purpose::Cables)? {
+    ) -> Result<(), &'static str> {
+        let (before, has_any) = (self.ways.len(), !cables.is_empty());
+        for (geometry, feature) in cables {
             let (name, mut fields) = (feature.name(Purpose::Cables), feature.attributes.fields());
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
             let role = if class == DROP { Role::ExistingDrop } else { Role::Existing };
             strip_plan(&mut fields);
-            let polylines = tidy(geometry.parts, &name, report);
-            self.add(
-                Way { name, role, class, price, level: level(&fields), attributes: fields.into() },
-                polylines,
-                true,
-            );
+            let (price, at) = (tariffs.of_existing(&fields), Some(geometry.parts[0][0]));
+            let Some(price) = price.reported(&class, &name, at, &mut HashSet::new(), report) else {
+                continue;
+            };
+            let (polylines, level) = (tidy(geometry.parts, &name, report), Level::of(&fields));
+            self.add(Way { name, role, class, price, level, attributes: fields.into() }, polylines, |_| true);
         }
-        Ok(())
+        if has_any && self.ways.len() == before { Err("the tariffs forbid existing cable") } else { Ok(()) }
     }
 
-    fn add(&mut self, way: Way, polylines: Vec<Vec<Position>>, is_noded: bool) {
+    fn add(&mut self, way: Way, polylines: Vec<Vec<Position>>, is_junction: impl Fn(&Position) -> bool) {
         for polyline in polylines {
-            let positions = polyline.into_iter().map(earth::to_centimetres).collect();
-            self.lines.push(Line { positions, may_snap: [false; 2], level: way.level, is_noded });
+            let positions: Vec<_> = polyline.into_iter().map(earth::to_centimetres).collect();
+            let is_noded = positions.iter().map(&is_junction).collect();
+            self.lines.push(Line { positions, level: way.level.layer, is_noded, ..Line::default() });
             self.way_of_line.push(self.ways.len());
         }
         self.ways.push(way);
@@ -126,16 +139,8 @@ impl Ways {
 }
 
 fn tidy(mut parts: Vec<Vec<Position>>, name: &str, report: &mut Report) -> Vec<Vec<Position>> {
-    parts.retain(|part| {
-        let fault = if part.iter().all(|at| *at == part[0]) {
-            "it has no length"
-        } else if part.windows(2).any(|leg| spans_date_line([leg[0], leg[1]])) {
-            "it crosses the date line; cut it there"
-        } else {
-            return true;
-        };
-        report.add(Kind::Unreadable, name, fault, Some(part[0]));
-        false
-    });
+    for part in parts.extract_if(.., |part| part.iter().all(|at| *at == part[0])) {
+        report.add(Kind::Unreadable, name, "it has no length", Some(part[0]));
+    }
     parts
 }

@@ -4,9 +4,10 @@ use super::columns::{COST, Column, FROM, ID, NAME, REVENUE, SERVE, SOURCE, TO};
 use super::{DecimalMark, Row, Table, Value};
 use crate::ImportError;
 use crate::error::all_or_faults;
-use crate::gis::{Dataset, Feature, Fields, Format, Purpose, Reader, Shape};
+use crate::gis::{Dataset, Feature, Fields, Format, Purpose, Reader, Shape, is_same_word};
 
 const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
+const MOST_OTHERS: usize = 100;
 const BYTES_PER_ROW: usize = 700;
 
 pub fn read(
@@ -35,6 +36,16 @@ pub fn read(
     let is_used = |index: usize| table.rows.iter().any(|row| !row.cells[index].text.is_empty());
     let heading = |(index, column): (usize, Column)| if is_used(index) { column[0] } else { "" }.to_owned();
     table.headings = COLUMNS.into_iter().enumerate().map(heading).collect();
+    // The others are named as a sheet's are, in case one is misspelt.
+    for attributes in table.rows.iter().filter(|_| !is_osm).flat_map(|row| &row.attributes) {
+        for name in attributes.fields().iter().map(|(name, _)| name.trim().to_lowercase()) {
+            let is_new =
+                !table.other_headings.contains(&name) && !COLUMNS.iter().any(|own| own.contains(&&*name));
+            if is_new && table.other_headings.len() < MOST_OTHERS {
+                table.other_headings.push(name);
+            }
+        }
+    }
     (table.is_layer, table.usual_mark) = (true, Some(DecimalMark::Point));
     Ok(())
 }
@@ -50,7 +61,7 @@ fn row(
     let mut fields = attributes.fields();
     [SERVE, REVENUE, SOURCE].iter().filter(|_| is_osm).for_each(|column| fields.remove(column[0]));
     let is_twice =
-        |column: &&Column| fields.iter().filter(|(name, _)| name.eq_ignore_ascii_case(column[0])).count() > 1;
+        |column: &&Column| fields.iter().filter(|(name, _)| is_same_word(name, column[0])).count() > 1;
     if let Some(twice) = [SERVE, REVENUE, COST].iter().find(is_twice) {
         return Err(ImportError::in_file(
             file,
@@ -68,7 +79,7 @@ fn row(
 fn value(fields: &Fields, column: Column) -> Value {
     let text = fields.text(column).unwrap_or_default();
     Value {
-        is_number: fields.iter().any(|(name, raw)| name.eq_ignore_ascii_case(column[0]) && raw.get() == text),
+        is_number: fields.iter().any(|(name, raw)| is_same_word(name, column[0]) && raw.get() == text),
         text,
     }
 }

@@ -31,6 +31,8 @@ pub struct Table<'a> {
     pub is_layer: bool,
     /// In lower case.
     pub headings: Vec<String>,
+    /// A layer's attributes that have no cells.
+    other_headings: Vec<String>,
     pub rows: Vec<Row>,
     /// The first feature that is no row: a line among places, or a place among lines.
     stray: Option<usize>,
@@ -80,6 +82,7 @@ impl<'a> Table<'a> {
             file: dataset.file.name,
             is_layer: false,
             headings: Vec::new(),
+            other_headings: Vec::new(),
             rows: Vec::new(),
             stray: None,
             notes: Vec::new(),
@@ -152,10 +155,15 @@ impl<'a> Table<'a> {
             return Err(self.fault(1, twice, "two columns have this heading"));
         }
         let unread = self.headings.iter().filter(|heading| !heading.is_empty() && !used.contains(heading));
-        let names: Vec<_> = unread.take(20).map(|heading| quote(heading)).collect();
+        let mut unread: Vec<_> = unread.filter(|_| !self.is_layer).chain(&self.other_headings).collect();
+        // Those that begin like one that is read must not be cut off.
+        unread.sort_by_key(|heading| {
+            !read.iter().any(|column| heading.starts_with(column[0].get(..3).unwrap_or(column[0])))
+        });
+        let names: Vec<_> = unread.into_iter().take(20).map(|heading| quote(heading)).collect();
         let remark =
             || format!("{}: these columns change nothing in the plan: {}.", self.file, names.join(", "));
-        Ok((!names.is_empty() && !self.is_layer).then(remark))
+        Ok((!names.is_empty()).then(remark))
     }
 
     /// Fails with the first few bad rows and their count, so that they can all be mended at once.

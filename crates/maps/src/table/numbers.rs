@@ -72,6 +72,8 @@ pub struct Numbers {
     has_thousands: [bool; 2],
     given: Option<DecimalMark>,
     usual: Option<DecimalMark>,
+    /// The first that the column has.
+    currency: Option<char>,
 }
 
 impl Table<'_> {
@@ -83,9 +85,15 @@ impl Table<'_> {
             places.any(|cell| cell.text.contains(',')).then_some(DecimalMark::Comma).or(self.usual_mark);
         // A price or a length may well have three decimals. A revenue hardly has.
         let usual = usual.filter(|_| column != REVENUE);
-        let mut numbers =
-            Numbers { is_used: [false; 2], has_thousands: [false; 2], given: self.given_mark, usual };
+        let mut numbers = Numbers {
+            is_used: [false; 2],
+            has_thousands: [false; 2],
+            given: self.given_mark,
+            usual,
+            currency: None,
+        };
         for cell in self.rows.iter().map(|row| self.cell(row, column)) {
+            numbers.currency = numbers.currency.or(currency(cell.text));
             if let Some(mark) = DecimalMark::shown_by(&cell) {
                 numbers.is_used[mark as usize] = true;
                 numbers.has_thousands[mark as usize] |= cell.text.contains(mark.other().letter());
@@ -95,9 +103,17 @@ impl Table<'_> {
     }
 }
 
+fn currency(text: &str) -> Option<char> {
+    text.chars().find(|letter| CURRENCIES.contains(letter))
+}
+
 impl Numbers {
     /// With a point for its decimal mark, and nothing between its thousands. `what` says what was expected.
     pub fn read(&self, cell: &Cell, what: &str) -> Result<String, ImportError> {
+        if let Some((own, first)) = currency(cell.text).zip(self.currency).filter(|(own, first)| own != first)
+        {
+            return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
+        }
         match DecimalMark::BOTH.map(|mark| mark.read(cell.text)) {
             [Some(point), Some(comma)] if point != comma && !cell.is_number => match self.mark_of(cell.text) {
                 Some(mark) => Ok([point, comma][mark as usize].clone()),

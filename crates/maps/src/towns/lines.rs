@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use steiner::graph::TOO_DEAR;
 
 /// A line's end and a town are joined across a gap of up to this.
-const REACH_METRES: f64 = 50.0;
+pub const REACH_METRES: f64 = 50.0;
 /// Costs get this many more decimal places when a line is cut, so that a cost of 1 can be shared out too.
 const FINER_PLACES: u32 = 3;
 const MOST_EXAMPLES: usize = 5;
@@ -27,8 +27,8 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
     let line = |drawn: &mut Drawn| Line {
         positions: std::mem::take(&mut drawn.polyline),
         may_snap: drawn.towns.map(|town| town.is_none()),
-        level: 0,
-        is_noded: true,
+        is_built: drawn.is_existing,
+        ..Line::default()
     };
     let lines: Vec<_> = drawn.iter_mut().map(line).collect();
     let towns: Vec<_> = network.towns.iter().map(|town| town.position).collect();

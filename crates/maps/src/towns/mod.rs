@@ -17,7 +17,7 @@ use network::{Network, Town};
 /// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
 const BYTES_PER_TOWN: usize = 900;
 const BYTES_WITH_JUNCTIONS: usize = 3500;
-const DEAREST_KILOMETRE: f64 = 1e9;
+const PRICES_PER_KM: std::ops::RangeInclusive<f64> = 1e-18..=1e9;
 const NO_LINE: &str = "expected a line, found a point or an area";
 
 /// What is said of the files: in every plan, and only now.
@@ -35,7 +35,7 @@ impl Import<'_> {
         budget
             .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
         self.add_routes(&mut network, &mut words, budget)?;
-        let areas = Areas::read(self.avoid.as_ref(), self.reader(budget))?;
+        let areas = Areas::read(self.avoid.as_ref(), self.reader(budget), &network.region())?;
         words.notes.extend(network.avoid(&areas, budget)?);
         let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
         let is_in_km = has_revenues && self.routes.is_none() && self.price_per_km.is_none();
@@ -92,21 +92,22 @@ impl Import<'_> {
             let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?;
             table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
             words.remarks.extend(table.unread(&routes::COLUMNS)?);
+            check_place(&table, network)?;
             drawn.extend(routes::read(&table, network)?);
             words.notes.extend(table.notes);
         } else {
             let price = self.price_per_km.unwrap_or(1.0);
-            if !(price > 0.0 && price <= DEAREST_KILOMETRE) {
-                return Err(ImportError(format!(
-                    "a kilometre's price is above 0, and at most {DEAREST_KILOMETRE}"
-                )));
+            if !PRICES_PER_KM.contains(&price) {
+                let (least, most) = PRICES_PER_KM.into_inner();
+                return Err(ImportError(format!("a kilometre's price is above 0: from {least:e} to {most}")));
             }
             propose::routes(network, self.junctions, price, budget)?;
-            words.notes.insert(0, propose::caveat(self.price_per_km));
+            words.notes.insert(0, propose::caveat(self.price_per_km, network.scale));
         }
         if let Some(existing) = &self.existing {
             let table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
             table.refuse_strays(existing, self.towns.as_ref(), NO_LINE)?;
+            check_place(&table, network)?;
             drawn.extend(routes::read_existing(&table, network)?);
             words.notes.push(format!("Existing cables, which cost nothing: {}.", table.rows.len()));
         }
@@ -119,4 +120,9 @@ impl Import<'_> {
         }
         Ok(())
     }
+}
+
+fn check_place(table: &Table, network: &Network) -> Result<(), ImportError> {
+    let parts = table.rows.iter().flat_map(|row| &row.geometry).flat_map(|geometry| &geometry.parts);
+    network.region().check(table.file, parts.map(Vec::as_slice))
 }

@@ -4,6 +4,7 @@ use crate::avoid::Areas;
 use crate::draft::{Cost, Demand, Draft, Edge};
 use crate::earth::Position;
 use crate::error::quote;
+use crate::gis::Region;
 use crate::legend::{Entry, Role, Stretch};
 use crate::{Budget, ImportError};
 use steiner::format::Scale;
@@ -40,6 +41,10 @@ impl Network {
 
     pub fn positions(&self) -> impl Iterator<Item = Position> {
         self.towns.iter().map(|town| town.position).chain(self.junctions.iter().copied())
+    }
+
+    pub fn region(&self) -> Region {
+        Region::of(self.positions())
     }
 
     pub fn name(&self, place: usize) -> String {

@@ -8,8 +8,8 @@ use spade::{DelaunayTriangulation, HierarchyHintGenerator, Point2, Triangulation
 use std::collections::{BTreeMap, BTreeSet};
 use steiner::format::Scale;
 
-/// At a price of 1, costs are kilometres to the metre.
-const SCALE: Scale = Scale { places: 3 };
+/// At a price of 1, costs are kilometres to the metre. A lower price takes more places, so that a metre still costs something.
+const PLACES: u32 = 3;
 /// Junctions are placed to about a metre.
 const STEPS_PER_DEGREE: f64 = 1e5;
 /// The second round puts junctions between junctions, so that four towns can share two.
@@ -19,11 +19,12 @@ type Mesh = DelaunayTriangulation<Point2<f64>, (), (), (), HierarchyHintGenerato
 /// Each has its lower end first.
 type Pairs = BTreeSet<[usize; 2]>;
 
-pub fn caveat(price_per_km: Option<f64>) -> String {
+pub fn caveat(price_per_km: Option<f64>, scale: Scale) -> String {
     format!(
         "No routes were given, so straight ones between neighbouring towns were proposed, costed {}. The optimum is over \
-         those routes only.",
-        price_per_km.map_or("in kilometres".into(), |price| format!("at {price} a kilometre"))
+         those routes only. Each is priced to {}.",
+        price_per_km.map_or("in kilometres".into(), |price| format!("at {price} a kilometre")),
+        scale.format(1)
     )
 }
 
@@ -45,15 +46,16 @@ pub fn routes(
         join_neighbours(&places, &mut pairs, budget)?;
     }
     let towns = network.towns.len();
+    let scale = Scale { places: PLACES + (-price.log10()).ceil() as u32 };
     let straight = |ends @ [from, to]: [usize; 2]| {
-        let units = price * earth::kilometres(places[from], places[to]) * 10f64.powi(SCALE.places as i32);
+        let units = price * earth::metres(places[from], places[to]) * 10f64.powi(scale.places as i32 - 3);
         // Rounding up keeps a detour through a junction from ever gaining by rounding alone.
         let cost = if to < towns { units.round() } else { units.ceil() };
         Route { ends, cost: cost as u64, ..Route::default() }
     };
     network.routes = pairs.into_iter().map(straight).collect();
     network.junctions = places.split_off(towns);
-    network.scale = SCALE;
+    network.scale = scale;
     Ok(())
 }
 

@@ -1,10 +1,12 @@
 //! The files of routes and of existing cable.
 
-use super::lines::Drawn;
+use super::lines::{Drawn, REACH_METRES};
 use super::network::{Network, Route};
-use crate::earth::{Position, kilometres};
+use crate::earth::{self, Position};
 use crate::error::{ImportError, quote};
 use crate::gis::Shape;
+use crate::join::Index;
+use crate::legend::is_of_plan;
 use crate::table::columns::{COST, Column, FROM, TO};
 use crate::table::{Row, Table};
 use std::collections::HashMap;
@@ -30,6 +32,7 @@ pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>,
 /// Existing cable has no costs.
 fn add(table: &Table, network: &mut Network, costs: Option<&[u64]>) -> Result<Vec<Drawn>, ImportError> {
     let by_id: HashMap<_, _> = network.towns.iter().map(|town| town.id.as_str()).zip(0..).collect();
+    let places = Index::new(network.towns.iter().map(|town| ([town.position; 2], town.position)));
     let (mut drawn, is_existing) = (Vec::new(), costs.is_none());
     for (index, row) in table.rows.iter().enumerate() {
         let (lines, cost) = (lines(table, row, is_existing)?, costs.map_or(0, |costs| costs[index]));
@@ -45,10 +48,35 @@ fn add(table: &Table, network: &mut Network, costs: Option<&[u64]>) -> Result<Ve
         };
         let towns = [named(FROM)?, named(TO)?];
         if let ([Some(from), Some(to)], []) = (towns, lines) {
+            check_length(table, row, [from, to].map(|town| network.towns[town].position), is_existing)?;
             network.routes.push(Route { ends: [from, to], cost, bends: Vec::new(), is_existing });
         }
+        let is_plan = row.attributes.as_ref().is_some_and(|attributes| is_of_plan(&attributes.fields()));
         for line in lines {
-            let polyline = polyline(line.clone(), towns.map(|town| Some(network.towns[town?].position)));
+            let (mut towns, place) = (towns, |town: Option<usize>| Some(network.towns[town?].position));
+            let line = turned(line.clone(), towns.map(place));
+            for ((town, end), column) in towns.iter_mut().zip([line[0], line[line.len() - 1]]).zip([FROM, TO])
+            {
+                let Some(metres) =
+                    place(*town).map(|at| earth::metres(at, end)).filter(|&gap| gap > REACH_METRES)
+                else {
+                    continue;
+                };
+                let is_near = |&other: &Position| earth::is_within(other, end, REACH_METRES);
+                // A line may stop at the edge of the town that it names. It does not stop at another, or half way.
+                let misfits =
+                    metres > earth::length(&line) || places.around(end, REACH_METRES)?.iter().any(is_near);
+                if is_existing && (misfits || is_plan) {
+                    // What is built lies where it lies, whoever has those ids now.
+                    *town = None;
+                } else if misfits {
+                    return Err(table
+                        .cell(row, column)
+                        .fault(&format!("the line ends {metres:.0} m from this town")));
+                }
+            }
+            let [from, to] = towns.map(place);
+            let polyline = from.into_iter().chain(line).chain(to).collect();
             drawn.push(Drawn { feature: row.number, towns, polyline, cost, is_existing });
         }
     }
@@ -100,12 +128,33 @@ fn costs(table: &Table) -> Result<(Scale, Vec<u64>), ImportError> {
     Ok((scale, costs))
 }
 
-/// The line, drawn on to the towns that it names. It may run between them in either direction.
-fn polyline(mut line: Vec<Position>, [from, to]: [Option<Position>; 2]) -> Vec<Position> {
-    if let (Some(&start), Some(from), Some(to)) = (line.first(), from, to)
-        && kilometres(start, to) < kilometres(start, from)
-    {
+/// A line may run between the towns that it names in either direction.
+fn turned(mut line: Vec<Position>, towns: [Option<Position>; 2]) -> Vec<Position> {
+    let gaps = |ends: [Position; 2]| -> f64 {
+        towns.iter().zip(ends).filter_map(|(town, end)| Some(earth::kilometres((*town)?, end))).sum()
+    };
+    let (first, last) = (line[0], line[line.len() - 1]);
+    if gaps([last, first]) < gaps([first, last]) {
         line.reverse();
     }
-    from.into_iter().chain(line).chain(to).collect()
+    line
+}
+
+/// A plan's sheet has no places, so its lengths are all that shows whether its ids still mean the same towns.
+fn check_length(
+    table: &Table,
+    row: &Row,
+    [from, to]: [Position; 2],
+    is_existing: bool,
+) -> Result<(), ImportError> {
+    let (cell, apart) = (table.cell(row, &["km"]), earth::metres(from, to));
+    let is_short = cell.text.parse().is_ok_and(|km: f64| 1.01e3 * km + 2.0 * REACH_METRES < apart);
+    if is_existing && table.has(&["from_name"]) && is_short {
+        let fault = format!(
+            "its towns are now {:.3} km apart; give the plan as a layer, which is matched by place",
+            apart / 1e3
+        );
+        return Err(cell.fault(&fault));
+    }
+    Ok(())
 }

@@ -59,7 +59,7 @@ fn names_coordinates_and_exact_costs_survive() {
         features[0]["geometry"],
         json!({"type": "LineString", "coordinates": [[13.405, 52.52], [6.96, 50.938]]})
     );
-    assert!((features[0]["properties"]["km"].as_f64().unwrap() - 477.0).abs() < 1.0);
+    assert!((features[0]["properties"]["km"].as_f64().unwrap() - 478.5).abs() < 1.0);
     assert_eq!(features[3]["properties"]["name"], "Köln, \"END\"\nEOF");
     assert_eq!(features[4]["properties"]["serve"], false);
     assert!(csv.contains("\nm,k,1234567890.123456,'=München,"), "{csv}");
@@ -151,14 +151,14 @@ fn geojson_routes_snap_to_towns_and_keep_their_shape() {
 
 #[test]
 fn a_junction_joins_an_equilateral_triangle_with_less_cable() {
-    let towns = b"id,lat,lon\na,0,179.95\nb,0,-179.95\nc,0.0866,180";
+    let towns = b"id,lat,lon\na,0,179.95\nb,0,-179.95\nc,0.08719,180";
     let imported = import(towns, proposed(true)).unwrap();
     assert!(imported.remarks[1].contains("optimum is over those routes"));
     let instance = parse(&imported.file);
     let into =
         |end| instance.graph().edges().iter().filter(move |edge| edge.ends[0] < 3 && edge.ends[1] == end);
     let [side, star] = [1, 3].map(|end| into(end).map(|edge| edge.cost as f64).sum::<f64>());
-    assert!((side - 11_119.0).abs() < 2.0 && (star / side - 3f64.sqrt()).abs() < 1e-3, "{side} {star}");
+    assert!((side - 11_132.0).abs() < 2.0 && (star / side - 3f64.sqrt()).abs() < 1e-3, "{side} {star}");
 }
 
 /// Kruskal's algorithm. `None` unless the edges join every vertex.
@@ -169,11 +169,9 @@ fn spanning_cost(vertices: usize, mut edges: Vec<(u64, [u32; 2])>) -> Option<u64
     (edges.len() + 1 == vertices).then(|| edges.iter().map(|&(cost, _)| cost).sum())
 }
 
-fn haversine_metres(from: (i32, i32), to: (i32, i32)) -> u64 {
-    let [north, east, other_north, other_east] =
-        [from.0, from.1, to.0, to.1].map(|degrees| f64::from(degrees).to_radians());
-    let across = north.cos() * other_north.cos() * ((east - other_east) / 2.0).sin().powi(2);
-    (2.0 * 6_371_008.8 * (((north - other_north) / 2.0).sin().powi(2) + across).sqrt().asin()).round() as u64
+fn metres(from: (i32, i32), to: (i32, i32)) -> u64 {
+    let [from, to] = [from, to].map(|(north, east)| geo::Point::new(f64::from(east), f64::from(north)));
+    geo::Distance::distance(&geo::Geodesic, from, to).round() as u64
 }
 
 proptest! {
@@ -183,10 +181,10 @@ proptest! {
         let rows = places.iter().enumerate().map(|(id, (north, east))| format!("\n{id},{north},{east}"));
         let towns = format!("id,lat,lon{}", rows.collect::<String>());
         let instance = parse(&import(towns.as_bytes(), proposed(false)).unwrap().file);
-        let metres = 10u64.pow(3 - instance.scale().places);
-        let proposed = instance.graph().edges().iter().map(|edge| (edge.cost * metres, edge.ends)).collect();
+        let unit = 10u64.pow(3 - instance.scale().places);
+        let proposed = instance.graph().edges().iter().map(|edge| (edge.cost * unit, edge.ends)).collect();
         let pairs = (0..places.len()).flat_map(|from| (0..from).map(move |to| (from, to)));
-        let all = pairs.map(|(from, to)| (haversine_metres(places[from], places[to]), [from as u32, to as u32]));
+        let all = pairs.map(|(from, to)| (metres(places[from], places[to]), [from as u32, to as u32]));
         prop_assert_eq!(spanning_cost(places.len(), proposed), spanning_cost(places.len(), all.collect()));
     }
 

@@ -63,11 +63,15 @@ fn a_variant_is_what_an_import_of_changed_files_would_be() {
             (json!({"site": ["4=skip"]}), suburb(seed, skipped)),
         ] {
             let [variant, anew] = [old.what_if(change.clone()), changed.plan()];
+            // Free cable makes ties, so the plans may differ. The problems may not.
+            let problem = |file: &str| file[file.rfind("SECTION Graph").unwrap()..].to_owned();
+            assert_eq!(problem(&variant.file), problem(&anew.file), "seed {seed}: {change}");
             assert_eq!(
-                (variant.cost, &variant.map["bill"]),
-                (anew.cost, &anew.map["bill"]),
+                variant.billed("total", "cost"),
+                anew.billed("total", "cost"),
                 "seed {seed}: {change}"
             );
+            assert_eq!(variant.cost, anew.cost, "seed {seed}: {change}");
         }
         // A site in the pond has no drop. Once a reach has taken it in, it stays.
         let (near, back) = (old.what_if(json!({"reach": 40})), json!({"reach": 0}));

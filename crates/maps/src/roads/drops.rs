@@ -1,0 +1,132 @@
+//! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
+
+use super::Rules;
+use super::ground::Ground;
+use super::streets::{Foot, Piece, Streets};
+use crate::earth::{Plane, Position};
+use crate::join::Crowded;
+use crate::legend::Role;
+use std::collections::{HashMap, HashSet};
+
+/// No drop is this much longer than a site's shortest, or the plan would leave the roads for the fields.
+pub const SPARE_METRES: f64 = 100.0;
+const FIRST_SEARCH_METRES: f64 = 50.0;
+/// An existing drop is a site's own if it ends this near.
+const OWN_METRES: f64 = 1.0;
+
+#[derive(Clone, Copy)]
+pub struct Drops<'a> {
+    pub streets: &'a Streets,
+    pub ground: &'a Ground,
+    pub rules: Rules,
+}
+
+/// Which pieces a search may end at.
+pub type Wanted<'a> = &'a dyn Fn(&Piece) -> bool;
+
+impl Drops<'_> {
+    /// Nearest first. Roads are chosen as if there were no existing cable, so that more of it never takes a drop away.
+    pub fn all(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let (mut feet, mut most) = (self.own(at, is_wanted)?, self.rules.longest_drop);
+        for role in [Role::Road, Role::Existing] {
+            if let Some(shortest) = self.shortest_within(at, role, most, is_wanted)? {
+                most = most.min(shortest.metres + SPARE_METRES);
+                feet.extend(self.nearest(at, role, most, self.rules.drops, is_wanted)?);
+            }
+        }
+        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
+        Ok(feet)
+    }
+
+    /// On the drops that were built to this place.
+    pub fn own(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let is_drop = |piece: &Piece| self.streets.ways[piece.way].role == Role::ExistingDrop;
+        let mut feet = self.streets.feet(at, OWN_METRES, |piece| is_drop(piece) && is_wanted(piece))?;
+        let mut pieces = HashSet::new();
+        feet.retain(|foot| pieces.insert(foot.spot.piece));
+        Ok(feet)
+    }
+
+    pub fn shortest(self, at: Position, role: Role, is_wanted: Wanted) -> Result<Option<Foot>, Crowded> {
+        self.shortest_within(at, role, self.rules.longest_drop, is_wanted)
+    }
+
+    /// Looks ever further, since most of what is sought is near.
+    fn shortest_within(
+        self,
+        at: Position,
+        role: Role,
+        most: f64,
+        is_wanted: Wanted,
+    ) -> Result<Option<Foot>, Crowded> {
+        if !self.streets.has(role) || self.ground.areas.surround(at)? {
+            return Ok(None);
+        }
+        let mut metres = FIRST_SEARCH_METRES;
+        loop {
+            match self.nearest(at, role, metres.min(most), 1, is_wanted)?.first() {
+                None if metres < most => metres *= 2.0,
+                found => return Ok(found.copied()),
+            }
+        }
+    }
+
+    /// So `few` on each connected part, lest scraps of road crowd out the street. Nearest first.
+    fn nearest(
+        self,
+        at: Position,
+        role: Role,
+        most: f64,
+        few: usize,
+        is_wanted: Wanted,
+    ) -> Result<Vec<Foot>, Crowded> {
+        let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
+        let is_open =
+            |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
+        let feet = streets.feet(at, most, is_open)?;
+        let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::new());
+        let (mut done, mut passed) = (HashSet::new(), HashSet::new());
+        for foot in self.aslant(at, &feet, most)?.into_iter().chain(feet) {
+            let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
+            let (count, price) = (counts.entry(piece.part).or_insert(0), way(piece).price.to_bits());
+            if *count == few || done.contains(&foot.spot.piece) {
+                continue;
+            }
+            // A road that only leads on from a nearer one, at the same price, is not another road.
+            let is_sequel = end.is_some_and(|end| {
+                passed.contains(&(end, price))
+                    || chosen.iter().any(|other| streets.end_at(other.spot) == Some(end))
+            });
+            if !is_sequel {
+                if !self.ground.allows([at, foot.spot.at])? {
+                    continue;
+                }
+                *count += 1;
+                chosen.push(foot);
+            }
+            done.insert(foot.spot.piece);
+            passed.extend(piece.ends.map(|end| (end, price)));
+        }
+        Ok(chosen)
+    }
+
+    /// A drop that just passes an obstacle, if that is shorter than any that leads straight to a road.
+    fn aslant(self, at: Position, feet: &[Foot], mut most: f64) -> Result<Option<Foot>, Crowded> {
+        let mut best = None;
+        for foot in feet {
+            if foot.metres > most {
+                break;
+            } else if self.ground.allows([at, foot.spot.at])? {
+                return Ok(None);
+            }
+            let share = self.ground.in_sight(at, self.streets.ends(foot.segment), foot.share)?;
+            let Some(share) = share else { continue };
+            let spot = self.streets.spot(foot.segment, share);
+            let metres = Plane::at(at).metres(spot.at);
+            if metres <= most && self.ground.allows([at, spot.at])? {
+                (best, most) = (Some(Foot { spot, share, metres, ..*foot }), metres);
+            }
+        }
+        Ok(best)
+    }
+}

@@ -1,0 +1,90 @@
+//! What a straight drop or link may run into, and what it then costs.
+
+use super::barriers::Barriers;
+use super::tariffs::Tariffs;
+use crate::avoid::Areas;
+use crate::earth::{self, Plane, Position};
+use crate::join::Crowded;
+
+/// A drop that passes an obstacle keeps this far from its shadow, since positions are rounded.
+const CLEAR_METRES: f64 = 0.05;
+
+pub struct Ground {
+    pub areas: Areas,
+    pub barriers: Barriers,
+    pub tariffs: Tariffs,
+}
+
+/// For a metre.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub struct Rate<'a> {
+    /// The dearest of the barriers on its way.
+    pub crosses: Option<&'a str>,
+    pub price: f64,
+}
+
+impl Ground {
+    /// `None` if nothing may be laid there.
+    pub fn rate(&self, leg: [Position; 2]) -> Result<Option<Rate<'_>>, Crowded> {
+        let kinds = if leg[0] == leg[1] { Vec::new() } else { self.barriers.across(leg)? };
+        let rate = |crosses| Some(Rate { crosses, price: self.tariffs.of_drops(crosses).amount()? });
+        let rates: Option<Vec<_>> = match kinds[..] {
+            [] => rate(None).map(|rate| vec![rate]),
+            _ => kinds.into_iter().map(|kind| rate(Some(kind))).collect(),
+        };
+        let dearest =
+            rates.and_then(|all| all.into_iter().max_by(|one, other| one.price.total_cmp(&other.price)));
+        Ok(if dearest.is_none() || self.areas.blocks(leg)? { None } else { dearest })
+    }
+
+    pub fn allows(&self, leg: [Position; 2]) -> Result<bool, Crowded> {
+        Ok(self.rate(leg)?.is_some())
+    }
+
+    /// The share of a segment that is nearest to `foot`, of those that nothing hides from a place.
+    pub fn in_sight(
+        &self,
+        from: Position,
+        segment: [Position; 2],
+        foot: f64,
+    ) -> Result<Option<f64>, Crowded> {
+        let corners = earth::bounds([from, segment[0], segment[1]]);
+        let mut sides = self.areas.sides(corners)?;
+        let bars = |kind| self.tariffs.of_drops(Some(kind)).amount().is_none();
+        sides.extend(self.barriers.near(corners)?.filter(|&(_, kind)| bars(kind)).map(|(side, _)| side));
+        let plane = Plane::at(from);
+        let ends = segment.map(|end| plane.flat(end));
+        let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);
+        let shadows = sides.into_iter().filter_map(|side| shadow(ends, side.map(|end| plane.flat(end))));
+        let mut shadows: Vec<_> = shadows.map(|[from, to]| [from - margin, to + margin]).collect();
+        shadows.sort_by(|one, other| one[0].total_cmp(&other[0]));
+        shadows.dedup_by(|next, last| (next[0] <= last[1]).then(|| last[1] = last[1].max(next[1])).is_some());
+        let own = shadows.into_iter().find(|[from, to]| (from..=to).contains(&&foot));
+        let edges = own.into_iter().flatten().filter(|share| (0.0..=1.0).contains(share));
+        Ok(edges.min_by(|one, other| (one - foot).abs().total_cmp(&(other - foot).abs())))
+    }
+}
+
+/// The shares of a segment that a side hides from the origin.
+fn shadow([start, end]: [geo::Coord; 2], side: [geo::Coord; 2]) -> Option<[f64; 2]> {
+    let wedge = |one: geo::Coord, other: geo::Coord| one.x * other.y - one.y * other.x;
+    // Each end of the side as a sum of the segment's ends. In the triangle, both weights and the rest are positive.
+    let [near, far] = side.map(|at| {
+        let weights = [wedge(at, end), wedge(start, at)].map(|weight| weight / wedge(start, end));
+        [weights[0], weights[1], 1.0 - weights[0] - weights[1]]
+    });
+    let mut inside = [0.0, 1.0];
+    for (near, far) in near.into_iter().zip(far) {
+        match (near >= 0.0, far >= 0.0) {
+            (true, true) => {}
+            (false, true) => inside[0] = f64::max(inside[0], near / (near - far)),
+            (true, false) => inside[1] = f64::min(inside[1], near / (near - far)),
+            (false, false) => return None,
+        }
+    }
+    let [one, other] = inside.map(|along| {
+        let [of_start, of_end] = [0, 1].map(|axis| near[axis] + along * (far[axis] - near[axis]));
+        of_end / (of_start + of_end)
+    });
+    (inside[0] <= inside[1] && (one + other).is_finite()).then(|| [one.min(other), one.max(other)])
+}

@@ -1,0 +1,90 @@
+//! Which connected parts of the streets a plan can use. They are found by the drops that are allowed, and not by what
+//! merely lies nearest.
+
+use super::drops::{Drops, Wanted};
+use super::streets::{Foot, Piece};
+use crate::earth::Position;
+use crate::join::Crowded;
+use crate::legend::Role;
+use crate::{Budget, ImportError};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Parts that one plan can use together.
+pub type Net = BTreeSet<usize>;
+
+/// A site's part if there were only roads, and its part as it is.
+type Homes = [Option<usize>; 2];
+
+/// Every part that an exchange has a drop to, and each exchange's drops.
+pub fn of_exchanges(
+    exchanges: &[Position],
+    sites: &[Position],
+    drops: Drops,
+    budget: &Budget,
+) -> Result<(Net, Vec<Vec<Foot>>), ImportError> {
+    let part = |foot: &Foot| drops.streets.pieces[foot.spot.piece].part;
+    let homes = all_homes(sites, drops, &|_| true, budget)?;
+    let settled: Net = homes.into_iter().flatten().flatten().collect();
+    let mut all = Vec::new();
+    for &at in exchanges {
+        budget.go_on()?;
+        let mut feet = drops.all(at, &|_| true)?;
+        // A scrap that leads to no site does not make the drop to the street too long.
+        if feet.first().is_some_and(|foot| !settled.contains(&part(foot))) {
+            feet.extend(drops.all(at, &|piece| settled.contains(&piece.part))?);
+        }
+        all.push(feet);
+    }
+    Ok((all.iter().flatten().map(part).collect(), all))
+}
+
+/// With no exchange a plan is one tree, on the part that most sites are nearest to. If existing cable makes that another
+/// part, the plan may be on either.
+pub fn of_one_tree(sites: &[Position], drops: Drops, budget: &Budget) -> Result<Vec<Net>, ImportError> {
+    let (homes, lengths) = (all_homes(sites, drops, &|_| true, budget)?, drops.streets.lengths());
+    let mut parts = Vec::from_iter([0, 1].into_iter().filter_map(|which| {
+        let mut counts = BTreeMap::<usize, usize>::new();
+        homes.iter().filter_map(|homes| homes[which]).for_each(|part| *counts.entry(part).or_default() += 1);
+        let size = |(part, count): &(usize, usize)| (*count, lengths[part].0.to_bits());
+        counts.into_iter().max_by_key(size).map(|(part, _)| part)
+    }));
+    parts.dedup();
+    if let [one, other] = parts[..] {
+        let reached = |part| {
+            let homes = all_homes(sites, drops, &|piece| piece.part == part, budget)?;
+            Ok::<BTreeSet<_>, ImportError>(
+                (0..sites.len()).filter(|&site| homes[site][1].is_some()).collect(),
+            )
+        };
+        let [first, second] = [reached(one)?, reached(other)?];
+        // Otherwise no tree could serve them all.
+        if !first.is_subset(&second) && !second.is_subset(&first) {
+            parts = vec![if first.len() >= second.len() { one } else { other }];
+        }
+    }
+    Ok(parts.into_iter().map(|part| Net::from([part])).collect())
+}
+
+fn all_homes(
+    sites: &[Position],
+    drops: Drops,
+    is_wanted: Wanted,
+    budget: &Budget,
+) -> Result<Vec<Homes>, ImportError> {
+    sites.iter().map(|&at| budget.go_on().and_then(|()| Ok(homes(at, drops, is_wanted)?))).collect()
+}
+
+fn homes(at: Position, drops: Drops, is_wanted: Wanted) -> Result<Homes, Crowded> {
+    let streets = drops.streets;
+    let nearest = |role| match (drops.shortest(at, role, is_wanted)?, drops.rules.reach) {
+        (None, Some(reach)) if streets.has(role) => {
+            let is_it = |piece: &Piece| streets.ways[piece.way].role == role && is_wanted(piece);
+            Ok(streets.feet(at, reach, is_it)?.first().copied())
+        }
+        (foot, _) => Ok::<_, Crowded>(foot),
+    };
+    let road = nearest(Role::Road)?;
+    let all = road.into_iter().chain(nearest(Role::Existing)?).chain(drops.own(at, is_wanted)?);
+    let any = all.min_by(|one, other| one.metres.total_cmp(&other.metres));
+    Ok([road, any].map(|foot| Some(streets.pieces[foot?.spot.piece].part)))
+}

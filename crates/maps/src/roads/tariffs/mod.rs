@@ -1,0 +1,147 @@
+//! What a metre costs. Each price that is given out is counted, so that a row that does not do what it says is found.
+
+mod change;
+mod row;
+mod sheet;
+mod tally;
+
+use super::report::{Kind, Report};
+use crate::earth::Position;
+use crate::error::quote;
+use crate::gis::Fields;
+use row::{Line, Tariff};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::HashSet;
+
+/// These stand for a road's class, whatever its own file calls that.
+pub const CLASS: &[&str] = &["class", "highway", "fclass", "link_type", "road_class", "road_type", "type"];
+pub const DROP: &str = "drop";
+/// What a drop crosses, if anything.
+pub const CROSSES: &str = "crosses";
+pub const EXISTING: &str = "existing";
+const NEVER: &[&str] = &["never", "forbidden", "inf", "infinity"];
+const DEAREST: f64 = 1e9;
+/// Costs are kept to hundredths, or as much finer as it takes for a centimetre to cost something.
+const PLACES: std::ops::RangeInclusive<u32> = 2..=8;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tariffs {
+    /// Those with the most conditions first, and otherwise as the sheet has them.
+    rows: Vec<Tariff>,
+    /// See [`row::Kinds`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kinds: Option<String>,
+    #[serde(skip)]
+    tally: RefCell<tally::Tally>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Price {
+    Listed(f64),
+    /// No row is for this road. Any lower guess might draw the plan to it.
+    Dearest(f64),
+    Forbidden,
+}
+
+impl Price {
+    pub fn amount(self) -> Option<f64> {
+        if let Self::Listed(price) | Self::Dearest(price) = self { Some(price) } else { None }
+    }
+
+    /// The amount for a road. `unpriced` are the classes that have been reported as having none.
+    pub fn reported(
+        self,
+        class: &str,
+        road: &str,
+        at: Option<Position>,
+        unpriced: &mut HashSet<String>,
+        report: &mut Report,
+    ) -> Option<f64> {
+        match self {
+            Self::Dearest(price) if unpriced.insert(class.into()) => {
+                let detail =
+                    format!("no tariff is for this {} or its like, so a metre costs {price}", quote(class));
+                report.add(Kind::NoTariff, road, detail, at);
+            }
+            Self::Forbidden => report.add(Kind::Forbidden, road, "the tariffs forbid it", at),
+            _ => {}
+        }
+        self.amount()
+    }
+}
+
+impl Tariffs {
+    pub fn flat() -> Self {
+        Self { rows: vec![Tariff { row: 0, conditions: Vec::new(), price: Some(1.0) }], ..Self::default() }
+    }
+
+    pub fn of_road(&self, class: &str, fields: &Fields) -> Price {
+        self.price(self.counted(Line::Road(class, fields)))
+    }
+
+    /// Or of a link. One that crosses something may have a row of its own.
+    pub fn of_drops(&self, crosses: Option<&str>) -> Price {
+        self.price(self.counted(Line::Drop(crosses)))
+    }
+
+    /// Free, unless a row names it.
+    pub fn of_existing(&self, fields: &Fields) -> Price {
+        self.counted(Line::Existing(fields)).map_or(Price::Listed(0.0), |row| self.price(Some(row)))
+    }
+
+    /// Whether the row that holds for this road says its class, and is not just for any.
+    pub fn names(&self, class: &str, fields: &Fields) -> bool {
+        self.row_of(Line::Road(class, fields)).is_some_and(|row| row.names(class, None))
+    }
+
+    fn sort(&mut self) {
+        self.rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
+    }
+
+    fn forbid_drops(&self) -> bool {
+        self.row_of(Line::Drop(None)).is_some_and(|row| row.price.is_none())
+    }
+
+    /// The places of the rows that fit a line and rank highest.
+    fn best(&self, line: Line) -> Vec<usize> {
+        let (mut best, mut highest) = (Vec::new(), None);
+        for (place, row) in self.rows.iter().enumerate() {
+            let rank = Some(row.rank(line));
+            if rank >= highest && row.fits(line, self.kinds.as_deref()) {
+                if rank > highest {
+                    best.clear();
+                }
+                best.push(place);
+                highest = rank;
+            }
+        }
+        best
+    }
+
+    fn row_of(&self, line: Line) -> Option<&Tariff> {
+        self.best(line).first().map(|&place| &self.rows[place])
+    }
+
+    fn counted(&self, line: Line) -> Option<&Tariff> {
+        let best = self.best(line);
+        self.tally.borrow_mut().count(line, &best);
+        best.first().map(|&place| &self.rows[place])
+    }
+
+    fn price(&self, row: Option<&Tariff>) -> Price {
+        match row {
+            Some(row) => row.price.map_or(Price::Forbidden, Price::Listed),
+            None => Price::Dearest(self.prices().fold(0.0, f64::max)),
+        }
+    }
+
+    fn prices(&self) -> impl Iterator<Item = f64> {
+        self.rows.iter().filter_map(|row| row.price)
+    }
+
+    pub fn places(&self) -> u32 {
+        let cheapest = self.prices().filter(|&price| price > 0.0).fold(1.0, f64::min);
+        (PLACES.start() + (-cheapest.log10()).ceil() as u32).min(*PLACES.end())
+    }
+}

@@ -1,0 +1,123 @@
+//! One row of tariffs, and what it fits.
+
+use super::{CLASS, CROSSES, DROP, EXISTING};
+use crate::error::quote;
+use crate::gis::{Fields, is_same_word};
+use crate::roads::{barriers, level};
+use crate::table::yes_or_no;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tariff {
+    /// In the sheet.
+    pub row: usize,
+    /// An attribute, and the value that it must have.
+    pub conditions: Vec<(String, String)>,
+    /// `None` forbids the road.
+    pub price: Option<f64>,
+}
+
+/// What needs a price.
+#[derive(Clone, Copy)]
+pub enum Line<'a> {
+    /// With its class.
+    Road(&'a str, &'a Fields),
+    Existing(&'a Fields),
+    /// Or a link, with one thing that it crosses.
+    Drop(Option<&'a str>),
+}
+
+/// A row's conditions, in a form that can be compared.
+pub type Key = BTreeSet<(String, String)>;
+
+/// The column that may say `drop` or `existing`, in a sheet that has none for the class.
+pub type Kinds<'a> = Option<&'a str>;
+
+fn is_class(name: &str) -> bool {
+    CLASS.contains(&name)
+}
+
+/// Whether a line that lacks this attribute still has a value for it.
+pub fn is_implied(name: &str) -> bool {
+    is_class(name) || [CROSSES, level::BRIDGE, level::TUNNEL].contains(&name)
+}
+
+impl Tariff {
+    pub fn key(&self) -> Key {
+        let name = |name: &String| if is_class(name) { CLASS[0].into() } else { name.clone() };
+        self.conditions.iter().map(|(own, value)| (name(own), value.to_lowercase())).collect()
+    }
+
+    pub fn is_for_class(&self) -> bool {
+        matches!(&self.conditions[..], [(name, _)] if is_class(name))
+    }
+
+    pub fn names(&self, class: &str, kinds: Kinds) -> bool {
+        self.conditions.iter().any(|condition| says(condition, class, kinds))
+    }
+
+    pub fn crosses(&self) -> Option<&str> {
+        self.conditions.iter().find(|(name, _)| name == CROSSES).map(|(_, value)| &**value)
+    }
+
+    /// Of the rows that fit, the highest holds. For a drop, what it crosses counts before all else.
+    pub fn rank(&self, line: Line) -> (Option<bool>, usize) {
+        let crosses = self.crosses().filter(|_| matches!(line, Line::Drop(_)));
+        (crosses.map(|value| yes_or_no(value).is_none()), self.conditions.len())
+    }
+
+    pub fn fits(&self, line: Line, kinds: Kinds) -> bool {
+        let mut conditions = self.conditions.iter();
+        match line {
+            Line::Road(class, fields) => conditions.all(|condition| self.holds(condition, class, fields)),
+            Line::Existing(fields) => {
+                self.names(EXISTING, kinds)
+                    && conditions.all(|own| says(own, EXISTING, kinds) || self.holds(own, EXISTING, fields))
+            }
+            Line::Drop(crossed) => conditions.all(|own @ (name, value)| match (&**name, yes_or_no(value)) {
+                (CROSSES, Some(flag)) => flag == crossed.is_some(),
+                (CROSSES, None) => crossed.is_some_and(|kind| barriers::is_a(kind, value)),
+                (level::BRIDGE | level::TUNNEL, Some(false)) => self.names(DROP, kinds),
+                _ => says(own, DROP, kinds),
+            }),
+        }
+    }
+
+    fn holds(&self, (name, value): &(String, String), class: &str, fields: &Fields) -> bool {
+        if let (level::BRIDGE | level::TUNNEL, Some(flag)) = (&**name, yes_or_no(value)) {
+            return flag == level::is(fields, name);
+        }
+        match fields.text(&[name]) {
+            own if is_class(name) => is_same(own.as_deref().unwrap_or(class), value),
+            Some(own) => is_same(&own, value) || is_same_flag(&own, value),
+            // Some sheets have every cell filled in.
+            None => {
+                name == CROSSES
+                    && yes_or_no(value) == Some(false)
+                    && self.conditions.iter().any(|(name, _)| is_class(name))
+            }
+        }
+    }
+
+    pub fn words(&self) -> String {
+        let conditions: Vec<_> =
+            self.conditions.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        format!("row {} ({})", self.row, quote(&conditions.join(" ")))
+    }
+}
+
+fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool {
+    (is_class(name) || kinds == Some(name)) && value.eq_ignore_ascii_case(class)
+}
+
+/// `2` is `2.0`.
+fn is_same(one: &str, other: &str) -> bool {
+    is_same_word(one, other) || one.parse::<f64>().is_ok_and(|one| Ok(one) == other.parse())
+}
+
+/// `yes` is `T`, and `1`. But `F` is not `N`, since letters may be zones or grades.
+fn is_same_flag(one: &str, other: &str) -> bool {
+    let is_word = |text: &str| text.len() > 1 && text.chars().all(char::is_alphabetic);
+    (is_word(one) || is_word(other)) && yes_or_no(one).is_some_and(|one| Some(one) == yes_or_no(other))
+}
