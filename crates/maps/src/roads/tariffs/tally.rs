@@ -54,8 +54,9 @@ impl Tariffs {
                 }
                 // Drops have not been priced yet, and need not be.
                 word => {
-                    ![None, word.or(Some(DROP))].iter().any(|&crossed| row.fits(Line::Drop(crossed), kinds))
-                        && !(row.names(EXISTING, kinds) && row.conditions.len() == 1)
+                    let fits = |crossed| row.fits(Line::Drop(crossed), kinds);
+                    let is_for_all_cable = row.names(EXISTING, kinds) && row.conditions.len() == 1;
+                    !(fits(None) || fits(word.or(Some(DROP))) || is_for_all_cable)
                 }
             };
             if is_unused {
