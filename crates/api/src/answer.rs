@@ -164,7 +164,10 @@ pub struct JobEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restores: Option<String>,
     pub priority: i8,
-    /// The stopped job that this one carries on from.
+    /// The stopped job that this one carries on from. If that is forgotten, the nearest before it that is not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resumes: Option<String>,
+    /// The job whose certificate this one completes. A peer made it, and it has no answer of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gaps_of: Option<String>,
 }

@@ -229,6 +229,9 @@ pub struct JobSettings {
     pub submitted: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<api::Origin>,
+    /// How many jobs of its line came before the one that was restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<usize>,
     /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::proofs::gap_file`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gaps_of: Option<String>,
@@ -248,6 +251,16 @@ impl JobSettings {
 
     pub fn encode(&self) -> String {
         serde_json::to_string(self).expect("plain data is valid JSON")
+    }
+
+    /// For a job that is made from another, whose settings may have left no room for more. The notes are in the file
+    /// too, and no answer depends on `without`.
+    #[must_use]
+    pub fn cut_to_fit(mut self) -> Self {
+        while self.encode().len() > protocol::MOST_TEXT_BYTES
+            && self.notes.pop().or_else(|| self.without.pop()).is_some()
+        {}
+        self
     }
 
     pub fn solver(&self) -> Result<Settings, Failure> {

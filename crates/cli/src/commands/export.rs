@@ -29,7 +29,11 @@ pub fn run(args: Args) -> Result<Exit> {
     args.remote.session(async |session| {
         let listed = if args.all { session.client.jobs().await?.jobs } else { Vec::new() };
         let mut exit = Exit::Done;
-        for wanted in args.jobs.iter().chain(listed.iter().map(|entry| &entry.job)) {
+        for wanted in args
+            .jobs
+            .iter()
+            .chain(listed.iter().filter(|entry| entry.gaps_of.is_none()).map(|entry| &entry.job))
+        {
             let export = async {
                 let job = session.find(wanted).await?;
                 let answer = session.read(&job, Edges::Never).await?;

@@ -3,6 +3,7 @@ use crate::remote::{Remote, Session, reading};
 use crate::show;
 use anyhow::{Context, Result};
 use api::{Answer, Edges, Export, JobEntry, RestoreParameters};
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 /// Bring exported jobs back, under new ids
@@ -23,11 +24,19 @@ pub struct Args {
     remote: Remote,
 }
 
+/// For the id in an export, the fleet's jobs that are that one, or were made of it.
+type Held = HashMap<String, Vec<String>>;
+
 pub fn run(args: Args) -> Result<Exit> {
     args.remote.session(async |session| {
-        let (held, mut answers, mut exit) = (session.client.jobs().await?.jobs, Vec::new(), Exit::Done);
+        let (mut held, mut answers, mut exit) = (Held::new(), Vec::new(), Exit::Done);
+        for JobEntry { job, restores, .. } in session.client.jobs().await?.jobs {
+            for exported in restores.into_iter().chain([job.clone()]) {
+                held.entry(exported).or_default().push(job.clone());
+            }
+        }
         for path in &args.files {
-            match restore(session, path, &held, args.trust).await {
+            match restore(session, path, &mut held, args.trust).await {
                 Ok(answer) if args.remote.json => show::json(&answer)?,
                 Ok(answer) => answers.push(answer),
                 Err(error) => {
@@ -54,19 +63,22 @@ fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<String> {
     Ok(serde_json::from_slice::<Answer>(&export.answer)?.job)
 }
 
-async fn restore(session: &Session, path: &Path, held: &[JobEntry], trust: bool) -> Result<Answer> {
+async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -> Result<Answer> {
     let export = std::fs::read(path)?;
     let job = exported_job(path, &export).context("not an export")?;
-    let is_it = |entry: &&JobEntry| entry.job == job || entry.restores.as_ref() == Some(&job);
+    let held = held.entry(job.clone()).or_default();
     // An admin who vouches for a job that is being proved again wants the shortcut.
-    for entry in held.iter().filter(is_it) {
-        let answer = session.client.status(&entry.job, &reading(&entry.job, Edges::Always)).await?;
+    for id in held.iter() {
+        let answer = session.client.status(id, &reading(id, Edges::Always)).await?;
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != api::Status::Forgotten
-            && (answer.status.is_proved() || is_vouched_for || !trust || entry.job == job)
+            && (answer.status.is_proved() || is_vouched_for || !trust || *id == job)
         {
             return Ok(answer);
         }
     }
-    Ok(session.client.restore(&RestoreParameters { ticket: None, trust: Some(trust) }, export.into()).await?)
+    let parameters = RestoreParameters { ticket: None, trust: Some(trust) };
+    let answer = session.client.restore(&parameters, export.into()).await?;
+    held.push(answer.job.clone());
+    Ok(answer)
 }

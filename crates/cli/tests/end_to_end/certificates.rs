@@ -23,7 +23,7 @@ pub const UNEVEN_OPTIMUM: u64 = 4013;
 pub const BY_LONG_SEARCH: &str =
     "--without presolve,cut-lp,flow-bound,cover-bound,parent-bound,star-bound,reduced-costs,challenger";
 
-fn hypercube_costing(dimension: u32, cost: fn(u32, u32) -> u64) -> String {
+pub fn hypercube_costing(dimension: u32, cost: fn(u32, u32) -> u64) -> String {
     let corners = 0..1u32 << dimension;
     let edges = corners.clone().flat_map(|from| (0..dimension).map(move |bit| (from, from ^ 1 << bit)));
     let terminals = corners.filter(|corner| corner.count_ones() % 2 == 0).collect();

@@ -171,3 +171,44 @@ fn status_lists_running_jobs_first_and_then_the_newest_even_from_an_empty_disk()
     let listed = fleet.ask_at(&fleet.api(0), "status").exits(0).answers();
     assert_eq!(listed.iter().map(id).collect::<Vec<_>>(), [3, 1, 5, 4, 2, 0].map(|job| &jobs[job]));
 }
+
+#[test]
+fn a_line_of_resumed_jobs_keeps_its_name_whichever_are_forgotten_or_restored() {
+    let fleet = Fleet::of("a");
+    let mut line = vec![fleet.submit(ENDLESS)];
+    for _ in 0..2 {
+        fleet.ask("cancel job").exits(0);
+        line.push(id(&fleet.ask("resume job").exits(0).answer()).to_owned());
+    }
+    fleet.ask("cancel job").exits(0);
+    fleet.ask("export --all -o saved").exits(0);
+    let named = || fleet.ask("status job").exits(0).answer();
+    fleet.ask(&format!("forget {}", line[1])).exits(0);
+    assert_eq!(id(&named()), line[2]);
+
+    fleet.ask(&format!("forget {} {}", line[0], line[2])).exits(0);
+    let files = [2, 0, 1, 0, 2].map(|place| format!("saved/{}.tar", line[place])).join(" ");
+    let restored = fleet.ask(&format!("restore {files}")).exits(0).answers();
+    assert_eq!([id(&restored[0]), id(&restored[1])], [id(&restored[4]), id(&restored[3])]);
+    assert_eq!(id(&named()), id(&restored[0]));
+}
+
+#[test]
+fn a_job_with_the_longest_settings_that_a_fleet_takes_can_be_restored() {
+    let fleet = Fleet::of("a");
+    let note = |number| format!("#map {{\"note\":\"{}{number}\"}}\n", "a remark of the import, ".repeat(5));
+    let file = (0..8).map(note).collect::<String>() + PATH_OF_THREE;
+    let names = Vec::from_iter(steiner::Technique::ALL.iter().map(|technique| technique.name()));
+    let submit = |count| {
+        let line = format!("POST /v1/jobs?without={}", names[..count].join(","));
+        let (code, answer) = fleet.http(0, &line, file.as_bytes());
+        (code == 200).then(|| serde_json::from_str::<Value>(&answer).unwrap())
+    };
+    fleet.submit(PATH_OF_THREE);
+    let job = id(&(1..=names.len()).rev().find_map(submit).unwrap()).to_owned();
+    fleet.ask(&format!("result {job} --wait")).exits(0);
+    for words in [format!("export {job} -o ."), format!("forget {job}"), format!("restore --trust {job}.tar")]
+    {
+        fleet.ask(&words).exits(0);
+    }
+}

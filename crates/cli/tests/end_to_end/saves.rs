@@ -1,6 +1,6 @@
 //! Continuing a local solve after a stop or a crash.
 
-use crate::certificates::{BY_LONG_SEARCH, BY_SEARCH, UNEVEN_OPTIMUM, hypercube, uneven_hypercube};
+use crate::certificates::{BY_LONG_SEARCH, BY_SEARCH, hypercube, hypercube_costing};
 use crate::harness::{Desk, ENDLESS, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
 use rustix::process::{Pid, Signal, kill_process};
@@ -217,27 +217,31 @@ fn an_old_run_stays_until_its_user_drops_it() {
     assert_eq!(folders(&desk), [old.with_file_name("not a run")]);
 }
 
-/// With the optimum in `good.json`, and the flags of a search that is slow to find it.
-fn desk_with_a_good_start() -> (Desk, String) {
-    let desk = desk_with(&uneven_hypercube());
-    desk.write("good.json", solve(&desk, "").exits(0).stdout);
-    (desk, format!("{BY_LONG_SEARCH},heuristics,weighting,diving,rounding"))
+/// With a good tree in `good.json`. Also returns its cost, and the flags of a search that finds neither it nor an end.
+fn desk_with_a_good_start() -> (Desk, u64, String) {
+    let desk = desk_with(&hypercube_costing(9, |from, to| u64::from(100 + (7 * from * from + 13 * to) % 11)));
+    let good = solve(&desk, "--no-save --time-limit 2").exits(3);
+    desk.write("good.json", &good.stdout);
+    (desk, cost(&good), format!("{BY_LONG_SEARCH},heuristics,weighting,diving,rounding"))
+}
+
+fn cost(ran: &Ran) -> u64 {
+    ran.answer()["cost"].as_u64().unwrap()
 }
 
 #[test]
 fn a_start_that_is_given_to_a_continued_run_is_saved() {
-    let (desk, slowly) = desk_with_a_good_start();
-    search_at_least(&desk, &slowly, 1);
-    solve(&desk, &format!("{slowly} --resume --start good.json --time-limit 0"));
-    assert_eq!(solve(&desk, &format!("{slowly} --resume --time-limit 0")).answer()["cost"], UNEVEN_OPTIMUM);
+    let (desk, good, slowly) = desk_with_a_good_start();
+    search_at_least(&desk, &slowly, 10);
+    assert!(cost(&solve(&desk, &format!("{slowly} --resume --start good.json --time-limit 0.2"))) <= good);
+    assert!(cost(&solve(&desk, &format!("{slowly} --resume --time-limit 0.2"))) <= good);
 }
 
 #[test]
 fn a_longer_run_with_a_worse_tree_does_not_cost_a_saved_run_its_better_one() {
-    let (desk, slowly) = desk_with_a_good_start();
-    let first = search_at_least(&desk, &format!("{slowly} --start good.json"), 1);
-    let is_longer =
-        |round| nodes(&solve(&desk, &format!("{slowly} --time-limit {}", 0.1 * 1.5f64.powi(round)))) > first;
-    assert!((0..16).any(is_longer));
-    assert_eq!(solve(&desk, &format!("{slowly} --resume --time-limit 0")).answer()["cost"], UNEVEN_OPTIMUM);
+    let (desk, good, slowly) = desk_with_a_good_start();
+    let first = search_at_least(&desk, &format!("{slowly} --start good.json"), 10);
+    let afresh = |round| nodes(&solve(&desk, &format!("{slowly} --time-limit {}", 0.1 * 1.5f64.powi(round))));
+    assert!((0..16).any(|round| afresh(round) > first));
+    assert!(cost(&solve(&desk, &format!("{slowly} --resume --time-limit 0.2"))) <= good);
 }

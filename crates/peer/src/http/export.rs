@@ -5,6 +5,7 @@
 
 use super::answer::{describe, packed_file, settings, view};
 use super::audit::Entry;
+use super::listing::place_in_line;
 use super::submit::{Draft, receive};
 use super::{JobPath, Outcome, Parameters, Shared, bad_input, ticket};
 use crate::access::{User, check_name};
@@ -41,12 +42,16 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
         return Err(ErrorKind::Refused.because("the job is still running, or is forgotten").into());
     }
     let Json(answer) = describe(&state, &view, Edges::Always).await?;
+    let settings = settings(&view.options)?;
     let record = Record {
         format: FORMAT,
         job: job.to_string(),
         name: view.options.name.clone(),
         priority: view.options.priority,
-        settings: settings(&view.options)?,
+        settings: JobSettings {
+            earlier: Some(place_in_line(&view.options, &settings)).filter(|&place| place > 0),
+            ..settings
+        },
         outcome: Ending::of(&view),
     };
     let (file, memory) = (packed_file(&state, job).await?, state.memory.clone());
@@ -110,14 +115,22 @@ pub async fn restore(
     let (Record { job, name, priority, settings, outcome, .. }, answer, file) = state.offload(unpack).await?;
 
     // Only what a submitter could have chosen is taken over, and whose job it was since when.
-    let JobSettings { without, round, assurance, owner, submitted, .. } = settings;
+    let JobSettings { without, round, assurance, owner, submitted, earlier, .. } = settings;
     let (vouched_by, assurance, outcome) = match parameters.trust {
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
         _ => (None, assurance, outcome.unproved()),
     };
     let origin = Some(Origin { job: job.clone(), vouched_by });
-    let settings =
-        JobSettings { without, round, assurance, owner, submitted, origin, ..JobSettings::default() };
+    let settings = JobSettings {
+        without,
+        round,
+        assurance,
+        owner,
+        submitted,
+        earlier,
+        origin,
+        ..JobSettings::default()
+    };
     let options = JobOptions {
         name: job_name(&name),
         priority: super::submit::priority(priority)?,

@@ -29,6 +29,7 @@ impl GapJobs {
                 origin: None,
                 ..settings(&proved.options)?
             }
+            .cut_to_fit()
             .encode(),
             priority: proved.options.priority,
             needs: proved.options.needs,

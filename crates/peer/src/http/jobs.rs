@@ -5,11 +5,10 @@ use super::audit::Entry;
 use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::access::User;
-use crate::answer::resumes;
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, JobEntry, JobList, PriorityParameters, ReadParameters};
+use api::{Answer, Edges, ErrorKind, JobList, PriorityParameters, ReadParameters};
 use axum::{Extension, Json};
-use protocol::{JobId, JobOptions, JobView, Request, Status};
+use protocol::{JobId, JobView, Request, Status};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use steiner::format::Amount;
@@ -24,17 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// List the jobs that this peer has heard of
 #[utoipa::path(get, path = "/v1/jobs", responses((status = 200, body = JobList), (status = "default", body = api::Error)))]
 pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
-    let entry = |(job, options): (JobId, JobOptions)| {
-        let JobSettings { owner, submitted, origin, .. } = settings(&options).unwrap_or_default();
-        let (resumes, restores) = (resumes(&options), origin.map(|origin| origin.job));
-        let place = (submitted, options.predecessors().count());
-        let JobOptions { name, priority, .. } = options;
-        (place, JobEntry { job: job.to_string(), name, owner, submitted, restores, priority, resumes })
-    };
-    let mut jobs: Vec<_> = state.jobs().await?.into_iter().map(entry).collect();
-    // The protocol knows a job's age only while it runs, and for an ended one only until a restart.
-    jobs.sort_by_key(|&(place, _)| place);
-    Ok(Json(JobList { jobs: jobs.into_iter().map(|(_, entry)| entry).collect() }))
+    Ok(Json(JobList { jobs: super::listing::entries(state.jobs().await?) }))
 }
 
 /// Read a job, or wait for it to end

@@ -8,6 +8,7 @@ mod gap_jobs;
 mod gate;
 mod import;
 mod jobs;
+mod listing;
 mod metrics;
 mod news;
 mod operations;

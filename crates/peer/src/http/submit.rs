@@ -106,6 +106,7 @@ impl Draft {
             options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_start()) };
             // Workers would search the plan that such a file brings, and its receipts are easy to forge.
             let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
+            let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };
             if options.name.is_empty() {
                 options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }

@@ -5,8 +5,7 @@ use super::shelf::Shelf;
 use crate::lock;
 use crate::network::Network;
 use protocol::{JobId, PeerId};
-use search::Failure;
-use search::{WORKER_STACK_BYTES, catching};
+use search::{Archive, Failure, WORKER_STACK_BYTES, catching};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -36,6 +35,8 @@ pub struct Certificate {
     preamble: Vec<u8>,
     /// It has no name, so it goes when this does.
     fragments: File,
+    /// Those before it prove a plan that was replaced.
+    start: u64,
     pub length: u64,
 }
 
@@ -113,20 +114,44 @@ impl Desk {
             let trouble = archive.trouble().map(|trouble| trouble.to_string()).unwrap_or_default();
             return Err(Failure(format!("{trouble}. The answer stands, and was verified as it was found")));
         };
-        let length = preamble.len() as u64 + fragments.metadata().map_err(unwritable)?.len();
-        Ok(Certificate { preamble, fragments, length })
+        Certificate::new(preamble, fragments, &archive).map_err(unwritable)
     }
 }
 
 impl Certificate {
+    fn new(preamble: Vec<u8>, fragments: File, archive: &Archive) -> io::Result<Self> {
+        let start = archive.start();
+        let length = preamble.len() as u64 + fragments.metadata()?.len() - start;
+        Ok(Self { preamble, fragments, start, length })
+    }
+
     /// Up to `most` bytes from `offset`, and none only at the end.
     pub fn read(&self, offset: u64, most: u64) -> io::Result<Vec<u8>> {
         let Some(offset) = offset.checked_sub(self.preamble.len() as u64) else {
             return Ok(self.preamble[offset as usize..].iter().copied().take(most as usize).collect());
         };
         let mut chunk = vec![0; most as usize];
-        let length = self.fragments.read_at(&mut chunk, offset)?;
+        let length = self.fragments.read_at(&mut chunk, offset.saturating_add(self.start))?;
         chunk.truncate(length);
         Ok(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::{Fragment, Trie};
+
+    #[test]
+    fn a_certificate_has_no_fragment_of_a_plan_that_was_replaced() {
+        let fragments = tempfile::tempfile().unwrap();
+        let archive = Archive::new(fragments.try_clone().unwrap(), u64::MAX);
+        for bytes in ["old", "new"] {
+            archive.begin_again();
+            assert!(archive.keep(0, &Fragment { finished: Trie::finished(1), bytes: bytes.into() }));
+        }
+        let certificate = Certificate::new(b"plan ".into(), fragments, &archive).unwrap();
+        let bytes = (0..certificate.length).flat_map(|offset| certificate.read(offset, 1).unwrap());
+        assert_eq!(Vec::from_iter(bytes), b"plan new");
     }
 }
