@@ -27,25 +27,17 @@ All that can be chosen is the length below which the second wins. Dynamic voting
 | Never move the weight | answers | refuses | refuses | refuses |
 | Move it at once | refuses | answers | answers | answers |
 | Round 2 | refuses | answers | refuses | answers |
-| **Move it late, or when the margin is gone** | answers | answers | answers | refuses |
+| Move it late, or when the margin is gone | refuses if four are just back | answers | answers | refuses |
+| **Move it late** | answers | answers, unless half go within 12 s | answers | refuses |
 
-The first two rows were reasoned and not run. We gave up the last column. Only four machines of nine are left there, so most are not well, and restarts are far commoner than two blows in 14 s.
+The first two rows were reasoned and not run. We gave up the last column. Only four machines of nine are left there, so most are not well, and restarts are far commoner than two blows in 12 s.
 
 ## The rule
 
-An absent keeper's weight moves, if that makes more sets of the present keepers a quorum:
+An absent keeper's weight moves once [a quorum has missed it](bugs/one-flaky-machine-takes-the-quorum-along.md) for 12.5 s, or at once if that leaves every majority of the keepers a quorum.
 
-| When | If |
-|---|---|
-| After 1.5 s | One more loss would cost the quorum |
-| After 7 s | The fleet could lose more machines and keep a majority than it could lose keepers. They are then only a sample, and three deaths among them are no rare thing |
-| After 14 s | Otherwise |
-
-An absence counts only up to the start of a round that a quorum answered, and only since every round has had one. The first version missed both, and 4 of 227,000 seeds showed it.
-A gateway that stopped hearing in the middle of a round proposed the few that had answered, and that pending epoch then needed a quorum of its own. Another came back from a cut
-with a long absence on everybody's account.
-
-Counting the sets replaced a tuple of three margins. It leaves alone what gains nothing, such as the third keeper of a lone site, who can still break a tie if it returns.
+There used to be three graces: 1.5 s if one more loss would cost the quorum, 7 s in a fleet much larger than its keepers, and otherwise 14 s. One leading gateway timed them by its own probes.
+The short ones [refused a majority that had just returned](bugs/majority-returns-into-a-loss.md), and the long one [ended too late](bugs/fifteen-seconds-are-too-few.md).
 
 ## What is still not a majority of machines
 
@@ -70,11 +62,10 @@ Among the seeds of blows it failed 8 of 1,964 at cc5add4, where the real check f
 | Option | |
 |---|---|
 | A gateway acts by itself once the leader has neglected a change for 5 s (26fe7d5) | It mended 21 of 25. With the 3 s that a hung disk takes to show, it leaves no time to spare |
-| Pings and their answers carry the absences | Not built. Version 9 has no room for them, and one run in four speaks it |
-| Every keeper probes all the others | Not built. It takes 150 more connections between the sites |
-| **The roster's word counts, once two rounds of probes bear it out** | Chosen. It has the age of the dead already, and a peer that has been of no use for 12 s calls itself unfit. Version 9 carries both |
+| **Every keeper probes all the others, and its answers carry the absences** | Chosen in the end. It takes up to 75 connections between the sites. Version 9 has no room for it, so a mixed fleet goes by each gateway's own probes |
+| The roster's word counts, once two rounds of probes bear it out | Tried first, and it left the weight to one peer's view. The roster has the age of the dead already, and a peer that has been of no use for 12 s calls itself unfit. Version 9 carries both |
 
-A gateway's own probes from before it had a quorum count too, after 5 s with one. The same check then showed the rest, and each has a test in `sim/tests/health.rs`.
+The same check then showed the rest, and each has a test in `sim/tests/health.rs`.
 
 | Cause | Now |
 |---|---|
@@ -99,7 +90,3 @@ Now a handover ends only if it stalls, and asks all that it has seen. Simulated,
 | Up to 3 s of delay | 10 to 16 | 6 to 14 |
 | 20% lost, and up to 1.5 s of delay | 6 to 31 | 5 to 11 |
 | 50% lost | 13 to 111, and three times over 130 | 9 to 56 |
-
-## What is open
-
-A peer that wakes from a long pause reads old beats as new ones, and the dead in them look alive to the fleet for 7 s more. Their weight then moves 14 s after it woke, and not at once.

@@ -156,6 +156,8 @@ Four of those were looser in one respect. The next review read their mending, an
 | `a_doctored_or_damaged_export_proves_nothing` makes the digests fit each doctored export | Exports have digests, so each would be refused before the checks that it tests | The same cases with the same expectations, and one more that is left damaged |
 | Three tests of `round_trip.rs` measure on the ellipsoid, and one's triangle is equilateral there | Yes. They held lengths between towns [to a sphere](bugs/town-lengths-on-a-sphere.md) | Yes, with the same tolerances |
 | `a_variant_is_what_an_import_of_changed_files_would_be` compares the two instances, their costs and the bills' totals, and not each row of the bills | Yes. Two optimal plans may use different lengths of free cable | Stricter: every edge, terminal and place must be the same |
+| `a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die` waits 15 s between its steps, where it waited 10 s in sites of 20 and 20 s in sites of 5 | The behaviour changed: [there is one grace](bugs/majority-returns-into-a-loss.md), and 10 s was never promised | It holds both to the promised 15 s |
+| `keepers_may_be_lost_one_by_one_until_two_sites_have_one_each` waits 15 s, and not 4, once at most six machines are left and the next loss would make half of the weight within 12 s | Yes. [No fleet can follow that](bugs/majority-returns-into-a-loss.md) and outlive their return | Every other step keeps its 4 s |
 
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 

@@ -85,6 +85,10 @@ impl Requests {
                     overlay.detector(out).members(),
                     answers.view(overlay, out),
                 )),
+                Request::Margin => {
+                    answers.check_margin(id, overlay, out);
+                    Handled::Passed
+                }
                 Request::Recover => {
                     answers.recover(id, overlay, out);
                     Handled::Passed

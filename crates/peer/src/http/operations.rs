@@ -70,5 +70,8 @@ pub async fn health(state: Shared) -> Outcome<&'static str> {
 )]
 pub async fn readiness(state: Shared) -> Outcome<&'static str> {
     state.health().await?.readiness.map_err(|why| ErrorKind::Unavailable.because(why))?;
-    Ok("ready\n")
+    match state.ask(Request::Margin).await? {
+        Reply::Steady => Ok("ready\n"),
+        other => Err(other.into()),
+    }
 }

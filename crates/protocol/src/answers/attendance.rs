@@ -5,7 +5,7 @@
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
-use crate::overlay::Overlay;
+use crate::overlay::{Answer, Overlay};
 use crate::{PeerId, Process, Time};
 use std::collections::BTreeSet;
 
@@ -46,8 +46,16 @@ impl Attendance {
 
     /// Those that answered, and could be keepers.
     pub fn present(&self, overlay: &Overlay) -> Vec<Process> {
-        let answers = self.asked.iter().filter_map(|&peer| overlay.probes.answer_since(peer, self.started));
-        answers.filter(|answer| answer.can_store).map(|answer| answer.process).collect()
+        self.answers(overlay).filter(|answer| answer.can_store).map(|answer| answer.process).collect()
+    }
+
+    /// Those, and the ones that lack only the room for some job.
+    pub fn can_sync(&self, overlay: &Overlay) -> Vec<Process> {
+        self.answers(overlay).filter(|answer| answer.can_sync).map(|answer| answer.process).collect()
+    }
+
+    fn answers(&self, overlay: &Overlay) -> impl Iterator<Item = Answer> {
+        self.asked.iter().filter_map(|&peer| overlay.probes.answer_since(peer, self.started))
     }
 }
 

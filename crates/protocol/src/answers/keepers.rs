@@ -1,5 +1,6 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
+use super::margin::{self, margin};
 use super::refusal;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
@@ -203,6 +204,11 @@ impl Keepers {
         foundings.max_by_key(|&founding| self.look_reachable(founding, overlay, out))
     }
 
+    /// Of that founding.
+    pub fn current_chain(&self, overlay: &Overlay, out: &Outbox) -> Vec<&Epoch> {
+        self.current(overlay, out).map_or(Vec::new(), |founding| self.epochs.chain(founding))
+    }
+
     pub fn found(&mut self, first: Epoch, out: &mut Outbox) {
         self.learn(&Epochs::with_installed(first.clone()), out);
         self.unconfirmed = Some(first);
@@ -226,8 +232,7 @@ impl Keepers {
     }
 
     pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
-        let founding = self.current(overlay, out)?;
-        let (chain, me) = (self.epochs.chain(founding), out.process());
+        let (chain, me) = (self.current_chain(overlay, out), out.process());
         let epoch = chain.first()?;
         let is_stale =
             |keeper: &Process| *keeper != me && (keeper.peer == me.peer || keeper.identity == me.identity);
@@ -236,6 +241,9 @@ impl Keepers {
             Some(refusal::no_quorum(&chain, overlay, out))
         } else if chain.len() > 1 {
             Some("the keepers are handing over to new ones".into())
+        } else if !margin::is_enough(epoch, |keeper| overlay.detector(out).health_of(keeper) == Health::Well)
+        {
+            Some(margin::TOO_THIN.into())
         } else if epoch.keepers().iter().any(is_stale) || (has_room && !epoch.keepers().contains(&me)) {
             Some("this peer has yet to take its place among the keepers".into())
         } else {
@@ -256,10 +264,4 @@ impl Keepers {
             has_quorum: self.look_reachable(founding, overlay, out),
         })
     }
-}
-
-/// Only keepers that are well count (rule 14).
-fn margin(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> Option<usize> {
-    let detector = overlay.detector(out);
-    chain.iter().map(|epoch| epoch.spare(|keeper| detector.health_of(keeper) == Health::Well)).min()?
 }

@@ -12,6 +12,7 @@ mod attendance;
 mod founders;
 mod handover;
 mod keepers;
+mod margin;
 #[cfg(test)]
 mod model;
 mod poll;
@@ -21,6 +22,7 @@ mod register;
 mod succession;
 mod surveys;
 mod upkeep;
+mod word;
 
 pub use register::Waiter;
 
@@ -32,6 +34,7 @@ use crate::truth::{Job, Jobs};
 use crate::{Founding, Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
 use founders::Founders;
 use keepers::Keepers;
+use margin::Inquiries;
 use register::Register;
 use std::collections::{BTreeMap, BTreeSet};
 use surveys::Surveys;
@@ -42,6 +45,7 @@ pub struct Answers {
     founders: Founders,
     upkeep: Upkeep,
     surveys: Surveys,
+    inquiries: Inquiries,
     /// Only for jobs that run, or that someone is waiting for.
     registers: BTreeMap<JobId, Register>,
 }
@@ -49,13 +53,17 @@ pub struct Answers {
 impl Answers {
     /// Also gives the peer its identity, which is a new one unless the disk has this record intact, and no job's is `damaged`.
     pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
-        let (founders, upkeep, surveys, registers) = Default::default();
-        Self { keepers: Keepers::boot(record, damaged, out), founders, upkeep, surveys, registers }
+        let (founders, upkeep, surveys, inquiries, registers) = Default::default();
+        Self { keepers: Keepers::boot(record, damaged, out), founders, upkeep, surveys, inquiries, registers }
     }
 
     /// For beats. Neighbours whose digests differ tell each other their epochs.
     pub fn digest(&self) -> u64 {
         self.keepers.digest()
+    }
+
+    pub fn beat(&mut self, overlay: &mut Overlay, out: &mut Outbox) {
+        self.upkeep.beat(&self.keepers, overlay, out);
     }
 
     pub fn on_digest(&self, from: PeerId, theirs: u64, out: &mut Outbox) {
@@ -78,11 +86,11 @@ impl Answers {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
             Change::Ping(ping) => {
                 overlay.on_ping(out);
-                self.upkeep.on_ping(from, &ping, &self.keepers, out);
+                self.upkeep.on_ping(from, &ping, &self.keepers, overlay, out);
             }
             Change::Pong(pong) => {
                 overlay.on_pong(from, &pong, out);
-                self.upkeep.on_pong(&pong, &mut self.keepers, out);
+                self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
             }
             Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
             Change::Page(page) => self.upkeep.on_page(from, &page, &mut self.keepers, out),
@@ -138,6 +146,10 @@ impl Answers {
         self.upkeep.recover(request, overlay, out);
     }
 
+    pub fn check_margin(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
+        self.inquiries.add(request, &self.keepers.current_chain(overlay, out), overlay, out);
+    }
+
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
@@ -145,6 +157,9 @@ impl Answers {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));
         }
         self.surveys.answer(&self.keepers, jobs, out);
+        if !self.inquiries.is_empty() {
+            self.inquiries.advance(&self.keepers.current_chain(overlay, out), overlay, out);
+        }
     }
 
     /// Does what is due about one job. Returns whether there is more to wait for.

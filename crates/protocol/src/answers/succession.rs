@@ -1,69 +1,118 @@
 //! Who the next keepers should be. It is a hint: any choice is safe, and a good one keeps a quorum at hand.
 //!
-//! An absent keeper gives way at once to a spare of its site. If there is none, its weight can go to those that are
-//! left, and they then survive more losses. But they are no longer a majority of the machines, so the fleet may
-//! refuse if it is they who die as the absent return. Most absences are short, so the weight moves as late as it can.
+//! A keeper that a quorum misses gives way at once to a spare of its site. If there is none, its weight can go to those
+//! that are left, and they then survive more losses. But they are no longer a majority of the machines, so the fleet may
+//! refuse if it is they who die as the absent return. So the weight stays for one grace, whatever the margin.
 
 use super::handover::has_disk;
+use super::word::Words;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
-use crate::{Founding, Process, Time};
+use crate::{Founding, PeerId, Process, Time};
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::time::Duration;
 
-/// The epoch to hand over to, unless the keepers are as they should be. This peer has heard a quorum throughout
-/// `in_touch`. Before that it may have been the one that was cut off.
-pub fn next_epoch(
+/// What one round of probes found.
+#[derive(Default)]
+pub struct Round {
+    pub started: Time,
+    /// Those that answered, and could sync a change of keepers.
+    pub present: Vec<Process>,
+    /// Those of them that can store every job.
+    pub able: Vec<Process>,
+    pub words: Words,
+}
+
+pub struct Succession {
+    /// The epoch to hand over to, unless the keepers are as they should be.
+    pub next: Option<Epoch>,
+    /// Those that would be keepers if a quorum heard them.
+    pub newcomers: Vec<PeerId>,
+    /// How long after the round began an absence will have lasted long enough to act on.
+    pub due_in: Option<Duration>,
+}
+
+pub fn plan(
     foundings: BTreeSet<Founding>,
-    present: Vec<Process>,
-    in_touch: Range<Time>,
+    round: &Round,
     epochs: &Epochs,
     overlay: &Overlay,
     out: &Outbox,
-) -> Option<Epoch> {
+) -> Option<Succession> {
     let newest = foundings.iter().filter_map(|&founding| epochs.chain(founding).pop()).max()?;
-    let is_pending = epochs.is_pending(newest);
-    // Each pending epoch is one more that polls need a quorum of, so one that can be finished is.
-    if is_pending && *newest.foundings() == foundings && newest.is_quorum(|keeper| present.contains(keeper)) {
-        return Some(newest.clone());
-    }
-    let chosen = choose(present, newest, overlay);
-    let is_chosen = |keeper: &Process| chosen.contains(keeper);
+    let (is_pending, is_present) = (epochs.is_pending(newest), |one: &Process| round.present.contains(one));
     let last = newest.clone().without_sites(&out.config().retired);
-    let whole = last.next_sparing(foundings.clone(), &chosen, |_| true);
-    let grace = match whole.spare(is_chosen) {
-        None | Some(0) => out.timing.probe(),
-        // The keepers are then only a sample of the machines, and an unlucky few could take the quorum.
-        Some(margin) if margin < margin_of_machines(&chosen, overlay, out) => out.timing.fresh(),
-        Some(_) => out.timing.short_absence(),
+    let (seated, mut others, newcomers) = take_seats(&last, newest, round);
+    // Each pending epoch is one more that polls need a quorum of, so one that can be finished is.
+    if is_pending && *newest.foundings() == foundings && newest.is_quorum(is_present) {
+        return Some(Succession { next: Some(newest.clone()), newcomers, due_in: None });
+    }
+    // What the others say is up to a beat old, so an answer in this round overrules it.
+    let missed_for = |one: &Process| match round.able.contains(one) {
+        true => Duration::ZERO,
+        false => round.words.missed_for(one.peer, newest, overlay, out),
     };
-    // This peer may have only just come on duty or found a quorum. What came before counts once its probes bear it out.
-    let is_spared = |old: &Process| {
-        let Some(last) = overlay.probes.last_able(old.peer) else { return true };
-        let is_long_gone = overlay.roster.get(old.peer).is_some_and(|one| one.is_useless_for(grace, out));
-        let wait = match (is_long_gone, last + grace <= in_touch.end) {
-            (true, _) => out.timing.probe(),
-            (false, true) => out.timing.patience().min(grace),
-            (false, false) => return true,
+    let (probe, grace) = (out.timing.probe(), out.timing.grace());
+    let staying: Vec<Process> = seated.iter().copied().filter(|one| missed_for(one) < probe).collect();
+    // A site does not grow while one of its keepers is in doubt, since the newcomer may be there to replace that one.
+    let in_doubt: Vec<Process> = staying.iter().copied().filter(|one| !round.able.contains(one)).collect();
+    others.retain(|one| count_at(&in_doubt, one) == 0 || count_at(&seated, one) == KEEPERS_PER_SITE);
+    let chosen = choose([staying, others].concat(), &last, overlay);
+    let sparing = |is_spared: &dyn Fn(&Process) -> bool| {
+        let mut chosen = chosen.clone();
+        for old in seated.iter().filter(|old| is_spared(old)) {
+            if !has_disk(&chosen, old) && count_at(&chosen, old) < last.count_at(old.peer.site) {
+                chosen.push(*old);
+            }
+        }
+        let next = last.next(foundings.clone(), chosen);
+        (next.spans_enough_sites(out) && next.is_quorum(is_present)).then_some(next)
+    };
+    // A file may be too large for nearly every disk, and the keepers must still follow restarts and deaths.
+    let next = sparing(&|old| missed_for(old) < grace)
+        .or_else(|| sparing(&|old| missed_for(old) < grace || is_present(old)));
+    // No grace is owed where the weight can move and leave every majority a quorum, as that of a site's last keeper can.
+    let at_once = |with_grace: &Epoch, site| {
+        let is_spared = |old: &Process| {
+            (old.peer.site != site || is_present(old)) && with_grace.weighty_keepers().any(|one| one == old)
         };
-        last.max(in_touch.start) + wait > in_touch.end
+        sparing(&is_spared).filter(|lean| lean != with_grace && lean.suits_any_majority_of(with_grace))
     };
-    let lean = last.next_sparing(foundings, &chosen, is_spared);
-    let is_better = lean != whole && lean.quorums_among(is_chosen) > whole.quorums_among(is_chosen);
-    Some(if is_better { lean } else { whole }).filter(|next| is_pending || !next.is_like(newest))
+    let next = next.map(|next| (0..out.config().sites).find_map(|site| at_once(&next, site)).unwrap_or(next));
+    let absences = seated.iter().filter(|one| !round.able.contains(one)).map(missed_for);
+    let due_in = absences.flat_map(|age| [probe, grace].map(|wait| wait.saturating_sub(age)));
+    let due_in = due_in.filter(|wait| !wait.is_zero()).min();
+    Some(Succession { next: next.filter(|next| is_pending || !next.is_like(newest)), newcomers, due_in })
 }
 
-/// How many more could be lost, and leave a majority of those that were lately there.
-fn margin_of_machines(chosen: &[Process], overlay: &Overlay, out: &Outbox) -> usize {
-    let left_at = |site| match chosen.iter().filter(|keeper| keeper.peer.site == site).count() {
-        KEEPERS_PER_SITE => overlay.usable(site).len(),
-        all_there_are => all_there_are,
-    };
-    let lately = overlay.roster.all().filter(|member| !member.is_lost(out)).count();
-    (0..out.config().sites).map(left_at).sum::<usize>().saturating_sub(lately / 2 + 1)
+/// The keepers in their present boots, the other peers that may join them, and those that a quorum must hear first.
+fn take_seats(last: &Epoch, newest: &Epoch, round: &Round) -> (Vec<Process>, Vec<Process>, Vec<PeerId>) {
+    let keepers: Vec<Process> = last.weighty_keepers().copied().collect();
+    let (mut seated, mut others, mut newcomers) = (Vec::new(), Vec::new(), Vec::new());
+    for &one in &round.present {
+        let (has_moved, is_able) = (has_disk(&keepers, &one), round.able.contains(&one));
+        // A spare takes no weight from anybody who is well.
+        let is_spare = !has_moved && count_at(&keepers, &one) == KEEPERS_PER_SITE;
+        if keepers.iter().any(|keeper| keeper.peer == one.peer) {
+            seated.push(one);
+        } else if is_spare || round.words.quorum_hears(one.peer, newest) {
+            seated.extend(has_moved.then_some(one));
+            others.extend((!has_moved && is_able).then_some(one));
+        } else if has_moved || is_able {
+            newcomers.push(one.peer);
+        }
+    }
+    let is_absent = |old: &&Process| !has_disk(&seated, old) && seated.iter().all(|one| one.peer != old.peer);
+    let absent: Vec<Process> = keepers.iter().filter(is_absent).copied().collect();
+    ([seated, absent].concat(), others, newcomers)
+}
+
+/// Of the same site as this one.
+fn count_at(all: &[Process], one: &Process) -> usize {
+    all.iter().filter(|other| other.peer.site == one.peer.site).count()
 }
 
 /// The keepers that there should be. As few change as may.
@@ -74,8 +123,7 @@ pub fn choose(mut present: Vec<Process>, current: &Epoch, overlay: &Overlay) -> 
     });
     let mut chosen: Vec<Process> = Vec::new();
     for one in present {
-        let beside = chosen.iter().filter(|other| other.peer.site == one.peer.site).count();
-        if beside < KEEPERS_PER_SITE && !has_disk(&chosen, &one) {
+        if count_at(&chosen, &one) < KEEPERS_PER_SITE && !has_disk(&chosen, &one) {
             chosen.push(one);
         }
     }

@@ -1,19 +1,21 @@
 //! Replaces keepers early, while the old quorum still stands.
 //!
-//! Each site's first gateway probes the keepers once a beat. If they are not the ones that there should be, the first
-//! of those gateways that reaches a quorum proposes an epoch and hands over to it. Who does so is only a hint.
+//! Each site's first gateway probes the keepers once a beat. If by a quorum's `word` they are not the ones that there
+//! should be, it proposes an epoch and hands over to it. None of the gateways leads, since rival proposals are safe.
 
 use super::attendance::Attendance;
 use super::handover::{Handover, can_seal, has_disk, is_displaced};
 use super::keepers::Keepers;
 use super::recovery::Operators;
-use super::succession::{choose, next_epoch};
+use super::succession::{Round, Succession, choose, plan};
 use super::surveys::on_disk;
+use super::word::{Watch, Words};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{KEEPERS_PER_SITE, SURVIVORS_PER_SITE};
+use crate::base::tuning::{KEEPERS_PER_SITE, MOST_FOUNDERS, SURVIVORS_PER_SITE};
+use crate::base::version::Since;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{Founding, Note, Obstacle, PeerId, Process, Reply, RequestId, Time};
@@ -22,27 +24,18 @@ use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Upkeep {
-    /// The first peer that has lately pinged this one with a quorum.
-    leader: Option<(PeerId, Time)>,
+    watch: Watch,
     operators: Operators,
+    /// The round that is under way, and what has been said in it.
     attendance: Option<Attendance>,
-    /// The first peer that the answers of this round have called their leader.
-    rival: Option<PeerId>,
+    words: Words,
     last_round: Round,
+    next_round: Time,
+    /// The peers that wait for a quorum to hear them, and since when they have been these.
+    newcomers: (Vec<PeerId>, Time),
     change: Option<Progress>,
     /// Since when only keepers that have restarted could make up a quorum.
     short_since: Option<Time>,
-    /// Since when every round has found a quorum.
-    in_touch_since: Option<Time>,
-}
-
-#[derive(Default)]
-struct Round {
-    started: Time,
-    present: Vec<Process>,
-    has_quorum: bool,
-    /// A change is needed, and left to another peer, which may have died.
-    is_impatient: bool,
 }
 
 struct Progress {
@@ -54,20 +47,33 @@ struct Progress {
 }
 
 impl Upkeep {
-    pub fn on_ping(&mut self, from: PeerId, ping: &Ping, keepers: &Keepers, out: &mut Outbox) {
-        self.leader.take_if(|(_, heard)| out.since(*heard) > out.timing.probe() + out.timing.retry());
-        if ping.has_quorum && self.leader.is_none_or(|(leader, _)| from <= leader) {
-            self.leader = Some((from, out.now()));
-        }
-        let Some(is_able) = keepers.is_able(out) else { return };
-        let Process { identity, incarnation, .. } = out.process();
-        let (leader, epochs) = (self.leader.map(|(leader, _)| leader), keepers.unless_known(ping.epochs));
-        out.send(from, Body::Change(Change::Pong(Pong { identity, incarnation, is_able, leader, epochs })));
+    pub fn beat(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) {
+        self.watch.beat(keepers.epochs(), overlay, out);
     }
 
-    pub fn on_pong(&mut self, pong: &Pong, keepers: &mut Keepers, out: &mut Outbox) {
+    pub fn on_ping(
+        &self,
+        from: PeerId,
+        ping: &Ping,
+        keepers: &Keepers,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) {
+        let Some(is_able) = keepers.is_able(out) else { return };
+        let newcomers =
+            ping.newcomers.0.as_deref().filter(|all| all.len() <= MOST_FOUNDERS).unwrap_or_default();
+        let word = Since(Some(self.watch.word(newcomers, keepers.epochs(), overlay, out)));
+        let (Process { identity, incarnation, .. }, epochs) =
+            (out.process(), keepers.unless_known(ping.epochs));
+        let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word };
+        out.send(from, Body::Change(Change::Pong(pong)));
+    }
+
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong, keepers: &mut Keepers, out: &mut Outbox) {
         pong.epochs.iter().for_each(|epochs| keepers.learn(epochs, out));
-        self.rival = self.rival.into_iter().chain(pong.leader).min();
+        if self.attendance.is_some() {
+            self.words.on_pong(from, pong);
+        }
     }
 
     pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &mut Keepers, out: &mut Outbox) {
@@ -85,18 +91,18 @@ impl Upkeep {
     pub fn recover(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
         // What was found before the operator spoke may be out of date, and keepers may have just come back.
         overlay.probes.forget();
-        (self.attendance, self.last_round) = Default::default();
+        (self.attendance, self.last_round, self.next_round) = Default::default();
         self.operators.add(request, out);
     }
 
     pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.operators.expire(out);
-        overlay.probes.ping = Ping { epochs: keepers.digest(), has_quorum: self.last_round.has_quorum };
+        overlay.probes.ping.epochs = keepers.digest();
         let is_on_duty =
             overlay.place() == 0 && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
-            (self.short_since, self.in_touch_since) = (None, None);
+            (self.short_since, self.newcomers, overlay.probes.ping.newcomers) = Default::default();
             return;
         }
         if self.take_attendance(keepers, overlay, out) {
@@ -109,27 +115,28 @@ impl Upkeep {
         self.change.as_ref().is_some_and(|change| change.handover.is_recovery())
     }
 
-    /// Returns whether a round has just ended. `is_impatient` is then set if another peer leads.
+    /// Returns whether a round has just ended.
     fn take_attendance(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) -> bool {
-        let last = &mut self.last_round;
-        let is_hurried = last.is_impatient || overlay.roster.last_arrival > last.started;
-        if self.attendance.is_none()
-            && out.is_due(
-                last.started + if is_hurried { out.timing.hurried_ping_gap() } else { out.timing.beat },
-            )
-        {
+        let (started, (newcomers, since)) = (self.last_round.started, &self.newcomers);
+        let is_hurried = overlay.roster.last_arrival > started
+            || (!newcomers.is_empty() && out.since(*since) < out.timing.probe());
+        let due = if is_hurried { started + out.timing.hurried_ping_gap() } else { self.next_round };
+        if self.attendance.is_none() && out.is_due(due) {
             let candidates = if self.operators.are_waiting() { SURVIVORS_PER_SITE } else { KEEPERS_PER_SITE };
-            (self.attendance, self.rival) =
-                (Some(Attendance::new(candidates, keepers.epochs(), overlay, out)), None);
+            overlay.probes.ping.newcomers = Since((!newcomers.is_empty()).then(|| newcomers.clone()));
+            self.attendance = Some(Attendance::new(candidates, keepers.epochs(), overlay, out));
+            self.words = Words::default();
         }
         let is_over = |attendance: &mut Attendance| attendance.is_over(overlay, out);
         let Some(attendance) = self.attendance.take_if(is_over) else { return false };
-        *last = Round {
-            started: attendance.started(),
-            present: attendance.present(overlay),
-            has_quorum: false,
-            is_impatient: self.rival.is_some_and(|leader| leader < out.me()),
+        let (started, words) = (attendance.started(), std::mem::take(&mut self.words));
+        self.last_round = Round {
+            started,
+            present: attendance.can_sync(overlay),
+            able: attendance.present(overlay),
+            words,
         };
+        self.next_round = started + out.timing.beat;
         out.timer(out.timing.moment());
         true
     }
@@ -144,10 +151,6 @@ impl Upkeep {
         let is_short =
             in_reach.iter().any(|&one| !epochs.has_quorums(one, |keeper| present.contains(keeper)));
         self.short_since = is_short.then(|| self.short_since.unwrap_or(out.now()));
-        self.last_round.has_quorum = !in_reach.is_empty();
-        let in_touch = self.in_touch_since.unwrap_or(self.last_round.started)..self.last_round.started;
-        self.in_touch_since = self.last_round.has_quorum.then_some(in_touch.start);
-        let is_led = std::mem::take(&mut self.last_round.is_impatient);
         if self.is_recovering() {
             return;
         }
@@ -159,15 +162,27 @@ impl Upkeep {
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);
         }
-        let next = next_epoch(in_reach, present, in_touch, epochs, overlay, out);
+        let Some(Succession { next, newcomers, due_in }) =
+            plan(in_reach, &self.last_round, epochs, overlay, out)
+        else {
+            return;
+        };
+        if newcomers != self.newcomers.0 {
+            self.newcomers = (newcomers, out.now());
+        }
+        if let Some(wait) = due_in {
+            self.next_round = self.next_round.min(self.last_round.started + wait + out.timing.moment());
+        }
         let Some(next) = next.filter(|next| next.spans_enough_sites(out)) else { return };
-        self.last_round.is_impatient = is_led;
         // On a bad network each round sees other peers, so only a handover that is getting nowhere gives way.
         let is_kept = |change: &Progress| {
             *change.handover.target() == next || out.since(change.last_step) < out.timing.probe()
         };
-        if !is_led && !self.change.as_ref().is_some_and(is_kept) {
-            self.change = Some(Progress::new(next, keepers, jobs, out));
+        if !self.change.as_ref().is_some_and(is_kept) {
+            // The sites begin in turn, since one handover is usually over before the next would repeat it.
+            let before = present.iter().map(|one| one.peer.site).filter(|&site| site < out.me().site);
+            let next_send = out.timer(out.timing.retry() * BTreeSet::from_iter(before).len() as u32);
+            self.change = Some(Progress { next_send, ..Progress::new(next, keepers, jobs, out) });
         }
     }
 
@@ -181,7 +196,7 @@ impl Upkeep {
     ) {
         let newest = keepers.epochs().all().max().cloned().unwrap_or_else(|| Epoch::first(Vec::new()));
         let survivors = self.last_round.present.clone();
-        let next = newest.next(foundings, choose(survivors.clone(), &newest, overlay)).recovered();
+        let next = newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay)).recovered();
         if next.spans_enough_sites(out) {
             let change = Progress::new(next, keepers, jobs, out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });

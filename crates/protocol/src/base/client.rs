@@ -62,6 +62,8 @@ pub enum Request {
     Fleet,
     /// An operator's word that the keepers which do not answer are gone for good. Whatever only they held is lost.
     Recover,
+    /// Whether the keepers would outlive one more loss, by their answers from now on.
+    Margin,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +79,8 @@ pub enum Reply {
         was_needed: bool,
         keepers: Option<KeepersView>,
     },
+    /// The answer to `Margin`.
+    Steady,
     /// Like `Unavailable`, for want of other peers. The text says what to do.
     Withheld(Obstacle, String),
     /// This peer cannot be sure, for this reason. Another peer, or this one later, may be.

@@ -8,7 +8,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, SILENT_SITE_WEIGHT, SITE_WEIGHT};
 use crate::{Digest, Founding, Process, Site};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Epochs are totally ordered, by their fields in turn, so rival proposals need no agreement: the greatest wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ impl Epoch {
         Self { recoveries: 0, number: 1, foundings: [founding].into(), keepers, silent_sites: [].into() }
     }
 
-    /// The epoch after this one, with the `chosen` keepers. A site that has none among them keeps those that it had.
+    /// The epoch after this one, with the `chosen` keepers. A site that has none among them keeps those that it had, as silent ones.
     pub fn next(&self, foundings: BTreeSet<Founding>, mut chosen: Vec<Process>) -> Self {
         let stays = |old: &&Process| {
             chosen.iter().all(|new| new.peer.site != old.peer.site && new.identity != old.identity)
@@ -41,38 +41,12 @@ impl Epoch {
         chosen.extend(staying);
         chosen.sort();
         let (recoveries, number) = (self.recoveries, self.number.saturating_add(1));
-        Self { recoveries, number, foundings, keepers: chosen, silent_sites }
-    }
-
-    /// The same, but the absent keepers that are `spared` keep their weight, unless others have taken their places.
-    pub fn next_sparing(
-        &self,
-        foundings: BTreeSet<Founding>,
-        chosen: &[Process],
-        is_spared: impl Fn(&Process) -> bool,
-    ) -> Self {
-        let mut next = self.next(foundings, chosen.to_vec());
-        for old in self.keepers.iter().filter(|old| is_spared(old) && !self.is_silent(old.peer.site)) {
-            next.silent_sites.remove(&old.peer.site);
-            let is_gone = next.keepers.iter().any(|new| new.identity == old.identity || new.peer == old.peer);
-            if !is_gone && next.count_at(old.peer.site) < self.count_at(old.peer.site) {
-                next.keepers.push(*old);
-            }
-        }
-        next.keepers.sort();
-        next
-    }
-
-    /// How many sets of these keepers are a quorum, and so in how many ways some could be lost without harm.
-    pub fn quorums_among(&self, among: impl Fn(&Process) -> bool) -> f64 {
-        let mut sets_by_weight = BTreeMap::from([(0, 1.0)]);
-        for keeper in self.keepers.iter().filter(|keeper| among(keeper)) {
-            let own = self.weight_at(keeper.peer.site);
-            for (weight, sets) in sets_by_weight.clone() {
-                *sets_by_weight.entry(weight + own).or_default() += sets;
-            }
-        }
-        sets_by_weight.range(self.weight(|_| true) / 2 + 1..).map(|(_, sets)| sets).sum()
+        let next = Self { recoveries, number, foundings, keepers: chosen, silent_sites };
+        // Or that one keeper could never restart, since no other disk would be sure to hold all that it held.
+        let needs_only = |one: &Process| next.is_quorum(|it| it == one || next.is_silent(it.peer.site));
+        let gone =
+            Vec::from_iter(next.silent_sites.iter().copied().filter(|_| next.keepers.iter().any(needs_only)));
+        next.without_sites(&gone)
     }
 
     /// This epoch, as an operator's recovery. The keepers of silent sites are gone, and get no say if they return.
@@ -103,6 +77,11 @@ impl Epoch {
 
     pub fn keepers(&self) -> &[Process] {
         &self.keepers
+    }
+
+    /// Those of the sites that are not silent.
+    pub fn weighty_keepers(&self) -> impl Iterator<Item = &Process> {
+        self.keepers.iter().filter(|keeper| !self.is_silent(keeper.peer.site))
     }
 
     pub fn is_silent(&self, site: Site) -> bool {
@@ -139,6 +118,13 @@ impl Epoch {
     /// Whether these keepers share one with every quorum. Exactly half of the weight does, and is none itself.
     pub fn meets_every_quorum(&self, among: impl Fn(&Process) -> bool) -> bool {
         !self.is_quorum(|keeper| !among(keeper))
+    }
+
+    /// Whether any majority of the other's keepers is a quorum of this one, whichever they are.
+    pub fn suits_any_majority_of(&self, other: &Self) -> bool {
+        let mut all = other.keepers.clone();
+        all.sort_by_cached_key(|one| self.weight(|keeper| keeper == one));
+        self.is_quorum(|keeper| all[..=all.len() / 2].contains(keeper))
     }
 
     /// How many of these keepers could be lost, whichever they are, and leave a quorum. `None` if they are none.
@@ -237,22 +223,16 @@ mod tests {
     }
 
     #[test]
-    fn absent_keepers_keep_their_weight_only_while_they_are_spared() {
-        let next = |from: &Epoch, present, is_spared| {
-            let epoch =
-                from.next_sparing([Founding(0)].into(), &Epoch::keepers_for_test(present), |_| is_spared);
-            ([0, 1, 2].map(|site| epoch.count_at(site)), epoch.is_silent(2))
-        };
-        assert_eq!(next(&first([3, 3, 3]), [1, 3, 0], true), ([3, 3, 3], false));
-        assert_eq!(next(&first([3, 3, 3]), [1, 3, 0], false), ([1, 3, 3], true));
-        assert_eq!(next(&without_site_c([3, 3, 3]), [1, 3, 0], true), ([3, 3, 3], true));
+    fn a_silent_site_is_dropped_if_it_would_make_a_quorum_with_one_keeper() {
+        let left = [[1, 1, 1], [1, 3, 3], [2, 2, 2]].map(|shape| without_site_c(shape).count_at(2));
+        assert_eq!(left, [0, 0, 2]);
     }
 
     #[test]
-    fn quorums_are_counted_as_if_one_by_one() {
-        for epoch in [first([3, 3, 3]), first([2, 3, 4]), without_site_c([5, 1, 2])] {
-            assert_eq!(epoch.quorums_among(|_| true), quorums(&epoch).len() as f64);
-        }
+    fn a_small_site_can_fall_silent_and_leave_every_majority_a_quorum() {
+        let shapes = [[5, 5, 1], [5, 5, 2], [5, 5, 3], [3, 3, 3], [1, 1, 1]];
+        let suits = shapes.map(|shape| without_site_c(shape).suits_any_majority_of(&first(shape)));
+        assert_eq!(suits, [true, true, false, false, false]);
     }
 
     #[test]

@@ -265,6 +265,14 @@ impl Outbox {
         self.writes.trouble()
     }
 
+    pub fn disk_trouble_since(&self) -> Option<Time> {
+        self.writes.trouble_since()
+    }
+
+    pub fn disk_lacks_only_room(&self) -> bool {
+        self.writes.lacks_only_room()
+    }
+
     pub fn is_writing(&self, key: Key) -> bool {
         self.writes.pending().any(|pending| pending == key)
     }

@@ -60,8 +60,8 @@ in_beats! {
     fresh = 7;
     /// Members of other sites are heard of only every few beats, so "lost" takes longer than "not fresh".
     lost = 25;
-    /// A peer that has been unable to store, or cut off, for this long calls itself unfit. Its weight as a keeper may then
-    /// move, so this is the longest absence that promise 4 allows for.
+    /// A peer that has been unable to store, or cut off, for this long calls itself unfit. Version 9 may then move its
+    /// weight as a keeper, so this is the longest absence that promise 4 allows for.
     lasting_trouble = 12;
     /// A lost member is forgotten after this long, which is longer than a machine takes to reboot.
     forgotten = 600;
@@ -123,9 +123,10 @@ in_beats! {
     quorum_wait = 1;
     /// A request waits this much longer for a quorum that has answered. Each keeper may have a write to end before its own.
     slow_disks = 5 / 2;
-    /// A keeper that nobody can replace keeps its weight through an absence of this long, which covers a restart.
-    short_absence = 14;
-    /// Between rounds of pings while the keepers must change. Otherwise it is a beat.
+    /// A keeper that nobody can replace keeps its weight until a quorum has missed it for this long. Promise 4 allows an
+    /// absence of 12 beats, and has the next step come after 15. One more beat goes to noticing, and one to the handover.
+    grace = 25 / 2;
+    /// Between rounds of pings while peers arrive. Otherwise it is a beat.
     hurried_ping_gap = 1 / 4;
     /// The least wait before a survey is repeated: a round trip and a sync.
     survey_retry = 1 / 5;

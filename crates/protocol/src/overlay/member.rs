@@ -216,12 +216,6 @@ impl Member {
         self.age(out) > out.timing.lost()
     }
 
-    /// Whether it has been silent for so long, or calls itself unfit, which it does only in lasting trouble.
-    pub fn is_useless_for(&self, time: Duration, out: &Outbox) -> bool {
-        let is_only_remembered = self.heard == Time::ZERO;
-        self.is_unfit || (self.age(out) >= time && !is_only_remembered)
-    }
-
     pub(super) fn is_reported_dead(&self) -> bool {
         self.heard < self.reported_dead
     }

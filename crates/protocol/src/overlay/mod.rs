@@ -12,4 +12,5 @@ mod roster;
 
 pub use detector::Detector;
 pub use links::{Audience, Overlay};
+pub use probes::Answer;
 pub use roster::Roster;

@@ -22,11 +22,17 @@ struct Contact {
     /// When the first ping went out that no answer has followed.
     unanswered_since: Option<Time>,
     answer: Option<Answer>,
-    /// When it last said that it can store, or else was first asked.
-    able_at: Time,
+    /// Since when it has not been able to store, if that is what it last said.
+    unable_since: Option<Time>,
     /// When anything but an answer last came from it. That does not show that it hears this peer.
     heard: Time,
     has_left: bool,
+}
+
+impl Contact {
+    fn missed_since(&self) -> Option<Time> {
+        self.unable_since.or(self.unanswered_since)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -34,6 +40,8 @@ pub struct Answer {
     pub at: Time,
     pub process: Process,
     pub can_store: bool,
+    /// It may have no room for some job, and still take part in a handover.
+    pub can_sync: bool,
 }
 
 impl Probes {
@@ -47,7 +55,7 @@ impl Probes {
         }
         if !peers.is_empty() {
             self.repeat_at.get_or_insert(now + out.timing.retry());
-            out.send_to_all(&peers, Body::Change(Change::Ping(self.ping)));
+            out.send_to_all(&peers, Body::Change(Change::Ping(self.ping.clone())));
         }
     }
 
@@ -62,7 +70,7 @@ impl Probes {
             asked: heard,
             unanswered_since: None,
             answer: None,
-            able_at: heard,
+            unable_since: None,
             heard,
             has_left: false,
         };
@@ -72,11 +80,13 @@ impl Probes {
     pub(super) fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &Outbox) {
         let Some(contact) = self.contacts.get_mut(&from) else { return };
         let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
-        contact.answer = Some(Answer { at: out.now(), process, can_store: pong.is_able });
+        let word = pong.word.0.as_ref();
+        let can_sync = pong.is_able || word.is_some_and(|word| word.lacks_only_room);
+        contact.answer = Some(Answer { at: out.now(), process, can_store: pong.is_able, can_sync });
+        let began = word.map_or(out.now(), |word| out.now() - word.unable_for.get(out));
+        contact.unable_since =
+            (!pong.is_able).then(|| contact.missed_since().map_or(began, |at| at.min(began)));
         (contact.unanswered_since, contact.has_left) = (None, false);
-        if pong.is_able {
-            contact.able_at = out.now();
-        }
     }
 
     pub(super) fn on_message(&mut self, from: PeerId, out: &Outbox) {
@@ -136,9 +146,9 @@ impl Probes {
         self.contacts.get(&peer)?.unanswered_since
     }
 
-    /// When it last said that it can store, or else was first asked.
-    pub fn last_able(&self, peer: PeerId) -> Option<Time> {
-        Some(self.contacts.get(&peer)?.able_at)
+    /// Since when it has not answered that it can store.
+    pub fn missed_since(&self, peer: PeerId) -> Option<Time> {
+        self.contacts.get(&peer)?.missed_since()
     }
 
     /// Whether it has missed two pings, and sent nothing else either. Under load, an answer can be stuck behind

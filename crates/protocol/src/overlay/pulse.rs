@@ -9,17 +9,14 @@ use crate::{Key, Time};
 pub struct Pulse {
     /// When another peer last asked whether this one can store.
     pub asked: Time,
-    /// Since when it has not been able to.
-    troubled_since: Option<Time>,
 }
 
 impl Pulse {
     /// `beats` have passed since the boot. A small write beside a long one tells a large file from a stuck disk.
     pub fn beat(&mut self, beats: u64, out: &mut Outbox) {
         out.watch_disk();
-        self.troubled_since = out.disk_trouble().map(|_| self.troubled_since.unwrap_or(out.now()));
         let is_wanted = out.since(self.asked) < out.timing.silence()
-            || self.troubled_since.is_some()
+            || out.disk_trouble().is_some()
             || !out.is_synced()
             || beats == 0
             || beats.wrapping_add(out.me().rank()).is_multiple_of(IDLE_PULSE_EVERY);
@@ -30,6 +27,6 @@ impl Pulse {
 
     /// Roles do not move for a passing trouble, since a disk that many peers share would set them all moving.
     pub fn has_long_failed(&self, out: &Outbox) -> bool {
-        self.troubled_since.is_some_and(|since| out.since(since) > out.timing.lasting_trouble())
+        out.disk_trouble_since().is_some_and(|since| out.since(since) > out.timing.lasting_trouble())
     }
 }

@@ -122,7 +122,7 @@ fn keepers_that_cannot_be_reached_do_not_count_towards_the_margin() {
 
 #[test]
 fn a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die() {
-    for (peers_per_site, seconds) in [(20, 60.0), (20, 10.0), (5, 20.0)] {
+    for (peers_per_site, seconds) in [(20, 60.0), (20, 15.0), (5, 15.0)] {
         let mut trial = Trial::begin(fleet(peers_per_site));
         trial.fleet.kill(2 * peers_per_site..3 * peers_per_site);
         trial.fleet.wait(seconds);
@@ -247,6 +247,122 @@ fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
             trial.is_soon_readable_everywhere();
         }
     }
+}
+
+#[test]
+fn five_of_nine_answer_though_four_of_them_were_cut_off_until_the_others_died() {
+    for seconds in [2.0, 5.0, 12.0] {
+        let mut trial = Trial::begin(fleet(3));
+        trial.fleet.cut_off(&[1, 2, 4, 5]);
+        trial.fleet.wait(seconds);
+        trial.lose(&[3, 6, 7, 8]);
+        trial.fleet.world.network.heal();
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn one_bad_route_moves_no_weight() {
+    for (gateway, site) in [0, 3, 6].into_iter().flat_map(|gateway| [0, 1, 2].map(|site| (gateway, site))) {
+        let mut fleet = Trial::begin(fleet(3)).fleet;
+        let gateway = fleet.ranked[gateway];
+        let far = Vec::from_iter((3 * site..3 * site + 3).filter(|&machine| machine != gateway));
+        let epoch = |fleet: &Stage| fleet.world.peer(gateway).and_then(|peer| peer.keepers()).unwrap().epoch;
+        let before = epoch(&fleet);
+        fleet.cut_one_way(&[gateway], &far);
+        fleet.cut_one_way(&far, &[gateway]);
+        fleet.wait(30.0);
+        assert_eq!(epoch(&fleet), before, "from {gateway} to site {site}");
+    }
+}
+
+#[test]
+fn a_peer_that_only_the_first_gateways_can_reach_is_not_made_a_keeper() {
+    let mut fleet = Trial::begin(fleet(3)).fleet;
+    let (hidden, gateways) = (fleet.ranked[2], [0, 3, 6].map(|place| fleet.ranked[place]));
+    fleet.kill([hidden]);
+    fleet.wait(15.0);
+    let others = Vec::from_iter(fleet.world.live().filter(|machine| !gateways.contains(machine)));
+    fleet.cut_one_way(&others, &[hidden]);
+    fleet.world.boot(hidden);
+    for _ in 0..30 {
+        fleet.wait(1.0);
+        assert!(!fleet.all_keepers().contains(&hidden));
+    }
+}
+
+#[test]
+fn the_weight_has_moved_15_seconds_after_any_loss_and_whoever_is_lost() {
+    type Harm = fn(&mut Stage, usize);
+    let harms: [Harm; 3] = [
+        |fleet, one| fleet.kill([one]),
+        |fleet, one| fleet.world.machines[one].disk.is_hung = true,
+        |fleet, one| fleet.world.pause(one),
+    ];
+    for (harm, phase) in harms.into_iter().flat_map(|harm| (0..4).map(move |phase| (harm, phase))) {
+        let mut trial = Trial::begin(fleet(3));
+        let ranked = trial.fleet.ranked.clone();
+        trial.fleet.wait(f64::from(phase) / 4.0);
+        // Two of a site, and every first gateway.
+        [0, 1, 3, 6].into_iter().for_each(|place| harm(&mut trial.fleet, ranked[place]));
+        trial.fleet.wait(15.0);
+        trial.lose(&ranked[3..6]);
+        trial.lose(&[0, 1, 6].map(|place| ranked[place]));
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn a_fleet_may_shrink_as_fast_as_its_peers_say_that_they_are_ready() {
+    let mut trial = Trial::begin(fleet(3));
+    for machine in [2, 5, 8, 1, 4, 7] {
+        let (began, fleet) = (trial.fleet.world.now(), &mut trial.fleet);
+        let is_ready = |fleet: &mut Stage, one| {
+            fleet.world.peer(one).unwrap().readiness().is_ok()
+                && matches!(fleet.ask(one, Request::Margin), Reply::Steady)
+        };
+        while !Vec::from_iter(fleet.world.live()).into_iter().take(2).all(|one| is_ready(fleet, one)) {
+            assert!(fleet.world.now() < began + Duration::from_secs(16));
+            fleet.wait(0.1);
+        }
+        trial.lose(&[machine]);
+    }
+    trial.is_soon_readable_everywhere();
+}
+
+/// Of nine, these have no room for the second job's file.
+fn with_little_room(cramped: &[usize]) -> Trial {
+    let subjects = vec![job(1 << 20, 0), job(1 << 20, 1 << 20), job(3, 1 << 20)];
+    let mut trial = Trial::begin(Stage::new(3, 3, Duration::from_millis(200), subjects));
+    cramped.iter().for_each(|&machine| trial.fleet.world.machines[machine].disk.room = Some(1 << 19));
+    trial.fleet.submit(0, 1..2);
+    trial.fleet.wait(18.0);
+    trial
+}
+
+#[test]
+fn a_disk_with_no_room_for_a_file_is_never_ready_and_no_keeper() {
+    let mut fleet = with_little_room(&[1, 2, 4, 5, 7, 8]).fleet;
+    for _ in 0..20 {
+        fleet.wait(0.25);
+        assert!(matches!(fleet.world.peer(1).unwrap().readiness(), Err(NotReady::Disk(_))));
+    }
+    assert_eq!(fleet.all_keepers(), [0, 3, 6]);
+    assert!(fleet.accepts_a_job_at(0, 2));
+    fleet.world.machines[1].disk.room = None;
+    fleet.wait(5.0);
+    assert_eq!(fleet.world.peer(1).unwrap().readiness(), Ok(()));
+}
+
+#[test]
+fn a_file_that_fits_no_disk_does_not_stop_the_keepers_from_following_restarts() {
+    let mut trial = with_little_room(&Vec::from_iter(0..9));
+    for machine in 0..9 {
+        trial.fleet.kill([machine]);
+        trial.fleet.world.boot(machine);
+        trial.fleet.wait(4.0);
+    }
+    trial.is_soon_readable_everywhere();
 }
 
 #[test]

@@ -131,6 +131,12 @@ fn keepers_may_be_lost_one_by_one_until_two_sites_have_one_each() {
             };
             trial.lose(&[live.into_iter().find(is_spare).unwrap()]);
             trial.fleet.wait(CALM);
+            // Those that were lost in the last 12 s may yet return, so with the next they must not have half of the weight.
+            let left = Vec::from_iter(trial.fleet.world.live());
+            let margin = trial.fleet.world.peer(left[0]).and_then(|peer| peer.keepers()).unwrap().margin;
+            if left.len() <= 6 && margin == Some(0) {
+                trial.fleet.wait(15.0 - CALM);
+            }
         }
         trial.is_soon_readable_everywhere();
     }

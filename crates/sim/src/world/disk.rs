@@ -32,6 +32,8 @@ pub(crate) struct Disk {
     pending: BTreeMap<Key, VecDeque<(Time, Operation)>>,
     undo: VecDeque<(Key, Option<Bytes>)>,
     pub full_until: Time,
+    /// Set if it is nearly full: the longest record that still fits.
+    pub room: Option<usize>,
     /// A key, and the time before which no operation on it ends.
     pub stalled: Option<(Key, Time)>,
     /// No write ends meanwhile, nor anything that comes after one on its key.
@@ -77,7 +79,9 @@ impl Disk {
 
     pub fn complete(&mut self, key: Key, now: Time) -> Option<Event> {
         match self.pending.get_mut(&key)?.pop_front()?.1 {
-            Operation::Write(id, _) if now < self.full_until => {
+            Operation::Write(id, bytes)
+                if now < self.full_until || self.room.is_some_and(|room| bytes.len() > room) =>
+            {
                 Some(Event::Written(id, Err("no space left on device".into())))
             }
             Operation::Write(id, bytes) => {

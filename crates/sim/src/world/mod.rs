@@ -258,6 +258,7 @@ impl World {
         process.as_ref().is_some_and(|process| !process.leaving && process.backlog.is_none())
             && !disk.is_hung
             && disk.full_until <= self.now()
+            && disk.room.is_none()
             && !self.network.is_cut_off(index, self.now())
     }
 

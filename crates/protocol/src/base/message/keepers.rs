@@ -1,11 +1,14 @@
 //! Polls of the keepers, and changes of who they are.
 
 use crate::base::epochs::Epochs;
+use crate::base::outbox::Outbox;
 use crate::base::tuning::PAGE_MARKS;
 use crate::base::verdict::{Mark, Verdict};
+use crate::base::version::Since;
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Reads a copy of a job's register, and writes to it if `verdict` is set.
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,12 +51,14 @@ pub enum Change {
 }
 
 /// A probe of the failure detector. It goes mostly to keepers, and so carries news of them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ping {
     /// The digest of the sender's epochs.
     pub epochs: u64,
-    /// Enough keepers answered the sender's last round for it to make a change.
+    /// Never set. Version 9 leaves changes to a leader that sets it.
     pub has_quorum: bool,
+    /// Peers that the sender would make keepers, if a quorum heard them.
+    pub newcomers: Since<10, Vec<PeerId>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,10 +67,38 @@ pub struct Pong {
     pub incarnation: Incarnation,
     /// Its disk completes writes.
     pub is_able: bool,
-    /// The first peer that has lately pinged it with a quorum. The others leave changes to that one.
+    /// Never set, as in the ping.
     pub leader: Option<PeerId>,
     /// Set if the digests differ.
     pub epochs: Option<Epochs>,
+    pub word: Since<10, Word>,
+}
+
+/// What a peer's own probes and writes have found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Word {
+    /// How long its disk has been in trouble.
+    pub unable_for: Age,
+    /// That trouble is with some job's records, and it can still sync a change of keepers.
+    pub lacks_only_room: bool,
+    /// The keepers that do not answer it, or cannot store.
+    pub missed: Vec<(PeerId, Age)>,
+    /// Those of the ping's newcomers that answer it.
+    pub heard: Vec<PeerId>,
+}
+
+/// In steps of `age_step`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Age(u16);
+
+impl Age {
+    pub fn new(age: Duration, out: &Outbox) -> Self {
+        Self(age.div_duration_f32(out.timing.age_step()) as u16)
+    }
+
+    pub fn get(self, out: &Outbox) -> Duration {
+        out.timing.age_step() * u32::from(self.0)
+    }
 }
 
 /// A set of buckets, one bit each.

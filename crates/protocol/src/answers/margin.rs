@@ -1,0 +1,72 @@
+//! Whether the keepers would outlive one more loss, so that an operator may take a peer down.
+//!
+//! The detector takes seconds to doubt a peer, and a script can stop half of a fleet in that time. So a keeper that is
+//! asked probes the others afresh.
+
+use crate::base::epoch::Epoch;
+use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_WAITING_REQUESTS;
+use crate::overlay::Overlay;
+use crate::{Effect, Health, PeerId, Process, Reply, RequestId, Time};
+
+pub const TOO_THIN: &str =
+    "keepers are missing, and one more loss would cost the quorum. Their weight moves within 15 s";
+
+/// Only keepers that are well count (rule 14).
+pub fn margin(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> Option<usize> {
+    let detector = overlay.detector(out);
+    chain.iter().map(|epoch| epoch.spare(|keeper| detector.health_of(keeper) == Health::Well)).min()?
+}
+
+/// It is if any one more may be lost, or if none is missing, so that waiting would gain nothing.
+pub fn is_enough(epoch: &Epoch, is_well: impl Fn(&Process) -> bool) -> bool {
+    epoch.spare(&is_well) > Some(0) || epoch.weighty_keepers().all(is_well)
+}
+
+/// The requests that wait for the keepers' answers, each with the time at which it came.
+#[derive(Default)]
+pub struct Inquiries(Vec<(RequestId, Time)>);
+
+impl Inquiries {
+    pub fn add(&mut self, request: RequestId, chain: &[&Epoch], overlay: &mut Overlay, out: &mut Outbox) {
+        let keepers = chain.iter().flat_map(|epoch| epoch.weighty_keepers()).map(|keeper| keeper.peer);
+        let keepers: Vec<PeerId> = keepers.collect();
+        // Hundreds of other peers must not each call them at every health check, and one that refuses is enough.
+        if !keepers.contains(&out.me()) {
+            out.emit(Effect::Reply(request, Reply::Steady));
+        } else if self.0.len() >= MOST_WAITING_REQUESTS {
+            out.emit(Effect::Reply(request, Reply::Unavailable("too many requests are waiting".into())));
+        } else {
+            // One round at a time, however many ask.
+            if self.0.is_empty() {
+                overlay.probes.ask(keepers, out);
+            }
+            self.0.push((request, out.now()));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn advance(&mut self, chain: &[&Epoch], overlay: &mut Overlay, out: &mut Outbox) {
+        let waiting = self.0.len();
+        self.0.retain(|&(request, asked)| {
+            let has_answered = |keeper: &Process| {
+                let answer = overlay.probes.answer_since(keeper.peer, asked);
+                answer.is_some_and(|answer| answer.can_store && answer.process == *keeper)
+            };
+            let reply = match chain.iter().all(|epoch| is_enough(epoch, has_answered)) {
+                true => Reply::Steady,
+                false if out.is_due(asked + out.timing.probe()) => Reply::Unavailable(TOO_THIN.into()),
+                false => return true,
+            };
+            out.emit(Effect::Reply(request, reply));
+            false
+        });
+        if (1..waiting).contains(&self.0.len()) {
+            let keepers = chain.iter().flat_map(|epoch| epoch.weighty_keepers());
+            overlay.probes.ask(keepers.map(|keeper| keeper.peer), out);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The keepers' word on who is missing. No weight moves by one peer's view, or by one peer's clock (rule 14).
+//!
+//! Every keeper probes all the others, and says in its answers whom it misses and for how long. Whoever proposes a
+//! change goes by what a quorum says. So a bad route drops nobody, and a new gateway need not begin to count again.
+
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Age, Pong, Word};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::{PeerId, Process, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// This peer's own part.
+#[derive(Default)]
+pub struct Watch {
+    /// Until then it heard no quorum, so it may have been the one that was away.
+    cut_off_until: Time,
+}
+
+impl Watch {
+    /// Once a beat.
+    pub fn beat(&mut self, epochs: &Epochs, overlay: &mut Overlay, out: &mut Outbox) {
+        let is_silent = |keeper: &Process| {
+            overlay
+                .probes
+                .unanswered_since(keeper.peer)
+                .is_some_and(|at| out.since(at) >= out.timing.silence())
+        };
+        if epochs.installed().next_back().is_some_and(|epoch| epoch.meets_every_quorum(is_silent)) {
+            self.cut_off_until = out.now();
+        }
+        let keepers = watched(epochs);
+        // A first gateway probes them anyway.
+        if keepers.contains(&out.me()) && overlay.place() != 0 {
+            overlay.probes.ask(keepers, out);
+        }
+    }
+
+    /// Also probes the `newcomers`, so as to know better the next time.
+    pub fn word(
+        &self,
+        newcomers: &[PeerId],
+        epochs: &Epochs,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) -> Word {
+        let (probes, lately) = (&overlay.probes, out.now() - out.timing.silence());
+        let miss = |peer| Some((peer, out.since(probes.missed_since(peer)?.max(self.cut_off_until))));
+        let missed =
+            watched(epochs).into_iter().filter_map(miss).filter(|&(_, age)| age >= out.timing.retry());
+        let missed = missed.map(|(peer, age)| (peer, Age::new(age, out))).collect();
+        let (heard, mut unheard): (Vec<_>, Vec<_>) =
+            newcomers.iter().partition(|&&peer| probes.answer_since(peer, lately).is_some());
+        unheard.retain(|&peer| probes.unanswered_since(peer).is_none());
+        overlay.probes.ask(unheard, out);
+        let unable_for = Age::new(out.disk_trouble_since().map_or(Duration::ZERO, |at| out.since(at)), out);
+        Word { unable_for, lacks_only_room: out.disk_lacks_only_room(), missed, heard }
+    }
+}
+
+fn watched(epochs: &Epochs) -> BTreeSet<PeerId> {
+    epochs.all().flat_map(Epoch::weighty_keepers).map(|keeper| keeper.peer).collect()
+}
+
+/// What the peers have said in one round of probes. One that speaks version 9 says nothing, and is taken to agree with this peer.
+#[derive(Default)]
+pub struct Words(BTreeMap<Process, Option<Word>>);
+
+impl Words {
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
+        let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
+        self.0.insert(process, pong.word.0.clone());
+    }
+
+    /// For how long a quorum has had no answer from this address that says it can store.
+    pub fn missed_for(&self, peer: PeerId, epoch: &Epoch, overlay: &Overlay, out: &Outbox) -> Duration {
+        let own = overlay.probes.missed_since(peer).unwrap_or(out.now());
+        let age = |word: Option<&Word>| match word {
+            Some(word) => {
+                word.missed.iter().find(|(one, _)| *one == peer).map_or(Duration::ZERO, |it| it.1.get(out))
+            }
+            None => out.since(own),
+        };
+        let ages = self.0.values().map(|word| age(word.as_ref()));
+        ages.filter(|&least| self.quorum_says(epoch, |word| age(word) >= least)).max().unwrap_or_default()
+    }
+
+    pub fn quorum_hears(&self, peer: PeerId, epoch: &Epoch) -> bool {
+        self.quorum_says(epoch, |word| word.is_none_or(|word| word.heard.contains(&peer)))
+    }
+
+    /// This is a hint, so a keeper's later boot may speak for it, and so may whoever has its address.
+    fn quorum_says(&self, epoch: &Epoch, says: impl Fn(Option<&Word>) -> bool) -> bool {
+        epoch.is_quorum(|keeper| {
+            let speaks_for = |one: &Process| one.peer == keeper.peer || one.identity == keeper.identity;
+            self.0.iter().any(|(one, word)| speaks_for(one) && says(word.as_ref()))
+        })
+    }
+}
