@@ -14,7 +14,7 @@ Read these five first:
 2. [keepers](keepers.md): how no client sees an answer go back, with no consensus.
 3. [scheduler](scheduler.md): why the solver makes no choice for good.
 4. [proof-rules](proof-rules.md): how every answer is checked by code that does not trust the solver.
-5. [bugs-found](bugs-found.md): what the fault tests caught.
+5. [bugs/](bugs/README.md): a page for each bug, with its cause and its fix. [bugs-found](bugs-found.md) has the earlier ones.
 
 [literature](literature.md) sets the earlier designs side by side, and says what we took from each.
 

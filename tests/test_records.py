@@ -23,3 +23,7 @@ def test_a_tree_that_does_not_fit_its_file_is_refused(tmp_path):
         (tmp_path / "hc9u.stp").write_text("\n".join(text))
         outcome = check(tmp_path)
         assert fault in outcome.stdout and outcome.returncode == (text != lines)
+
+
+def test_a_folder_that_is_not_there_is_refused(tmp_path):
+    assert check(tmp_path / "nowhere").returncode == 1

@@ -80,6 +80,11 @@ spec:
           ports:
             - {name: peers, containerPort: 7400, hostPort: 7400, protocol: UDP}
             - {name: api, containerPort: 7401, hostPort: 7401}
+          # A start may wait for a slow disk, or convert many records.
+          startupProbe:
+            httpGet: {path: /healthz, port: api, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 360
           livenessProbe:
             httpGet: {path: /healthz, port: api, scheme: HTTPS}
             timeoutSeconds: 5

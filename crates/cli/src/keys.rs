@@ -57,7 +57,7 @@ pub struct Audience {
 
     /// Print JSON, one object a line
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Keys {

@@ -12,7 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-/// A removal is remembered for this many seconds. A disk that is older may bring its machine back, as dead.
+/// A removal is remembered for at least this many seconds. A disk that is older may bring its machine back, as dead.
 const REMOVAL_LASTS: u64 = 90 * 86_400;
 /// They must fit in one of the network's questions.
 const MOST_ENTRIES: usize = 10_000;
@@ -48,7 +48,7 @@ pub struct OwnWord {
     pub release: Option<String>,
 }
 
-/// The latest wins.
+/// The latest wins, unless it is from the future.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sighting {
     pub at: u64,
@@ -88,11 +88,15 @@ impl Machines {
     }
 
     pub fn merge(&self, told: Entries) {
+        self.merge_at(told, crate::since_1970().as_secs());
+    }
+
+    fn merge_at(&self, told: Entries, now: u64) {
         let mut entries = lock(&self.entries);
         for (identity, Entry { standing, sighting }) in told {
             if let Some(known) = entries.get_mut(&identity) {
-                (known.standing, known.sighting) =
-                    (standing.max(known.standing.clone()), sighting.max(known.sighting));
+                known.standing = standing.max(known.standing.clone());
+                known.sighting = std::cmp::max_by_key(sighting, known.sighting, |one| (one.at <= now, *one));
             } else if entries.len() < MOST_ENTRIES {
                 entries.insert(identity, Entry { standing, sighting });
             }
@@ -107,7 +111,7 @@ impl Machines {
             let sighting = Sighting { at, peer, api_port: member.api_port, protocol: member.version };
             (member.identity, Entry { standing: Standing::default(), sighting })
         };
-        self.merge(alive().map(seen).collect());
+        self.merge_at(alive().map(seen).collect(), now);
         let mut entries = lock(&self.entries);
         let own =
             alive().find(|member| member.peer == me).and_then(|member| entries.get_mut(&member.identity));
@@ -125,9 +129,12 @@ impl Machines {
             alive().map(|member| (member.identity, member.peer)).collect(),
             now,
         );
-        entries.retain(|_, entry| {
-            entry.standing.removed.is_none_or(|at| now.saturating_sub(at) < REMOVAL_LASTS)
-        });
+        // A removal's date is by its remover's clock, so none goes until the room is wanted.
+        if entries.len() > MOST_ENTRIES / 2 {
+            entries.retain(|_, entry| {
+                entry.standing.removed.is_none_or(|at| now.saturating_sub(at) < REMOVAL_LASTS)
+            });
+        }
     }
 }
 
@@ -143,5 +150,29 @@ fn retire_the_replaced(entries: &mut Entries, alive: BTreeMap<Identity, PeerId>,
         if entry.standing.removed.is_none() && is_replaced() {
             entry.standing.removed = Some(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_clock_neither_pins_a_sighting_nor_undoes_a_removal() {
+        let (data, now) = (tempfile::tempdir().unwrap(), crate::since_1970().as_secs());
+        let machines = Machines::open(data.path());
+        let peer = |port| PeerId { site: 0, address: ([127, 0, 0, 1], port).into() };
+        let told = |at, port, removed| {
+            let sighting = Sighting { at, peer: peer(port), api_port: None, protocol: 0 };
+            Entries::from([(
+                Identity(7),
+                Entry { standing: Standing { removed, ..Standing::default() }, sighting },
+            )])
+        };
+        machines.merge(told(now * 2, 1, None));
+        machines.merge(told(now - 5, 2, None));
+        machines.merge(told(now * 2, 1, Some(1)));
+        machines.observe(&[], peer(3), &OwnWord::default(), now);
+        assert_eq!(machines.all(), told(now - 5, 2, Some(1)));
     }
 }

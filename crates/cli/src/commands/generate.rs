@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
     cores: u32,
 
-    /// The size of each core. On one thread, 4 takes about a second and 6 a minute or more
+    /// The size of each core. Each step makes the map several times harder
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=20))]
     hardness: u32,
 

@@ -25,6 +25,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Exit> {
     let runs = args.place.runs();
     for name in &args.drop {
+        ensure!(!name.is_empty(), "--drop needs the name of a run");
         let count = runs.iter().filter(|saved| saved.run.starts_with(name)).count();
         ensure!(count == 1, "`{name}` names {count} saved runs");
     }

@@ -71,7 +71,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
                 &keys.change(|authority| authority.add_user(&name, role, expires))?,
                 &output,
             )?;
-            show::line(format!("{}: for {name}, as {role}", output.display()))?;
+            let file = output.to_string_lossy();
+            match fleet.json {
+                true => show::json(&serde_json::json!({"name": name, "role": role, "file": file})),
+                false => show::line(format!("{file}: for {name}, as {role}")),
+            }?;
             Ok(Exit::Done)
         }
         Action::List(list) => list.run(Kind::User),

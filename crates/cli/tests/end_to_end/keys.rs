@@ -122,3 +122,9 @@ fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
         assert_eq!([(); 4].map(|()| read())[3], status, "{allowance}");
     }
 }
+
+#[test]
+fn adding_a_user_prints_json_on_request() {
+    let added = run(&Fleet::stopped("a"), "user add ann --role planner -o ann.toml --json").exits(0).answer();
+    assert_eq!(added, serde_json::json!({"name": "ann", "role": "planner", "file": "ann.toml"}));
+}

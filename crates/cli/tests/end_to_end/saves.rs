@@ -212,6 +212,7 @@ fn an_old_run_stays_until_its_user_drops_it() {
     desk.run("saves --drop nothing").complains(2, "names 0 saved runs");
     let left = desk.run(&format!("saves --json --drop {}", &first["run"].as_str().unwrap()[..12])).exits(0);
     assert!(left.answer() == second && !old.exists());
+    Ran::from(desk.command("saves --drop").arg("").output().unwrap()).complains(2, "needs the name");
     fs::create_dir(old.with_file_name("not a run")).unwrap();
     desk.run("saves --drop-all").exits(0);
     assert_eq!(folders(&desk), [old.with_file_name("not a run")]);

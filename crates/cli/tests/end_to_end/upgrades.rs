@@ -67,3 +67,10 @@ fn jobs_and_disks_carry_over_an_upgrade_and_back() {
         answer["nodes"].as_u64() > nodes
     });
 }
+
+#[test]
+fn the_program_has_the_changelogs_latest_version() {
+    let latest =
+        include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## ")).unwrap();
+    assert!(crate::harness::Desk::new().run("--version").stdout.starts_with(&format!("gridwise {latest} ")));
+}
