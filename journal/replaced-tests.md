@@ -162,3 +162,34 @@ Four of those were looser in one respect. The next review read their mending, an
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 
 New kinds of run and the detector changed what a simulator seed plays, so a seed that was kept for an old bug may no longer meet it.
+
+## Tests that rested on their draws
+
+[Their page](bugs/tests-rest-on-their-own-draws.md) has the traces.
+
+| Test | Was | Is |
+|---|---|---|
+| `jobs_share_the_fleet_by_their_weights` | Each of three first minutes on nine peers within 0.08 | Each of three runs on 14 peers within 0.08, over two minutes once settled. Nine of the old runs, the old three among them, within 0.04 on average, and each within 0.16 |
+| `a_cut_that_heals_before_work_runs_short_wastes_little` | The mean of 12 runs under 63.5 s | The mean of 60, those 12 among them, under 63.5 s, and a third of them under 62.5 |
+| `old_disks_do_not_bring_a_replaced_plan_back` | One site is down. The plan is replaced in 35 s, and is the same 10 s after the site returns | Each site in turn. It is replaced in 15 s, or in 50 where the challenger died. No survivor goes back at any moment of those 10 s |
+| The two tests of a job that fails everywhere | One submission | It is sent again if its peer dies before it has stored it. No assertion changed |
+| The receipts' tests | Any job that was set aside for the planted bug was excused, in up to half of the runs that caught it | Only if the machines really had failed at it as often as rule 11 asks, and still in under half |
+
+## The checks that were looser at cc5add4
+
+| Check | Now |
+|---|---|
+| `throughput` passed a crash that made nodes dearer | Mended where there is a control, and `nodes_that_only_a_crash_made_dearer_are_a_failure_to_recover` shows it. One good window in the last 20 s is still enough, as it was in 0.2 |
+| `long-cut` had lost its check of the 15 s | Mended: `expect status` follows the heal |
+| No bound was checked where versions mix | Mended: the simulator checks every bound that was asked for after the previous version was last spoken, and the history's check counts what it excuses |
+| The receipts' tests excused a job that was set aside | Mended, above |
+| No seed reaches two planted flaws | They were never reached, so nothing got looser. `crates/search/tests/outlook.rs` and `crates/local/tests/all/challenge.rs` aim at them. Changes of sites, QUIC and HTTP are left to the tests with real peers |
+
+## The review of the tests that the fixes changed
+
+By a reviewer who wrote none of those changes.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The page's what-if test waits for the old popup to go, and for the route to be under the pointer | Yes. It clicked a button that was fading out | Stricter. Every assertion stays, and it now demands that a route shows under the pointer and that a click opens its question |
+| A test's signal waits until the peer has stopped, and each peer has its own process group | Yes. `kill` returns before a process has stopped | Yes. No assertion or limit changed |

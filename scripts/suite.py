@@ -6,6 +6,7 @@ compute. So the first kind start as soon as they are built, and the second are b
 
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -19,6 +20,8 @@ CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--profile=suite"]
 COMPUTING = ["sim", "steiner", "maps", "proof", "protocol"]
 IDLE = ["nice", "-n19"]
 CORES = len(os.sched_getaffinity(0))
+# What tests said that this machine cannot play. It is repeated at the end, where it is seen.
+NOT_PLAYED = set()
 
 
 def build(command):
@@ -41,7 +44,9 @@ def run(name, folder, command):
         _, status, usage = os.wait4(child.pid, 0)
         log.seek(0)
         cost = f"{time.monotonic() - began:.0f} s, {usage.ru_utime + usage.ru_stime:.0f} s of processor"
-        print(f"== {name} ({cost})\n{log.read()}", flush=True)
+        output = log.read()
+        print(f"== {name} ({cost})\n{output}", flush=True)
+        NOT_PLAYED.update(re.findall("NOT PLAYED: .*", output))
     return name if status else None
 
 
@@ -64,7 +69,7 @@ def main():
             runs.append(computing.submit(run, name, folder, [*IDLE, *command]))
         runs.append(computing.submit(run, ["examples in comments"], ".", [*IDLE, *CARGO_TEST, "--doc"]))
     failed = [name for name in (one.result() for one in runs) if name]
-    print(*(f"FAILED {name}" for name in failed), f"programs: {len(runs) - len(failed)} passed, {len(failed)} failed", sep="\n")
+    print(*sorted(NOT_PLAYED), *(f"FAILED {name}" for name in failed), f"programs: {len(runs) - len(failed)} passed, {len(failed)} failed", sep="\n")
     return 1 if failed else 0
 
 

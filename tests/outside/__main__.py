@@ -86,7 +86,7 @@ class Check:
         failures += [
             f"\n    {job['name']} has not ended"
             for job in report.get("jobs", [])
-            if job["status"] not in ENDS
+            if job["status"] not in ENDS and not report["expected_failures"]
         ]
         counts = {key: report.get(key, 0) for key in ("peers", "deaths", "load_jobs")}
         counts["cases"] = sum(report.get("checked", {}).values())
@@ -97,6 +97,7 @@ class Check:
         summary = (
             f"seed {seed}, {counts}, excused {report.get('excused')}, {seconds[0]} s, recovery {seconds[1]} s"
         )
+        summary += "".join(f"\n    expected: {failure}" for failure in report.get("expected_failures", []))
         self.note(name, failures, summary)
 
     def simulate(self, seed):

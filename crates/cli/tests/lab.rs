@@ -1,7 +1,7 @@
 //! Real peers under the lab's faults. The searches are paced by sleeping, so all scenarios fit on two cores at once.
 
-use serde_json::Value;
-use std::io::{BufRead, BufReader};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -29,6 +29,13 @@ fn printed(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stderr[..], &output.stdout].concat()).into_owned()
 }
 
+/// `.ci/run` must play everything. Elsewhere a machine may lack namespaces, and that is said past the tests' capture.
+fn not_played(name: &str) -> Result<(), String> {
+    let notice = format!("NOT PLAYED: {name} cuts links, and this machine allows no network namespaces\n");
+    std::io::stderr().write_all(notice.as_bytes()).unwrap();
+    if std::env::var_os("GRIDWISE_TEST_ALL").is_some() { Err(notice) } else { Ok(()) }
+}
+
 /// A failed run keeps its folder, which the output names.
 fn play(name: &str) -> Result<(), String> {
     let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
@@ -36,17 +43,17 @@ fn play(name: &str) -> Result<(), String> {
     let run = |arguments| gridwise(arguments).arg(&scenario).arg("--out").arg(dir.path()).output().unwrap();
     let mut output = run("lab run --json");
     if printed(&output).contains("cannot shape links") {
-        eprintln!("{name}: no namespaces here, so it runs unshaped, or not at all if it cuts links");
         fs::remove_dir_all(&dir).unwrap();
         output = run("lab run --json --unshaped");
         if printed(&output).contains("this scenario cuts links") {
-            return Ok(());
+            return not_played(name);
         }
     }
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     let whole_tree = |job: &Value| job["status"] == "optimal" && job["tree_nodes"] == job["known_nodes"];
     let proved = report["jobs"].as_array().is_some_and(|jobs| jobs.iter().all(whole_tree));
-    let passed = output.status.success() && proved && report["load_jobs"].as_u64() > Some(0);
+    let shows_a_bug = report["expected_failures"][0].is_string();
+    let passed = output.status.success() && (shows_a_bug || proved && report["load_jobs"].as_u64() > Some(0));
     dir.disable_cleanup(!passed);
     if passed { Ok(()) } else { Err(printed(&output)) }
 }
@@ -56,6 +63,24 @@ fn no_promise_is_broken_in_any_scenario() {
     let runs: Vec<_> = SCENARIOS.iter().map(|name| thread::spawn(|| play(name))).collect();
     let failures: Vec<_> = runs.into_iter().filter_map(|run| run.join().unwrap().err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+#[test]
+fn a_fault_that_finds_nobody_fails_its_scenario_unless_that_is_expected() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = "timeout = 120
+        settle = 0
+        fleet = { peers_per_site = 1 }
+        jobs = [{ name = 'tree', synthetic = { nodes = 11 } }]
+        faults = [{ steps = ['pick 1 of leaves', 'kill', 'start'] }]
+        expected_failure = { page = 'bug.md', shows_as = ['step 1 '] }";
+    fs::write(dir.path().join("vain.toml"), scenario).unwrap();
+    let output =
+        gridwise("lab run vain.toml --unshaped --json --out run").current_dir(&dir).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+    assert_eq!(report["failures"], json!(["step 2 of a fault found no peer"]));
+    assert_eq!(report["expected_failures"], json!(["step 1 of a fault found no peer (bug.md)"]));
 }
 
 /// Three peers in three sites, and their description.

@@ -1,11 +1,13 @@
 //! A scenario file: a fleet, its links, jobs, clients and faults. The lab plays it on real processes, and the
 //! simulator on virtual ones. `docs/lab.md` describes the format.
 
+mod expected_failure;
 mod fleet;
 mod jobs;
 mod simulator;
 mod step;
 
+pub use expected_failure::ExpectedFailure;
 pub use fleet::{Layout, Memory, Shape, site_name};
 pub use jobs::{Options, Submission};
 pub use simulator::Simulator;
@@ -47,6 +49,7 @@ pub struct Scenario {
     pub at_most: BTreeMap<String, f64>,
     #[serde(default)]
     pub at_least: BTreeMap<String, f64>,
+    pub expected_failure: Option<ExpectedFailure>,
     #[serde(default)]
     pub simulator: Simulator,
     /// Where the jobs' files are looked for.
@@ -169,6 +172,7 @@ impl Scenario {
         self.fleet.check()?;
         self.memory.check(&self.fleet)?;
         self.simulator.check()?;
+        self.expected_failure.as_ref().map_or(Ok(()), ExpectedFailure::check)?;
         ensure!((0.0..100.0).contains(&self.links.loss_percent), "a link loses from 0 to under 100 percent");
         ensure!((1..=256).contains(&self.clients.count), "a scenario has 1 to 256 clients");
         ensure!(
@@ -204,6 +208,11 @@ mod tests {
             if path.is_file() && !text.contains("file =") {
                 Scenario::read(&path, 1).unwrap();
             }
+            if let Some(ExpectedFailure { page, .. }) =
+                Scenario::parse(&text).ok().and_then(|it| it.expected_failure)
+            {
+                assert!(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(&page).is_file(), "{page}");
+            }
         }
     }
 
@@ -228,6 +237,7 @@ mod tests {
             ("[[jobs]]\nname = 'x'", "either"),
             ("[[jobs]]\nname = 'x'\nfile = 'missing.stp'", "missing.stp"),
             ("[fleet]\nsites = 0", "sites"),
+            ("[expected_failure]\npage = 'x.md'\nshows_as = ['']", "shows_as"),
             ("[memory]\n'site d' = 128", "site d"),
             ("[links]\nloss_percent = -5", "percent"),
         ] {

@@ -112,7 +112,7 @@ impl Bench {
                 .collect::<Result<Vec<_>>>()
         })?;
         let outcomes: Vec<_> = outcomes.into_iter().flatten().collect();
-        crate::print(self.sum_up(&outcomes))?;
+        crate::print(self.sum_up(&outcomes, rows.iter().filter(|row| row.can_contradict()).count()))?;
         Ok(outcomes.iter().all(|outcome| outcome.wrong.is_none()))
     }
 
@@ -193,7 +193,8 @@ impl Bench {
         )
     }
 
-    fn sum_up(&self, outcomes: &[Outcome]) -> String {
+    /// The table has an optimum or a bound for `compared` of them. A misspelt heading shows there.
+    fn sum_up(&self, outcomes: &[Outcome], compared: usize) -> String {
         let limit = self.time_limit.as_secs_f64();
         let ours = outcomes.iter().map(|outcome| outcome.proved.then_some(outcome.seconds));
         let (proved, mean) = score(ours, limit);
@@ -201,14 +202,20 @@ impl Bench {
         let (instances, wrong) =
             (outcomes.len(), outcomes.iter().filter(|outcome| outcome.wrong.is_some()).count());
         if self.json {
-            return json!({"instances": instances, "proved": proved, "wrong": wrong, "mean_seconds": mean})
+            return json!({"instances": instances, "proved": proved, "wrong": wrong, "compared": compared, "mean_seconds": mean})
                 .to_string();
         }
         let rival = match rival_proved {
             0 => String::new(),
             _ => format!("the table's rival: {rival_proved} within {limit} s, mean {rival_mean:.3} s\n"),
         };
-        format!("{rival}proved {proved} of {instances}, {wrong} wrong, shifted geometric mean {mean:.3} s")
+        let unknown = match instances - compared {
+            0 => String::new(),
+            count => format!(". The table has no optimum or bound for {count}"),
+        };
+        format!(
+            "{rival}proved {proved} of {instances}, {wrong} wrong, shifted geometric mean {mean:.3} s{unknown}"
+        )
     }
 }
 

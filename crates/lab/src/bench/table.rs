@@ -18,11 +18,21 @@ pub struct Row {
 }
 
 pub fn read(path: &Path) -> Result<Vec<Row>> {
-    let rows = csv::Reader::from_path(path).and_then(|mut reader| reader.deserialize().collect());
-    rows.with_context(|| path.display().to_string())
+    let read = || -> csv::Result<_> {
+        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path)?;
+        let headings =
+            reader.headers()?.iter().map(|name| name.to_lowercase().replace([' ', '-'], "_")).collect();
+        reader.set_headers(headings);
+        reader.deserialize().collect()
+    };
+    read().with_context(|| path.display().to_string())
 }
 
 impl Row {
+    pub fn can_contradict(&self) -> bool {
+        self.optimum.or(self.known_lower).or(self.known_upper).is_some()
+    }
+
     /// How an answer, proved or not, contradicts what is known.
     pub fn contradiction(&self, answer: &Answer) -> Option<String> {
         let (lower, upper) = (self.optimum.or(self.known_lower), self.optimum.or(self.known_upper));
@@ -44,6 +54,15 @@ impl Row {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn headings_are_read_whatever_their_case_and_spaces() {
+        let table = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&table, "File, Optimum ,Known lower\na.stp, 7,5\nb.stp, ,\n").unwrap();
+        let rows = read(table.path()).unwrap();
+        assert_eq!((rows[0].optimum, rows[0].known_lower), (Some(7.into()), Some(5.into())));
+        assert!(rows[0].can_contradict() && !rows[1].can_contradict());
+    }
 
     #[test]
     fn answers_are_held_against_the_known_bounds() {

@@ -53,6 +53,7 @@ pub struct Manifest {
     pub one_core_seconds: BTreeMap<String, Seconds>,
     pub at_most: BTreeMap<String, f64>,
     pub at_least: BTreeMap<String, f64>,
+    pub expected_failure: Option<scenario::ExpectedFailure>,
     pub samples: Vec<Sample>,
 }
 

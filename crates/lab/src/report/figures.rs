@@ -9,6 +9,7 @@ use crate::evidence::Evidence;
 use crate::network::Measured;
 use gauges::{Boot, Gauges, Note, Run, Timeline, largest, ratio};
 use history::{Event, History, Seconds};
+use scenario::ExpectedFailure;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
@@ -43,6 +44,8 @@ pub struct Figures {
     pub excused: BTreeMap<&'static str, usize>,
     pub troubles: BTreeSet<String>,
     pub failures: Vec<String>,
+    /// The failures and broken promises that the scenario puts down to an open bug. They are in neither list.
+    pub expected_failures: Vec<String>,
     pub targets_missed: Vec<String>,
 }
 
@@ -92,6 +95,9 @@ impl Figures {
             failures: manifest.failures.clone(),
             ..Self::default()
         };
+        if let Some(bug) = &manifest.expected_failure {
+            figures.expect(bug);
+        }
         figures.add_samples(&samples);
         if !boots.is_empty() {
             figures.nodes_estimated_at_deaths = Some(uncounted);
@@ -99,6 +105,17 @@ impl Figures {
             figures.add_traces(boots, &timeline.span);
         }
         (figures, timeline)
+    }
+
+    pub(super) fn expect(&mut self, bug: &ExpectedFailure) {
+        for complaints in [&mut self.failures, &mut self.promises_broken] {
+            let expected = complaints.extract_if(.., |complaint| bug.explains(complaint));
+            self.expected_failures.extend(expected.map(|complaint| format!("{complaint} ({})", bug.page)));
+        }
+        if self.expected_failures.is_empty() && !bug.sometimes {
+            self.failures
+                .push(format!("the bug of {} did not show: if it is fixed, take the mark off", bug.page));
+        }
     }
 
     fn add_traces(&mut self, boots: &[Boot], span: &Range<Seconds>) {

@@ -239,3 +239,24 @@ fn nodes_after_a_traces_last_counter_are_counted() {
     write_lines(&dir.path().join(evidence::TRACES).join("0.jsonl"), trace);
     assert_eq!(figures(dir.path())["nodes"], 1940 + 800 + 100 + 200);
 }
+
+#[test]
+fn an_expected_failure_excuses_only_itself_and_must_show() {
+    for (complaints, sometimes, expected, left) in [
+        (&["x was not readable"][..], false, 1, 0),
+        (&["x was not readable", "peer 1 died"], false, 1, 1),
+        (&["peer 1 died"], true, 0, 1),
+        (&[], false, 0, 1),
+        (&[], true, 0, 0),
+    ] {
+        let bug = json!({"page": "bug.md", "shows_as": ["not readable"], "sometimes": sometimes});
+        let failures = complaints.iter().map(ToString::to_string).collect();
+        let mut figures = Figures { failures, ..Figures::default() };
+        figures.expect(&serde_json::from_value(bug).unwrap());
+        assert_eq!(
+            (figures.expected_failures.len(), figures.failures.len()),
+            (expected, left),
+            "{complaints:?}"
+        );
+    }
+}

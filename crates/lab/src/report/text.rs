@@ -27,10 +27,12 @@ pub fn render(figures: &Figures, dir: &Path) -> Result<String> {
     lines.push(format!("The whole report and its plots are in {}\n", dir.display()));
     lines.extend(scalars(figures)?.chunks(3).map(|row| row.join(", ")));
     lines.extend(list("target missed", &figures.targets_missed));
+    lines.extend(list("EXPECTED FAILURE", &figures.expected_failures));
     lines.extend(list("SCENARIO FAILED", &figures.failures));
     lines.extend(list("PROMISE BROKEN", &figures.promises_broken));
     lines.extend((!figures.shaped).then(|| "The lab did not shape the links.".into()));
-    lines.extend(figures.promises_broken.is_empty().then(|| "No promise was broken.".into()));
+    let all_held = figures.promises_broken.is_empty() && figures.expected_failures.is_empty();
+    lines.extend(all_held.then(|| "No promise was broken.".into()));
     Ok(lines.join("\n"))
 }
 

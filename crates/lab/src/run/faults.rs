@@ -7,7 +7,7 @@ use history::{Event, Job, Moment, Optimum, Reason, Recorder, Seconds};
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
 use scenario::{Action, Choice, Fault, Group, Step, Symptom};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::thread;
@@ -32,11 +32,26 @@ impl Stage<'_> {
         thread::scope(|scope| {
             let due = plays.into_iter().filter(|play| self.await_turn(play.at, play.fault));
             let scripts: Vec<_> = due
-                .map(|play| scope.spawn(|| Script::new(self, play.random).play(&play.fault.steps)))
+                .map(|play| {
+                    (play.fault, scope.spawn(|| Script::new(self, play.random).play(&play.fault.steps)))
+                })
                 .collect();
-            let errors =
-                scripts.into_iter().filter_map(|script| script.join().expect("a script panicked").err());
-            errors.map(|error| format!("{error:#}")).collect()
+            // One play may find that another script has taken its victims. A step that never has any tests nothing.
+            let (mut errors, mut in_vain) = (Vec::new(), BTreeMap::<_, BTreeSet<usize>>::new());
+            for (fault, script) in scripts {
+                match script.join().expect("a script panicked") {
+                    Ok(steps) => {
+                        let so_far =
+                            in_vain.entry(std::ptr::from_ref(fault)).or_insert_with(|| steps.clone());
+                        so_far.retain(|step| steps.contains(step));
+                    }
+                    Err(error) => errors.push(format!("{error:#}")),
+                }
+            }
+            errors.extend(
+                in_vain.values().flatten().map(|step| format!("step {step} of a fault found no peer")),
+            );
+            errors
         })
     }
 
@@ -90,18 +105,31 @@ struct Script<'a> {
     witness: Option<usize>,
     backed_up: Option<Seconds>,
     cut: Vec<(usize, usize)>,
+    /// The step in hand was to draw or to harm some peers, and there were none.
+    found_nobody: bool,
 }
 
 impl<'a> Script<'a> {
     fn new(stage: &'a Stage<'a>, random: Pcg64) -> Self {
-        Self { stage, random, picked: BTreeSet::new(), witness: None, backed_up: None, cut: Vec::new() }
+        Self {
+            stage,
+            random,
+            picked: BTreeSet::new(),
+            witness: None,
+            backed_up: None,
+            cut: Vec::new(),
+            found_nobody: false,
+        }
     }
 
-    fn play(mut self, steps: &[Step]) -> Result<()> {
-        let mut steps = steps.iter().zip(1..);
-        steps.try_for_each(|(step, number)| {
-            self.take(step).with_context(|| format!("step {number} of a fault"))
-        })
+    /// Returns the numbers of the steps that found nobody.
+    fn play(mut self, steps: &[Step]) -> Result<BTreeSet<usize>> {
+        let mut in_vain = BTreeSet::new();
+        for (step, number) in steps.iter().zip(1..) {
+            self.take(step).with_context(|| format!("step {number} of a fault"))?;
+            in_vain.extend(std::mem::take(&mut self.found_nobody).then_some(number));
+        }
+        Ok(in_vain)
     }
 
     fn take(&mut self, step: &Step) -> Result<()> {
@@ -133,6 +161,7 @@ impl<'a> Script<'a> {
             }
             Step::ExpectAccepting => self.stage.expect_accepting()?,
             Step::ExpectUnready => {
+                self.found_nobody = self.picked.is_empty();
                 let is_unready = |&peer: &usize| self.stage.fleet.is_unready(peer);
                 ensure!(
                     soon(|| self.picked.iter().all(is_unready)),
@@ -156,7 +185,11 @@ impl<'a> Script<'a> {
             }
             Step::Add(choice) => self.picked = &self.choose(*choice)? | &self.picked,
             Step::Except(choice) => self.picked = &self.picked.clone() - &self.choose_among(*choice, true)?,
-            Step::Act(action) => self.act(*action)?,
+            Step::Act(action) => {
+                let is_repair = matches!(action, Action::Start | Action::Resume | Action::Sicken(None));
+                self.found_nobody = self.picked.is_empty() && !is_repair;
+                self.act(*action)?;
+            }
             Step::ConfineClients => play.clients.confine(self.picked.clone()),
             Step::Cut(links) => {
                 self.set_cut(links, true)?;
@@ -183,6 +216,7 @@ impl<'a> Script<'a> {
         peers.shuffle(&mut self.random);
         peers.retain(|peer| self.picked.contains(peer) == picked);
         let running = |&peer: &usize| self.stage.fleet.machines[peer].is_running();
+        self.found_nobody = count.is_some() && !peers.iter().any(running);
         Ok(match count {
             Some(count) => peers.into_iter().filter(running).take(count).collect(),
             None => peers.into_iter().collect(),

@@ -63,6 +63,7 @@ impl Session {
                 .collect(),
             at_most: scenario.at_most.clone(),
             at_least: scenario.at_least.clone(),
+            expected_failure: scenario.expected_failure.clone(),
             ..Manifest::default()
         };
         Ok(Self { dir, recorder, manifest })

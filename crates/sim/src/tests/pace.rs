@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SUBMITTED: Time = Duration::from_secs(5);
+/// The first job has the whole fleet, and takes up to this long to come down to its share.
+const SETTLING: Duration = Duration::from_secs(20);
 const SEEDS: std::ops::Range<u64> = 0..12;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ struct Stopwatch {
     rescues: usize,
     /// The most that any ledger has held of each job.
     nodes: BTreeMap<JobId, u64>,
+    /// The same, when the shares have had the time to settle.
+    nodes_unsettled: BTreeMap<JobId, u64>,
 }
 
 impl Onlooker for Stopwatch {
@@ -43,6 +47,9 @@ impl Onlooker for Stopwatch {
                 let most = self.nodes.entry(job).or_default();
                 *most = held.max(*most);
             }
+        }
+        if world.now() <= SUBMITTED + SETTLING {
+            self.nodes_unsettled.clone_from(&self.nodes);
         }
     }
 }
@@ -89,9 +96,9 @@ fn watch(setup: Setup, seed: u64) -> (Stopwatch, Vec<JobId>) {
     (stopwatch, jobs)
 }
 
-/// The shares of the nodes that three long jobs of priorities 0, 1 and 2 get in a minute.
-fn shares(seed: u64) -> [f64; 3] {
-    let end = SUBMITTED + Duration::from_secs(60);
+/// The shares of the nodes that three long jobs of priorities 0, 1 and 2 get in their first minute, or in two once they have settled.
+fn shares(seed: u64, peers: usize, settled: bool) -> [f64; 3] {
+    let end = SUBMITTED + if settled { SETTLING + Duration::from_secs(120) } else { Duration::from_secs(60) };
     let intent = |index: usize| Intent {
         options: JobOptions { priority: index as i8, ..options(index) },
         submit_at: SUBMITTED + Duration::from_secs((index as u64 + seed) % 3),
@@ -103,22 +110,30 @@ fn shares(seed: u64) -> [f64; 3] {
             .map(|index| Subject::synthetic(Synthetic::new(900_000, 3 * seed + index), 1, 0))
             .collect(),
         intents: (0..3).map(intent).collect(),
+        machines: (0..3).cycle().take(peers).map(|site| (site, 1)).collect(),
         calm_at: end,
         ..setup(seed, 1, 50)
     };
     let (stopwatch, jobs) = watch(setup, seed);
-    let all: u64 = stopwatch.nodes.values().sum();
-    std::array::from_fn(|index| stopwatch.nodes[&jobs[index]] as f64 / all as f64)
+    let nodes =
+        |job| (stopwatch.nodes[job] - if settled { stopwatch.nodes_unsettled[job] } else { 0 }) as f64;
+    let all: f64 = jobs.iter().map(nodes).sum();
+    std::array::from_fn(|index| nodes(&jobs[index]) / all)
 }
 
 #[test]
 fn jobs_share_the_fleet_by_their_weights() {
-    for seed in 0..3 {
-        let shares = shares(seed);
-        let is_fair =
-            shares.iter().zip([1.0, 2.0, 4.0]).all(|(share, weight)| (share - weight / 7.0).abs() < 0.08);
-        assert!(is_fair, "seed {seed}: {shares:?}");
-    }
+    let assert_fair = |runs: &[[f64; 3]], within: f64| {
+        for (job, weight) in [1.0, 2.0, 4.0].into_iter().enumerate() {
+            let mean = runs.iter().map(|shares| shares[job]).sum::<f64>() / runs.len() as f64;
+            assert!((mean - weight / 7.0).abs() < within, "{runs:.3?}");
+        }
+    };
+    (0..3).for_each(|seed| assert_fair(&[shares(seed, 14, true)], 0.08));
+    // Nine peers do not divide into sevenths. The nearest is 1, 3 and 5, which is off by 0.05 before any chance.
+    let first_minutes = Vec::from_iter((0..9).map(|seed| shares(seed, 9, false)));
+    assert_fair(&first_minutes, 0.04);
+    first_minutes.into_iter().for_each(|run| assert_fair(&[run], 0.16));
 }
 
 #[test]
@@ -170,8 +185,11 @@ fn a_cut_that_heals_before_work_runs_short_wastes_little() {
         let setup = Setup { faults: vec![cut], calm_at: SUBMITTED * 12, ..setup(seed, 10_801, 50) };
         (watch(setup, seed).0.ended.unwrap() - SUBMITTED).as_secs_f64()
     };
-    let mean = SEEDS.map(seconds).sum::<f64>() / SEEDS.count() as f64;
-    assert!(mean < 63.5, "{mean} s for 60 s of work");
+    // In two runs of five a side does run short, and that costs up to 9 s. It takes many runs to know the mean.
+    let mut runs = Vec::from_iter((0..60).map(seconds));
+    runs.sort_by(f64::total_cmp);
+    let mean = runs.iter().sum::<f64>() / runs.len() as f64;
+    assert!(mean < 63.5 && runs[20] < 62.5, "{mean} s for 60 s of work: {runs:.1?}");
 }
 
 #[test]

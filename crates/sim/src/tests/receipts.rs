@@ -5,29 +5,43 @@ use crate::dice::Dice;
 use crate::run::{Onlooker, Run};
 use crate::setup::Setup;
 use crate::workload::Subject;
-use crate::world::{Sighting, World};
+use crate::world::{AMPLE_MEMORY, Sighting, World};
 use protocol::{Note, Time};
 use search::flaws::{Flaw, plant};
+use std::collections::BTreeMap;
 use steiner::Assurance;
 
 const SEEDS: u64 = 150;
 
 /// The bug is on every peer, and goes with the other faults. Every job must then reach its proof, unless it has been
-/// set aside for that bug (rule 11).
+/// set aside for that bug, with no peer left to try (rule 11).
 struct Planter {
     flaw: Option<Flaw>,
     until: Time,
-    refusals: u64,
+    /// By job and machine.
+    refusals: BTreeMap<Option<String>, BTreeMap<usize, u64>>,
     is_set_aside: bool,
 }
 
+/// Rule 11, by what the machines did and not by what they believe of each other.
+fn is_nobody_left(refusals: &BTreeMap<usize, u64>, world: &World) -> bool {
+    let with = |tries| refusals.values().filter(|&&times| times >= tries).count();
+    let able = world.machines.iter().filter(|machine| machine.memory == AMPLE_MEMORY).count();
+    with(1) >= 8 || with(2) >= able || 2 * with(8) > able
+}
+
 impl Onlooker for Planter {
-    fn see(&mut self, _: usize, sighting: &Sighting, world: &World) {
+    fn see(&mut self, machine: usize, sighting: &Sighting, world: &World) {
         plant(self.flaw.filter(|_| world.now() < self.until));
-        if let Sighting::Noted(Note::Trouble { message, .. }) = sighting {
-            let is_refusal = message.contains("without the checker's receipt");
-            self.refusals += u64::from(is_refusal);
-            self.is_set_aside |= is_refusal && message.starts_with("set aside");
+        if let Sighting::Noted(Note::Trouble { job, message }) = sighting
+            && message.contains("without the checker's receipt")
+        {
+            let refusals = self.refusals.entry(job.clone()).or_default();
+            if message.starts_with("set aside") {
+                self.is_set_aside |= is_nobody_left(refusals, world);
+            } else {
+                *refusals.entry(machine).or_default() += 1;
+            }
         }
     }
 }
@@ -44,12 +58,12 @@ fn play_with(seed: u64, flaw: Option<Flaw>, draw: impl Fn(&mut Dice) -> Subject)
     plant(None);
     let mut dice = Dice::new(seed);
     let setup = Setup::random(&mut dice).with_subjects(|| draw(&mut dice));
-    let mut planter = Planter { flaw, until: setup.calm_at, refusals: 0, is_set_aside: false };
+    let mut planter = Planter { flaw, until: setup.calm_at, refusals: BTreeMap::new(), is_set_aside: false };
     let played = Run::new(setup, &mut planter, &mut dice).play();
     let is_excused =
         |(_, how): &(Promise, String)| planter.is_set_aside && how.ends_with("is Failed for no reason");
     let excuse = |breach| if is_excused(&breach) { Ok(true) } else { Err(breach) };
-    (played.map(|()| false).or_else(excuse), planter.refusals)
+    (played.map(|()| false).or_else(excuse), planter.refusals.values().flat_map(BTreeMap::values).sum())
 }
 
 fn seeds() -> std::ops::Range<u64> {

@@ -98,13 +98,30 @@ fn the_sides_of_a_partition_find_plans_of_their_own_and_then_agree() {
 
 #[test]
 fn old_disks_do_not_bring_a_replaced_plan_back() {
-    let (mut fleet, job) = challenged(2, 200);
-    fleet.wait(15.0);
-    let (old, site) = (fleet.plans(job), fleet.ranked[4..].to_vec());
-    site.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
-    fleet.wait(35.0);
-    let new = fleet.plans(job);
-    site.iter().for_each(|&machine| fleet.world.boot(machine));
-    fleet.wait(10.0);
-    assert!(old != new && fleet.plans(job) == new);
+    let mut waits = [0, 2, 4].map(|first| {
+        let (mut fleet, job) = challenged(2, 200);
+        fleet.wait(15.0);
+        let (old, site) = (fleet.plans(job), fleet.ranked[first..first + 2].to_vec());
+        site.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
+        let waited = (1..=50).find(|_| {
+            fleet.wait(1.0);
+            fleet.plans(job).len() == 1 && fleet.plans(job) != old
+        });
+        let waited = waited.expect("the plan was not replaced");
+        fleet.wait((35.0 - f64::from(waited)).max(0.0));
+        let new = fleet.plans(job);
+        site.iter().for_each(|&machine| fleet.world.boot(machine));
+        for _ in 0..100 {
+            fleet.wait(0.1);
+            let survivors = fleet.world.live().filter(|machine| !site.contains(machine));
+            let mut plans =
+                survivors.map(|machine| fleet.world.peer(machine).unwrap().ledgers(job).unwrap().0);
+            assert!(plans.all(|plan| new.contains(&plan)), "the old plan came back");
+        }
+        assert!(old != new && fleet.plans(job) == new);
+        waited
+    });
+    // One of the sites had the challenger. Its successor waits 7 s for its death, and then begins its 20 s of work anew.
+    waits.sort();
+    assert!(waits[1] <= 15, "{waits:?}");
 }

@@ -116,6 +116,26 @@ fn what_was_finished_within_a_gap_is_searched_again_only_for_a_proof() {
 }
 
 #[test]
+fn a_tree_that_is_found_as_its_job_stops_is_kept_with_the_work_behind_it() {
+    let is_find = |(.., sighting): &&(_, _, Sighting)| matches!(sighting, Sighting::Found);
+    let (mut rehearsal, _) = searching(1);
+    rehearsal.log.clear();
+    rehearsal.wait(60.0);
+    let &(found, finder, _) = rehearsal.log.iter().find(is_find).unwrap();
+    // With one of these, the finder hears of the end while it has the tree's leaf in hand.
+    known::may_fail("a-tree-found-at-the-stop-is-dropped", "searched again", || {
+        for millis in [10, 70, 130, 190] {
+            let (mut fleet, job) = searching(1);
+            fleet.wait((found - fleet.world.now() - Duration::from_millis(millis)).as_secs_f64());
+            fleet.ask(finder, Request::Cancel { job });
+            fleet.wait(5.0);
+            let resumed = fleet.shown(0, resume(job)).job;
+            assert_eq!(fleet.repeats_until_proved(resumed), 0, "nodes were searched again");
+        }
+    });
+}
+
+#[test]
 fn a_search_whose_records_are_all_lost_counts_as_repeated_exactly() {
     let (mut fleet, _) = searching(2);
     let meter = fleet.world.library.meter.clone();

@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::{Damage, Sickness, Sighting, Symptom};
-use protocol::{JobId, JobView, Note, Reply, Request, Site, Status};
+use protocol::{JobId, JobView, Key, Note, Reply, Request, Site, Status};
 use std::time::Duration;
 
 const SYMPTOMS: [Symptom; 4] =
@@ -22,6 +22,23 @@ impl Stage {
     fn sicken(&mut self, machines: &[usize], symptom: Symptom, job: Option<JobId>) {
         for &machine in machines {
             self.world.machines[machine].sickness = Some(Sickness { symptom, percent: 100, job });
+        }
+    }
+
+    /// Machine 0 may die of loading a file before it has stored it. That job was never acknowledged, so its client sends it again.
+    fn insist(&mut self, jobs: &[JobId]) {
+        let is_stored = |fleet: &Self, job| {
+            [Key::Job(job), Key::File(job)].iter().all(|&key| fleet.have_stored(&[0], key) == 1)
+        };
+        while !jobs.iter().all(|&job| is_stored(self, job)) {
+            if self.world.peer(0).is_none() {
+                while self.world.peer(0).is_none() {
+                    self.step();
+                }
+                self.submit_with(self.ticket.clone().unwrap(), 0, 0..jobs.len());
+            }
+            assert!(self.world.now() < Duration::from_secs(30), "the jobs were not stored");
+            self.step();
         }
     }
 
@@ -129,6 +146,7 @@ fn a_job_that_fails_everywhere_is_set_aside_and_the_others_go_on() {
                 let jobs = fleet.submit(0, 0..2);
                 fleet.wait(after);
                 fleet.sicken(&fleet.ranked.clone(), symptom, Some(jobs[0]));
+                fleet.insist(&jobs);
                 fleet.wait(150.0);
                 let case = format!("{symptom:?} after {after} s on {sites} x {peers_per_site}");
                 let (poison, other) = (fleet.view(0, jobs[0]), fleet.view(0, jobs[1]));
@@ -147,6 +165,7 @@ fn a_job_that_fails_everywhere_is_set_aside_though_a_peer_is_gone_for_good() {
         fleet.world.crash(5, Damage::None);
         let job = fleet.submit(0, 0..1)[0];
         fleet.sicken(&fleet.ranked.clone(), symptom, Some(job));
+        fleet.insist(&[job]);
         fleet.wait(400.0);
         assert_eq!(fleet.view(0, job).status, Status::Failed, "{symptom:?}");
     }

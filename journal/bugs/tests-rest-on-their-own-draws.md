@@ -1,0 +1,24 @@
+# Simulator tests passed only on their own random draws
+
+Class 5. Fixed.
+
+**Seen.** Any change to the protocol changes the order of the simulator's draws. With ten other sets, nine runs of its tests had a failure, so every fix tripped a test that had nothing to do with it.
+
+**Cause.** Each was traced on 24 to 250 sets of draws. Those that other pages do not have:
+
+| Test | Failed | Why |
+|---|---|---|
+| `what_was_finished_within_a_gap_…` | 1 of 120 | The system's fault: [a tree that is found at the stop](a-tree-found-at-the-stop-is-dropped.md) |
+| `jobs_share_the_fleet_by_their_weights` | 1 of 24 | It held each first minute on nine peers to 0.08. The nearest that nine come to sevenths is off by 0.05, the first job keeps too much for up to 20 s, and chance adds 0.03 |
+| `a_cut_that_heals_before_work_runs_short_…` | 2 of 24 | Runs take 61.5 s, or up to 70 if a side does run short. The true mean is 63.0 s, and the mean of twelve strays by 0.45, against a limit of 63.5 |
+| `old_disks_do_not_bring_a_replaced_plan_back` | 4 of 24 | No plan came back. One time in three it killed the challenger, whose successor needs 30 to 40 s, and it waited 35 |
+| `a_dead_challenger_has_a_successor` | 0 of 250 | It takes 23 to 35 s of its 40. It is unchanged |
+| Two tests of a job that fails everywhere | 1 of 24 | The peer died of loading the file before it had stored it. The job was never acknowledged, and no client sent it again |
+
+**Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.
+
+**Test.** Those, on other draws.
+
+**Cost.** About 20 s more of one core in the simulator's tests.
+
+**Tried.** For the shares, the old limit on 14 peers, which do divide into sevenths: the lightest job then has 0.26 of the first minute if it comes first. A single minute after 20 s of settling still failed 1 of 48.
