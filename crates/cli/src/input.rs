@@ -105,35 +105,42 @@ impl Input {
 
     /// The tree of `answer` takes the place of any that the file has in front.
     pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Path>) -> Result<Self> {
-        let name = Self::name_of(path);
-        let given = answer.map(|answer| read_start(answer, path, &name)).transpose()?;
         let read = || {
             let mut bytes = Vec::new();
             std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
             ensure!(bytes.len() <= MAX_FILE_BYTES, Upload::too_large());
-            if let Some(given) = given {
-                ensure!(!Synthetic::is_synthetic(&bytes), "a synthetic tree cannot be given a start");
-                bytes.splice(..start::split(&bytes).0.len(), given);
-            }
+            Ok(bytes)
+        };
+        let parse = |mut bytes: Vec<u8>, settings| {
             let loaded = Loaded::parse(&bytes, settings)?;
             let start = bytes.drain(..start::split(&bytes).0.len()).collect();
-            Ok(Self { name, bytes, start, loaded })
+            anyhow::Ok(Self { name: Self::name_of(path), bytes, start, loaded })
         };
-        read().with_context(|| path.display().to_string())
+        let file = || path.display().to_string();
+        let mut bytes = read().with_context(file)?;
+        if let Some(answer) = answer {
+            ensure!(!Synthetic::is_synthetic(&bytes), "{}: a synthetic tree cannot be given a start", file());
+            bytes.drain(..start::split(&bytes).0.len());
+            let bare =
+                parse(bytes, any_rounding().with_assurance(steiner::Assurance::Plain)).with_context(file)?;
+            let given = read_start(answer, &bare)?;
+            bytes = bare.bytes;
+            bytes.splice(..0, given);
+        }
+        parse(bytes, settings).with_context(file)
     }
 }
 
 /// By place, unless it is about this very file, or is an answer that has no places.
-fn read_start(path: &Path, file: &Path, name: &str) -> Result<Vec<u8>> {
-    let input = Input::read(file, any_rounding())?;
-    if let Some(edges) = layers::own_answer(path, &input)?.and_then(|answer| answer.edges) {
+fn read_start(path: &Path, input: &Input) -> Result<Vec<u8>> {
+    if let Some(edges) = layers::own_answer(path, input)?.and_then(|answer| answer.edges) {
         return Ok(start::write(edges.into_iter().map(|(from, to, _)| [from, to])));
     }
-    let by_numbers = || start_of_answer(path, name).with_context(|| path.display().to_string());
+    let by_numbers = || start_of_answer(path, &input.name).with_context(|| path.display().to_string());
     let Some(plan) = Opened::plan(path)? else { return by_numbers() };
     let atlas = input.loaded.atlas(&input.bytes)?;
     // The tree of an answer that names no instance may still be one of this file's, and is then best left as it is.
-    let fits = layers::answers(path).iter().any(|answer| layers::fits(answer, &input));
+    let fits = layers::answers(path).iter().any(|answer| layers::fits(answer, input));
     if plan.was_answer() && (fits || !atlas.is_geographic()) {
         return by_numbers();
     }

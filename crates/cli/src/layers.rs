@@ -34,7 +34,7 @@ impl Opened {
         let mut files = vec![read(&path)?];
         match Format::of(&files[0].1) {
             Some(Format::Shapefile) => {
-                let beside = ["dbf", "DBF", "prj", "PRJ", "cpg", "CPG"]
+                let beside = ["dbf", "DBF", "shx", "SHX", "prj", "PRJ", "cpg", "CPG"]
                     .map(|extension| path.with_extension(extension));
                 beside
                     .iter()
@@ -131,10 +131,11 @@ pub fn fits(answer: &Answer, input: &Input) -> bool {
 
 /// An answer has only vertex numbers. The rest is in its instance, which is sought under its name, beside it or here.
 fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
-    let name = format!("{}.stp", answer.name);
+    let names = ["stp", "gr"].map(|extension| PathBuf::from(format!("{}.{extension}", answer.name)));
     let read =
-        |file: &PathBuf| Input::read(file, input::any_rounding()).ok().filter(|input| fits(answer, input));
-    [path.parent()?.join(&name), name.into()].iter().find_map(read)
+        |file: PathBuf| Input::read(&file, input::any_rounding()).ok().filter(|input| fits(answer, input));
+    let folder = path.parent()?;
+    names.iter().flat_map(|name| [folder.join(name), name.clone()]).find_map(read)
 }
 
 fn draw(answer: &Answer, path: &Path) -> Option<Vec<u8>> {

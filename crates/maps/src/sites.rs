@@ -138,6 +138,10 @@ impl<'a> Sites<'a> {
     pub fn require_ids(&self) -> Result<(), ImportError> {
         let table = &self.table;
         table.require(&[ID])?;
+        if table.has_rival_ids {
+            let fault = "its features have ids of their own, and the same ones in another order as a property; call the one that counts `id`";
+            return Err(ImportError::in_file(table.file, fault));
+        }
         table.each(|row| match table.cell(row, ID) {
             id if id.text.is_empty() => Err(id.expected("an id")),
             _ => Ok(()),

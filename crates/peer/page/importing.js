@@ -5,9 +5,9 @@ import * as api from "./api.js";
 const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
 const SHARED_FILES = ["existing", "avoid"];
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
-const COMPANIONS = ["dbf", "prj", "cpg"];
+const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
-const INDEXES = ["shx", "sbn", "sbx", "qix", "qmd", "xml"];
+const INDEXES = ["sbn", "sbx", "qix", "qmd", "xml"];
 
 export const stem = (file) => file.name.replace(/(\.osm)?\.[^.]*$/, "");
 const extension = (file) => file.name.split(".").at(-1).toLowerCase();

@@ -1,6 +1,7 @@
 //! GeoPackage, read by an SQLite that is compiled in, from memory.
 
-use super::{Crs, Fault, Feature, Fields, Found, Geometry, Shape};
+use super::{Crs, Fault, Feature, Fields, Found, Geometry, Shape, UNREADABLE, is_same_word};
+use crate::error::quote;
 use geozero::GeomProcessor;
 use geozero::error::{GeozeroError, Result as Processed};
 use rusqlite::limits::Limit;
@@ -14,6 +15,9 @@ const STEPS_PER_LOOK: usize = 1000;
 /// A database, with its schema parsed, over its size.
 const GROWTH: usize = 3;
 const MOST_LAYERS: usize = 1000;
+/// The attributes that an import reads, with or without tariffs.
+const DECISIVE: &str = "id town site name serve revenue source from to cost class highway fclass link_type road_class road_type \
+                        type bridge tunnel layer waterway railway";
 
 struct Layer {
     table: String,
@@ -26,12 +30,27 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     let database = open(bytes)?;
     let Layer { table, column, crs } = layer(&database, found)?;
     found.set_crs(crs)?;
-    // A view or a computed column could make any amount of anything.
-    let columns = "SELECT name, pk FROM pragma_table_xinfo(?1) WHERE NOT hidden \
+    // A view, or a column that is computed as it is read, could make any amount of anything.
+    let columns = "SELECT name, pk, hidden = 2 FROM pragma_table_xinfo(?1) WHERE hidden <> 1 \
                    AND EXISTS (SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type = 'table')";
-    let mut columns = database.prepare(columns)?;
-    let columns = columns.query_map([&table], |row| Ok((row.get(0)?, row.get(1)?)))?;
-    let columns: Vec<(String, bool)> = columns.collect::<Result<_, _>>()?;
+    let mut all = database.prepare(columns)?;
+    let mut columns: Vec<(String, bool)> = Vec::new();
+    for found_column in
+        all.query_map([&table], |row| Ok((row.get::<_, String>(0)?, row.get(1)?, row.get(2)?)))?
+    {
+        match found_column? {
+            (name, is_key, false) => columns.push((name, is_key)),
+            (name, ..)
+                if name.eq_ignore_ascii_case(&column)
+                    || DECISIVE.split_whitespace().any(|own| is_same_word(own, &name)) =>
+            {
+                Err(format!("its column {} is computed and not stored; export the layer", quote(&name)))?
+            }
+            (name, ..) => found
+                .notes
+                .push(format!("The column {} is computed and not stored, so it was not read.", quote(&name))),
+        }
+    }
     if columns.is_empty() {
         Err("the layer is not a plain table; export it as one")?;
     }
@@ -120,11 +139,16 @@ fn feature(row: &Row, mut number: i64, columns: &[(String, bool)], shapes: &str)
     for (index, (name, is_key)) in columns.iter().enumerate() {
         match row.get_ref(index)? {
             ValueRef::Blob(blob) if name.eq_ignore_ascii_case(shapes) => geometry = decode(blob),
-            ValueRef::Integer(key) if *is_key => number = key,
-            ValueRef::Integer(value) => fields.set(name, value),
-            ValueRef::Real(value) => fields.set(name, value),
+            ValueRef::Integer(value) => {
+                number = if *is_key { value } else { number };
+                // A key by any other name may be the user's own.
+                fields.set(name, (!is_key || !name.eq_ignore_ascii_case("fid")).then_some(value));
+            }
+            ValueRef::Real(value) if value.is_finite() => fields.set(name, value),
+            ValueRef::Real(value) => fields.set(name, value.to_string()),
             ValueRef::Text(text) => fields.set(name, String::from_utf8_lossy(text)),
-            ValueRef::Null | ValueRef::Blob(_) => {}
+            ValueRef::Blob(_) => fields.set(name, UNREADABLE),
+            ValueRef::Null => {}
         }
     }
     Ok(Feature { number, id: None, geometry, attributes: fields.into() })

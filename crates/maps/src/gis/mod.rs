@@ -1,7 +1,9 @@
 //! GIS files of every format, as features in longitude and latitude. This knows nothing of roads or plans.
 
 mod attributes;
+mod code_page;
 mod crs;
+mod dbf;
 mod geojson;
 mod geopackage;
 mod osm;
@@ -20,6 +22,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
+/// Stands for a value that is there and cannot be read, which must not pass for a blank.
+const UNREADABLE: &str = "(binary data)";
+
 /// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
 const BYTES_PER_FEATURE: usize = 600;
 const BYTES_PER_POSITION: usize = 400;
@@ -36,7 +41,7 @@ pub struct Source<'a> {
 #[derive(Clone)]
 pub struct Dataset<'a> {
     pub file: Source<'a>,
-    /// A Shapefile's `.dbf`, `.prj` and `.cpg`.
+    /// A Shapefile's `.dbf`, `.shx`, `.prj` and `.cpg`.
     pub companions: Vec<Source<'a>>,
     /// Needed only if several would do.
     pub layer: Option<&'a str>,
@@ -171,6 +176,8 @@ pub struct Contents {
     pub features: Vec<Feature>,
     /// Where a file that numbers its nodes has more than one.
     pub twins: Vec<Position>,
+    /// What was assumed, or could not be read.
+    pub notes: Vec<String>,
 }
 
 impl Reader<'_> {
@@ -180,8 +187,8 @@ impl Reader<'_> {
     }
 
     pub fn layer(self, dataset: &Dataset, purpose: Purpose) -> Result<Contents, ImportError> {
-        let (crs, features, twins) = Default::default();
-        let mut found = Found { reader: self, purpose, layer: dataset.layer, crs, features, twins };
+        let (crs, features, twins, notes) = Default::default();
+        let mut found = Found { reader: self, purpose, layer: dataset.layer, crs, features, twins, notes };
         let bytes = dataset.file.bytes;
         let read = || match Format::of(bytes) {
             Some(Format::GeoJson) => geojson::read(dataset.file, &mut found),
@@ -199,7 +206,7 @@ impl Reader<'_> {
             catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
         outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))?;
         found.place();
-        Ok(Contents { features: found.features, twins: found.twins })
+        Ok(Contents { features: found.features, twins: found.twins, notes: found.notes })
     }
 
     /// For a file of which no feature may be missed, since a plan would then be wrong.
@@ -269,6 +276,7 @@ struct Found<'a> {
     crs: Option<Crs>,
     features: Vec<Feature>,
     twins: Vec<Position>,
+    notes: Vec<String>,
 }
 
 impl Found<'_> {

@@ -1,8 +1,7 @@
 //! A Shapefile, as loose files or zipped. Records are cut apart first, so that a bad one does not fail the rest.
 
-use super::{Fault, Feature, Fields, Found, Geometry, Shape, Source};
-use shapefile::dbase::encoding::DynEncoding;
-use shapefile::dbase::{self, FieldValue};
+use super::dbf::Dbf;
+use super::{Fault, Feature, Found, Geometry, Shape, Source};
 use shapefile::{ReadableShape, Shape as Record};
 use std::io::{Cursor, Read};
 
@@ -10,7 +9,8 @@ const HEADER_BYTES: usize = 100;
 /// In a record, after its type and its bounds.
 const COUNTS_AT: usize = 36;
 const POINT_BYTES: usize = 16;
-const DELETED: u8 = b'*';
+/// Of a record's number and length, and of its place and length in the index.
+const HEAD_BYTES: usize = 8;
 /// A record, once parsed, over its size.
 const GROWTH: usize = 10;
 /// A member of an archive may be this many times the archive. A table of wide, empty columns comes near it.
@@ -32,7 +32,7 @@ pub fn read_zipped(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     let layers: Vec<_> = stems.iter().filter_map(|stem| stem.rsplit('/').next()).map(str::to_owned).collect();
     let chosen = stems[found.choose(&layers)?];
     let mut files = Vec::new();
-    for extension in ["shp", "dbf", "prj", "cpg"] {
+    for extension in ["shp", "dbf", "shx", "prj", "cpg"] {
         let is_it = |name: &String| stem_and_extension(name) == (chosen, extension.into());
         let Some(index) = names.iter().position(is_it) else { continue };
         let member = archive.by_index(index)?;
@@ -56,80 +56,63 @@ pub fn read(shapes: Source, companions: &[Source], found: &mut Found) -> Result<
     let text = |extension| companion(extension).map(String::from_utf8_lossy);
     found.set_crs(text("prj").map(|text| text.parse()))?;
     let table = companion("dbf").ok_or("its .dbf file is missing")?;
-    let mut table = Table::open(table, text("cpg").as_deref())?;
-    let (mut rest, mut number) = (shapes.bytes.get(HEADER_BYTES..).ok_or("the file is cut short")?, 0);
-    while let Some(([_, _, _, _, words @ ..], after)) = rest.split_first_chunk::<8>() {
-        let length = (2 * u32::from_be_bytes(*words) as usize).min(after.len());
-        let content;
-        (content, rest) = after.split_at(length);
-        found.reader.budget.borrow(GROWTH * length)?;
-        let row = table.row(number);
-        number += 1;
-        let (geometry, fields) = match row {
-            Ok(None) => continue,
-            Ok(Some(fields)) => (geometry(content), fields),
-            Err(fault) => (Err(format!("its attributes cannot be read: {fault}")), Fields::default()),
-        };
-        found.add(Feature { number: number as i64, id: None, geometry, attributes: fields.into() })?;
-    }
-    if number < table.reader.header().num_records as usize {
-        Err(format!("the file is cut short: it has {number} shapes, and its .dbf has more rows"))?;
+    let table = Dbf::open(table, text("cpg").as_deref())?;
+    let name = shapes.name.rsplit('/').next().unwrap_or_default();
+    found.notes.extend(table.note().map(|note| format!("{name} {note}.")));
+    let indexed = companion("shx").and_then(|index| by_index(shapes.bytes, index));
+    let records = indexed.filter(|records| records.len() == table.row_count());
+    let records = records.map_or_else(|| in_order(shapes.bytes, table.row_count()), Ok)?;
+    for (row, content) in records.into_iter().enumerate() {
+        found.reader.budget.borrow(GROWTH * content.len())?;
+        let Some(fields) = table.row(row) else { continue };
+        let (number, geometry) = (row as i64 + 1, geometry(content));
+        found.add(Feature { number, id: None, geometry, attributes: fields.into() })?;
     }
     Ok(())
 }
 
-struct Table<'a> {
-    bytes: &'a [u8],
-    reader: dbase::Reader<Cursor<&'a [u8]>>,
+/// Two counts, as a record and an entry of the index begin.
+fn head(bytes: &[u8]) -> Option<[usize; 2]> {
+    let word = |at: usize| Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
+    Some([word(0)?, word(4)?])
 }
 
-impl<'a> Table<'a> {
-    fn open(bytes: &'a [u8], code_page: Option<&str>) -> Result<Self, Fault> {
-        // With no word on it, older tools mean Latin-1.
-        let rows = bytes
-            .get(8..10)
-            .and_then(|start| bytes.get(usize::from(start[0]) + 256 * usize::from(start[1])..));
-        let guess = if rows.is_some_and(|rows| str::from_utf8(rows).is_ok()) { "UTF-8" } else { "1252" };
-        let encoding = code_page.and_then(DynEncoding::from_name).or_else(|| DynEncoding::from_name(guess));
-        let builder =
-            dbase::ReaderBuilder::new().with_encoding(encoding.ok_or("its text cannot be decoded")?);
-        Ok(Self {
-            bytes,
-            reader: builder.build(Cursor::new(bytes)).map_err(|error| format!("its .dbf: {error}"))?,
-        })
-    }
+/// A GIS writes an edited shape over the old one or at the end, and only the `.shx` says which bytes still count. `None` if
+/// that is not this file's.
+fn by_index<'a>(shapes: &'a [u8], index: &[u8]) -> Option<Vec<&'a [u8]>> {
+    let mut left = shapes.len();
+    let record = |entry| {
+        let [start, words] = head(entry)?;
+        let record =
+            shapes.get(2 * start..).filter(|record| head(record).is_some_and(|own| own[1] == words))?;
+        left = left.checked_sub(HEAD_BYTES + 2 * words)?;
+        record[HEAD_BYTES..].get(..2 * words)
+    };
+    index.get(HEADER_BYTES..)?.chunks_exact(HEAD_BYTES).map(record).collect()
+}
 
-    /// `None` if it was deleted. The library would hand over the next row instead, for the wrong shape.
-    fn row(&mut self, index: usize) -> Result<Option<Fields>, Fault> {
-        let header = self.reader.header();
-        let start = usize::from(header.offset_to_first_record) + index * usize::from(header.size_of_record);
-        if self.bytes.get(start) == Some(&DELETED) {
-            return Ok(None);
+/// One for each of so many rows. Any after those must replace an earlier one, and bear its number.
+fn in_order(shapes: &[u8], rows: usize) -> Result<Vec<&[u8]>, Fault> {
+    let (mut rest, mut records) = (shapes.get(HEADER_BYTES..).ok_or("the file is cut short")?, Vec::new());
+    let unsure = "its shapes do not fit the rows of its .dbf; give its .shx too, or save it anew";
+    let mut is_numbered = true;
+    while let Some([number, words]) = head(rest).filter(|&head| head != [0, 0]) {
+        let content;
+        (content, rest) = rest[HEAD_BYTES..].split_at_checked(2 * words).ok_or(unsure)?;
+        if records.len() < rows {
+            records.push(content);
+            is_numbered &= number == records.len();
+        } else {
+            *records.get_mut(number.wrapping_sub(1)).filter(|_| is_numbered).ok_or(unsure)? = content;
         }
-        self.reader.seek(index)?;
-        let record = self.reader.iter_records().next().ok_or("there is no row for it")??;
-        let mut fields = Fields::default();
-        for name in self.reader.fields().iter().map(dbase::FieldInfo::name) {
-            match record.get(name) {
-                Some(FieldValue::Character(text)) => fields.set(name, text),
-                Some(FieldValue::Memo(text)) => fields.set(name, text),
-                Some(FieldValue::Logical(flag)) => fields.set(name, flag),
-                Some(FieldValue::Integer(value)) => fields.set(name, value),
-                Some(FieldValue::Float(value)) => fields.set(name, value),
-                Some(FieldValue::Date(date)) => fields.set(name, date.map(|date| date.to_string())),
-                Some(
-                    &(FieldValue::Numeric(Some(value))
-                    | FieldValue::Double(value)
-                    | FieldValue::Currency(value)),
-                ) => match value as i64 {
-                    whole if whole as f64 == value => fields.set(name, whole),
-                    _ => fields.set(name, value),
-                },
-                _ => {}
-            }
-        }
-        Ok(Some(fields))
     }
+    if records.len() < rows {
+        Err(format!("the file is cut short: it has {} shapes, and its .dbf has more rows", records.len()))?;
+    }
+    if rest.iter().any(|&byte| byte != 0) && rest.len() >= HEAD_BYTES {
+        Err(unsure)?;
+    }
+    Ok(records)
 }
 
 /// The library reserves whatever a record's counts ask for, and a failure to do so would end the process.

@@ -58,16 +58,23 @@ pub fn find(
             islands::of_exchanges(&exchanges, &others, drops, budget).map(|(net, feet)| (vec![net], feet))?
         }
     };
-    streets.keep(&nets.iter().flatten().copied().collect(), report);
+    let beyond = match exchanges[..] {
+        [] => islands::beyond(&nets, sites, drops, budget)?,
+        _ => vec![None; sites.len()],
+    };
+    streets.keep(&nets.iter().flatten().chain(beyond.iter().flatten()).copied().collect(), report);
     let (mut found, mut of_exchanges) = (Vec::new(), feet.into_iter());
-    for site in sites {
+    for (site, beyond) in sites.iter().zip(beyond) {
         budget.go_on()?;
         let mut taps = Taps::default();
         match place(site) {
             // Cable starts at an exchange, and must really get there.
             Some(_) if site.is_source => taps.feet.extend(of_exchanges.next().into_iter().flatten()),
             Some(at) => {
-                nets.iter().try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules }))?
+                let own = beyond.map(|part| Net::from([part]));
+                nets.iter()
+                    .chain(&own)
+                    .try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules }))?
             }
             None => {}
         }

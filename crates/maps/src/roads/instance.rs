@@ -4,6 +4,7 @@ use super::access::{self, Access};
 use super::drops::SPARE_METRES;
 use super::ground::{Ground, Rate};
 use super::report::{Kind, Report};
+use super::spare::Spare;
 use super::streets::Streets;
 use super::tariffs::{CROSSES, DROP, Price};
 use super::{Recipe, Rules, Survey, insides, links};
@@ -78,7 +79,12 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
+        let spare = Spare::of(&streets);
         drop(streets);
+        if draft.positions.is_empty() {
+            // A file has a vertex, even with nothing to serve.
+            draft.add_vertex(Some(sites.iter().find_map(|site| site.at).unwrap_or_default()));
+        }
         // What follows adds costs up.
         check_size(&draft)?;
         rules.reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
@@ -101,8 +107,15 @@ impl Survey {
             Entry::Site(Site { vertex: access.is_some().then(|| vertices.next()).flatten(), ..site })
         };
         let Ground { areas, barriers, tariffs } = ground;
-        let recipe =
-            Recipe { rules, tariffs, pieces, areas: areas.all, barriers: barriers.all, notes: own_notes };
+        let recipe = Recipe {
+            rules,
+            tariffs,
+            pieces,
+            spare,
+            areas: areas.all,
+            barriers: barriers.all,
+            notes: own_notes,
+        };
         let head = [Entry::Geographic]
             .into_iter()
             .chain(notes.iter().chain(&warnings).cloned().map(Entry::Note))

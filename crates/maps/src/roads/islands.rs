@@ -6,6 +6,7 @@ use super::streets::{Foot, Piece};
 use crate::earth::Position;
 use crate::join::Crowded;
 use crate::legend::Role;
+use crate::sites::Site;
 use crate::{Budget, ImportError};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,38 @@ pub fn of_one_tree(sites: &[Position], drops: Drops, budget: &Budget) -> Result<
         }
     }
     Ok(parts.into_iter().map(|part| Net::from([part])).collect())
+}
+
+/// With no exchange, a variant's one tree need not lie on the `nets` that an import would choose, since it has cut some sites
+/// off from those and they still count. For each site, the part that it may then be served from too.
+pub fn beyond(
+    nets: &[Net],
+    sites: &[Site],
+    drops: Drops,
+    budget: &Budget,
+) -> Result<Vec<Option<usize>>, ImportError> {
+    let home = |site: &Site, is_wanted: Wanted| match site.at.filter(|_| site.stays) {
+        Some(at) => budget.go_on().and_then(|()| Ok(homes(at, drops, is_wanted)?[1])),
+        None => Ok(None),
+    };
+    let is_chosen = |piece: &Piece| nets.iter().any(|net| net.contains(&piece.part));
+    let is_required = |site: &Site| site.stays && site.revenue.is_none();
+    let (has_required, mut parts) = (sites.iter().any(is_required), Net::new());
+    for site in sites.iter().filter(|site| !has_required || is_required(site)) {
+        if home(site, &is_chosen)?.is_none() {
+            match home(site, &|_| true)? {
+                // Every plan has this site, so all the others must come to it.
+                part if has_required && site.stays => {
+                    return Ok(sites.iter().map(|site| part.filter(|_| site.stays)).collect());
+                }
+                part => parts.extend(part),
+            }
+        }
+    }
+    let own = |site| {
+        Ok(if parts.is_empty() { None } else { home(site, &|_| true)?.filter(|part| parts.contains(part)) })
+    };
+    sites.iter().map(own).collect()
 }
 
 fn all_homes(

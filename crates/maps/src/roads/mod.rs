@@ -14,6 +14,7 @@ mod level;
 mod links;
 mod recipe;
 mod report;
+mod spare;
 mod streets;
 mod tariffs;
 mod ways;
@@ -70,7 +71,7 @@ impl Import<'_> {
         let region = Region::of(sites.iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
-        ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
+        let assumed = ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
         if let Some(existing) = &self.existing {
             let cables = reader.read_near(existing, Purpose::Cables, &region)?;
             let added = ways.add_existing(cables, &tariffs, &mut report);
@@ -94,7 +95,7 @@ impl Import<'_> {
             ground,
             rules: self.rules,
             report,
-            notes: credits.chain(notes).collect(),
+            notes: credits.chain(notes).chain(assumed).collect(),
             is_variant: false,
         };
         let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;

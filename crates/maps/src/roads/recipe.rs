@@ -5,6 +5,7 @@ use super::barriers::{Barrier, Barriers};
 use super::ground::Ground;
 use super::level::Level;
 use super::report::{Kind, Report};
+use super::spare::{Road, Spare};
 use super::streets::{Piece, Streets};
 use super::tariffs::Tariffs;
 use super::ways::Way;
@@ -22,6 +23,8 @@ pub struct Recipe {
     pub(super) tariffs: Tariffs,
     /// The file's first edges are the streets'. Each piece was cut into so many.
     pub(super) pieces: Vec<usize>,
+    #[serde(default)]
+    pub(super) spare: Spare,
     pub(super) areas: Vec<Rings>,
     pub(super) barriers: Vec<Barrier>,
     pub(super) notes: Vec<String>,
@@ -40,13 +43,15 @@ impl Recipe {
             }
             _ => None,
         });
+        let spare = self.spare.roads.iter().filter(|road| road.role == Role::Road);
+        let roads = roads.chain(spare.map(|road| (road.class.as_str(), road.attributes.fields())));
         let is_forbidden =
             |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
         self.tariffs.change(text, roads, &self.barriers, draft.legend.iter().any(is_forbidden))
     }
 
     /// What `draft` was made of, under these rules and tariffs.
-    pub fn survey(self, draft: Draft) -> Result<Survey, ImportError> {
+    pub fn survey(mut self, draft: Draft) -> Result<Survey, ImportError> {
         self.rules.check()?;
         let (mut report, mut sites) = (Report::default(), Vec::new());
         for entry in &draft.legend {
@@ -62,49 +67,55 @@ impl Recipe {
         Ok(Survey { streets, sites, ground, rules, report, notes, is_variant: true })
     }
 
-    /// Its nodes are the draft's vertices. Those that only sites needed are on no piece.
-    fn streets(&self, draft: &Draft, report: &mut Report) -> Option<Streets> {
-        let nodes: Vec<_> = draft.positions.iter().copied().collect::<Option<_>>()?;
+    /// Its first nodes are the draft's vertices. Those that only sites needed are on no piece.
+    fn streets(&mut self, draft: &Draft, report: &mut Report) -> Option<Streets> {
+        let mut nodes: Vec<_> = draft.positions.iter().copied().collect::<Option<_>>()?;
+        let spare = std::mem::take(&mut self.spare).restore(&mut nodes)?;
+        let (mut ways, mut all, mut unpriced) = (Vec::new(), Vec::new(), Default::default());
+        for Road { role, class, attributes, pieces } in self.roads(draft)?.into_iter().chain(spare) {
+            let (fields, at) = (attributes.fields(), Some(nodes[pieces.first()?.0[0]]));
+            let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
+            let price = match role {
+                Role::Road => self.tariffs.of_road(&class, &fields),
+                _ => self.tariffs.of_existing(&fields),
+            };
+            let Some(price) = price.reported(&class, &name, at, &mut unpriced, report) else { continue };
+            all.extend(
+                pieces
+                    .into_iter()
+                    .map(|(ends, bends)| Piece::new(ways.len(), ends, bends.into_iter(), &nodes)),
+            );
+            ways.push(Way { name, role, class, price, level: Level::of(&fields), attributes });
+        }
+        Some(Streets::new(ways, nodes, all))
+    }
+
+    /// Those that the draft has edges for.
+    fn roads(&self, draft: &Draft) -> Option<Vec<Road>> {
         let mut bends = HashMap::new();
         for entry in &draft.legend {
             if let Entry::Bends(edge, passed) = entry {
                 bends.insert(*edge, passed);
             }
         }
-        let (mut ways, mut pieces) = (Vec::new(), Vec::new());
-        let (mut counts, mut unpriced) = (self.pieces.iter(), Default::default());
+        let (mut roads, mut counts) = (Vec::new(), self.pieces.iter());
         for entry in &draft.legend {
             let Entry::Stretch(Stretch((first, count), role, class, attributes)) = entry else { continue };
+            if matches!(role, Role::Drop | Role::Link) {
+                continue;
+            }
             let (mut first, mut edges) = (*first, draft.edges.get(first.checked_sub(1)?..)?.get(..*count)?);
-            let (fields, at) = (attributes.fields(), Some(nodes[edges.first()?.ends[0]]));
-            let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
-            let price = match role {
-                Role::Drop | Role::Link => continue,
-                Role::Road => {
-                    self.tariffs.of_road(class, &fields).reported(class, &name, at, &mut unpriced, report)
-                }
-                Role::Existing | Role::ExistingDrop => {
-                    self.tariffs.of_existing(&fields).reported(class, &name, at, &mut unpriced, report)
-                }
-            };
+            let mut pieces = Vec::new();
             while !edges.is_empty() {
                 let &count = counts.next()?;
                 let own = edges.split_off(..count)?;
                 let passed =
                     (first..first + count).filter_map(|edge| bends.get(&edge)).flat_map(|bends| bends.iter());
-                if price.is_some() {
-                    pieces.push(Piece::new(
-                        ways.len(),
-                        [own.first()?.ends[0], own.last()?.ends[1]],
-                        passed.copied(),
-                        &nodes,
-                    ));
-                }
+                pieces.push(([own.first()?.ends[0], own.last()?.ends[1]], passed.copied().collect()));
                 first += count;
             }
-            let (class, level, attributes) = (class.clone(), Level::of(&fields), attributes.clone());
-            ways.extend(price.map(|price| Way { name, role: *role, class, price, level, attributes }));
+            roads.push(Road { role: *role, class: class.clone(), attributes: attributes.clone(), pieces });
         }
-        Some(Streets::new(ways, nodes, pieces))
+        Some(roads)
     }
 }

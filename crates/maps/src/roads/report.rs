@@ -76,7 +76,7 @@ impl Report {
         });
     }
 
-    /// For an import that is run again. What is found of sites, links and prices is then found anew.
+    /// For an import that is run again. What is found of sites, links, islands and prices is then found anew.
     pub fn carry_over(&mut self, Finding { kind, feature, detail, at }: &Finding) {
         use Kind::*;
         let lasting = [
@@ -84,7 +84,6 @@ impl Report {
             Forbidden,
             Unbuilt,
             Avoided,
-            Island,
             Joined,
             Bridge,
             Crossing,

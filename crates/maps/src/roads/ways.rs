@@ -36,6 +36,7 @@ pub struct Ways {
 }
 
 impl Ways {
+    /// Returns what was assumed in reading them.
     pub fn add_roads(
         &mut self,
         dataset: &Dataset,
@@ -43,7 +44,7 @@ impl Ways {
         tariffs: &Tariffs,
         areas: &Areas,
         report: &mut Report,
-    ) -> Result<(), ImportError> {
+    ) -> Result<Vec<String>, ImportError> {
         let (is_osm, layer) =
             (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.layer(dataset, Purpose::Roads)?);
         let (mut unpriced, mut words, first) = (HashSet::new(), HashSet::new(), report.findings.len());
@@ -101,7 +102,7 @@ impl Ways {
             let (level, attributes) = (Level::of(&fields), feature.attributes);
             self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_junction);
         }
-        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
+        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(layer.notes) }
     }
 
     /// It needs no digging, so it may run through an area to avoid.

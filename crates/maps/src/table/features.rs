@@ -4,7 +4,7 @@ use super::columns::{COST, Column, FROM, ID, NAME, REVENUE, SERVE, SOURCE, TO};
 use super::{DecimalMark, Row, Table, Value};
 use crate::ImportError;
 use crate::error::all_or_faults;
-use crate::gis::{Dataset, Feature, Fields, Format, Purpose, Reader, Shape, is_same_word};
+use crate::gis::{Contents, Dataset, Feature, Fields, Format, Purpose, Reader, Shape, is_same_word};
 
 const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
 const MOST_OTHERS: usize = 100;
@@ -16,7 +16,8 @@ pub fn read(
     reader: Reader,
     table: &mut Table,
 ) -> Result<(), ImportError> {
-    let features = reader.read(dataset, purpose)?;
+    let Contents { features, notes, .. } = reader.layer(dataset, purpose)?;
+    (table.notes, table.has_rival_ids) = (notes, has_rival_ids(&features));
     reader
         .budget
         .spend(features.iter().map(|feature| BYTES_PER_ROW + 2 * feature.attributes.json().len()).sum())?;
@@ -48,6 +49,18 @@ pub fn read(
     }
     (table.is_layer, table.usual_mark) = (true, Some(DecimalMark::Point));
     Ok(())
+}
+
+/// Whether the features' own ids are those of their `town` or `site`, in another order. A reference to one then fits both.
+fn has_rival_ids(features: &[Feature]) -> bool {
+    let both = |feature: &Feature| {
+        let (own, fields) = (feature.id.clone()?, feature.attributes.fields());
+        Some((own, fields.text(ID).filter(|_| fields.text(&ID[..1]).is_none())?))
+    };
+    let (mut own, mut named): (Vec<_>, Vec<_>) = features.iter().filter_map(both).unzip();
+    let differ = own != named;
+    [&mut own, &mut named].into_iter().for_each(|ids| ids.sort_unstable());
+    differ && own == named
 }
 
 fn row(

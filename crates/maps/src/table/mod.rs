@@ -16,6 +16,8 @@ use crate::error::{ImportError, all_or_faults, quote};
 use crate::gis::{Attributes, Crs, Dataset, Format, Geometry, Purpose, Reader};
 use columns::Column;
 
+const NOT_WORKED_OUT: &str = "(a formula that was never worked out)";
+
 /// What a file may leave unsaid.
 #[derive(Clone, Default)]
 pub struct Hints {
@@ -36,6 +38,10 @@ pub struct Table<'a> {
     pub rows: Vec<Row>,
     /// The first feature that is no row: a line among places, or a place among lines.
     stray: Option<usize>,
+    /// Whether a reference to an id could mean either of two features.
+    pub has_rival_ids: bool,
+    /// Whether its last row has fewer cells than others, and no line ending.
+    may_be_cut_short: bool,
     /// What was assumed in reading it.
     pub notes: Vec<String>,
     /// What the user says that it is, and what the kind of file suggests.
@@ -85,6 +91,8 @@ impl<'a> Table<'a> {
             other_headings: Vec::new(),
             rows: Vec::new(),
             stray: None,
+            may_be_cut_short: false,
+            has_rival_ids: false,
             notes: Vec::new(),
             given_mark: hints.decimal_mark,
             usual_mark: None,
@@ -154,6 +162,7 @@ impl<'a> Table<'a> {
         {
             return Err(self.fault(1, twice, "two columns have this heading"));
         }
+        self.require_values(|heading| used.contains(&heading))?;
         let unread = self.headings.iter().filter(|heading| !heading.is_empty() && !used.contains(heading));
         let mut unread: Vec<_> = unread.filter(|_| !self.is_layer).chain(&self.other_headings).collect();
         // Those that begin like one that is read must not be cut off.
@@ -166,9 +175,28 @@ impl<'a> Table<'a> {
         Ok((!names.is_empty()).then(remark))
     }
 
+    /// In the columns that are read. As a name, an id or a class, any text would pass.
+    pub fn require_values(&self, is_read: impl Fn(&String) -> bool) -> Result<(), ImportError> {
+        let fault = "its formula was never worked out; have a spreadsheet do that, and save it";
+        let check = |row: &Row| {
+            let mut cells = self.headings.iter().zip(&row.cells);
+            let unknown = cells.find(|(heading, cell)| cell.text == NOT_WORKED_OUT && is_read(heading));
+            unknown.map_or(Ok(()), |(heading, _)| Err(self.fault(row.number, heading, fault)))
+        };
+        match self.headings.iter().position(|heading| heading == NOT_WORKED_OUT) {
+            Some(column) => Err(self.fault(1, &(column + 1).to_string(), fault)),
+            None => all_or_faults(self.rows.iter().map(check)).map(drop),
+        }
+    }
+
     /// Fails with the first few bad rows and their count, so that they can all be mended at once.
     pub fn each<T>(&self, read: impl FnMut(&Row) -> Result<T, ImportError>) -> Result<Vec<T>, ImportError> {
-        all_or_faults(self.rows.iter().map(read))
+        let all = all_or_faults(self.rows.iter().map(read))?;
+        let fault = "it has fewer cells than others and no line ending, so the file may be cut short; if not, end the line";
+        self.rows
+            .last()
+            .filter(|_| self.may_be_cut_short)
+            .map_or(Ok(all), |row| Err(self.row_fault(row, fault)))
     }
 
     pub fn cell(&'a self, row: &'a Row, column: Column) -> Cell<'a> {

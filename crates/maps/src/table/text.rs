@@ -1,5 +1,6 @@
 //! CSV as spreadsheets write it: in UTF-8, UTF-16 or Windows-1252, with commas, semicolons or tabs, and any line ending.
 
+use super::columns::{COST, LATITUDE, LONGITUDE, PRICE, REVENUE, X, Y};
 use super::{DecimalMark, Row, Table, Value};
 use crate::error::all_or_faults;
 use crate::{Budget, ImportError};
@@ -7,6 +8,7 @@ use csv::ReaderBuilder;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 
 const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
+const SURPLUS: &str = "the row has more cells than there are headings; put quotes round a cell with a comma";
 const OPEN_QUOTE: &str = "a quote is not closed, so this cell holds the rows after it";
 
 pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), ImportError> {
@@ -33,10 +35,15 @@ pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), Impo
         .delimiter(delimiter)
         .from_reader(text.as_bytes());
     let mut number = 0;
-    for record in reader.records() {
-        let record = record.map_err(|error| ImportError::in_file(table.file, error))?;
+    let mut record = csv::StringRecord::new();
+    while reader.read_record(&mut record).map_err(|error| ImportError::in_file(table.file, error))? {
         let start = record.position().map_or(0, |start| start.byte() as usize);
         number += 1 + blank_lines_at(text.as_bytes(), start);
+        let raw = text.get(start..reader.position().byte() as usize).unwrap_or_default();
+        if let Some(column) = open_quote(raw, delimiter) {
+            let heading = table.headings.get(column).cloned().unwrap_or_else(|| (column + 1).to_string());
+            return Err(table.fault(number, &heading, OPEN_QUOTE));
+        }
         table.add_row(
             number,
             record.iter().map(|text| Value { text: text.into(), is_number: false }).collect(),
@@ -48,7 +55,35 @@ pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), Impo
     }
     // Some programs end every row with a delimiter, and not the headings.
     let width = table.rows.iter().map(|row| row.cells.len()).min().unwrap_or(0).max(table.headings.len());
-    all_or_faults(table.rows.iter().map(|row| sheet.check(row, width))).map(drop)
+    all_or_faults(table.rows.iter().map(|row| sheet.check(row, width)))?;
+    let fullest = table.rows.iter().map(|row| row.cells.len()).max().unwrap_or(0).min(table.headings.len());
+    let is_short =
+        |row: &&Row| row.number == number && row.cells.len() < fullest && !text.ends_with(['\r', '\n']);
+    table.may_be_cut_short = table.rows.last().filter(is_short).is_some();
+    Ok(())
+}
+
+/// The first cell of a record's own text whose quote is never closed, or only by one that opens a cell of a later row.
+fn open_quote(raw: &str, delimiter: u8) -> Option<usize> {
+    let (mut rest, ends) = (raw.trim_start_matches(['\r', '\n']), [char::from(delimiter), '\r', '\n']);
+    for column in 0.. {
+        if let Some(quoted) = rest.strip_prefix('"') {
+            // Within quotes, two stand for one.
+            let mut quotes = quoted.match_indices('"').map(|(at, _)| at).peekable();
+            let last = loop {
+                let Some(at) = quotes.next() else { return Some(column) };
+                if quotes.next_if_eq(&(at + 1)).is_none() {
+                    break at;
+                }
+            };
+            rest = quoted[last + 1..].trim_start_matches(' ');
+            if quoted[..last].contains(['\r', '\n']) && !rest.is_empty() && !rest.starts_with(ends) {
+                return Some(column);
+            }
+        }
+        rest = rest.split_once(char::from(delimiter))?.1;
+    }
+    None
 }
 
 fn encoding(bytes: &[u8]) -> &'static Encoding {
@@ -89,7 +124,9 @@ impl Sheet<'_> {
         for (index, Value { text, .. }) in row.cells.iter().enumerate() {
             let heading = self.table.headings.get(index);
             let fault = if index >= width || (heading.is_none() && !text.trim().is_empty()) {
-                "the row has more cells than there are headings; put quotes round a cell with a comma"
+                SURPLUS
+            } else if row.cells.len() <= width && self.splits_a_number(row, index) {
+                "this may be the rest of the number before it; put quotes round a number with a comma, or give this column a heading"
             } else if self.holds_rows(text) {
                 OPEN_QUOTE
             } else if self.is_damaged && text.contains(char::REPLACEMENT_CHARACTER) {
@@ -100,6 +137,36 @@ impl Sheet<'_> {
             return Err(self.table.fault(row.number, heading.unwrap_or(&(index + 1).to_string()), fault));
         }
         Ok(())
+    }
+
+    /// Whether this cell may be the end of an amount such as `1,200`, where a blank heading or a blank cell makes room for that.
+    fn splits_a_number(&self, row: &Row, index: usize) -> bool {
+        let (headings, text) = (&self.table.headings, |index: usize| row.cells[index].text.as_str());
+        let is_amount = |index: usize| {
+            let mut names = [COST, REVENUE, PRICE, LATITUDE, LONGITUDE, X, Y].into_iter().flatten();
+            headings.get(index).is_some_and(|heading| names.any(|name| name == heading))
+        };
+        let digits = text(index).bytes().take_while(u8::is_ascii_digit).count();
+        if self.delimiter != ',' || digits == 0 || index == 0 || !is_amount(index - 1) {
+            return false;
+        }
+        let is_whole = text(index - 1).ends_with(|last: char| last.is_ascii_digit())
+            && !text(index - 1).contains(['.', ',']);
+        let is_pushed_on = || {
+            let is_unnamed =
+                |at: usize| headings.get(at).is_none_or(|heading| heading.is_empty() && !text(at).is_empty());
+            (index + 1..row.cells.len()).next_back().is_some_and(is_unnamed)
+        };
+        match headings.get(index) {
+            Some(heading) if heading.is_empty() => is_whole,
+            _ => {
+                is_whole
+                    && digits == 3
+                    && text(index - 1).matches(char::is_numeric).count() <= 3
+                    && !is_amount(index)
+                    && is_pushed_on()
+            }
+        }
     }
 
     /// A quote that is not closed takes in the rows after it, up to the next one. A row may leave out its last cells, so

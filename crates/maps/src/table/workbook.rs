@@ -1,9 +1,9 @@
 //! One sheet of an .xlsx file.
 
-use super::{Table, Value};
+use super::{NOT_WORKED_OUT, Table, Value};
 use crate::gis::{self, Dataset};
 use crate::{Budget, ImportError};
-use calamine::{DataRef, Reader, Xlsx};
+use calamine::{DataRef, Dimensions, Reader, Xlsx};
 use std::io::{Cursor, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -28,7 +28,11 @@ pub fn read(dataset: &Dataset, usual: &str, table: &mut Table, budget: &Budget) 
         budget.spend(GROWTH * (bytes.len() + unpacked_size(bytes)?))?;
         let mut workbook = Xlsx::new(Cursor::new(bytes))?;
         let sheet = choose(&mut workbook, dataset.layer, usual)?;
-        fill(&mut workbook, &sheet, table, budget)
+        fill(&mut workbook, &sheet, awaits_calculation(bytes)?, table, budget)?;
+        workbook
+            .merge_cells_by_sheet_name(&sheet)?
+            .into_iter()
+            .try_for_each(|range| spread(range, table, budget))
     };
     let outcome = catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
     outcome.map_err(|fault| ImportError::in_file(dataset.file.name, fault))
@@ -60,10 +64,50 @@ fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<S
     Ok(sheets.swap_remove(chosen))
 }
 
-fn fill(workbook: &mut Workbook, sheet: &str, table: &mut Table, budget: &Budget) -> Result<(), Fault> {
+/// Whether it says that its formulas are still to be worked out. A program that writes one stores a 0 for each.
+fn awaits_calculation(bytes: &[u8]) -> Result<bool, Fault> {
+    let mut text = Vec::new();
+    zip::ZipArchive::new(Cursor::new(bytes))?.by_name("xl/workbook.xml")?.read_to_end(&mut text)?;
+    let text = String::from_utf8_lossy(&text)
+        .replace(['"', '\'', ' '], "")
+        .replace("=true", "=1")
+        .replace("=false", "=0");
+    Ok(["fullCalcOnLoad=1", "calcOnSave=0", "calcCompleted=0"].iter().any(|sign| text.contains(sign)))
+}
+
+/// A merged cell stands for all of its rows, and a number for all of its columns too. Whatever it covers is not seen.
+fn spread(Dimensions { start, end }: Dimensions, table: &mut Table, budget: &Budget) -> Result<(), Fault> {
+    let [top, bottom] = [start.0, end.0].map(|line| line as usize + 1);
+    let (left, right) = (start.1 as usize, table.headings.len().min(end.1 as usize + 1));
+    let first = table.rows.partition_point(|row| row.number < top);
+    let own = table.rows.get(first).filter(|row| row.number == top).and_then(|row| row.cells.get(left));
+    let value = own.cloned().unwrap_or_default();
+    for row in table.rows[first..].iter_mut().take_while(|row| row.number <= bottom) {
+        budget.spend(BYTES_PER_CELL + right * (BYTES_PER_CELL + value.text.len()))?;
+        row.cells.resize(row.cells.len().max(right), Value::default());
+        for column in left..right {
+            row.cells[column] =
+                if column == left || value.is_number { value.clone() } else { Value::default() };
+        }
+    }
+    Ok(())
+}
+
+fn fill(
+    workbook: &mut Workbook,
+    sheet: &str,
+    awaits_calculation: bool,
+    table: &mut Table,
+    budget: &Budget,
+) -> Result<(), Fault> {
     let (mut cells, mut number, mut row) = (workbook.worksheet_cells_reader(sheet)?, 0, Vec::new());
     while let Some(cell) = cells.next_cell_with_formula()? {
-        let value = value(cell.value, cell.formula.is_some());
+        let is_blank = cell.value == DataRef::Empty;
+        let mut value = value(cell.value);
+        let is_placeholder = awaits_calculation && ["", "0", "false"].contains(&&*value.text);
+        if cell.formula.is_some() && (is_blank || is_placeholder) {
+            value = Value { text: NOT_WORKED_OUT.into(), is_number: false };
+        }
         let (line, column) = (cell.pos.0 as usize + 1, cell.pos.1 as usize);
         if value.text.is_empty() {
             continue;
@@ -81,7 +125,7 @@ fn fill(workbook: &mut Workbook, sheet: &str, table: &mut Table, budget: &Budget
 }
 
 /// What is no number must not pass for one, or for a blank.
-fn value(data: DataRef, is_formula: bool) -> Value {
+fn value(data: DataRef) -> Value {
     let is_number = matches!(data, DataRef::Int(_) | DataRef::Float(_));
     let text = match data {
         DataRef::Int(number) => number.to_string(),
@@ -95,7 +139,6 @@ fn value(data: DataRef, is_formula: bool) -> Value {
             format!("{year}-{month:02}-{day:02}")
         }
         DataRef::Error(error) => error.to_string(),
-        DataRef::Empty if is_formula => "(a formula that was never worked out)".into(),
         DataRef::Empty => String::new(),
     };
     Value { text, is_number }

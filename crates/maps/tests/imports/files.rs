@@ -79,7 +79,13 @@ pub fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
 
 /// A workbook of named sheets. A cell is text, or a number after `#`, or a formula with no value after `=`.
 pub fn workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
+    workbook_with(sheets, "", "")
+}
+
+/// With more XML after each sheet's cells, and after the list of sheets. A cell may be XML too.
+pub fn workbook_with(sheets: &[(&str, &str)], in_sheet: &str, in_book: &str) -> Vec<u8> {
     let cell = |text: &str| match (text.strip_prefix('#'), text.strip_prefix('=')) {
+        _ if text.starts_with('<') => format!("<c>{text}</c>"),
         (Some(number), _) => format!("<c><v>{number}</v></c>"),
         (_, Some(formula)) => format!("<c><f>{formula}</f></c>"),
         _ => format!(r#"<c t="inlineStr"><is><t>{text}</t></is></c>"#),
@@ -91,7 +97,7 @@ pub fn workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
         let rows: String = rows.lines().map(row).collect();
         members.push((
             format!("xl/worksheets/{number}.xml"),
-            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
+            format!("<worksheet><sheetData>{rows}</sheetData>{in_sheet}</worksheet>"),
         ));
         listed += &format!(r#"<sheet name="{name}" r:id="s{number}"/>"#);
         linked += &format!(
@@ -102,7 +108,7 @@ pub fn workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
     members.extend([
         (
             "xl/workbook.xml".into(),
-            format!(r#"<workbook xmlns:r="{kind}"><sheets>{listed}</sheets></workbook>"#),
+            format!(r#"<workbook xmlns:r="{kind}"><sheets>{listed}</sheets>{in_book}</workbook>"#),
         ),
         ("xl/_rels/workbook.xml.rels".into(), format!("<Relationships>{linked}</Relationships>")),
         ("_rels/.rels".into(), format!("<Relationships>{root}</Relationships>")),

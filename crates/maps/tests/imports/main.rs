@@ -1,11 +1,13 @@
 //! From a planner's files to an instance, and from its answer to a plan.
 
+mod chains;
 mod files;
 mod formats;
 mod generate;
 mod joining;
 mod optima;
 mod plans;
+mod readers;
 mod round_trip;
 mod sheets;
 mod stopping;

@@ -1,7 +1,8 @@
 //! A plan's layers, and last quarter's plan on this quarter's roads.
 
 use crate::town::{Metres, Solved, Town, layer, line, point, sites};
-use gridwise_maps::plan::Comparison;
+use gridwise_maps::gis::Source;
+use gridwise_maps::plan::{Comparison, Drawing};
 use gridwise_maps::{Budget, Rules};
 use serde_json::{Value, json};
 use steiner::format::start;
@@ -124,4 +125,55 @@ fn a_plan_of_a_file_that_the_last_release_imported_still_opens() {
     );
     plan.assert_costs(plan.billed("total", "cost") + 7.0);
     assert!(plan.variant(json!({"reach": 9})).err().unwrap().contains("import it again"));
+}
+
+fn summary([a, b]: [&Solved; 2], file: fn(&Solved) -> &[u8]) -> Value {
+    let read = |plan| {
+        Drawing::read(&Source { name: "plan", bytes: file(plan) }.into(), &Budget::unlimited()).unwrap()
+    };
+    json!(Comparison::new(&read(a), &read(b), &Budget::unlimited()).unwrap().summary())
+}
+
+#[test]
+fn sites_are_matched_by_place_whatever_their_rows_and_attributes() {
+    let plan = |places: &[Metres]| {
+        let sites = layer(places.iter().map(|&at| point(at, json!({"cost": "high"}))));
+        Town { sites, ..last_quarter() }.plan()
+    };
+    let (old, new) = (plan(&OLD_SITES), plan(&[OLD_SITES[1], OLD_SITES[2], NEW_SITE]));
+    for summary in
+        [summary([&old, &new], |plan| &plan.geojson), summary([&old, &new], |plan| &plan.geopackage)]
+    {
+        assert_eq!([&summary["added_sites"], &summary["dropped_sites"]], [&json!(["3"]), &json!(["1"])]);
+    }
+}
+
+#[test]
+fn a_straight_cable_is_kept_for_as_long_as_it_is_within_three_metres() {
+    let [old, new] = [0.0, 4.0].map(|north| {
+        let roads = layer([line(&[[0.0, 0.0], [1000.0, north]], json!({"class": "street"}))]);
+        Town { roads, sites: sites(&[[0.0, 0.0], [1000.0, north]]), ..Town::default() }.plan()
+    });
+    let total = &summary([&old, &new], |plan| &plan.geojson)["total"];
+    assert!(
+        near(&total["added_metres"], 250.0, 5.0) && near(&total["dropped_metres"], 250.0, 5.0),
+        "{total}"
+    );
+}
+
+#[test]
+fn a_plan_starts_its_own_instance_with_its_very_tree() {
+    let plan = Town { rules: Rules { reach: Some(30.0), ..Rules::default() }, ..last_quarter() }.plan();
+    let ends = plan.answer.edges.iter().flatten().map(|&(from, to, _)| [from, to]);
+    assert_eq!(plan.atlas.edges_along(&plan.drawing()).unwrap(), Vec::from_iter(ends));
+}
+
+#[test]
+fn no_part_of_a_name_is_a_formula_wherever_a_spreadsheet_splits_it() {
+    let roads = layer([line(&[[0.0, 0.0], [99.0, 0.0]], json!({"name": "=A;=B;\"+C\t@D\n-E", "layer": -1}))]);
+    let (plan, mut csv) =
+        (Town { roads, sites: sites(&[[0.0, 0.0], [99.0, 0.0]]), ..Town::default() }.plan(), Vec::new());
+    plan.atlas.plan(&plan.answer).write_csv(&mut csv).unwrap();
+    let csv = String::from_utf8(csv).unwrap();
+    assert!(csv.contains("'=A;'=B;'\"\"+C\t'@D\n'-E") && csv.contains(",-1"), "{csv}");
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 const SHEET: &str = "id;name;lat;lon;revenue\r\na;Hauptstraße 1;48;9;\r\nb;Café “Süd”;48;9,001;1200,5\r\n";
 
-fn town(sites: impl Into<Vec<u8>>) -> Town {
+pub fn town(sites: impl Into<Vec<u8>>) -> Town {
     Town {
         roads: layer([line(&[[0.0, 0.0], [100.0, 0.0]], json!({}))]),
         sites: sites.into(),
@@ -15,12 +15,12 @@ fn town(sites: impl Into<Vec<u8>>) -> Town {
     }
 }
 
-fn column(town: &Town, name: &str) -> Value {
+pub fn column(town: &Town, name: &str) -> Value {
     town.plan().those("kind", "site").into_iter().map(|site| site[name].clone()).collect()
 }
 
 #[track_caller]
-fn assert_refused(town: Town, words: &str) {
+pub fn assert_refused(town: Town, words: &str) {
     let error = town.import(&Budget::unlimited()).err().expect("it was imported");
     assert!(error.contains(words), "{error}");
 }

@@ -143,13 +143,8 @@ impl Solved {
         row.map_or(0.0, |row| row[column].as_f64().unwrap())
     }
 
-    /// `change` is JSON.
     pub fn variant(&self, change: Value) -> Result<Variant, String> {
-        let instance = Instance::parse(self.file.as_bytes(), Settings::default()).unwrap();
-        let change: Change = serde_json::from_value(change).unwrap();
-        change
-            .apply(self.file.as_bytes(), &instance, ["old", "new"], &Budget::unlimited())
-            .map_err(|error| error.to_string())
+        variant(&self.file, change)
     }
 
     pub fn what_if(&self, change: Value) -> Self {
@@ -166,4 +161,13 @@ impl Solved {
     pub fn assert_costs(&self, expected: f64) {
         assert!((self.cost - expected).abs() <= 0.1 + expected * 1e-4, "{} is not {expected}", self.cost);
     }
+}
+
+/// `change` is JSON.
+pub fn variant(file: &str, change: Value) -> Result<Variant, String> {
+    let instance = Instance::parse(file.as_bytes(), Settings::default()).unwrap();
+    let change: Change = serde_json::from_value(change).unwrap();
+    change
+        .apply(file.as_bytes(), &instance, ["old", "new"], &Budget::unlimited())
+        .map_err(|error| error.to_string())
 }

@@ -140,3 +140,27 @@ fn a_proposed_junction_is_not_joined_for_nothing_to_a_cable_that_passes_near() {
     let imported = Import { existing: Some(dataset(&cable)), ..import }.run(&Budget::unlimited()).unwrap();
     assert!(Solved::new(imported.file).cost > 1.7, "{:?}", imported.remarks);
 }
+
+#[test]
+fn a_change_that_could_mean_two_routes_or_towns_is_refused() {
+    let towns = b"id,lat,lon,serve\n1,50,9,1\n2,50.1,9,0\n4,50.2,9,1";
+    let routes = Some(dataset(b"from,to,cost\n1,2,10\n2,4,10\n1,4,30"));
+    let old = Solved::new(Import { routes, ..between(towns) }.run(&Budget::unlimited()).unwrap().file);
+    assert!(old.variant(json!({"ban": ["50.05,9"]})).err().unwrap().contains("both pass there"));
+    old.what_if(json!({"ban": ["1:2@50.05,9"]})).assert_costs(30.0);
+    old.what_if(json!({"ban": ["4:1@50.05,9"]})).assert_costs(20.0);
+    // The third vertex is town 4, and there is no town 3.
+    assert!(old.variant(json!({"site": ["3=skip"]})).is_err());
+    let forced = old.what_if(json!({"force": ["1:#3"]}));
+    assert!(forced.variant(json!({"site": ["#4=skip"]})).err().unwrap().contains("bears a forced route"));
+}
+
+#[test]
+fn a_legend_cannot_make_a_variant_large() {
+    let mut old = plan([","; 5]);
+    old.file = old
+        .file
+        .replace("#map \"geographic\"\n", "#map \"geographic\"\n#map {\"town\":[5000000,\"x\",\"x\"]}\n");
+    assert!(old.file.contains("5000000"));
+    assert!(old.variant(json!({"ban": ["a:b"]})).unwrap().imported.file.contains("Nodes 5\n"));
+}

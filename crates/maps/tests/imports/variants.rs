@@ -130,3 +130,51 @@ fn a_forced_road_that_lies_wholly_within_reach_serves_the_site() {
     let change = json!({"force": [place([915.0, 0.0])], "ban": [place([600.0, 0.0])]});
     town.plan().what_if(change).assert_costs(10_020.0);
 }
+
+#[test]
+fn an_island_is_still_there_for_an_exchange_that_is_put_on_it() {
+    let roads = layer([0.0, 400.0].map(|north| line(&[[0.0, north], [100.0, north]], json!({}))));
+    let places = [[0.0, -10.0], [100.0, -10.0], [0.0, 410.0], [100.0, 410.0]];
+    let sites = layer(places.into_iter().zip(0..).map(|(at, id)| point(at, json!({"source": id == 0}))));
+    let old = Town { roads, sites, ..Town::default() }.plan().what_if(json!({"tariff": ["drop=1"]}));
+    assert_eq!(old.found("island").len(), 1);
+    let both = old.what_if(json!({"site": ["3=source"]}));
+    both.assert_costs(240.0);
+    assert!(both.found("island").is_empty());
+}
+
+#[test]
+fn a_site_that_comes_within_reach_unasked_makes_the_difference_unproved() {
+    let sites = layer([[0.0, 10.0], [900.0, 10.0], [450.0, 1100.0]].map(|at| point(at, json!({}))));
+    let old = Town { roads: layer([line(&[[0.0, 0.0], [900.0, 0.0]], json!({}))]), sites, ..Town::default() }
+        .plan();
+    let difference = |reach| {
+        json!(
+            old.what_if(json!({"reach": reach}))
+                .drawing()
+                .figures()
+                .difference_from(&old.drawing().figures())
+        )
+    };
+    assert_eq!([&difference(100)["proved"], &difference(1200)["proved"]], [true, false]);
+    assert!(old.variant(json!({"reach": 1200})).unwrap().imported.warnings[0].contains("takes in `3`"));
+}
+
+#[test]
+fn a_variant_keeps_a_revenue_as_it_was_stated() {
+    let old = block(Rules { drops: 1, ..Rules::default() }, None);
+    let rounded = old.what_if(json!({"site": ["3=0.0004"]})).what_if(json!({"reach": 5}));
+    assert_eq!(rounded.found("rounded"), ["site 3"]);
+    assert_eq!(rounded.what_if(json!({"revenue_factor": 1000})).billed("revenue forgone", "revenue"), 0.4);
+}
+
+#[test]
+fn a_new_tariff_leaves_alone_what_has_none() {
+    let roads = [("lane", 0.0), ("path", 500.0)]
+        .map(|(class, east)| line(&[[east, 0.0], [east + 500.0, 0.0]], json!({"class": class})));
+    let sites = layer([[0.0, 10.0], [1000.0, 10.0]].map(|at| point(at, json!({}))));
+    let old =
+        Town { roads: layer(roads), sites, tariffs: Some("class,price\nlane,2"), ..Town::default() }.plan();
+    old.assert_costs(2040.0);
+    old.what_if(json!({"tariff": ["lane=9"]})).assert_costs(5540.0);
+}

@@ -69,6 +69,9 @@ pub struct File {
     dbf: Vec<u8>,
     #[serde(deserialize_with = "from_base64")]
     #[schema(value_type = String)]
+    shx: Vec<u8>,
+    #[serde(deserialize_with = "from_base64")]
+    #[schema(value_type = String)]
     prj: Vec<u8>,
     #[serde(deserialize_with = "from_base64")]
     #[schema(value_type = String)]
@@ -102,7 +105,8 @@ impl ImportReply {
 impl File {
     fn dataset(&self) -> Dataset<'_> {
         let bytes = if self.base64.is_empty() { self.text.as_bytes() } else { &self.base64 };
-        let companions = [(".dbf", &self.dbf), (".prj", &self.prj), (".cpg", &self.cpg)].into_iter();
+        let companions =
+            [(".dbf", &self.dbf), (".shx", &self.shx), (".prj", &self.prj), (".cpg", &self.cpg)].into_iter();
         let companions =
             companions.filter(|(_, bytes)| !bytes.is_empty()).map(|(name, bytes)| Source { name, bytes });
         Dataset {

@@ -37,6 +37,7 @@ impl Tariffs {
         if lacks_roads && is_for_roads && price.is_some() && held.is_some_and(|old| old.price.is_none()) {
             return Err(fault("the instance lacks the roads that were forbidden; import it again"));
         }
+        self.unlisted = Some(self.dearest());
         self.insert(new);
         if self.forbid_drops() {
             return Err(fault("drops cannot be forbidden"));

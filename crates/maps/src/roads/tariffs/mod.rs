@@ -32,6 +32,9 @@ pub struct Tariffs {
     /// See [`row::Kinds`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     kinds: Option<String>,
+    /// In a variant, what the original took for a road with no row. A change to another row is none to that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unlisted: Option<f64>,
     #[serde(skip)]
     tally: RefCell<tally::Tally>,
 }
@@ -132,8 +135,12 @@ impl Tariffs {
     fn price(&self, row: Option<&Tariff>) -> Price {
         match row {
             Some(row) => row.price.map_or(Price::Forbidden, Price::Listed),
-            None => Price::Dearest(self.prices().fold(0.0, f64::max)),
+            None => Price::Dearest(self.dearest()),
         }
+    }
+
+    fn dearest(&self) -> f64 {
+        self.unlisted.unwrap_or_else(|| self.prices().fold(0.0, f64::max))
     }
 
     fn prices(&self) -> impl Iterator<Item = f64> {

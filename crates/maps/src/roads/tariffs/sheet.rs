@@ -22,6 +22,7 @@ impl Tariffs {
         let fault = |fault: String| Err(ImportError::in_file(dataset.file.name, fault));
         table.require(&[PRICE])?;
         table.unread(&[PRICE])?;
+        table.require_values(|heading| is_attribute(heading))?;
         let prices = table.numbers(PRICE);
         let mut rows = table.each(|row| budget.go_on().and_then(|()| tariff(&table, row, &prices)))?;
         if rows.len() > MOST_ROWS || rows.iter().all(|row| row.price.is_none()) {
@@ -35,7 +36,7 @@ impl Tariffs {
         }
         let has_class = table.headings.iter().any(|heading| CLASS.contains(&&**heading));
         let kinds = table.headings.iter().find(|heading| !has_class && is_attribute(heading)).cloned();
-        let mut tariffs = Self { rows, kinds, tally: Default::default() };
+        let mut tariffs = Self { rows, kinds, unlisted: None, tally: Default::default() };
         tariffs.sort();
         if tariffs.forbid_drops() {
             return fault("drops cannot be forbidden: give the class `drop` a price".into());

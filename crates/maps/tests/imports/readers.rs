@@ -1,0 +1,179 @@
+//! Each reader uses a cell as its author sees it, or says that it cannot.
+
+use crate::files::{workbook_with, zipped};
+use crate::sheets::{assert_refused, column, town};
+use crate::town::{Town, layer, point};
+use geozero::{CoordDimensions, ToWkb};
+use gridwise_maps::gis::Source;
+use gridwise_maps::{Budget, Import};
+use serde_json::json;
+
+fn notes(town: &Town) -> String {
+    town.plan().map["notes"].to_string()
+}
+
+#[test]
+fn a_formulas_placeholder_is_no_value() {
+    let book = |heading: &str, stored: u8, calculation: &str| {
+        let cells = format!("lat|lon|{heading}\n#48|#9|<f>A1</f><v>{stored}</v>\n#48|#9.001|#0");
+        town(workbook_with(&[("a", &cells)], "", &format!("<calcPr {calculation}/>")))
+    };
+    for calculation in [r#"fullCalcOnLoad="1""#, r#"calcMode="manual" calcOnSave="0""#] {
+        for heading in ["revenue", "source", "id"] {
+            assert_refused(book(heading, 0, calculation), &format!("row 2, column `{heading}`"));
+        }
+        assert_eq!(column(&book("revenue", 7, calculation), "revenue"), json!([7, 0]));
+        assert_eq!(column(&book("remark", 0, calculation), "status"), json!(["served", "served"]));
+    }
+    assert_eq!(column(&book("revenue", 0, r#"calcId="1""#), "revenue"), json!([0, 0]));
+}
+
+#[test]
+fn a_merged_cell_holds_for_each_of_its_rows() {
+    let cells = "lat|lon|revenue|name\n|||\n#48|#9||a\n#48|#9.0005|#70|b\n#48|#9.001||c\n#48|#9.001|#5|d";
+    let merged = r#"<mergeCells><mergeCell ref="C4:C6"/><mergeCell ref="A1:A2"/><mergeCell ref="D3:F3"/></mergeCells>"#;
+    assert_eq!(
+        column(&town(workbook_with(&[("a", cells)], merged, "")), "revenue"),
+        json!([null, 70, 70, 70])
+    );
+}
+
+#[test]
+fn a_sheet_that_splits_a_number_or_hides_a_row_or_is_cut_short_is_refused() {
+    for (sheet, words) in [
+        ("lat,lon,revenue,\n48,9,1,200\n48,9.001,300,\n", "rest of the number"),
+        ("lat,lon,revenue,,name\n48,9,1,5,\n48,9.001,300,,\n", "rest of the number"),
+        ("lat,lon,revenue,name\n48,9,1,200,\n48,9.001,2,500,\n", "rest of the number"),
+        ("lat,lon,revenue,remark,\n48,9,1,200,dear\n48,9.001,300,,\n", "rest of the number"),
+        ("lat,lon,name\n48,9,a\n48,9.001,\"b", "a quote is not closed"),
+        ("name,remark,lat,lon,serve,x,y\n\"a\nb\nc,\"d\",48,9\n", "a quote is not closed"),
+        ("lat,lon,revenue\n48,9,5\n48,9.00", "cut short"),
+    ] {
+        assert_refused(town(sheet), words);
+    }
+    for sheet in [
+        ",lat,lon,revenue\n0,48,9,12\n1,48,9.001,200\n",
+        "lat,lon,revenue\n48,9,12,\n48,9.001,200,",
+        "lat,lon,revenue,name,serve\n48,9,12,\"5\"\" \"\"Pipe\"\"\r\nWorks\"\r\n48,9.001,200,6\" pipe",
+    ] {
+        assert_eq!(column(&town(sheet), "revenue"), json!([12, 200]));
+    }
+}
+
+/// Two sites, each with these values for these columns.
+fn geopackage(columns: &str, rows: [&str; 2]) -> Town {
+    let mut database = rusqlite::Connection::open_in_memory().unwrap();
+    let schema = format!(
+        "CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition);
+        CREATE TABLE gpkg_geometry_columns (table_name, column_name, geometry_type_name, srs_id);
+        INSERT INTO gpkg_spatial_ref_sys VALUES (7, 'epsg', 4326, '');
+        INSERT INTO gpkg_geometry_columns VALUES ('sites', 'shape', 'POINT', 7);
+        CREATE TABLE sites (shape, {columns});"
+    );
+    database.execute_batch(&schema).unwrap();
+    for (values, longitude) in rows.into_iter().zip([9.0, 9.001]) {
+        let shape = geo::Geometry::Point([longitude, 48.0].into());
+        let shape = shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap();
+        database.execute(&format!("INSERT INTO sites VALUES (?1, {values})"), [shape]).unwrap();
+    }
+    town(database.serialize("main").unwrap().to_vec())
+}
+
+#[test]
+fn no_column_of_a_geopackage_is_passed_over() {
+    let stored = geopackage("homes, revenue AS (50 * homes) STORED, twice AS (2 * homes)", ["1", "2"]);
+    assert_eq!(column(&stored, "revenue"), json!([50, 100]));
+    assert!(notes(&stored).contains("`twice` is computed"));
+    assert_refused(geopackage("homes, Revenue AS (50 * homes)", ["1", "2"]), "`Revenue` is computed");
+    assert_eq!(
+        column(&geopackage("id INTEGER PRIMARY KEY, town", ["4, 7", "7, 4"]), "site"),
+        json!(["4", "7"])
+    );
+    for odd in ["x'35'", "9e999"] {
+        assert_refused(geopackage("revenue", ["1", odd]), "feature 2");
+    }
+}
+
+#[test]
+fn towns_with_two_sets_of_the_same_ids_are_refused() {
+    let towns = |ids: [u8; 2]| {
+        let bytes = &layer(ids.into_iter().zip([1, 2]).map(|(id, town)| {
+            let mut feature = point([1e3 * f64::from(town), 0.0], json!({"town": town}));
+            feature["id"] = id.into();
+            feature
+        }));
+        Import { towns: Some(Source { name: "towns", bytes }.into()), ..Import::default() }
+            .run(&Budget::unlimited())
+            .is_ok()
+    };
+    assert_eq!([[2, 1], [1, 2], [0, 1]].map(towns), [false, true, true]);
+}
+
+/// A table of one column, as wide as any, with a language byte.
+fn dbf(name: &str, kind: u8, language: u8, cells: [&[u8]; 2]) -> Vec<u8> {
+    let mut head = [0; 65];
+    (head[0], head[4], head[8], head[10], head[29]) = (3, 2, 65, 25, language);
+    head[32..][..name.len()].copy_from_slice(name.as_bytes());
+    (head[43], head[48], head[64]) = (kind, 24, b'\r');
+    [head.to_vec(), cells.map(|cell| [&vec![b' '; 25 - cell.len()], cell].concat()).concat()].concat()
+}
+
+/// The record of a point, with so many spare bytes after it.
+fn record(number: u32, longitude: f64, spare: usize) -> Vec<u8> {
+    let head = [number.to_be_bytes(), 10u32.to_be_bytes(), 1u32.to_le_bytes()].concat();
+    [head, [longitude, 48.0].map(f64::to_le_bytes).concat(), vec![0x40; spare]].concat()
+}
+
+fn shapefile(records: &[Vec<u8>], dbf: &[u8], more: &[(&str, &[u8])]) -> Town {
+    let shapes = [vec![0; 100], records.concat()].concat();
+    town(zipped(&[&[("s.shp", &shapes[..]), ("s.dbf", dbf)], more].concat()))
+}
+
+fn two_points(dbf: &[u8], cpg: &str) -> Town {
+    shapefile(&[record(1, 9.0, 0), record(2, 9.001, 0)], dbf, &[("s.cpg", cpg.as_bytes())])
+}
+
+#[test]
+fn a_shapefiles_numbers_keep_their_digits() {
+    let revenues = two_points(&dbf("revenue", b'F', 0, [b"2.00000009e+007", b"1234.559999999999945"]), "");
+    assert_eq!(column(&revenues, "revenue"), json!([20_000_000.9, 1234.56]));
+    let ids = two_points(&dbf("id", b'N', 0, [b"123456789012345678", b"2.000"]), "");
+    assert_eq!(column(&ids, "site"), json!(["123456789012345678", "2"]));
+    assert_refused(two_points(&dbf("revenue", b'N', 0, [b"1", b"NaN"]), ""), "feature 2");
+}
+
+#[test]
+fn a_shapefiles_code_page_is_read_wherever_it_is_named_and_a_guess_is_noted() {
+    let named = |name: &[u8], language, cpg| two_points(&dbf("name", b'C', language, [name, b"b"]), cpg);
+    for (name, language, cpg) in [
+        (&b"\xA3\xF3d\x9F"[..], 0xC8, ""),
+        (b"\xA3\xF3d\x9F", 0x57, "ANSI 1250"),
+        (b"\xA3\xF3d\x9F", 0, "windows-1250\r\n"),
+        (b"\xA3\xF3d\xBC", 0, "88592"),
+        (b"\x9D\xA2d\xAB", 0x64, ""),
+        ("Łódź".as_bytes(), 0x03, ""),
+    ] {
+        let town = named(name, language, cpg);
+        assert_eq!(
+            (column(&town, "name"), notes(&town).contains("code page")),
+            (json!(["Łódź", "b"]), false)
+        );
+    }
+    assert!(notes(&named(b"Stra\xDFe", 0, "")).contains("read as Windows-1252"));
+    assert!(notes(&named(b"Stra\xDFe", 0, "UTF-8")).contains("not in its code page"));
+    assert_refused(named(b"Stra\xDFe", 0, "EBCDIC"), "no known code page");
+}
+
+#[test]
+fn a_shapefile_that_was_edited_in_place_is_read_as_edited() {
+    let table = dbf("id", b'C', 0, [b"a", b"b"]);
+    let index = |starts: [u32; 2]| {
+        [vec![0; 100], starts.map(|at| [at / 2, 10].map(u32::to_be_bytes).concat()).concat()].concat()
+    };
+    let grown = [record(1, 9.0, 0), record(2, 9.001, 0), record(1, 9.0005, 0)];
+    let shrunk = [record(1, 9.0005, 16), record(2, 9.001, 0)];
+    shapefile(&grown, &table, &[]).plan().assert_costs(37.3);
+    shapefile(&grown, &table, &[("s.shx", &index([156, 128]))]).plan().assert_costs(37.3);
+    shapefile(&shrunk, &table, &[("s.shx", &index([100, 144]))]).plan().assert_costs(37.3);
+    assert_refused(shapefile(&shrunk, &table, &[]), "give its .shx");
+}

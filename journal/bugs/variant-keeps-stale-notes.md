@@ -1,0 +1,13 @@
+# A variant of a variant said what was no longer so
+
+Class 5. Fixed.
+
+**Seen.** An optimal answer had the note "No plan can exist". After a change along roads, a rounded revenue stayed rounded, and the note of it was gone.
+
+**Cause.** Only a variant's first note was replaced, and the legend had only the rounded revenue.
+
+**Fix.** All that a variant says of itself is taken out and worked out anew (`variant/notes.rs`). The legend keeps a rounded revenue as it was stated, and a variant starts from that.
+
+**Test.** The chains of random changes in `crates/maps/tests/imports/chains.rs` check the note at each step. `a_variant_keeps_a_revenue_as_it_was_stated` is in `crates/maps/tests/imports/variants.rs`. The first case had a revenue of `50.004` in a CSV, which is now [refused as unsure](../reading-sheets.md). With `50.0004` it shows the same.
+
+**Cost.** None.
