@@ -159,6 +159,8 @@ Four of those were looser in one respect. The next review read their mending, an
 | `a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die` waits 15 s between its steps, where it waited 10 s in sites of 20 and 20 s in sites of 5 | The behaviour changed: [there is one grace](bugs/majority-returns-into-a-loss.md), and 10 s was never promised | It holds both to the promised 15 s |
 | `keepers_may_be_lost_one_by_one_until_two_sites_have_one_each` waits 15 s, and not 4, once at most six machines are left and the next loss would make half of the weight within 12 s | Yes. [No fleet can follow that](bugs/majority-returns-into-a-loss.md) and outlive their return | Every other step keeps its 4 s |
 | That test no longer expects a reach and its removal to cancel, where the reach took in a site that has no drop | Yes. It expected the site [to drop out of the cost](bugs/what-if-forbidding-a-road-saves-money.md) | Yes. The site's revenue must be forgone, or there must be no plan. Otherwise the costs are equal as before |
+| `damage_costs_only_the_records_that_it_touches` expects an empty record where a folder, a loop or a huge file stands | It expected them to be left out, which is how a lost record passed for one that never was | Stricter. The same damage and seeds |
+| `a_failed_write_leaves_the_old_value` uses the keepers' record | A job's record now gets a second try on a full disk, with the spare room, and the test's fault lasts for one | Yes. The same fault and expectations |
 
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 

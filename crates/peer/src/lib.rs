@@ -23,6 +23,7 @@ mod proofs;
 mod sickness;
 pub mod store;
 mod trace;
+mod way_back;
 mod workers;
 
 pub use access::FleetFile;

@@ -235,6 +235,9 @@ pub struct JobSettings {
     /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::proofs::gap_file`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gaps_of: Option<String>,
+    /// Whether the previous release cannot read the file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new_kind: bool,
 }
 
 impl JobSettings {
@@ -246,7 +249,16 @@ impl JobSettings {
     #[must_use]
     pub fn for_file(self, loaded: &Loaded, notes: Vec<String>) -> Self {
         let (assurance, units) = (loaded.assurance(self.assurance), loaded.units());
-        Self { assurance, units, rounded_to: loaded.rounded_to(), start: loaded.start(), notes, ..self }
+        let is_new_kind = crate::way_back::is_new_kind(loaded);
+        Self {
+            assurance,
+            units,
+            is_new_kind,
+            rounded_to: loaded.rounded_to(),
+            start: loaded.start(),
+            notes,
+            ..self
+        }
     }
 
     pub fn encode(&self) -> String {

@@ -93,6 +93,9 @@ pub fn run(options: Options) -> Result<Ending> {
         );
     }
     store.convert(&records, options.version);
+    if options.version == PREVIOUS_VERSION {
+        crate::way_back::warn_of_jobs(&records);
+    }
     let (worklog, deaths) = Worklog::open(&options.data);
     let (socket, me) = listen(&options, site)?;
 

@@ -28,7 +28,7 @@ fn a_peer_boots_from_the_small_records_as_last_written() {
         store.write(key, value.as_bytes()).unwrap();
     }
     store.delete(job(2));
-    assert_eq!(store.read(file).as_deref(), Some(&b"large"[..]));
+    assert_eq!(store.read(file).unwrap().as_deref(), Some(&b"large"[..]));
     drop(store);
     assert_eq!(recovered(&path), [(job(1), b"new".to_vec())].into());
     assert!(format!("{:#}", Store::open(&path, "theirs").err().unwrap()).contains("another fleet"));
@@ -53,12 +53,12 @@ fn another_releases_data_is_refused_and_left_alone_but_a_damaged_record_is_not_t
 #[test]
 fn a_failed_write_leaves_the_old_value() {
     let directory = tempfile::tempdir().unwrap();
-    let (store, _) = Store::open(directory.path(), "ours").unwrap();
-    store.write(job(1), b"old").unwrap();
-    std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{}.draft", job(1)))).unwrap();
-    assert_eq!(store.write(job(1), b"new").unwrap_err().kind(), std::io::ErrorKind::StorageFull);
-    assert_eq!(store.read(job(1)).as_deref(), Some(&b"old"[..]));
-    store.write(job(1), b"newer").unwrap();
+    let ((store, _), key) = (Store::open(directory.path(), "ours").unwrap(), Key::Keepers);
+    store.write(key, b"old").unwrap();
+    std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{key}.draft"))).unwrap();
+    assert_eq!(store.write(key, b"new").unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!(store.read(key).unwrap().as_deref(), Some(&b"old"[..]));
+    store.write(key, b"newer").unwrap();
 }
 
 /// What is inside a record is the protocol's to check. Here the directory itself is damaged.
@@ -72,7 +72,10 @@ fn damage_costs_only_the_records_that_it_touches() {
             let value: Vec<u8> = (0..random.random_range(0..100)).map(|_| random.random()).collect();
             let path = directory.path().join(key.to_string());
             let beside = |suffix: &str| directory.path().join(format!("{key}{suffix}"));
-            match random.random_range(0..6) {
+            let kind = random.random_range(0..6);
+            // What stands in a record's place is reported as damaged, and not left out.
+            expected.extend((kind < 3).then_some((key, Vec::new())));
+            match kind {
                 0 => fs::create_dir(path).unwrap(),
                 1 => std::os::unix::fs::symlink(&path, &path).unwrap(),
                 2 => fs::File::create(path).unwrap().set_len(1 << 36).unwrap(),
@@ -89,4 +92,49 @@ fn damage_costs_only_the_records_that_it_touches() {
         let mut names = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
         assert!(!names.any(|name| name.to_string_lossy().ends_with(".draft")), "seed {seed}");
     }
+}
+
+#[test]
+fn a_record_that_cannot_be_read_is_waited_for() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(job(1).to_string());
+    // Opening a socket fails, even for root.
+    let socket = directory.path().join("s");
+    let _socket = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    fs::rename(socket, &path).unwrap();
+    std::thread::scope(|scope| {
+        let booting = scope.spawn(|| recovered(directory.path()));
+        while !directory.path().join("fleet-ours").exists() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        fs::write(directory.path().join("mended"), b"intact").unwrap();
+        fs::rename(directory.path().join("mended"), &path).unwrap();
+        assert_eq!(booting.join().unwrap(), [(job(1), b"intact".to_vec())].into());
+    });
+}
+
+#[test]
+fn a_disk_is_refused_by_a_fleet_file_that_lacks_or_moves_one_of_its_sites() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path(), "ours").unwrap();
+    let fits = |sites: &str| {
+        store.claim_for_site("a", &Vec::from_iter(sites.chars().map(String::from)), &[]).is_ok()
+    };
+    assert_eq!(
+        ["ab", "abcd", "abc", "abdc", "abcd", "abcde"].map(fits),
+        [true, true, false, false, true, true]
+    );
+}
+
+#[test]
+fn a_full_disk_lends_its_spare_room_to_a_record_that_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path(), "ours").unwrap();
+    store.write(job(1), b"optimal").unwrap();
+    for (key, is_written) in [(job(1), true), (job(2), false)] {
+        std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{key}.draft"))).unwrap();
+        assert_eq!(store.write(key, b"forgotten").is_ok(), is_written);
+    }
+    assert!(directory.path().join("spare-room").metadata().unwrap().len() > 0);
 }

@@ -3,7 +3,7 @@
 use crate::base::epochs::Epochs;
 use crate::base::record::{seal_in, unseal};
 use crate::truth::{Checkpoint, JobRecord};
-use crate::{Bytes, Identity, Key, PeerId, Site, Version};
+use crate::{Bytes, Identity, JobId, JobOptions, Key, PeerId, Site, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -15,7 +15,7 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
         Key::Keepers => reseal::<(Identity, Epochs)>,
         Key::Job(_) => reseal::<JobRecord>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
-        Key::File(_) | Key::Plan(_) | Key::Pulse => return None,
+        Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Pulse => return None,
     };
     (record.first() != Some(&to)).then(|| reseal(record, to))?
 }
@@ -34,6 +34,39 @@ pub fn without_hearsay(record: &[u8]) -> Option<Bytes> {
 
 fn reseal<T: Serialize + DeserializeOwned>(record: &[u8], to: Version) -> Option<Bytes> {
     unseal::<T>(record).map(|value| seal_in(to, &value))
+}
+
+/// `None` unless it is the record of a job that has not been forgotten.
+pub fn job_of_record(record: &[u8]) -> Option<(JobId, JobOptions)> {
+    let JobRecord { spec, .. } =
+        unseal::<JobRecord>(record).filter(|job| !job.verdict.mark().is_forgotten())?;
+    Some((spec.id(), spec.options))
+}
+
+pub fn record_of_sites(names: &[String]) -> Bytes {
+    seal_in(crate::PREVIOUS_VERSION, &names)
+}
+
+/// `None` if it is damaged.
+pub fn sites_of_record(record: &[u8]) -> Option<Vec<String>> {
+    unseal(record)
+}
+
+/// How many sites the fleet had at least, by these records.
+pub fn sites_named(records: &[(Key, Bytes)]) -> usize {
+    let peers = |(key, record): &(Key, Bytes)| -> Option<Vec<PeerId>> {
+        Some(match key {
+            Key::Keepers => {
+                let (_, epochs) = unseal::<(Identity, Epochs)>(record)?;
+                epochs.all().flat_map(|epoch| epoch.keepers()).map(|keeper| keeper.peer).collect()
+            }
+            Key::Job(_) => {
+                unseal::<JobRecord>(record)?.spec.ticket.founders.iter().map(|it| it.peer).collect()
+            }
+            _ => return None,
+        })
+    };
+    records.iter().filter_map(peers).flatten().map(|peer| usize::from(peer.site) + 1).max().unwrap_or(0)
 }
 
 /// The sites in which the peer that wrote these records has listed itself.

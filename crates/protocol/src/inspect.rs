@@ -31,6 +31,20 @@ pub fn ledgers_record(bytes: &[u8]) -> Option<(BlobId, u64)> {
     unseal(bytes).map(|Checkpoint { ledgers, .. }| (ledgers.plan.id, ledgers.fingerprint()))
 }
 
+/// Whether one record of ledgers has a greater plan than another, or the same one and, `with_codes`, all that that has.
+pub fn ledgers_cover(new: &[u8], old: &[u8], with_codes: bool) -> bool {
+    let [Some(new), Some(old)] = [new, old].map(|bytes| Some(unseal::<Checkpoint>(bytes)?.ledgers)) else {
+        return false;
+    };
+    if new.plan.id != old.plan.id {
+        return new.plan > old.plan;
+    }
+    let mut both = new.clone();
+    both.merge(old);
+    both.plan = new.plan;
+    !with_codes || both.fingerprint() == new.fingerprint()
+}
+
 /// A message as one line of text.
 pub fn message(bytes: &[u8]) -> String {
     version::decode::<Envelope>(VERSION, bytes)

@@ -194,7 +194,7 @@ impl Lone {
         match effect {
             Effect::Write(id, ..) => return Some(Event::Written(id, Ok(()))),
             Effect::Read(key) => {
-                return Some(Event::Read(key, matches!(key, Key::File(_)).then(Bytes::default)));
+                return Some(Event::Read(key, Ok(matches!(key, Key::File(_)).then(Bytes::default))));
             }
             Effect::Load(load) => return Some(Event::Loaded(load.run(&self.instance))),
             Effect::Start(..) | Effect::Order(..) => self.effects.push(effect),

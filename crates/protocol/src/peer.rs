@@ -9,9 +9,9 @@ use crate::base::version::{self, VERSION};
 use crate::overlay::Overlay;
 use crate::requests::Requests;
 use crate::schedule::Schedule;
-use crate::spread::catch_up::{NotReady, Passes, Readiness};
+use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution, takes_ends_on_trust};
-use crate::truth::{Job, Jobs, Search, job_sample};
+use crate::truth::{Job, Jobs, Scrub, Search, job_sample};
 use crate::{
     BlobId, Bytes, Census, Config, Effect, Event, Founding, Identity, JobId, JobSample, KeepersView, Key,
     MemberView, PeerId, RunningJob, Stats, Status, Time, WriteId,
@@ -31,6 +31,8 @@ pub struct Peer {
     spread: Spread,
     passes: Passes,
     readiness: Readiness,
+    debts: Debts,
+    scrub: Scrub,
     schedule: Schedule,
     pub(crate) requests: Requests,
     next_beat: Time,
@@ -58,6 +60,8 @@ impl Peer {
         let next_beat = out.now();
         let mut peer = Self {
             passes: Passes::default(),
+            debts: Debts::default(),
+            scrub: Scrub::default(),
             readiness: Readiness::new(is_filled, &out),
             out,
             overlay,
@@ -83,9 +87,10 @@ impl Peer {
             }
             Event::Request(id, request) => self.requests.add(id, request, out),
             Event::Written(id, result) => self.on_written(id, result),
-            Event::Read(key, bytes) => {
+            Event::Read(key, read) => {
+                out.on_read(key, read.as_ref().err().map(String::as_str));
                 if let Some(job) = key.job().and_then(|job| jobs.wake(job)) {
-                    job.on_read(key, bytes, out);
+                    job.on_read(key, read, out);
                 }
             }
             Event::Report(worker, report) => schedule.on_report(worker, report, jobs, overlay, out),
@@ -140,13 +145,13 @@ impl Peer {
 
     /// After [`Event::Leave`]: whether the work is handed on and the disk is up to date.
     pub fn has_left(&self) -> bool {
-        self.has_left && self.out.is_synced()
+        self.has_left && self.out.is_synced() && !self.out.is_reading()
     }
 
     pub fn stats(&self, now: Time) -> Stats {
         let mut stats = self.out.stats.clone();
         stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
-        stats.disk_error = self.out.disk_trouble().map(String::from);
+        stats.disk_error = self.out.any_disk_trouble().map(String::from);
         stats.queued = self.schedule.queued();
         stats.running_jobs = self.jobs.running().count();
         stats.ledger_bytes =
@@ -241,7 +246,7 @@ impl Peer {
     /// Whether the fleet can rely on this peer, so that another may be taken down.
     pub fn readiness(&self) -> Result<(), NotReady> {
         let Self { out, overlay, jobs, .. } = self;
-        if let Some(error) = out.disk_trouble() {
+        if let Some(error) = out.any_disk_trouble() {
             return Err(NotReady::Disk(error.into()));
         } else if self.schedule.is_leaving() {
             return Err(NotReady::Leaving);
@@ -250,7 +255,11 @@ impl Peer {
         } else if self.passes.is_refilling() {
             return Err(NotReady::Fetching(jobs.all().count()));
         }
-        self.readiness.check(jobs, overlay, out)?;
+        self.readiness.check(overlay, out)?;
+        if !self.scrub.is_done() {
+            return Err(NotReady::Checking);
+        }
+        self.debts.check(jobs, overlay, out)?;
         self.answers.unsteady(overlay, out).map_or(Ok(()), |why| Err(NotReady::Keepers(why)))
     }
 
@@ -274,12 +283,16 @@ impl Peer {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
         overlay.roster.save(out);
+        out.retry_reads();
     }
 
     /// Lets every layer do what is due. A handler only records what has happened, so what follows from it is decided
     /// in one place, whichever event came first. Each step reads what the ones before it have settled.
     fn advance(&mut self, on_beat: bool) {
         // 1. Truth. A peer may be its own keeper, so a poll can take several rounds without touching the network.
+        if !self.has_left {
+            self.scrub.advance(&mut self.jobs, &mut self.out);
+        }
         self.advance_truth();
         while let Some(body) = self.out.next_message_to_self() {
             self.receive(self.out.me(), body);
@@ -290,6 +303,7 @@ impl Peer {
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
+        self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs.cache.is_full(out), overlay, out);
         // 3. Work, now that it is known which jobs have ended and which plans stand.
         schedule.advance(on_beat, jobs, overlay, out);
@@ -339,18 +353,19 @@ impl Peer {
     }
 
     fn receive(&mut self, from: PeerId, body: Body) {
-        let Self { out, overlay, jobs, spread, answers, passes, readiness, .. } = self;
+        let Self { out, overlay, jobs, spread, answers, passes, readiness, debts, .. } = self;
         match body {
             Body::Beat(_) | Body::Change(Change::Ping(_)) if self.has_left => {}
             Body::Beat(beat) => {
                 overlay.on_beat(from, &beat, digests(spread, answers), out);
                 answers.on_digest(from, beat.digests.epochs, out);
                 // A stranger learns of the jobs from the parents that it is about to find.
-                let is_comparing = readiness.is_comparing();
-                if overlay.is_linked(from)
-                    && (is_comparing || beat.digests.catalog != spread.catalog.digest())
-                {
-                    passes.begin(from, is_comparing, out);
+                if overlay.is_linked(from) {
+                    let is_alike = beat.digests.catalog == spread.catalog.digest();
+                    let has_searches = debts.on_beat(from, is_alike, jobs, out);
+                    if has_searches || !is_alike || readiness.is_comparing() {
+                        passes.begin(from, has_searches, out);
+                    }
                 }
             }
             Body::Forward(parcel) => {
@@ -364,7 +379,8 @@ impl Peer {
             }
             Body::Differences(answer) => {
                 if let Some(outcome) = passes.on_differences(from, *answer, spread, jobs, overlay, out) {
-                    readiness.on_outcome(from, outcome);
+                    readiness.on_outcome(from, outcome.clone());
+                    debts.on_outcome(from, outcome, jobs, out);
                 }
             }
             Body::IsDiskEmpty(asked) => readiness.on_is_disk_empty(from, asked, out),
@@ -405,6 +421,10 @@ impl Peer {
                 results.into_iter().for_each(|result| job.plans.add_result(round, result, false))
             }
             Body::WantSolution(id) => send_solution(from, id, job, out),
+            Body::Kept(_, ledgers) if job.is_running() => {
+                job.plans.add_ledgers(ledgers);
+                self.debts.on_ledgers(from, job.id);
+            }
             Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
             Body::WantKept(_) => stopped.on_asked(from, job, out),
             Body::Verdict(_, verdict) if verdict.end.is_some() && takes_ends_on_trust(overlay) => {

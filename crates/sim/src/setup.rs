@@ -2,7 +2,9 @@
 
 use crate::clients::Intent;
 use crate::dice::Dice;
-use crate::faults::{Fault, blows, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover};
+use crate::faults::{
+    Fault, blows, failing_disks, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover,
+};
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Physics};
 use protocol::{JobOptions, Mib, Needs, Site, Time, Timing};
@@ -91,6 +93,14 @@ impl Setup {
     /// In one run in four, peers go up and down between two versions as they restart.
     pub fn with_mixed_versions(mut self, mut dice: Dice) -> Self {
         self.physics.mixes_versions = dice.percent(25);
+        self
+    }
+
+    /// In one run in six.
+    pub fn with_failing_disks(mut self, mut dice: Dice) -> Self {
+        if dice.percent(16) {
+            self.faults.extend(failing_disks(self.calm_at, &mut dice));
+        }
         self
     }
 

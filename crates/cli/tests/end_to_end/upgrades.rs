@@ -74,3 +74,20 @@ fn the_program_has_the_changelogs_latest_version() {
         include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## ")).unwrap();
     assert!(crate::harness::Desk::new().run("--version").stdout.starts_with(&format!("gridwise {latest} ")));
 }
+
+#[test]
+fn a_fleet_that_may_go_back_takes_no_job_that_the_previous_release_cannot_read() {
+    const PRIZES: &str = "SECTION Graph\nNodes 2\nEdges 1\nE 1 2 6\nEND\nSECTION Terminals\nTerminals 2\nRootP 1\nTP 2 60\nEND\nEOF\n";
+    let mut fleet = Fleet::stopped("abc");
+    PEERS.for_each(|peer| start(&mut fleet, peer, if peer == 2 { PREVIOUS_VERSION } else { VERSION }));
+    solve_anew(&fleet);
+    let submit = |fleet: &Fleet, peer, query, file: &str| {
+        fleet.http(peer, &format!("POST /v1/jobs{query}"), file.as_bytes()).0
+    };
+    for peer in [0, 2] {
+        eventually("it has met the old peer", || submit(&fleet, peer, "", PRIZES) == 409);
+        assert_eq!(submit(&fleet, peer, "?without=components", PATH_OF_THREE), 409);
+    }
+    restart(&mut fleet, 2, VERSION);
+    eventually("the fleet takes it", || submit(&fleet, 0, "", PRIZES) == 200);
+}

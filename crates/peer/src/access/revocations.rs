@@ -75,7 +75,7 @@ impl Revocations {
     /// Starts from the file's and the disk's. A damaged line is left out, and comes back from other peers.
     pub fn open(fleet: &FleetFile, data: Option<&Path>) -> Arc<Self> {
         let path = data.map(|data| data.join(FILE));
-        let stored = path.as_ref().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
+        let stored = path.as_deref().and_then(crate::store::read_at_start).unwrap_or_default();
         let held = watch::Sender::default();
         let hearsay = Hearsay::open(fleet.serial().ok(), data);
         let (verifier, first_sites, sites) = (fleet.verifier.clone(), fleet.sites.clone(), Sites::default());

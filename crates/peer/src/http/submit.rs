@@ -86,6 +86,8 @@ impl Draft {
         let library = state.library.clone();
         let allow_synthetic = state.allow_synthetic;
         let (largest, held) = (largest_peer(state).await?, file.clone());
+        let is_held_back =
+            state.members().await?.0.iter().any(|peer| peer.alive && peer.version < protocol::VERSION);
         let check = move || {
             if file.len() > protocol::MAX_BLOB_BYTES {
                 return Err(Upload::too_large());
@@ -107,6 +109,12 @@ impl Draft {
             // Workers would search the plan that such a file brings, and its receipts are easy to forge.
             let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
             let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };
+            if let Some(new) = crate::way_back::what_is_new(&settings).filter(|_| is_held_back) {
+                return Err(ErrorKind::Refused.because(format!(
+                    "a peer of this fleet speaks the previous protocol, and the previous release does not know {new}. \
+                     Upgrade every peer, without --protocol previous, and submit it then"
+                )));
+            }
             if options.name.is_empty() {
                 options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }

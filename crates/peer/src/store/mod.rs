@@ -3,15 +3,18 @@
 //! The protocol checks whatever it reads back, so damage to one file costs that record and no other.
 
 mod queue;
+mod reading;
+mod spare_room;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
+pub(crate) use reading::read_at_start;
 
 use anyhow::{Context, Result, bail};
-use protocol::{Bytes, Key, MAX_BLOB_BYTES, Version, check_format};
+use protocol::{Bytes, Key, Version, check_format};
 use rustix::fs::{FlockOperation, flock};
+use spare_room::SpareRoom;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -19,6 +22,8 @@ use std::time::{Duration, Instant};
 const OWNER: &str = "fleet-";
 /// And one with this names its site. What it has vouched for counts for that site, so it cannot serve in another.
 const SITE: &str = "site-";
+/// The names of the fleet's sites. Records know a site only by its place in this list.
+const SITES: &str = "sites";
 const DRAFT: &str = ".draft";
 /// A peer that was killed a moment ago may still hold the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -27,6 +32,7 @@ pub struct Store {
     path: PathBuf,
     /// Locked for as long as the store is open.
     directory: File,
+    spare_room: SpareRoom,
 }
 
 impl Store {
@@ -36,9 +42,10 @@ impl Store {
     }
 
     fn open_in(path: &Path, fleet_id: &str) -> Result<(Self, Vec<(Key, Bytes)>)> {
-        create_durably(&std::path::absolute(path)?)?;
-        let store = Self { path: path.to_owned(), directory: File::open(path)? };
-        store.lock()?;
+        durable::create_folder(path, 0o700)?;
+        let directory = File::open(path)?;
+        lock(&directory)?;
+        let store = Self { path: path.to_owned(), directory, spare_room: SpareRoom::open(path) };
         let names: Vec<_> = fs::read_dir(path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<_>>()?;
@@ -56,7 +63,10 @@ impl Store {
         keys.sort_by_cached_key(|&key| {
             (store.file(key).metadata().and_then(|file| file.modified()).ok(), key)
         });
-        let records: Vec<_> = keys.into_iter().filter_map(|key| Some((key, store.read(key)?))).collect();
+        let records: Vec<_> = keys
+            .into_iter()
+            .filter_map(|key| Some((key, Bytes::from(read_at_start(&store.file(key))?))))
+            .collect();
         if let Some(other) = records.iter().find_map(|(_, record)| check_format(record).err()) {
             bail!(
                 "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
@@ -72,10 +82,14 @@ impl Store {
         for (key, record) in records {
             let Some(record) = protocol::convert(*key, record, to) else { continue };
             // Ledgers go first, since only their job's record tells of them.
-            let ledgers = key.job().map(Key::Ledgers);
-            let ledgers = ledgers.and_then(|key| Some((key, protocol::convert(key, &self.read(key)?, to)?)));
-            let mut both = ledgers.into_iter().chain([(*key, record)]);
-            count += usize::from(both.try_for_each(|(key, record)| self.write(key, &record)).is_ok());
+            let convert = || {
+                if let Some(ledgers) = key.job().map(Key::Ledgers) {
+                    let converted = self.read(ledgers)?.and_then(|old| protocol::convert(ledgers, &old, to));
+                    converted.iter().try_for_each(|record| self.write(ledgers, record))?;
+                }
+                self.write(*key, &record)
+            };
+            count += usize::from(convert().is_ok());
         }
         if count > 0 {
             tracing::info!(records = count, protocol = to, "converted the data directory");
@@ -86,7 +100,7 @@ impl Store {
     /// without their ends: this may be the last copy of one that was acknowledged. Returns the records to boot from.
     pub fn set_aside(&self, name: &str) -> io::Result<Vec<(Key, Bytes)>> {
         let folder = std::path::absolute(self.path.join(name))?;
-        create_durably(&folder)?;
+        durable::create_folder(&folder, 0o700)?;
         for entry in fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()? {
             if entry.file_name().to_string_lossy().parse::<Key>().is_ok() {
                 fs::rename(entry.path(), folder.join(entry.file_name()))?;
@@ -109,19 +123,6 @@ impl Store {
         Ok(kept)
     }
 
-    fn lock(&self) -> Result<()> {
-        let started = Instant::now();
-        loop {
-            match flock(&self.directory, FlockOperation::NonBlockingLockExclusive) {
-                Err(rustix::io::Errno::WOULDBLOCK) if started.elapsed() < LOCK_PATIENCE => {
-                    std::thread::sleep(LOCK_PATIENCE / 100);
-                }
-                Err(rustix::io::Errno::WOULDBLOCK) => bail!("another peer is using it"),
-                outcome => return Ok(outcome?),
-            }
-        }
-    }
-
     fn claim(&self, names: &[String], fleet_id: &str) -> Result<()> {
         let owners: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(OWNER)).collect();
         match owners.first() {
@@ -134,6 +135,7 @@ impl Store {
 
     /// `sites` are the fleet's. A directory from before 0.3 names no site, but its `records` do.
     pub fn claim_for_site(&self, site: &str, sites: &[String], records: &[(Key, Bytes)]) -> Result<()> {
+        self.claim_for_sites(sites, records)?;
         let mark = |site: &str| self.path.join(format!("{SITE}{site}"));
         let mut homes: Vec<_> = sites.iter().filter(|site| mark(site).exists()).collect();
         if homes.is_empty() {
@@ -156,44 +158,76 @@ impl Store {
         }
     }
 
+    /// With a site missing or in another place, intact records would be taken for damaged ones, or for another site's.
+    fn claim_for_sites(&self, sites: &[String], records: &[(Key, Bytes)]) -> Result<()> {
+        let path = self.path.join(SITES);
+        let stored =
+            read_at_start(&path).and_then(|bytes| protocol::sites_of_record(&bytes)).unwrap_or_default();
+        if !sites.starts_with(&stored) || protocol::sites_named(records) > sites.len() {
+            let known = if stored.len() < protocol::sites_named(records) {
+                "more sites".into()
+            } else {
+                stored.join(", ")
+            };
+            bail!(
+                "{} was written in a fleet of {known}, and this peer's fleet file has {}. Give it the fleet's newest file. If the \
+                 keys came from a backup, first add the missing sites again, in their old order, with `gridwise site add`",
+                self.path.display(),
+                sites.join(", ")
+            );
+        }
+        if stored != sites {
+            // As for the mark of its own site.
+            let _ = durable::replace(&path, &protocol::record_of_sites(sites), 0o600);
+        }
+        Ok(())
+    }
+
     fn file(&self, key: Key) -> PathBuf {
         self.path.join(key.to_string())
     }
 
-    /// `None` if there is no such record, or it cannot be read.
-    pub fn read(&self, key: Key) -> Option<Bytes> {
-        let mut bytes = Vec::new();
-        let file = File::open(self.file(key)).ok()?;
-        if file.metadata().ok()?.len() > MAX_BLOB_BYTES as u64 {
-            return None;
-        }
-        file.take(MAX_BLOB_BYTES as u64).read_to_end(&mut bytes).ok()?;
-        Some(bytes.into())
+    /// `None` if there is no such record.
+    pub fn read(&self, key: Key) -> io::Result<Option<Bytes>> {
+        Ok(reading::read(&self.file(key))?.map(Bytes::from))
     }
 
     /// On success the value survives a power cut. On failure the key holds the old value or the new.
     pub fn write(&self, key: Key, value: &[u8]) -> io::Result<()> {
-        let draft = self.path.join(format!("{key}{DRAFT}"));
         let replace = || {
-            let mut file = File::create(&draft)?;
-            file.write_all(value)?;
-            file.sync_data()?;
-            fs::rename(&draft, self.file(key))?;
-            self.directory.sync_all()
+            let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
+            draft.write_all(value)?;
+            draft.commit()
         };
-        replace().inspect_err(|_| drop(fs::remove_file(&draft)))
+        let is_full = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        };
+        match replace() {
+            // The old record's room comes back at once.
+            Err(error) if is_full(&error) && matches!(key, Key::Job(_)) && self.file(key).exists() => {
+                self.spare_room.lend(replace)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Not synced: a deleted record that comes back is only an old disk.
     pub fn delete(&self, key: Key) {
-        let _ = fs::remove_file(self.file(key));
+        if fs::remove_file(self.file(key)).is_ok() {
+            self.spare_room.refill();
+        }
     }
 }
 
-/// A directory that a power cut can take away would take its synced files along.
-fn create_durably(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
+fn lock(directory: &File) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        match flock(directory, FlockOperation::NonBlockingLockExclusive) {
+            Err(rustix::io::Errno::WOULDBLOCK) if started.elapsed() < LOCK_PATIENCE => {
+                std::thread::sleep(LOCK_PATIENCE / 100);
+            }
+            Err(rustix::io::Errno::WOULDBLOCK) => bail!("another peer is using it"),
+            outcome => return Ok(outcome?),
+        }
+    }
 }

@@ -50,11 +50,13 @@ impl Queue {
     pub fn push(self: &Arc<Self>, key: Key, operation: Operation) -> Option<Event> {
         let mut backlog = lock(&self.backlog);
         if backlog.bytes + operation.bytes() > MOST_BYTES {
-            return match operation {
-                Operation::Write(id, _) => Some(Event::Written(id, Err("the disk is too far behind".into()))),
-                Operation::Read => Some(Event::Read(key, None)),
-                Operation::Delete => None,
-            };
+            let error = "the disk is too far behind".into();
+            match operation {
+                Operation::Write(id, _) => return Some(Event::Written(id, Err(error))),
+                Operation::Read => return Some(Event::Read(key, Err(error))),
+                // Nobody would repeat it, and a job has only a few.
+                Operation::Delete => {}
+            }
         }
         backlog.bytes += operation.bytes();
         if !backlog.keys.contains_key(&key) {
@@ -80,7 +82,10 @@ impl Queue {
                     let outcome = self.store.write(key, &value);
                     Event::Written(id, outcome.map_err(|error| format!("cannot write to the disk: {error}")))
                 }
-                Operation::Read => Event::Read(key, self.store.read(key)),
+                Operation::Read => Event::Read(
+                    key,
+                    self.store.read(key).map_err(|error| format!("cannot read {key}: {error}")),
+                ),
                 Operation::Delete => {
                     self.store.delete(key);
                     continue;

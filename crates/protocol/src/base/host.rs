@@ -30,8 +30,8 @@ pub enum Event {
     Request(RequestId, Request),
     /// The write is on the disk and synced, or it failed with this message.
     Written(WriteId, Result<(), String>),
-    /// What the disk holds under the key. It may be old or damaged.
-    Read(Key, Option<Bytes>),
+    /// What the disk holds under the key, which may be old or damaged, or why it cannot be read just now.
+    Read(Key, Result<Option<Bytes>, String>),
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
     Loaded(LoadResult),

@@ -17,6 +17,7 @@ pub mod names;
 pub mod outbox;
 pub mod outcome;
 pub mod priority;
+mod reads;
 pub mod record;
 pub mod round;
 mod router;

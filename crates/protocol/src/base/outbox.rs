@@ -1,6 +1,7 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
 use super::clock::Clock;
+use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
 use crate::base::message::{Body, Envelope, Parcel};
@@ -27,6 +28,7 @@ pub struct Outbox {
     version: Version,
     clock: Clock,
     router: Router,
+    reads: Reads,
     writes: Writes,
     effects: Vec<Effect>,
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
@@ -45,6 +47,7 @@ impl Outbox {
             version: PREVIOUS_VERSION,
             clock: Clock::new(now),
             router: Router::new(config.me, config.sites),
+            reads: Reads::default(),
             writes: Writes::default(),
             effects: Vec::new(),
             to_self: VecDeque::new(),
@@ -229,6 +232,32 @@ impl Outbox {
 
 /// The disk, and other effects.
 impl Outbox {
+    pub fn read(&mut self, key: Key) {
+        self.reads.begin();
+        self.emit(Effect::Read(key));
+    }
+
+    /// With its error, if the read has failed.
+    pub fn on_read(&mut self, key: Key, error: Option<&str>) {
+        let Some(error) = error else { return self.reads.succeed(key) };
+        if self.reads.fail(key, error.into(), self.now() + self.timing.back_off()) {
+            self.note(Note::Trouble { job: key.job().map(|job| job.to_string()), message: error.into() });
+        }
+    }
+
+    pub fn retry_reads(&mut self) {
+        self.reads.take_due(self.now()).into_iter().for_each(|key| self.read(key));
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.reads.are_under_way()
+    }
+
+    /// Why this peer cannot store, or cannot read something that it has stored.
+    pub fn any_disk_trouble(&self) -> Option<&str> {
+        self.disk_trouble().or(self.reads.error())
+    }
+
     pub fn write(&mut self, key: Key, bytes: Bytes) {
         debug_assert!(!self.is_writing(key), "{key} is written one version at a time");
         let id = self.writes.begin(key, self.now());
@@ -279,11 +308,6 @@ impl Outbox {
 
     pub fn is_synced(&self) -> bool {
         self.writes.pending().next().is_none()
-    }
-
-    /// The disk's last error, until a write succeeds.
-    pub fn disk_error(&self) -> Option<&String> {
-        self.writes.error()
     }
 
     pub fn note(&mut self, note: Note) {

@@ -29,13 +29,17 @@ pub enum Key {
     /// This and the ledgers can be computed again. They stay until the job is proved or forgotten (rule 11).
     Plan(JobId),
     Ledgers(JobId),
+    /// A new plan, until the ledgers name it and it has replaced the old one.
+    NextPlan(JobId),
 }
 
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
             Self::Roster | Self::Filled | Self::Keepers | Self::Pulse => None,
-            Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) => Some(job),
+            Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) | Self::NextPlan(job) => {
+                Some(job)
+            }
         }
     }
 
@@ -57,6 +61,7 @@ impl fmt::Display for Key {
             Self::File(job) => write!(f, "{job}.file"),
             Self::Plan(job) => write!(f, "{job}.plan"),
             Self::Ledgers(job) => write!(f, "{job}.ledgers"),
+            Self::NextPlan(job) => write!(f, "{job}.next-plan"),
         }
     }
 }
@@ -77,6 +82,7 @@ impl FromStr for Key {
             "file" => Ok(Self::File(job)),
             "plan" => Ok(Self::Plan(job)),
             "ledgers" => Ok(Self::Ledgers(job)),
+            "next-plan" => Ok(Self::NextPlan(job)),
             _ => Err(()),
         }
     }

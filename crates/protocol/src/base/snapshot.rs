@@ -61,6 +61,10 @@ impl Snapshot {
         }
     }
 
+    pub fn nodes(&self) -> u64 {
+        self.parts.iter().fold(0, |sum, (_, trie)| sum.saturating_add(decode(trie).nodes()))
+    }
+
     /// Only the solutions.
     pub fn without_codes(mut self) -> Self {
         self.parts.iter_mut().for_each(|(_, trie)| *trie = Trie::blank().to_bytes().into());

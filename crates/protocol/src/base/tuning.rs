@@ -87,6 +87,10 @@ in_beats! {
     first_checkpoint = 1;
     /// A file or a stopped job's progress stays in memory this long after it was needed, since clients ask again.
     linger = 10;
+    /// Reading the disk back takes this long for each job, and for each MiB. That is a terabyte in twelve days.
+    scrub_per_mib = 1;
+    /// Between rounds of that, so that a small disk is not read all the time.
+    scrub_rest = 10;
 
     // ---- spread
 
@@ -110,8 +114,10 @@ in_beats! {
     feeder_head_start = 2;
     /// A blob that another site fetches first gives way to this site's own share for this long, which is a quarter's worth.
     second_crossing = 60;
-    /// Between requests for a stopped job's ledgers. Nobody is waiting for them.
+    /// Between requests for a job's stored ledgers. Nobody is waiting for them.
     stopped_ledgers_gap = 1;
+    /// A peer that has lacked a neighbour's news for this long is not ready. It is as much as a blackout may cost.
+    news_due = 5;
 
     // ---- answers
 
@@ -271,6 +277,8 @@ pub const MOST_TILES: u32 = 1 << 20;
 pub const MOST_SAVED_RESULTS: usize = 8 << 20;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
+/// Files that are read back side by side after a boot. The host has threads to spare beside them, for votes.
+pub const MOST_FILES_CHECKED: usize = 16;
 
 // ---- spread
 

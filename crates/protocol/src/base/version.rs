@@ -19,6 +19,8 @@ pub const PROPOSALS: Version = 10;
 pub const SHOWN_BOUNDS: Version = 10;
 /// The first that knows a round of tiles from another draft.
 pub const ROUNDS: Version = 10;
+/// The first in which a running job's ledgers can be asked for as they are stored.
+pub const UNOPENED_COPIES: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -65,10 +65,6 @@ impl Writes {
         self.last_ended
     }
 
-    pub fn error(&self) -> Option<&String> {
-        self.error.as_ref()
-    }
-
     pub fn trouble(&self) -> Option<&str> {
         self.trouble.as_ref().map(|(what, _)| what.as_str())
     }

@@ -60,7 +60,7 @@ impl Catalog {
         let entry = self.entries.entry(job.id).or_default();
         let mut state = summary(job, false, out).state();
         // A peer that does without the plan counts as having it, or its neighbours would repair that for ever.
-        state.plan = state.plan.or(job.plans.declined().filter(|_| job.is_running()));
+        state.plan = job.plans.declined().or(state.plan);
         let was_old_news = entry.old_news.is_some();
         entry.old_news.take_if(|theirs| !lacks(job, *theirs));
         if entry.state.replace(state) == Some(state) {
@@ -145,14 +145,14 @@ pub fn takes_ends_on_trust(overlay: &Overlay) -> bool {
 
 /// Whether a peer in that state has something of the job that this one has yet to fetch.
 pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) -> bool {
-    let (mine, my_plan) = (job.verdict().mark(), job.plans.latest().map(|search| search.offer().id));
+    let (mine, my_plan) = (job.verdict().mark(), job.plans.held().map(|offer| offer.id));
 
     // If every copy of the file is lost, nobody can verify the verdict any more. The job then never ends here,
     // and so never takes up what others have kept of it.
     let can_verify = |theirs: Mark| has_file || job.file.is_held() || !theirs.is_cheaper_than(mine);
     !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
-            || (plan.is_some() && plan != my_plan && job.plans.is_awaited())
+            || (plan.is_some() && plan != my_plan && job.plans.missing().is_some())
             || kept.is_some_and(|theirs| !job.is_running() && job.kept.could_gain_from(theirs))
             || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
 }

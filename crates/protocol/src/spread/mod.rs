@@ -18,6 +18,7 @@ mod files;
 mod gossip;
 mod results;
 mod solutions;
+mod spares;
 mod stopped;
 
 pub use catalog::takes_ends_on_trust;
@@ -49,12 +50,14 @@ impl Spread {
         if let Some(spec) = spec {
             jobs.learn(spec, out);
         }
+        jobs.wake(job).into_iter().for_each(|job| job.fit.merge(outgrown));
+        let needs_a_spare = plan.is_some_and(|offer| spares::is_wanted(job, offer.id, jobs, overlay, out));
         let Some(job) = jobs.wake(job) else { return };
+        job.fit.keeps_a_spare |= needs_a_spare;
         if overlay.is_parent(from, out) {
             self.catalog.on_parents_state(job.id, state);
         }
         job.was_submitted_ago(elapsed, out);
-        job.fit.merge(outgrown);
         job.merge_priority(priority.0);
         if has_file {
             self.files.on_file_offer(from, job, out);
@@ -99,6 +102,9 @@ impl Spread {
         let is_waiting = job.advance(overlay.is_leaf(), out);
         if let Some(search) = job.plans.search_mut().filter(|_| !overlay.is_leaf()) {
             search.forget_holders();
+        }
+        if job.plans.declined().is_some() && !overlay.is_leaf() && !spares::two_suit(job, overlay) {
+            job.plans.reconsider();
         }
         send_second_copies(job, overlay, out);
         results::send_results(job, overlay, out);

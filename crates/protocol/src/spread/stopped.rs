@@ -41,8 +41,10 @@ impl Stopped {
         }
     }
 
-    pub fn on_asked(&mut self, by: PeerId, job: &mut Job, out: &Outbox) {
-        if job.kept.offer().is_some() {
+    pub fn on_asked(&mut self, by: PeerId, job: &mut Job, out: &mut Outbox) {
+        if let Some(progress) = job.plans.progress() {
+            out.send(by, Body::Kept(job.id, progress.ledgers));
+        } else if job.kept.offer().is_some() {
             self.0.entry(job.id).or_default().askers.insert(by);
             job.kept.load(out);
         }

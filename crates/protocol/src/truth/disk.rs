@@ -1,13 +1,14 @@
 //! Keeps the disk up to date with a job, with at most one write of each record in flight.
 
-use super::Search;
+use super::checkpoints::Checkpoints;
 use super::file::File;
 use super::held_verdict::HeldVerdict;
-use super::kept::{Kept, Progress};
+use super::kept::Kept;
+use super::plans::Plans;
+use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
-use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::Since;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
@@ -23,14 +24,6 @@ pub struct JobRecord {
     pub priority: Option<PriorityChange>,
     /// Set if the verdict's solutions may have been taken on another peer's word.
     pub unread: Since<10, ()>,
-}
-
-/// Each trie is in one record with the solution that it rests on (rule 2), and names its plan (rule 7).
-#[derive(Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub job: JobId,
-    pub elapsed: Duration,
-    pub ledgers: Snapshot,
 }
 
 /// Tracks which version of one record is on the disk.
@@ -76,18 +69,23 @@ type RecordVersion = (Mark, bool, Option<PriorityChange>);
 pub struct Disk {
     file: Slot<()>,
     record: Slot<RecordVersion>,
-    plan: Slot<BlobId>,
-    ledgers: Slot<u64>,
-    checkpoints: u64,
+    pub(super) progress: Checkpoints,
+    /// How many checkpoints of the running job have been begun, and how many are synced.
+    begun: u64,
+    synced: u64,
+    /// What is being written, if the job has stopped.
+    writing_kept: Option<KeptOffer>,
+    /// The plan whose stored ledgers are all in memory too. A rival can displace a plan, and give way to it again.
+    pub(super) taken_up: Option<BlobId>,
+    /// The last checkpoint is not there any more.
+    is_damaged: bool,
     next_checkpoint: Time,
-
     deleted: Deleted,
 }
 
 /// What this boot has deleted. Deletions are not synced, so each boot repeats them.
 #[derive(Default)]
 struct Deleted {
-    progress: bool,
     file: bool,
     proof: bool,
 }
@@ -109,7 +107,8 @@ pub(super) struct Contents<'a> {
     pub priority: Option<PriorityChange>,
     pub elapsed: Duration,
     pub file: &'a File,
-    pub search: Option<&'a mut Search>,
+    pub plans: &'a mut Plans,
+    pub is_acknowledged: bool,
     pub kept: &'a mut Kept,
 }
 
@@ -128,8 +127,14 @@ impl Disk {
         self.record.stored.and_then(|(.., priority)| priority)
     }
 
-    pub fn point(&self, mark: Mark, priority: Option<PriorityChange>, search: Option<&Search>) -> SavePoint {
-        let checkpoint = search.map(|search| self.checkpoints + u64::from(search.is_unsaved()));
+    pub(super) fn point(
+        &self,
+        mark: Mark,
+        priority: Option<PriorityChange>,
+        plans: Option<&Plans>,
+    ) -> SavePoint {
+        let is_unsaved = plans.and_then(Plans::is_unsaved);
+        let checkpoint = is_unsaved.map(|is_unsaved| self.begun + u64::from(is_unsaved || self.is_damaged));
         SavePoint { mark, priority, checkpoint }
     }
 
@@ -141,7 +146,7 @@ impl Disk {
     ) -> bool {
         self.mark().is_some_and(|stored| stored.covers(mark))
             && self.priority() >= priority
-            && (!is_searched || self.ledgers.stored >= checkpoint)
+            && (!is_searched || Some(self.synced) >= checkpoint)
     }
 
     /// Has the next checkpoint written at the first chance.
@@ -149,19 +154,26 @@ impl Disk {
         self.next_checkpoint = Time::ZERO;
     }
 
-    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
         match key {
             Key::Job(_) => self.record.written(synced, out),
-            Key::Plan(_) => self.plan.written(synced, out),
-            Key::Ledgers(_) => self.ledgers.written(synced, out),
             Key::File(_) => self.file.written(synced, out),
-            Key::Roster | Key::Filled | Key::Keepers | Key::Pulse => {}
+            _ => self.progress.on_written(synced, out),
         }
     }
 
-    /// If what was read is damaged, the file must be written again.
-    pub fn on_file_read(&mut self) {
+    /// It must be written again.
+    pub fn on_file_lost(&mut self) {
         self.file.forget();
+    }
+
+    pub fn on_checkpoint_lost(&mut self) {
+        self.is_damaged = true;
+    }
+
+    /// Whether what only an earlier verdict needs may be deleted: a restart must not bring that verdict back for good.
+    pub fn has_ended_for_good(&self, mark: Mark, is_acknowledged: bool) -> bool {
+        is_acknowledged || self.mark().is_some_and(|stored| stored.end >= mark.end)
     }
 
     /// True the first time.
@@ -171,7 +183,8 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, settled, priority, elapsed, file, search, kept } = contents;
+        let Contents { job, spec, verdict, settled, priority, elapsed, file, plans, is_acknowledged, kept } =
+            contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
@@ -192,68 +205,71 @@ impl Disk {
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
         }
-        if let Some(search) = search {
-            self.checkpoint(job, elapsed, search, is_leaf, out);
+        self.note_synced(kept);
+        if mark.end.is_none() {
+            self.checkpoint(job, elapsed, plans, is_leaf, out);
+        } else if let Some((offer, progress)) = kept.unsaved().filter(|_| self.progress.is_idle()) {
+            self.writing_kept = Some(offer);
+            self.progress.write(job, elapsed, progress.clone());
         }
-        self.save_kept(job, elapsed, kept, out);
-        // On a full disk, deleting is what makes room for the record.
-        let may_tidy = !unsaved || out.disk_error().is_some();
-        if may_tidy && kept.is_released() && !std::mem::replace(&mut self.deleted.progress, true) {
-            out.emit(Effect::Delete(Key::Plan(job)));
-            out.emit(Effect::Delete(Key::Ledgers(job)));
+        if self.has_ended_for_good(mark, is_acknowledged) {
+            if kept.is_released() {
+                self.progress.delete(job, out);
+            }
+            if mark.is_forgotten() && !std::mem::replace(&mut self.deleted.file, true) {
+                out.emit(Effect::Delete(Key::File(job)));
+            }
         }
-        if may_tidy && mark.is_forgotten() && !std::mem::replace(&mut self.deleted.file, true) {
-            out.emit(Effect::Delete(Key::File(job)));
+        if let (Some(size), Some(search)) = (self.progress.advance(out), plans.shared_mut()) {
+            search.set_encoded_bytes(size, out);
         }
-        unsaved
+        self.note_synced(kept);
+        unsaved || !(self.progress.is_idle() || self.progress.is_deleted())
     }
 
-    pub fn checkpoint_now(&mut self, job: JobId, elapsed: Duration, search: &mut Search, out: &mut Outbox) {
+    fn note_synced(&mut self, kept: &mut Kept) {
+        if self.progress.is_idle() {
+            self.synced = self.begun;
+            self.writing_kept.take().into_iter().for_each(|offer| kept.saved(offer));
+        }
+    }
+
+    pub(super) fn checkpoint_now(
+        &mut self,
+        job: JobId,
+        elapsed: Duration,
+        plans: &mut Plans,
+        out: &mut Outbox,
+    ) {
         self.hurry();
-        self.checkpoint(job, elapsed, search, false, out);
+        self.checkpoint(job, elapsed, plans, false, out);
+        self.progress.advance(out);
     }
 
-    /// The plan goes first, since the ledgers mean nothing without it.
     fn checkpoint(
         &mut self,
         job: JobId,
         elapsed: Duration,
-        search: &mut Search,
+        plans: &mut Plans,
         is_leaf: bool,
         out: &mut Outbox,
     ) {
         let every = if is_leaf { out.timing.leaf_checkpoint() } else { out.timing.checkpoint() };
         let first = if is_leaf { every } else { out.timing.first_checkpoint() };
-        if elapsed < first
-            || self.plan.keep(search.offer().id, Key::Plan(job), || search.plan_bytes().clone(), out)
+        let is_wanted = plans.is_unsaved().is_some_and(|is_unsaved| is_unsaved || self.is_damaged);
+        let plan = plans.plan_of_progress();
+        self.taken_up = self.taken_up.filter(|&taken_up| Some(taken_up) == plan);
+        let lacks_stored = self.progress.stored().map(|stored| stored.id) == plan && self.taken_up.is_none();
+        if elapsed < first || !is_wanted || out.now() < self.next_checkpoint {
+        } else if self.progress.is_unread() || lacks_stored {
+            // Progress can outlive its job's record.
+            self.progress.read(job, out);
+        } else if self.progress.is_idle()
+            && let Some(progress) = plans.take_checkpoint()
         {
-            return;
-        }
-        if out.now() >= self.next_checkpoint && search.is_unsaved() {
-            self.checkpoints += 1;
+            (self.begun, self.is_damaged, self.taken_up) = (self.begun + 1, false, plan);
             self.next_checkpoint = out.now() + every.mul_f64(out.rng.random_range(0.5..1.0));
-            search.on_checkpoint();
-        }
-        let mut size = None;
-        let checkpoint = || {
-            let bytes = seal(&Checkpoint { job, elapsed, ledgers: search.snapshot() });
-            size = Some(bytes.len());
-            bytes
-        };
-        self.ledgers.keep(self.checkpoints, Key::Ledgers(job), checkpoint, out);
-        if let Some(size) = size {
-            search.set_encoded_bytes(size, out);
-        }
-    }
-
-    /// The plan goes first, as in a checkpoint.
-    fn save_kept(&mut self, job: JobId, elapsed: Duration, kept: &mut Kept, out: &mut Outbox) {
-        let Some((offer, Progress { ledgers, plan })) = kept.unsaved() else { return };
-        let checkpoint = || seal(&Checkpoint { job, elapsed, ledgers: ledgers.clone() });
-        if !self.plan.keep(ledgers.plan.id, Key::Plan(job), || plan.clone(), out)
-            && !self.ledgers.keep(offer.fingerprint, Key::Ledgers(job), checkpoint, out)
-        {
-            kept.saved();
+            self.progress.write(job, elapsed, progress);
         }
     }
 }

@@ -12,6 +12,10 @@ enum OnDisk {
     /// The job's record was there at boot, but the file has not been looked at.
     Perhaps,
     Reading,
+    /// It was there, and is being read only to see that it still is.
+    Checking,
+    /// The read is being repeated. Meanwhile another peer's copy will do, since that is the same.
+    Unreadable,
     No,
     Yes,
 }
@@ -52,7 +56,7 @@ impl File {
 
     /// Whether other peers may ask for it.
     pub fn is_held(&self) -> bool {
-        self.bytes.is_some() || self.on_disk != OnDisk::No
+        self.bytes.is_some() || !self.is_to_be_written()
     }
 
     pub fn bytes(&self) -> Option<&Bytes> {
@@ -80,12 +84,30 @@ impl File {
 
     /// What the disk has yet to get.
     pub(super) fn unsaved(&self) -> Option<&Bytes> {
-        self.bytes().filter(|_| self.on_disk == OnDisk::No)
+        self.bytes().filter(|_| self.is_to_be_written())
+    }
+
+    fn is_to_be_written(&self) -> bool {
+        matches!(self.on_disk, OnDisk::No | OnDisk::Unreadable)
+    }
+
+    pub(super) fn is_being_read(&self) -> bool {
+        matches!(self.on_disk, OnDisk::Reading | OnDisk::Checking)
+    }
+
+    /// Has it read back, if the disk should have it.
+    pub(super) fn check(&mut self, job: JobId, out: &mut Outbox) {
+        self.on_disk = match self.on_disk {
+            OnDisk::Perhaps => OnDisk::Reading,
+            OnDisk::Yes => OnDisk::Checking,
+            _ => return,
+        };
+        out.read(Key::File(job));
     }
 
     /// Whether this boot has written it, or read it back intact.
     pub(super) fn is_surely_on_disk(&self) -> bool {
-        self.on_disk == OnDisk::Yes
+        matches!(self.on_disk, OnDisk::Yes | OnDisk::Checking)
     }
 
     pub(super) fn may_be_on_disk(&self) -> bool {
@@ -93,20 +115,29 @@ impl File {
     }
 
     pub(super) fn on_synced(&mut self) {
-        if self.on_disk == OnDisk::No {
+        if self.is_to_be_written() {
             self.on_disk = OnDisk::Yes;
         }
     }
 
-    /// Returns whether the read has settled what the disk holds.
+    /// Returns whether the disk should have had it, and has not.
     pub(super) fn on_read(&mut self, id: BlobId, bytes: Option<Bytes>) -> bool {
         let intact = bytes.filter(|bytes| BlobId::of(bytes) == id);
-        let was_reading = self.on_disk == OnDisk::Reading;
-        if was_reading {
+        let was_in_doubt = self.is_being_read() || self.on_disk == OnDisk::Unreadable;
+        if was_in_doubt {
             self.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
         }
         self.bytes = self.bytes.take().or(intact);
-        was_reading
+        was_in_doubt && self.on_disk == OnDisk::No
+    }
+
+    /// Returns whether the disk should have had it.
+    pub(super) fn on_unreadable(&mut self) -> bool {
+        let was_expected = self.is_being_read();
+        if was_expected {
+            self.on_disk = OnDisk::Unreadable;
+        }
+        was_expected
     }
 
     pub(super) fn on_load_failed(&mut self) {
@@ -188,11 +219,11 @@ impl File {
         match (&self.bytes, self.on_disk) {
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
                 self.on_disk = OnDisk::Reading;
-                out.emit(Effect::Read(Key::File(job)));
+                out.read(Key::File(job));
             }
             (None, OnDisk::No) if !self.looked_for => {
                 self.looked_for = true;
-                out.emit(Effect::Read(Key::File(job)));
+                out.read(Key::File(job));
             }
             (Some(_), OnDisk::Yes) if !needed => self.bytes = None,
             _ => {}

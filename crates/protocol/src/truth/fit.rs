@@ -22,12 +22,20 @@ pub struct Fit {
     me: Capacity,
     outgrown: Outgrown,
     pub admission: Admission,
+    /// Once set, this peer holds the job's progress even if it is too small to open it.
+    pub keeps_a_spare: bool,
 }
 
 impl Fit {
     pub fn new(needs: Needs, config: &Config) -> Self {
         let me = (config.memory, config.incarnation);
-        Self { needs, me, outgrown: Outgrown::default(), admission: Admission::Unwanted }
+        Self {
+            needs,
+            me,
+            outgrown: Outgrown::default(),
+            admission: Admission::Unwanted,
+            keeps_a_spare: false,
+        }
     }
 
     pub fn outgrown(&self) -> Outgrown {
@@ -63,15 +71,23 @@ impl Fit {
         self.suits_peers_of(self.me.0)
     }
 
+    pub fn holds_plans(&self) -> bool {
+        self.keeps_a_spare || self.suits_peers_like_this()
+    }
+
     pub fn can_fetch(&self, file: BlobId) -> bool {
-        (file.length >> 20) * DOWNLOAD_MEMORY_FACTOR <= self.me.0
+        Self::fetches(self.me.0, file)
+    }
+
+    pub fn fetches(memory: Mib, file: BlobId) -> bool {
+        (file.length >> 20) * DOWNLOAD_MEMORY_FACTOR <= memory
     }
 
     pub fn can_be_read_here(&self) -> bool {
         self.needs.to_read <= self.me.0
     }
 
-    fn suits_peers_of(&self, memory: Mib) -> bool {
+    pub fn suits_peers_of(&self, memory: Mib) -> bool {
         memory >= self.needs.to_work.max(self.needs.to_read)
             && self.outgrown.0[1].is_none_or(|(outgrown, _)| memory > outgrown)
     }

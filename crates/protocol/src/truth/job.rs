@@ -4,14 +4,15 @@
 //! them, and alone may change the verdict.
 
 use super::acknowledged::Acknowledgement;
+use super::checkpoints::{Checkpoint, Found, Progress};
 use super::disk::{Contents, Disk};
 use super::file::File;
 use super::fit::Fit;
 use super::held_verdict::{Basis, HeldVerdict};
 use super::hints::Hints;
-use super::kept::{Kept, Progress};
+use super::kept::Kept;
 use super::plans::Plans;
-use super::{Admission, Checkpoint, JobRecord, SavePoint, Search};
+use super::{Admission, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
 use crate::base::load::Output;
 use crate::base::message::PlanOffer;
@@ -43,6 +44,8 @@ pub struct Job {
     priority_change: Option<PriorityChange>,
     submitted: Time,
     disk: Disk,
+    /// The disk has just turned out to lack something that it should have had.
+    pub(super) has_lost: bool,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
 }
@@ -71,6 +74,7 @@ impl Job {
             priority_change: None,
             submitted: out.now(),
             disk: Disk::default(),
+            has_lost: false,
             failures: Vec::new(),
             spec,
         }
@@ -311,10 +315,11 @@ impl Job {
         let after = self.verdict.mark();
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
             match (self.plans.end(), &mut self.alone) {
-                (search @ Some(_), Some(alone)) => alone.last_search = search,
-                (Some(search), None) if end != EndKind::Optimal => self
-                    .kept
-                    .keep(Progress { ledgers: search.snapshot(), plan: search.plan_bytes().clone() }, out),
+                ((search @ Some(_), _), Some(alone)) => alone.last_search = search,
+                ((search, unopened), None) if end != EndKind::Optimal => {
+                    let progress = search.as_ref().map(Search::progress).into_iter().chain(unopened);
+                    progress.for_each(|progress| self.kept.keep(progress, out));
+                }
                 _ => {}
             }
             self.hints.on_end();
@@ -362,7 +367,7 @@ impl Job {
         self.file.on_loaded(Some(instance), out);
         self.fit.admission = Admission::Admitted;
         self.merge(verdict, out);
-        progress.into_iter().for_each(|(ledgers, plan)| self.plans.take_up(ledgers, plan, &self.fit, out));
+        progress.into_iter().for_each(|(ledgers, plan)| self.plans.take_up(Progress { ledgers, plan }));
     }
 
     /// Reports a failure of this peer's own.
@@ -479,7 +484,8 @@ impl Job {
             job.acknowledged.raise(job.verdict.mark());
         }
         if job.is_running() {
-            job.plans.read_disk(job.id, out);
+            job.plans.awaits_disk = true;
+            job.disk.progress.read(job.id, out);
         } else {
             job.plans.end();
             job.hints.on_end();
@@ -505,6 +511,14 @@ impl Job {
         if let Some(verdict) = self.file.take_unverified() {
             self.merge(&verdict, out);
         }
+        // What is on its disk may be the last copy, however small the job has found this peer.
+        self.fit.keeps_a_spare |= !is_leaf && self.disk.progress.stored().is_some();
+        if !self.is_running()
+            && self.kept.begins_to_read(out)
+            && let Some(found) = self.disk.progress.read(self.id, out)
+        {
+            self.kept.on_found(found, true, out);
+        }
         let instance = self.file.instance().filter(|_| is_admitted && may_load);
         self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
         self.follow_round(out);
@@ -516,11 +530,12 @@ impl Job {
             spec: &self.spec,
             verdict: &self.verdict,
             file: &self.file,
-            search: self.plans.search_to_save(),
+            plans: &mut self.plans,
+            is_acknowledged: self.acknowledged.covers(self.verdict.mark()),
             kept: &mut self.kept,
         };
         let saving = self.disk.save(contents, is_leaf, out);
-        let keeping = !self.is_running() && self.kept.advance(self.id, out);
+        let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || keeping
     }
@@ -540,13 +555,43 @@ impl Job {
 
     /// What is in memory now. Nobody relies on a leaf's ledgers.
     pub(super) fn save_point(&self, is_leaf: bool) -> SavePoint {
-        self.disk.point(self.verdict.mark(), self.priority_change, self.plans.latest().filter(|_| !is_leaf))
+        self.disk.point(self.verdict.mark(), self.priority_change, Some(&self.plans).filter(|_| !is_leaf))
     }
 
     pub fn has_saved(&self, point: SavePoint) -> bool {
-        self.disk.has_reached(point, self.plans.latest().is_some())
+        self.disk.has_reached(point, self.plans.is_unsaved().is_some())
             && self.file.unsaved().is_none()
             && self.kept.unsaved().is_none()
+    }
+
+    /// Or a greater one, with ledgers.
+    pub(super) fn has_stored_plan(&self, plan: PlanOffer) -> bool {
+        self.disk.progress.stored().is_some_and(|stored| stored.id == plan.id || stored > plan)
+    }
+
+    pub(super) fn has_deleted_progress(&self) -> bool {
+        self.disk.progress.is_deleted()
+    }
+
+    /// Returns whether the file is being read back. One that is too large for this peer is left alone.
+    pub(super) fn check_file(&mut self, out: &mut Outbox) -> bool {
+        if self.fit.can_fetch(self.spec.file) {
+            self.file.check(self.id, out);
+        }
+        self.file.is_being_read()
+    }
+
+    /// Has the file and the progress read back. Returns about how many bytes that is.
+    pub(super) fn check_disk(&mut self, out: &mut Outbox) -> u64 {
+        self.check_file(out);
+        let plan = self.disk.progress.stored().map(|plan| plan.id).filter(|&plan| self.fit.can_fetch(plan));
+        if plan.is_some() && self.disk.progress.is_idle() {
+            match self.is_running() {
+                true => _ = self.disk.progress.read(self.id, out),
+                false => self.kept.check(),
+            }
+        }
+        u64::from(self.spec.file.length) + plan.map_or(0, |plan| plan.length.into())
     }
 
     /// Or one that beats it.
@@ -560,14 +605,15 @@ impl Job {
 
     pub fn checkpoint_now(&mut self, out: &mut Outbox) {
         let elapsed = self.elapsed(out);
-        if let Some(search) = self.plans.search_to_save() {
-            self.disk.checkpoint_now(self.id, elapsed, search, out);
-        }
+        self.disk.checkpoint_now(self.id, elapsed, &mut self.plans, out);
     }
 
     /// Of this job and all that it resumed.
     pub(super) fn discard_proofs(&mut self, out: &mut Outbox) {
-        if self.disk.discard_proof_once() {
+        let mark = self.verdict.mark();
+        if self.disk.has_ended_for_good(mark, self.acknowledged.covers(mark))
+            && self.disk.discard_proof_once()
+        {
             self.spec
                 .options
                 .predecessors()
@@ -576,29 +622,49 @@ impl Job {
         }
     }
 
-    pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, out: &mut Outbox) {
-        match key {
-            Key::File(_) => {
-                if self.file.on_read(self.spec.file, bytes) {
-                    self.disk.on_file_read();
-                }
+    /// A read that has failed is being repeated.
+    pub fn on_read(&mut self, key: Key, read: Result<Option<Bytes>, String>, out: &mut Outbox) {
+        if let Key::File(_) = key {
+            let is_lost = match read {
+                Ok(bytes) => self.file.on_read(self.spec.file, bytes),
+                Err(_) => self.file.on_unreadable(),
+            };
+            if is_lost {
+                self.disk.on_file_lost();
+                self.has_lost = true;
             }
-            Key::Ledgers(_) => {
-                let saved =
-                    bytes.and_then(|bytes| unseal::<Checkpoint>(&bytes)).filter(|saved| saved.job == self.id);
-                if !self.is_running() {
-                    return self.kept.on_ledgers_read(self.id, saved, out);
-                }
-                self.was_submitted_ago(saved.as_ref().map_or(Duration::ZERO, |saved| saved.elapsed), out);
-                self.plans.on_ledgers_read(self.id, saved.map(|saved| saved.ledgers), &self.fit, out);
+        } else if let Ok(bytes) = read {
+            let (had_any, needs_no_room) = (self.disk.progress.stored().is_some(), !self.is_running());
+            let has_room =
+                |plan| needs_no_room || self.fit.suits_peers_like_this() || self.fit.can_fetch(plan);
+            let Some(found) = self.disk.progress.on_read(key, bytes, has_room, out) else { return };
+            if had_any && self.disk.progress.stored().is_none() {
+                self.disk.on_checkpoint_lost();
+                self.has_lost = true;
             }
-            Key::Plan(_) if self.is_running() => self.plans.on_plan_read(bytes),
-            Key::Plan(_) => self.kept.on_plan_read(bytes, out),
-            Key::Job(_) | Key::Roster | Key::Filled | Key::Keepers | Key::Pulse => {}
+            self.on_found(found, out);
         }
     }
 
-    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+    fn on_found(&mut self, found: Found, out: &Outbox) {
+        if !self.is_running() {
+            return self.kept.on_found(found, false, out);
+        }
+        self.plans.awaits_disk = false;
+        let Some(Checkpoint { elapsed, ledgers, .. }) = found.checkpoint else { return };
+        self.was_submitted_ago(elapsed, out);
+        self.disk.taken_up = Some(ledgers.plan.id);
+        match found.plan {
+            Some(plan) => self.plans.take_up(Progress { ledgers, plan }),
+            // A neighbour may have it.
+            None => {
+                self.plans.on_offer(ledgers.plan, &self.fit, out);
+                self.plans.add_ledgers(ledgers);
+            }
+        }
+    }
+
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
         self.disk.on_written(key, synced, out);
         if synced && matches!(key, Key::File(_)) {
             self.file.on_synced();
@@ -612,16 +678,16 @@ impl Job {
                 self.file.on_loaded(instance, out);
             }
             Ok(Output::Plan(id, bytes, plan)) => {
-                self.plans.on_opened(Some(id));
                 self.adopt(id, bytes, plan, out);
+                self.plans.on_opened();
             }
             Ok(Output::Round(id, round)) => {
-                self.plans.on_opened(None);
+                self.plans.on_opened();
                 self.plans.on_round_opened(id, round);
             }
             Err(failure) => {
                 self.file.on_load_failed();
-                self.plans.on_opened(None);
+                self.plans.on_opened();
                 self.set_back(Activity::Load, failure);
             }
         }

@@ -1,13 +1,14 @@
 //! The jobs that a peer knows.
 
 use super::cache::Cache;
-use super::lineage::{Inheritances, release_if_useless};
+use super::lineage::Inheritances;
 use super::{Admission, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
 use crate::{Assignment, JobId, Key, Lineage, Mib, Note, Spec};
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 #[derive(Default)]
 pub struct Jobs {
@@ -22,6 +23,7 @@ pub struct Jobs {
     pub cache: Cache,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
+    has_lost: bool,
 }
 
 impl Jobs {
@@ -31,6 +33,17 @@ impl Jobs {
 
     pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
         self.all.get_mut(&job).inspect(|_| _ = self.touched.insert(job))
+    }
+
+    /// In the order of their ids. `None` gives the first.
+    pub(super) fn after(&mut self, job: Option<JobId>) -> Option<&mut Job> {
+        let start = job.map_or(Bound::Unbounded, Bound::Excluded);
+        self.all.range_mut((start, Bound::Unbounded)).next().map(|(_, job)| job)
+    }
+
+    /// True once, after the disk has turned out to lack something that it should have had.
+    pub fn take_has_lost(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Job> {
@@ -125,10 +138,12 @@ impl Jobs {
             let successor = self.hand_on(id, is_leaf, out);
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
-            if turn(job, out) {
+            // A forgotten job may be waiting for its successor's disk.
+            if turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released()) {
                 self.awake.insert(id);
             }
             self.cache.weigh(job);
+            self.has_lost |= std::mem::take(&mut job.has_lost);
             self.failures.extend(job.take_failures());
             self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
             if !job.is_running() {
@@ -152,7 +167,7 @@ impl Jobs {
         let got_any =
             successor.as_mut().is_some_and(|next| self.inheritances.hand_on(job, next, is_leaf, out));
         if !job.is_running() {
-            release_if_useless(job, successor.as_ref(), out);
+            self.inheritances.release_if_useless(job, successor.as_ref(), out);
         }
         self.all.extend(successor.map(|successor| (successor.id, successor)));
         next.filter(|_| got_any)

@@ -3,19 +3,12 @@
 //! It lies on every peer's disk, and only its fingerprint is in memory and in the job's summary. It is read when
 //! somebody needs it, written back if it has grown, and let go again.
 
-use super::Checkpoint;
+use super::checkpoints::{Checkpoint, Found, Progress};
 use crate::base::message::{KeptOffer, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, MAX_BLOB_BYTES, Time};
+use crate::{BlobId, Bytes, Digest, MAX_BLOB_BYTES, Time};
 use search::{Cost, Trie};
-
-/// Ledgers with their plan, without which they mean nothing.
-#[derive(Clone)]
-pub struct Progress {
-    pub ledgers: Snapshot,
-    pub plan: Bytes,
-}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
@@ -23,9 +16,7 @@ enum Stage {
     #[default]
     Unknown,
     OnDisk,
-    ReadingLedgers,
-    /// The disk's ledgers are these.
-    ReadingPlan(KeptOffer),
+    Reading,
     InMemory,
     /// Nobody can use it any more.
     Released,
@@ -131,26 +122,45 @@ impl Kept {
         self.progress().filter(|held| held.ledgers.plan.id == id).map(|held| &held.plan)
     }
 
-    pub(super) fn on_ledgers_read(&mut self, job: JobId, checkpoint: Option<Checkpoint>, out: &mut Outbox) {
-        match checkpoint {
-            _ if self.stage != Stage::ReadingLedgers => {}
-            Some(Checkpoint { ledgers, .. }) => {
-                self.stage = Stage::ReadingPlan(KeptOffer::of(&ledgers));
-                self.merge(ledgers);
-                out.emit(Effect::Read(Key::Plan(job)));
+    /// What it finds is stored, unless it `is_being_written`.
+    pub(super) fn on_found(
+        &mut self,
+        Found { checkpoint, plan }: Found,
+        is_being_written: bool,
+        out: &Outbox,
+    ) {
+        if self.stage != Stage::Reading {
+            return;
+        }
+        let (mut stored, needed_until) = (None, self.needed_until);
+        if let Some(Checkpoint { ledgers, .. }) = checkpoint {
+            let found = KeptOffer::of(&ledgers);
+            self.merge(ledgers);
+            if let Some(plan) = plan {
+                self.on_plan(found.plan.id, plan, out);
+                stored = Some(found).filter(|_| !is_being_written);
             }
-            None => self.finish_reading(None),
+        }
+        // A boot only looks, and lets go again.
+        (self.stage, self.stored, self.needed_until) = (Stage::InMemory, stored, needed_until);
+        self.renew_offer();
+    }
+
+    /// Has the disk looked at again.
+    pub(super) fn check(&mut self) {
+        if self.stage == Stage::OnDisk {
+            self.stage = Stage::Unknown;
         }
     }
 
-    pub(super) fn on_plan_read(&mut self, bytes: Option<Bytes>, out: &Outbox) {
-        let Stage::ReadingPlan(found) = self.stage else { return };
-        let intact = bytes.filter(|bytes| BlobId::of(bytes) == found.plan.id);
-        let (stored, needed_until) = (intact.is_some().then_some(found), self.needed_until);
-        intact.into_iter().for_each(|plan| self.on_plan(found.plan.id, plan, out));
-        // A boot only looks, and lets go again.
-        self.needed_until = needed_until;
-        self.finish_reading(stored);
+    /// True once, when the disk is to be read.
+    pub(super) fn begins_to_read(&mut self, out: &Outbox) -> bool {
+        let begins =
+            self.stage == Stage::Unknown || (self.stage == Stage::OnDisk && out.now() < self.needed_until);
+        if begins {
+            self.stage = Stage::Reading;
+        }
+        begins
     }
 
     /// What the disk has yet to get.
@@ -158,28 +168,16 @@ impl Kept {
         self.offer.filter(|_| self.offer != self.stored).zip(self.progress())
     }
 
-    pub(super) fn saved(&mut self) {
-        self.stored = self.offer;
+    pub(super) fn saved(&mut self, offer: KeptOffer) {
+        self.stored = Some(offer);
     }
 
     /// For a job that has ended. Returns whether anything is still in memory or on its way.
-    pub(super) fn advance(&mut self, job: JobId, out: &mut Outbox) -> bool {
-        let is_needed = out.now() < self.needed_until;
-        match self.stage {
-            Stage::OnDisk if !is_needed => {}
-            Stage::InMemory if is_needed => {}
-            Stage::Unknown | Stage::OnDisk => {
-                self.stage = Stage::ReadingLedgers;
-                out.emit(Effect::Read(Key::Ledgers(job)));
-            }
-
-            Stage::InMemory if self.unsaved().is_none() => {
-                *self =
-                    Self { stage: Stage::OnDisk, offer: self.offer, stored: self.stored, ..Self::default() };
-                // Whoever waits for it to come to rest looks once more.
-                return true;
-            }
-            _ => {}
+    pub(super) fn advance(&mut self, out: &Outbox) -> bool {
+        if self.stage == Stage::InMemory && out.now() >= self.needed_until && self.unsaved().is_none() {
+            *self = Self { stage: Stage::OnDisk, offer: self.offer, stored: self.stored, ..Self::default() };
+            // Whoever waits for it to come to rest looks once more.
+            return true;
         }
         !matches!(self.stage, Stage::OnDisk | Stage::Released)
     }
@@ -202,11 +200,6 @@ impl Kept {
             // Without their plan, even the ledgers of a greater one are of no use.
             (_, planless) => *planless = Some(ledgers),
         }
-    }
-
-    fn finish_reading(&mut self, stored: Option<KeptOffer>) {
-        (self.stage, self.stored) = (Stage::InMemory, stored);
-        self.renew_offer();
     }
 
     fn renew_offer(&mut self) {

@@ -4,17 +4,23 @@
 //! Each peer that knows both hands its own copy of the tree, the priority, the file and the progress from one to the
 //! other. Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
 
-use super::Job;
-use super::kept::Progress;
+use super::checkpoints::Progress;
+use super::{Job, SavePoint};
 use crate::JobId;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use std::collections::BTreeMap;
 
-/// What each stopped job's successor has been given, with whether it was running then. One that stops may not have
-/// opened the plan yet.
+/// What each stopped job's successor has been given.
 #[derive(Default)]
-pub struct Inheritances(BTreeMap<JobId, (KeptOffer, bool)>);
+pub struct Inheritances(BTreeMap<JobId, Inheritance>);
+
+struct Inheritance {
+    offer: KeptOffer,
+    was_running: bool,
+    /// What the successor's disk must reach to hold it.
+    point: SavePoint,
+}
 
 impl Inheritances {
     /// Hands on what the successor lacks. Returns whether there was anything.
@@ -32,19 +38,47 @@ impl Inheritances {
             job.file.bytes().into_iter().for_each(|bytes| successor.file.receive(bytes.clone()));
             gave |= successor.file.is_held();
         }
-        if let Some(due) = job.kept.offer().map(|offer| (offer, successor.is_running()))
-            && self.0.get(&job.id) != Some(&due)
+        let can_hold = !successor.is_running() || successor.search().is_some() || successor.fit.holds_plans();
+        // A successor that stops keeps only its own ledgers, which at a leaf have no codes.
+        let given =
+            self.0.get(&job.id).filter(|given| can_hold && given.was_running == successor.is_running());
+        if let Some(offer) = job.kept.offer().filter(|&offer| given.is_none_or(|given| given.offer != offer))
+            && can_hold
             && !successor.kept.is_released()
             && job.kept.load(out)
         {
-            self.0.insert(job.id, due);
-            job.kept
-                .progress()
-                .into_iter()
-                .for_each(|progress| inherit(successor, progress.clone(), is_leaf, out));
+            job.kept.progress().into_iter().for_each(|held| inherit(successor, held.clone(), is_leaf, out));
+            let (was_running, point) = (successor.is_running(), successor.save_point(false));
+            self.0.insert(job.id, Inheritance { offer, was_running, point });
             gave = true;
         }
         gave
+    }
+
+    /// A forgotten job's progress stays until its successor has stored it, and its proof fragments
+    /// until the last of the line is forgotten too.
+    pub fn release_if_useless(&self, job: &mut Job, successor: Option<&Job>, out: &mut Outbox) {
+        let mark = job.verdict().mark();
+        let is_useless = match successor {
+            Some(successor) if successor.has_deleted_progress() => true,
+            Some(successor) if mark.is_forgotten() => {
+                job.kept.is_at_rest() && self.has_stored(job, successor)
+            }
+            _ => mark.is_final(),
+        };
+        if is_useless {
+            job.kept.release();
+        }
+        if mark.is_forgotten() && successor.is_none() {
+            job.discard_proofs(out);
+        }
+    }
+
+    fn has_stored(&self, job: &Job, successor: &Job) -> bool {
+        let Some(offer) = job.kept.offer() else { return true };
+        let given =
+            self.0.get(&job.id).filter(|it| it.offer == offer && it.was_running == successor.is_running());
+        given.is_some_and(|given| successor.has_saved(given.point) && successor.has_stored_plan(offer.plan))
     }
 }
 
@@ -52,21 +86,8 @@ fn inherit(job: &mut Job, Progress { ledgers, plan }: Progress, is_leaf: bool, o
     if job.is_running() {
         // A leaf reports all that it holds with every beat, so it holds only its own paths.
         let ledgers = if is_leaf { ledgers.without_codes() } else { ledgers };
-        job.plans.take_up(ledgers, plan, &job.fit, out);
+        job.plans.take_up(Progress { ledgers, plan });
     } else {
         job.kept.keep(Progress { ledgers, plan }, out);
-    }
-}
-
-/// A forgotten job's progress stays until its successor has had time to store it, and its proof fragments
-/// until the last of the line is forgotten too.
-pub fn release_if_useless(job: &mut Job, successor: Option<&Job>, out: &mut Outbox) {
-    let mark = job.verdict().mark();
-    let is_awaited = mark.is_forgotten() && successor.is_some() && !job.kept.is_at_rest();
-    if successor.is_some_and(|successor| successor.kept.is_released()) || (mark.is_final() && !is_awaited) {
-        job.kept.release();
-    }
-    if mark.is_forgotten() && successor.is_none() {
-        job.discard_proofs(out);
     }
 }

@@ -4,6 +4,7 @@
 
 mod acknowledged;
 mod cache;
+mod checkpoints;
 mod disk;
 mod file;
 mod fit;
@@ -15,14 +16,18 @@ mod kept;
 mod lineage;
 mod plans;
 mod results;
+mod scrub;
 mod search;
+mod unopened;
 mod view;
 
 pub use self::search::Search;
-pub use disk::{Checkpoint, JobRecord, SavePoint};
-pub use fit::Admission;
+pub use checkpoints::Checkpoint;
+pub use disk::{JobRecord, SavePoint};
+pub use fit::{Admission, Fit};
 pub use hints::Restrictions;
 pub use job::{Alone, Job};
 pub use jobs::Jobs;
 pub use results::Results;
+pub use scrub::Scrub;
 pub use view::{job_sample, job_view};

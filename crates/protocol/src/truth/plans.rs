@@ -4,14 +4,16 @@
 //! a challenger has found far better. Rival chains may grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
 //! get hold of, so all converge on the plan with the most work behind it.
 
+use super::checkpoints::Progress;
 use super::fit::Fit;
+use super::unopened::Unopened;
 use super::{Results, Search};
 use crate::base::load::Input;
-use crate::base::message::PlanOffer;
+use crate::base::message::{PlanOffer, Reach};
 use crate::base::outbox::Outbox;
 use crate::base::round::TileResult;
 use crate::base::snapshot::Snapshot;
-use crate::{BlobId, Bytes, Effect, JobId, Key, Load, MAX_BLOB_BYTES, Time};
+use crate::{BlobId, Bytes, Effect, JobId, Load, MAX_BLOB_BYTES, Time};
 use search::flaws::{Flaw, is_planted};
 use search::{Instance, Round};
 use std::sync::Arc;
@@ -20,13 +22,16 @@ use std::sync::Arc;
 pub struct Plans {
     /// A draft is held as a search of no parts.
     latest: Option<Search>,
-    /// The best offer not yet adopted, and when it was last made.
+    /// A greater plan than that.
+    unopened: Option<Unopened>,
+    /// The best offer of a still greater one, and when it was last made.
     wanted: Option<(PlanOffer, Time)>,
-    bytes: Option<(BlobId, Bytes)>,
-    opening: bool,
-    /// This peer's ledgers from before the boot, or from the job that this one resumes, until their plan is adopted.
-    checkpoint: Option<Snapshot>,
-    reading_disk: bool,
+    /// The plan or the round that the host is opening.
+    opening: Option<PlanOffer>,
+    /// Ledgers that wait for their plan.
+    planless: Option<Snapshot>,
+    /// From the boot until the disk has said what it holds.
+    pub(super) awaits_disk: bool,
     /// The plan that others are searching, if this peer has no memory for it.
     declined: Option<BlobId>,
     has_ended: bool,
@@ -82,15 +87,22 @@ impl Plans {
     }
 
     /// A plan that has come and is not open yet. It is passed on meanwhile, or peers would parse the file one after another.
-    pub(super) fn unopened(&self) -> Option<PlanOffer> {
-        self.wanted
-            .map(|(offer, _)| offer)
-            .filter(|offer| self.bytes.as_ref().is_some_and(|(id, _)| *id == offer.id))
+    pub fn unopened(&self) -> Option<PlanOffer> {
+        self.unopened.as_ref().map(Unopened::offer)
+    }
+
+    /// The greatest that is here, open or not.
+    pub fn held(&self) -> Option<PlanOffer> {
+        self.unopened().or(self.latest().map(Search::offer))
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        self.unopened.as_ref().map(Unopened::reach).or_else(|| self.latest().map(Search::reach))
     }
 
     pub fn bytes_of(&self, plan: BlobId) -> Option<&Bytes> {
         let latest = self.latest().filter(|latest| latest.offer().id == plan).map(Search::plan_bytes);
-        latest.or(self.bytes.as_ref().filter(|(id, _)| *id == plan).map(|(_, bytes)| bytes))
+        latest.or(self.unopened.as_ref().filter(|held| held.offer().id == plan).map(Unopened::bytes))
     }
 
     /// Whether what is on its way is to be searched.
@@ -99,110 +111,117 @@ impl Plans {
     }
 
     pub(super) fn add_draft(&mut self, id: BlobId, bytes: Bytes) {
-        let offer = PlanOffer::draft(id, self.held());
-        if self.held() < Some(offer) && !self.has_ended {
-            self.adopt(Search::of_draft(offer, bytes));
-        }
+        self.take(PlanOffer::draft(id, self.latest().map(Search::offer)), bytes);
     }
 
-    /// A neighbour's plan may come before this peer's own ledgers have been read. A checkpoint would then replace them.
-    pub(super) fn search_to_save(&mut self) -> Option<&mut Search> {
-        self.latest.as_mut().filter(|_| !self.reading_disk)
+    /// That of the greatest plan whose ledgers are here.
+    pub fn progress(&self) -> Option<Progress> {
+        self.unopened.as_ref().and_then(Unopened::progress).or_else(|| self.latest().map(Search::progress))
     }
 
-    /// Whether a plan is on its way, so that presolving again would be a waste.
+    pub(super) fn plan_of_progress(&self) -> Option<BlobId> {
+        let unopened = self.unopened.as_ref().filter(|unopened| unopened.is_unsaved().is_some());
+        unopened.map(Unopened::offer).or(self.latest().map(Search::offer)).map(|offer| offer.id)
+    }
+
+    /// Whether that has changed since the last checkpoint. `None` if there is none.
+    pub(super) fn is_unsaved(&self) -> Option<bool> {
+        self.unopened.as_ref().and_then(Unopened::is_unsaved).or(self.latest().map(Search::is_unsaved))
+    }
+
+    pub(super) fn take_checkpoint(&mut self) -> Option<Progress> {
+        self.unopened.iter_mut().for_each(Unopened::on_checkpoint);
+        self.latest.iter_mut().for_each(Search::on_checkpoint);
+        self.progress()
+    }
+
+    /// Whether a plan is on its way or about to be opened, so that presolving again would be a waste.
     pub fn is_awaited(&self) -> bool {
-        self.wanted.is_some() || self.is_in_hand() || self.reading_disk
+        self.wanted.is_some() || self.unopened.is_some() || self.awaits_disk
     }
 
     pub fn declined(&self) -> Option<BlobId> {
         self.declined
     }
 
+    /// Its neighbours will then offer the plan again.
+    pub fn reconsider(&mut self) {
+        self.declined = None;
+    }
+
     /// The plan to fetch from other peers.
     pub fn missing(&self) -> Option<BlobId> {
-        self.wanted.filter(|_| !self.is_in_hand()).map(|(wanted, _)| wanted.id)
+        self.wanted.map(|(wanted, _)| wanted.id)
     }
 
     /// Returns whether it should be fetched.
     pub fn on_offer(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {
-        self.want(offer, fit, out) && !self.is_in_hand()
+        if !self.is_news(offer) {
+            return false;
+        }
+        self.declined = (!self.has_room_for(offer, fit)).then_some(offer.id);
+        let wanted = self.wanted.map(|(wanted, _)| wanted);
+        let is_beaten = wanted.is_some_and(|wanted| wanted > offer && wanted.id != offer.id);
+        if self.declined.is_some() || is_beaten || offer.id.length as usize > MAX_BLOB_BYTES {
+            return false;
+        }
+        self.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now()));
+        true
     }
 
-    /// A plan from the disk or from a download.
+    /// A plan from a download.
     pub fn on_bytes(&mut self, id: BlobId, bytes: Bytes) {
-        match self.wanted.filter(|(wanted, _)| wanted.id == id) {
-            Some((wanted, _)) if wanted.is_draft() => self
-                .weigh(id)
-                .into_iter()
-                .for_each(|offer| self.adopt(Search::of_draft(offer, bytes.clone()))),
-            Some(_) => self.bytes = Some((id, bytes)),
-            None => {}
+        if let Some((wanted, _)) = self.wanted.take_if(|(wanted, _)| wanted.id == id) {
+            self.take(wanted, bytes);
         }
     }
 
-    /// After a boot: first the ledgers, and then the plan that they name.
-    pub(super) fn read_disk(&mut self, job: JobId, out: &mut Outbox) {
-        self.reading_disk = true;
-        out.emit(Effect::Read(Key::Ledgers(job)));
+    /// Carries on from the disk's progress or a stopped job's, unless a greater plan is here.
+    pub(super) fn take_up(&mut self, Progress { ledgers, plan }: Progress) {
+        self.take(ledgers.plan, plan);
+        self.add_ledgers(ledgers);
     }
 
-    pub(super) fn on_ledgers_read(
-        &mut self,
-        job: JobId,
-        ledgers: Option<Snapshot>,
-        fit: &Fit,
-        out: &mut Outbox,
-    ) {
-        self.reading_disk = ledgers.as_ref().is_some_and(|saved| self.want(saved.plan, fit, out));
-        if self.reading_disk {
-            out.emit(Effect::Read(Key::Plan(job)));
+    /// Ledgers as they are stored.
+    pub fn add_ledgers(&mut self, ledgers: Snapshot) {
+        match (&mut self.latest, &mut self.unopened, &mut self.planless) {
+            (Some(search), ..) if search.offer().id == ledgers.plan.id => search.restore(ledgers),
+            (_, Some(unopened), _) if unopened.offer().id == ledgers.plan.id => unopened.add(ledgers),
+            (.., Some(planless)) => planless.merge(ledgers),
+            (.., planless) => *planless = Some(ledgers),
         }
-        ledgers.into_iter().for_each(|saved| self.add_checkpoint(saved));
     }
 
-    pub(super) fn on_plan_read(&mut self, bytes: Option<Bytes>) {
-        self.reading_disk = false;
-        bytes.into_iter().for_each(|bytes| self.on_bytes(BlobId::of(&bytes), bytes));
+    /// After the host's answer has been dealt with.
+    pub(super) fn on_opened(&mut self) {
+        self.opening = None;
     }
 
-    /// Carries on from a stopped job's ledgers, unless a greater plan is known.
-    pub(super) fn take_up(&mut self, ledgers: Snapshot, plan: Bytes, fit: &Fit, out: &Outbox) {
-        if self.want(ledgers.plan, fit, out) {
-            self.on_bytes(ledgers.plan.id, plan);
-        }
-        self.add_checkpoint(ledgers);
-    }
-
-    /// With the plan that has opened, if one has.
-    pub(super) fn on_opened(&mut self, id: Option<BlobId>) {
-        self.opening = false;
-        self.bytes.take_if(|(held, _)| Some(*held) == id);
-    }
-
-    /// A plan that is open now is no longer wanted. Returns its offer if it should replace the one that is searched.
-    pub(super) fn weigh(&mut self, id: BlobId) -> Option<PlanOffer> {
-        let wanted = self.wanted.take_if(|(wanted, _)| wanted.id == id);
-        let offer = wanted
-            .map_or(PlanOffer::searched(id, self.search().map(Search::offer_now)), |(wanted, _)| wanted);
-        let is_better = self.held().is_none_or(|held| held.id != id && held < offer);
+    /// Returns the offer of a plan that is open now, if it should replace the one that is searched.
+    pub(super) fn weigh(&self, id: BlobId) -> Option<PlanOffer> {
+        let offers = [self.wanted.map(|(wanted, _)| wanted), self.unopened(), self.opening];
+        let known = offers.into_iter().flatten().filter(|offer| offer.id == id).max();
+        let offer = known.unwrap_or_else(|| PlanOffer::searched(id, self.search().map(Search::offer_now)));
+        let is_better = self.latest().map(Search::offer).is_none_or(|held| held.id != id && held < offer);
         (is_better && !self.has_ended).then_some(offer)
     }
 
-    pub(super) fn adopt(&mut self, mut search: Search) {
+    pub(super) fn adopt(&mut self, search: Search) {
+        let offer = search.offer();
         debug_assert!(
-            !self.has_ended && self.held() < Some(search.offer()),
+            !self.has_ended && self.latest().map(Search::offer) < Some(offer),
             "plans only grow, so peers converge"
         );
-        if let Some(checkpoint) = self.checkpoint.take_if(|saved| saved.plan.id == search.offer().id) {
-            search.restore(checkpoint);
-        }
         self.latest = Some(search);
+        let opened = self.unopened.take_if(|held| held.offer() <= offer).and_then(Unopened::into_ledgers);
+        opened.into_iter().filter(|it| it.plan.id == offer.id).for_each(|ledgers| self.add_ledgers(ledgers));
+        self.on_arrival(offer);
     }
 
-    /// Returns what was searched.
-    pub(super) fn end(&mut self) -> Option<Search> {
-        std::mem::replace(self, Self { has_ended: true, ..Self::default() }).latest
+    /// Returns what was searched, and what was never opened.
+    pub(super) fn end(&mut self) -> (Option<Search>, Option<Progress>) {
+        let last = std::mem::replace(self, Self { has_ended: true, ..Self::default() });
+        (last.latest, last.unopened.as_ref().and_then(Unopened::progress))
     }
 
     /// A plan is opened with the `instance`, if the peer may do that now.
@@ -214,67 +233,59 @@ impl Plans {
         fit: &Fit,
         out: &mut Outbox,
     ) {
-        if self.search().is_none() && !fit.suits_peers_like_this() {
-            *self = Self { declined: self.declined, has_ended: self.has_ended, ..Self::default() };
+        if self.search().is_none() && !fit.holds_plans() {
+            (self.latest, self.unopened, self.wanted, self.planless) = Default::default();
         }
         // An offer that nobody repeats came from peers that are gone.
-        let (in_hand, held) = (self.is_in_hand(), self.held());
-        self.wanted.take_if(|(wanted, offered)| {
-            held >= Some(*wanted) || (!in_hand && out.since(*offered) > out.timing.lease())
-        });
-        if let (Some(instance), Some((id, bytes)), false) = (instance, self.bytes.clone(), self.opening) {
-            self.opening = true;
-            out.emit(Effect::Load(Load {
-                job,
-                input: Input::Plan { id, bytes, instance: instance.clone() },
-            }));
-        }
+        let held = self.held();
+        self.wanted.take_if(|(wanted, at)| held >= Some(*wanted) || out.since(*at) > out.timing.lease());
+        let may_open = self.opening.is_none() && (self.search().is_some() || fit.suits_peers_like_this());
+        let Some(instance) = instance.filter(|_| may_open).cloned() else { return };
         let is_closed = self.round().is_some_and(|(_, results)| results.opened.is_none());
-        if let (Some(instance), Some((id, bytes)), false) = (instance, self.draft(), self.opening)
-            && is_closed
-            && runs_tiles
-        {
-            self.opening = true;
-            out.emit(Effect::Load(Load {
-                job,
-                input: Input::Round { id, bytes, instance: instance.clone() },
-            }));
+        let input = match (&self.unopened, self.draft()) {
+            (Some(plan), _) => Input::Plan { id: plan.offer().id, bytes: plan.bytes().clone(), instance },
+            (None, Some((id, bytes))) if is_closed && runs_tiles => Input::Round { id, bytes, instance },
+            _ => return,
+        };
+        self.opening = held;
+        out.emit(Effect::Load(Load { job, input }));
+    }
+
+    fn has_room_for(&self, offer: PlanOffer, fit: &Fit) -> bool {
+        self.search().is_some()
+            || fit.suits_peers_like_this()
+            || (fit.holds_plans() && fit.can_fetch(offer.id))
+    }
+
+    /// Whether it beats all that is here. An offer of a plan that is here raises its rank.
+    fn is_news(&mut self, offer: PlanOffer) -> bool {
+        match (&mut self.latest, &mut self.unopened) {
+            (_, Some(unopened)) if unopened.offer().id == offer.id => unopened.raise_offer(offer),
+            (Some(search), _) if search.offer().id == offer.id => search.raise_offer(offer),
+            _ => return !self.has_ended && self.held() < Some(offer),
+        }
+        let searched = self.latest().map(Search::offer);
+        self.unopened.take_if(|unopened| Some(unopened.offer()) < searched);
+        false
+    }
+
+    fn take(&mut self, offer: PlanOffer, bytes: Bytes) {
+        if !self.is_news(offer) {
+        } else if offer.is_draft() {
+            self.adopt(Search::of_draft(offer, bytes));
+        } else {
+            self.unopened = Some(Unopened::new(offer, bytes));
+            self.on_arrival(offer);
         }
     }
 
-    fn held(&self) -> Option<PlanOffer> {
-        self.latest().map(Search::offer)
-    }
-
-    fn is_in_hand(&self) -> bool {
-        self.bytes.is_some()
-    }
-
-    fn want(&mut self, offer: PlanOffer, fit: &Fit, out: &Outbox) -> bool {
-        if let Some(search) = &mut self.latest
-            && (search.offer().id == offer.id || search.offer() > offer)
-        {
-            search.raise_offer(offer);
-            return false;
+    fn on_arrival(&mut self, offer: PlanOffer) {
+        self.declined = None;
+        if let Some((wanted, _)) = self.wanted.take_if(|(wanted, _)| wanted.id == offer.id) {
+            self.is_news(wanted);
         }
-        if self.search().is_none() && !fit.suits_peers_like_this() {
-            self.declined = Some(offer.id);
-            return false;
-        }
-        let wanted = self.wanted.map(|(wanted, _)| wanted);
-        let beaten = wanted.is_some_and(|wanted| wanted > offer && wanted.id != offer.id);
-        if beaten || self.has_ended || offer.id.length as usize > MAX_BLOB_BYTES {
-            return false;
-        }
-        self.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now()));
-        true
-    }
-
-    fn add_checkpoint(&mut self, ledgers: Snapshot) {
-        match (&mut self.latest, &mut self.checkpoint) {
-            (Some(search), _) if search.offer().id == ledgers.plan.id => search.restore(ledgers),
-            (_, Some(held)) => held.merge(ledgers),
-            (_, held) => *held = Some(ledgers),
+        if let Some(ledgers) = self.planless.take_if(|ledgers| ledgers.plan.id == offer.id) {
+            self.add_ledgers(ledgers);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The search of one plan: a ledger for each part. A draft has none, unless it is a round, whose tiles have one.
 
 use super::Results;
+use super::checkpoints::Progress;
 use crate::Bytes;
 use crate::base::message::{PlanOffer, Reach, Totals};
 use crate::base::outbox::Outbox;
@@ -42,9 +43,9 @@ struct Early {
 }
 
 /// Stands for a draft, so that a peer can hold one without parsing the file.
-struct Unopened;
+struct Draft;
 
-impl Plan for Unopened {
+impl Plan for Draft {
     fn parts(&self) -> &[Arc<dyn Problem>] {
         &[]
     }
@@ -80,7 +81,7 @@ impl Search {
     pub(super) fn of_draft(offer: PlanOffer, bytes: Bytes) -> Self {
         let (tiles, _) = round::unpack(&bytes);
         let ledger = tiles.map(|tiles| Ledger::new(Arc::new(tiles)));
-        let draft = Self::new(offer, bytes, Arc::new(Unopened), ledger.into_iter().collect());
+        let draft = Self::new(offer, bytes, Arc::new(Draft), ledger.into_iter().collect());
         Self { results: tiles.map(Results::new), is_new: false, ..draft }
     }
 
@@ -149,7 +150,11 @@ impl Search {
     }
 
     pub fn reach(&self) -> Reach {
-        Reach { plan: self.offer, nodes: self.standing().nodes }
+        Reach { plan: self.offer, nodes: self.own_nodes() }
+    }
+
+    fn own_nodes(&self) -> u64 {
+        self.ledgers().fold(0, |sum, ledger| sum.saturating_add(ledger.trie().nodes()))
     }
 
     pub fn totals(&self) -> Totals {
@@ -269,6 +274,10 @@ impl Search {
         snapshot
     }
 
+    pub(super) fn progress(&self) -> Progress {
+        Progress { ledgers: self.snapshot(), plan: self.bytes.clone() }
+    }
+
     pub(super) fn restore(&mut self, mut snapshot: Snapshot) {
         snapshot.results.0.take().into_iter().flatten().for_each(|result| self.add_result(result, true));
         for (index, (best, trie)) in (0..).zip(snapshot.into_parts()) {
@@ -281,6 +290,6 @@ impl Search {
 
     /// The plan, with all the work that is behind it now.
     pub(super) fn offer_now(&self) -> PlanOffer {
-        self.offer.after(self.ledgers().fold(0u64, |sum, ledger| sum.saturating_add(ledger.trie().nodes())))
+        self.offer.after(self.own_nodes())
     }
 }

@@ -10,6 +10,7 @@ mod progress;
 mod readiness;
 mod reads;
 mod recovery;
+mod saved;
 
 use durability::Durability;
 pub(crate) use readiness::still_catching_up;
@@ -22,6 +23,7 @@ use majority::Majority;
 use progress::Progress;
 use protocol::{Obstacle, Reply, Status, Time};
 use reads::Reads;
+use saved::Saved;
 use serde::Serialize;
 use std::fmt;
 
@@ -79,11 +81,13 @@ pub(crate) struct Checks {
     pub progress: Progress,
     pub reads: Reads,
     pub recovery: Recovery,
+    saved: Saved,
 }
 
 impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Checked {
         self.progress.see(machine, sighting);
+        self.saved.see(machine, sighting, jobs, world)?;
         self.majority.see(machine, sighting, world);
         match sighting {
             Sighting::Acted => {

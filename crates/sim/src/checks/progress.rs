@@ -34,9 +34,9 @@ impl Progress {
                 std::iter::successors(Some(index), next).filter_map(|index| jobs[index].id).collect();
             let has = |machine: usize, key| world.machines[machine].disk.get(key).is_some();
             if world.live().any(|machine| line.iter().any(|&job| is_done_on_disk(machine, job, world))) {
-                let untidy = world
-                    .live()
-                    .find(|&machine| has(machine, Key::Plan(id)) || has(machine, Key::Ledgers(id)));
+                let untidy = world.live().find(|&machine| {
+                    [Key::Plan, Key::NextPlan, Key::Ledgers].iter().any(|key| has(machine, key(id)))
+                });
                 require(untidy.is_none(), ProgressKept, || {
                     format!("{id:?} is done, yet machine {untidy:?} keeps its progress")
                 })?;

@@ -4,7 +4,9 @@ mod nemesis;
 mod schedule;
 
 pub(crate) use nemesis::Nemesis;
-pub(crate) use schedule::{blows, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover};
+pub(crate) use schedule::{
+    blows, failing_disks, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover,
+};
 
 use crate::world::{Damage, Sickness, Weather};
 use protocol::Time;
@@ -45,6 +47,8 @@ pub(crate) enum Moment {
     Boot,
     /// A peer has synced a change of keepers.
     Handover,
+    /// A plan or its ledgers have been written or deleted.
+    Checkpoint,
 }
 
 /// Who is hit, given the machine that the fault is aimed at.
@@ -92,6 +96,8 @@ pub(crate) enum Harm {
         slowdown: u32,
     },
     FullDisk,
+    /// So many reads and writes in a hundred fail.
+    FailingDisk(u32),
     /// Writes neither end nor fail.
     HungDisk,
     /// What the victims send arrives, and nothing reaches them, as with a wrong `--advertise`.
@@ -115,7 +121,7 @@ impl Harm {
     /// Whether it can make any machine look absent, and not only its victims.
     fn is_confusing(self) -> bool {
         match self {
-            Self::Straggle { .. } | Self::Clock { .. } => true,
+            Self::Straggle { .. } | Self::Clock { .. } | Self::FailingDisk(_) => true,
             Self::Weather(weather) => weather.loss_percent > 5 || weather.delay_percent > 0,
             Self::Partition { cut, flapping, .. } => flapping.is_some() || !matches!(cut, Cut::AroundVictims),
             _ => false,

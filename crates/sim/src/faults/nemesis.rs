@@ -64,6 +64,9 @@ impl Nemesis {
             Sighting::Noted(Note::Rescued { .. }) => Moment::Rescue,
             Sighting::Noted(Note::Ended { .. }) => Moment::SearchEnded,
             Sighting::Synced(Key::Job(_)) => Moment::Stored,
+            Sighting::Synced(Key::Plan(_) | Key::NextPlan(_) | Key::Ledgers(_)) | Sighting::Deleted(_) => {
+                Moment::Checkpoint
+            }
             Sighting::Synced(Key::Keepers) => Moment::Handover,
             Sighting::Replied(_, Reply::Job(_)) => Moment::Acknowledgement,
             Sighting::Booted if world.now() > Time::ZERO => Moment::Boot,
@@ -115,6 +118,7 @@ impl Nemesis {
         world.network.heal();
         for machine in 0..world.machines.len() {
             world.machines[machine].disk.full_until = Time::ZERO;
+            world.machines[machine].disk.failing_percent = 0;
             world.machines[machine].sickness = None;
             world.unhang_disk(machine);
             world.restore_speed(machine);
@@ -174,6 +178,7 @@ impl Nemesis {
             Harm::Pause => world.pause(victim),
             Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
             Harm::FullDisk => world.machines[victim].disk.full_until = until,
+            Harm::FailingDisk(percent) => world.machines[victim].disk.failing_percent = percent,
             Harm::HungDisk => world.machines[victim].disk.is_hung = true,
             Harm::Sick(_) if victim == self.contact => {}
             Harm::Sick(sickness) => world.machines[victim].sickness = Some(sickness),
@@ -197,6 +202,7 @@ impl Nemesis {
             Harm::Straggle { .. } => world.restore_speed(victim),
             Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
             Harm::Weather(_) => world.network.weather = Weather::default(),
+            Harm::FailingDisk(_) => world.machines[victim].disk.failing_percent = 0,
             Harm::HungDisk => world.unhang_disk(victim),
             Harm::FullDisk | Harm::Unreachable | Harm::Partition { .. } => {}
         }

@@ -106,6 +106,25 @@ pub(crate) fn keeper_trial(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     faults
 }
 
+/// Rule 11. Reads and writes fail, and the power goes between two operations on a job's progress.
+pub(crate) fn failing_disks(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
+    let count = dice.within(2..=8);
+    let fault = |_| {
+        let victims = if dice.percent(50) { Victims::Share(100) } else { some(dice) };
+        let (harm, moment, lasts) = match dice.percent(50) {
+            true => (Harm::Crash(Damage::None), Moment::Checkpoint, dice.millis(20.0, 2000.0)),
+            false => {
+                let moment = dice.pick(&[Moment::Checkpoint, Moment::Boot, Moment::SearchEnded]);
+                (Harm::FailingDisk(dice.pick(&[5, 30, 100])), moment, dice.up_to(calm_at))
+            }
+        };
+        let most_skipped = dice.pick(&[4, 16, 64]);
+        let trigger = Trigger::On { moment, skip: dice.below(most_skipped), delay: Duration::ZERO };
+        Fault { trigger, victims, harm, lasts }
+    };
+    (0..count).map(fault).collect()
+}
+
 /// Keepers change again and again, while partitions give rival gateways different ideas of who should be one.
 pub(crate) fn turnover(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     let count = calm_at.as_secs() / dice.pick(&[2, 4, 16]);

@@ -14,9 +14,11 @@ mod priority;
 mod receipts;
 mod replanning;
 mod resuming;
+mod rolling;
 mod sick;
 mod stage;
 mod starting;
+mod storing;
 mod tiles;
 mod transcripts;
 

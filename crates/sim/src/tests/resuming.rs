@@ -35,7 +35,7 @@ impl Stage {
         self.world.network.partition(partition, Time::MAX);
     }
 
-    fn blackout(&mut self) {
+    pub fn blackout(&mut self) {
         self.ranked.iter().for_each(|&machine| self.world.crash(machine, Damage::None));
         self.ranked.iter().for_each(|&machine| self.world.boot(machine));
     }

@@ -8,6 +8,8 @@ use std::time::Duration;
 /// How many writes a disk can be rolled back by.
 const UNDO_DEPTH: usize = 64;
 
+const FAILURE: &str = "input/output error";
+
 pub(crate) enum Operation {
     Write(WriteId, Bytes),
     Read,
@@ -34,6 +36,9 @@ pub(crate) struct Disk {
     pub full_until: Time,
     /// Set if it is nearly full: the longest record that still fits.
     pub room: Option<usize>,
+    pub unreadable_until: Time,
+    /// Of its reads and writes. A write that fails may still have happened.
+    pub failing_percent: u32,
     /// A key, and the time before which no operation on it ends.
     pub stalled: Option<(Key, Time)>,
     /// No write ends meanwhile, nor anything that comes after one on its key.
@@ -77,6 +82,20 @@ impl Disk {
         hangs
     }
 
+    /// Returns the answer, and whether a write has happened all the same.
+    pub fn fail(&mut self, key: Key, now: Time, dice: &mut Dice) -> Option<(Event, bool)> {
+        let queue = self.pending.get_mut(&key)?;
+        let (event, lands) = match queue.front()?.1 {
+            Operation::Write(id, _) => (Event::Written(id, Err(FAILURE.into())), dice.percent(50)),
+            Operation::Read => (Event::Read(key, Err(FAILURE.into())), false),
+            Operation::Delete => return None,
+        };
+        if !lands {
+            queue.pop_front();
+        }
+        Some((event, lands && matches!(self.complete(key, now), Some(Event::Written(_, Ok(()))))))
+    }
+
     pub fn complete(&mut self, key: Key, now: Time) -> Option<Event> {
         match self.pending.get_mut(&key)?.pop_front()?.1 {
             Operation::Write(id, bytes)
@@ -88,7 +107,8 @@ impl Disk {
                 self.replace(key, Some(bytes));
                 Some(Event::Written(id, Ok(())))
             }
-            Operation::Read => Some(Event::Read(key, self.get(key).cloned())),
+            Operation::Read if now < self.unreadable_until => Some(Event::Read(key, Err(FAILURE.into()))),
+            Operation::Read => Some(Event::Read(key, Ok(self.get(key).cloned()))),
             Operation::Delete => {
                 self.replace(key, None);
                 None

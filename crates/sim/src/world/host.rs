@@ -144,7 +144,18 @@ impl World {
         if self.machines[machine].disk.holds_back(key) {
             return;
         }
-        let Some(event) = self.machines[machine].disk.complete(key, now) else { return };
+        let disk = &mut self.machines[machine].disk;
+        if disk.failing_percent > 0
+            && self.dice.percent(disk.failing_percent)
+            && let Some((event, has_landed)) = disk.fail(key, now, &mut self.dice)
+        {
+            self.sightings.extend(has_landed.then_some((machine, Sighting::Synced(key))));
+            return self.tell(machine, event);
+        }
+        let had_it = disk.get(key).is_some();
+        let Some(event) = disk.complete(key, now) else {
+            return self.sightings.extend(had_it.then_some((machine, Sighting::Deleted(key))));
+        };
         if matches!(event, Event::Written(_, Ok(()))) {
             self.sightings.push((machine, Sighting::Synced(key)));
         }

@@ -124,6 +124,7 @@ pub(crate) enum Sighting {
         message: Bytes,
     },
     Synced(Key),
+    Deleted(Key),
     Damaged(Damage),
     Replied(RequestId, Reply),
     Noted(Note),
@@ -257,6 +258,7 @@ impl World {
         let Machine { process, disk, .. } = &self.machines[index];
         process.as_ref().is_some_and(|process| !process.leaving && process.backlog.is_none())
             && !disk.is_hung
+            && disk.failing_percent == 0
             && disk.full_until <= self.now()
             && disk.room.is_none()
             && !self.network.is_cut_off(index, self.now())
@@ -329,6 +331,7 @@ impl fmt::Display for Sighting {
             Self::Acted => write!(f, "acts"),
             Self::Sent { to, message } => write!(f, "-> m{to} {}", protocol::inspect::message(message)),
             Self::Synced(key) => write!(f, "syncs {key:?}"),
+            Self::Deleted(key) => write!(f, "deletes {key:?}"),
             Self::Replied(id, Reply::Job(view)) => {
                 let (job, cost) = (view.job, view.best.as_ref().map(|best| best.cost));
                 write!(f, "answers #{id}: {job:?} {:?} {cost:?} {:?}", view.status, view.acknowledged)

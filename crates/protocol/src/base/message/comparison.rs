@@ -51,9 +51,11 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// The earlier one, unless its plan has been replaced.
-    pub fn or_earlier(self, earlier: Self) -> Self {
-        if self.plan.id == earlier.plan.id { earlier } else { self }
+    pub fn min(self, other: Self) -> Self {
+        match self.plan.id == other.plan.id {
+            true => Self { nodes: self.nodes.min(other.nodes), ..self },
+            false => std::cmp::min_by_key(self, other, |reach| reach.plan),
+        }
     }
 }
 

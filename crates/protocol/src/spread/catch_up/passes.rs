@@ -7,21 +7,38 @@ use crate::base::job_set::Difference;
 use crate::base::message::{Body, Comparison, Completeness, Differences, JobState, Reach, Source, Span};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
+use crate::base::version::UNOPENED_COPIES;
 use crate::overlay::Overlay;
 use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
-use crate::truth::Jobs;
+use crate::truth::{Jobs, Search};
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a neighbour had during one whole pass.
+#[derive(Clone)]
 pub struct Outcome {
+    pub began: Time,
     pub source: Source,
-    /// The jobs of which it had more than this peer.
+    /// The jobs of which it had more than this peer, plans apart.
     pub lacking: BTreeSet<JobId>,
+    /// Those whose files it had, and this peer has no memory to fetch.
+    pub too_large: BTreeSet<JobId>,
     /// How far its running jobs had got.
     pub reach: BTreeMap<JobId, Reach>,
+    /// Otherwise that names only the plans that differ, with no nodes.
+    pub has_searches: bool,
+}
+
+impl Outcome {
+    /// Leaves what an earlier pass found too. A busy fleet always has something newer.
+    pub fn narrow_to(&mut self, first: &Self) {
+        (self.began, self.has_searches) = (first.began, first.has_searches);
+        self.lacking.retain(|job| first.lacking.contains(job));
+        self.too_large.retain(|job| first.too_large.contains(job));
+        self.reach.retain(|job, reach| first.reach.get(job).inspect(|&&it| *reach = reach.min(it)).is_some());
+    }
 }
 
 #[derive(Default)]
@@ -38,7 +55,7 @@ struct Pass {
     spans: Vec<Span>,
     /// The open question about that span, and when it is given up.
     asked: Option<(u32, Time)>,
-    is_catching_up: bool,
+    has_searches: bool,
     began: Time,
     /// From the first answer on.
     so_far: Option<Outcome>,
@@ -57,9 +74,9 @@ impl Passes {
         self.under_way.values().any(Pass::is_long)
     }
 
-    pub fn begin(&mut self, with: PeerId, is_catching_up: bool, out: &Outbox) {
+    pub fn begin(&mut self, with: PeerId, has_searches: bool, out: &Outbox) {
         let pass =
-            || Pass { spans: vec![Span::ALL], asked: None, is_catching_up, began: out.now(), so_far: None };
+            || Pass { spans: vec![Span::ALL], asked: None, has_searches, began: out.now(), so_far: None };
         self.under_way.entry(with).or_insert_with(pass);
     }
 
@@ -82,14 +99,20 @@ impl Passes {
             }
         }
         let running = jobs.running().filter(|_| wants_reach);
-        let reach = running.filter_map(|job| Some((job.id, job.offered()?.reach()))).collect();
+        let reach = running
+            .filter_map(|job| {
+                let is_offered = out.version() >= UNOPENED_COPIES && job.offer().is_some();
+                let reach = if is_offered { job.plans.reach() } else { job.offered().map(Search::reach) };
+                Some((job.id, reach?))
+            })
+            .collect();
         let source = Source { incarnation: out.config().incarnation, completeness };
         let is_refilling = self.is_refilling();
         let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
         out.send(from, Body::Differences(Box::new(differences)));
     }
 
-    /// Returns the outcome if that ends a pass that began while this peer was catching up.
+    /// Returns the outcome if that ends a pass.
     pub fn on_differences(
         &mut self,
         from: PeerId,
@@ -104,13 +127,20 @@ impl Passes {
             self.parent_refilled = out.now();
         }
         // Even an answer that comes too late for its pass is news.
-        let mut lacking = Vec::new();
+        let (mut lacking, mut too_large, mut plans) = (Vec::new(), Vec::new(), Vec::new());
         for summary in summaries.into_iter().take(PASS_PAGE) {
             let (job, state) = (summary.job, summary.state());
+            plans.extend(summary.plan.map(|plan| (job, Reach { plan, nodes: 0 })));
             spread.on_listing(from, summary, jobs, overlay, out);
             if jobs.get(job).is_none_or(|job| lacks(job, state)) {
-                lacking.push(job);
                 self.fetching.push_back((job, state, out.now() + out.timing.silence()));
+            }
+            match jobs.get(job) {
+                Some(mine) if !lacks(mine, JobState { plan: None, ..state }) => {
+                    let is_wanted = state.has_file && !mine.verdict().mark().is_forgotten();
+                    too_large.extend((is_wanted && !mine.file.is_held()).then_some(job));
+                }
+                _ => lacking.push(job),
             }
         }
 
@@ -118,16 +148,20 @@ impl Passes {
         pass.asked.take_if(|(asked, _)| *asked == round)?;
         let span = pass.spans.pop()?;
         pass.spans.extend(span.parts(parts).rev().chain(more.map(|job| span.from(job))));
-        let first = || Outcome { source, lacking: BTreeSet::new(), reach: reach.into_iter().collect() };
-        let outcome = pass.so_far.get_or_insert_with(first);
+        let (began, has_searches) = (pass.began, pass.has_searches);
+        let outcome = pass.so_far.get_or_insert_with(|| {
+            let (lacking, too_large) = Default::default();
+            Outcome { began, source, lacking, too_large, reach: reach.into_iter().collect(), has_searches }
+        });
         outcome.lacking.extend(lacking);
+        outcome.too_large.extend(too_large);
+        plans.into_iter().for_each(|(job, reach)| _ = outcome.reach.entry(job).or_insert(reach));
         outcome.source.completeness = outcome.source.completeness.min(source.completeness);
         if outcome.source.incarnation != source.incarnation {
             self.under_way.remove(&from);
             return None;
         }
-        let ended = if pass.spans.is_empty() { self.under_way.remove(&from)? } else { return None };
-        ended.so_far.filter(|_| ended.is_catching_up)
+        if pass.spans.is_empty() { self.under_way.remove(&from)?.so_far } else { None }
     }
 
     /// A pass that is given up begins again at the next beat, and skips what it had already brought.
@@ -147,7 +181,7 @@ impl Passes {
             if let (None, Some(&span)) = (pass.asked, pass.spans.last())
                 && (!pass.is_long() || turn == Some(peer))
             {
-                let (round, wants_reach) = (out.rng.random(), pass.is_catching_up && pass.so_far.is_none());
+                let (round, wants_reach) = (out.rng.random(), pass.has_searches && pass.so_far.is_none());
                 pass.asked = Some((round, out.now() + out.timing.silence()));
                 let sketch = catalog.digests().sketch(span);
                 out.send(peer, Body::Comparison(Box::new(Comparison { round, span, sketch, wants_reach })));

@@ -1,4 +1,4 @@
-//! Whether this peer has caught up since its boot, so that another may be taken down.
+//! Whether this peer has caught up with the fleet's jobs since its boot.
 //!
 //! It has once its disk holds all that one of these held:
 //!
@@ -9,11 +9,11 @@
 
 use super::passes::Outcome;
 use super::seeds::Seeds;
-use crate::base::message::{Body, Completeness, Reach};
+use crate::base::message::{Body, Completeness};
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
 use crate::overlay::Overlay;
-use crate::truth::{Admission, Job, Jobs, SavePoint, Search};
+use crate::truth::{Jobs, SavePoint};
 use crate::{JobId, Key, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -34,6 +34,10 @@ pub enum NotReady {
     Lacking { first: JobId, others: usize },
     #[error("catching up: it has yet to write {0} jobs to its disk")]
     Saving(usize),
+    #[error("it is checking the files on its disk")]
+    Checking,
+    #[error("only one peer has the memory for job {0}, and this one has no room for a copy")]
+    NoRoom(JobId),
     #[error("catching up: none of its neighbours has caught up yet")]
     NoSource,
     #[error(
@@ -88,10 +92,10 @@ impl Readiness {
         }
     }
 
-    pub fn check(&self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> Result<(), NotReady> {
+    pub fn check(&self, overlay: &Overlay, out: &Outbox) -> Result<(), NotReady> {
         match &self.stage {
             Stage::Comparing(outcomes) => {
-                self.has_enough(outcomes, jobs, overlay, out).and(Err(NotReady::Comparing))
+                self.has_enough(outcomes, overlay, out).and(Err(NotReady::Comparing))
             }
             Stage::Saving { jobs, .. } if jobs.is_empty() => Ok(()),
             Stage::Saving { jobs, .. } => Err(NotReady::Saving(jobs.len())),
@@ -103,10 +107,7 @@ impl Readiness {
         self.has_met_filled |= outcome.source.completeness > Completeness::Empty;
         let Stage::Comparing(outcomes) = &mut self.stage else { return };
         if let Some(first) = outcomes.get(&from).filter(|first| first.source == outcome.source) {
-            outcome.lacking.retain(|job| first.lacking.contains(job));
-            outcome.reach.retain(|job, reach| {
-                first.reach.get(job).inspect(|&&earlier| *reach = reach.or_earlier(earlier)).is_some()
-            });
+            outcome.narrow_to(first);
         }
         outcomes.insert(from, outcome);
     }
@@ -135,10 +136,10 @@ impl Readiness {
             // The only filled disks may be far from the gateways.
             self.is_filled |=
                 outcomes.values().any(|outcome| outcome.source.completeness > Completeness::Empty)
-                    && holds_what_all_had(outcomes, jobs, overlay).is_ok();
+                    && holds_what_all_had(outcomes, overlay).is_ok();
         }
         match &self.stage {
-            Stage::Comparing(outcomes) => match self.has_enough(outcomes, jobs, overlay, out) {
+            Stage::Comparing(outcomes) => match self.has_enough(outcomes, overlay, out) {
                 Ok(()) => {
                     let as_leaf = overlay.is_leaf();
                     self.stage = Stage::Saving { jobs: jobs.save_now(as_leaf, out), as_leaf };
@@ -167,21 +168,18 @@ impl Readiness {
     fn has_enough(
         &self,
         outcomes: &BTreeMap<PeerId, Outcome>,
-        jobs: &Jobs,
         overlay: &Overlay,
         out: &Outbox,
     ) -> Result<(), NotReady> {
         let caught_up =
             outcomes.values().filter(|outcome| outcome.source.completeness == Completeness::CaughtUp);
-        if let Some(best) =
-            caught_up.map(|outcome| holds_what_it_had(outcome, jobs, overlay)).reduce(Result::or)
-        {
+        if let Some(best) = caught_up.map(holds_what_it_had).reduce(Result::or) {
             return best;
         }
         if overlay.gateway_since().is_none() {
             return Err(if outcomes.is_empty() { NotReady::Comparing } else { NotReady::NoSource });
         }
-        holds_what_all_had(outcomes, jobs, overlay)?;
+        holds_what_all_had(outcomes, overlay)?;
         // Those that still count this peer among their neighbours are heard within a beat.
         if out.since(overlay.roster.last_arrival) <= out.timing.beat {
             return Err(NotReady::Comparing);
@@ -199,30 +197,11 @@ impl Readiness {
     }
 }
 
-fn holds_what_all_had(
-    outcomes: &BTreeMap<PeerId, Outcome>,
-    jobs: &Jobs,
-    overlay: &Overlay,
-) -> Result<(), NotReady> {
-    overlay.links().try_for_each(|peer| {
-        holds_what_it_had(outcomes.get(&peer).ok_or(NotReady::Comparing)?, jobs, overlay)
-    })
+fn holds_what_all_had(outcomes: &BTreeMap<PeerId, Outcome>, overlay: &Overlay) -> Result<(), NotReady> {
+    overlay.links().try_for_each(|peer| holds_what_it_had(outcomes.get(&peer).ok_or(NotReady::Comparing)?))
 }
 
-fn holds_what_it_had(outcome: &Outcome, jobs: &Jobs, overlay: &Overlay) -> Result<(), NotReady> {
-    let is_short = |&(job, reach): &(&JobId, _)| {
-        !overlay.is_leaf() && !jobs.get(*job).is_some_and(|job| has_reached(job, reach))
-    };
-    match outcome.lacking.first().or_else(|| outcome.reach.iter().find(is_short).map(|(job, _)| job)) {
-        Some(&first) => Err(NotReady::Lacking { first, others: outcome.lacking.len().saturating_sub(1) }),
-        None => Ok(()),
-    }
-}
-
-fn has_reached(job: &Job, theirs: &Reach) -> bool {
-    let is_as_far = |Reach { plan, nodes }| {
-        if plan.id == theirs.plan.id { nodes >= theirs.nodes } else { plan > theirs.plan }
-    };
-    let has_no_room = !job.fit.suits_peers_like_this() || job.fit.admission == Admission::Waiting;
-    !job.is_running() || has_no_room || job.plans.latest().map(Search::reach).is_some_and(is_as_far)
+fn holds_what_it_had(outcome: &Outcome) -> Result<(), NotReady> {
+    let others = outcome.lacking.len().saturating_sub(1);
+    outcome.lacking.first().map_or(Ok(()), |&first| Err(NotReady::Lacking { first, others }))
 }

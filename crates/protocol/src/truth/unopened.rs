@@ -1,0 +1,67 @@
+//! A plan that this peer holds and has not opened, as when it has no memory to parse the job's file.
+//!
+//! Its ledgers merge without the file, so the peer can still store a copy of the search, and hand it to one that has
+//! lost its own. They are verified when the plan is opened (rule 2).
+
+use super::checkpoints::Progress;
+use crate::Bytes;
+use crate::base::message::{PlanOffer, Reach};
+use crate::base::snapshot::Snapshot;
+
+pub struct Unopened {
+    offer: PlanOffer,
+    bytes: Bytes,
+    ledgers: Option<Snapshot>,
+    nodes: u64,
+    is_unsaved: bool,
+}
+
+impl Unopened {
+    pub fn new(offer: PlanOffer, bytes: Bytes) -> Self {
+        Self { offer, bytes, ledgers: None, nodes: 0, is_unsaved: false }
+    }
+
+    pub fn offer(&self) -> PlanOffer {
+        self.offer
+    }
+
+    pub fn raise_offer(&mut self, offer: PlanOffer) {
+        self.offer = self.offer.max(offer);
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach { plan: self.offer, nodes: self.nodes }
+    }
+
+    /// They must be of this plan.
+    pub fn add(&mut self, mut ledgers: Snapshot) {
+        let before = self.ledgers.as_ref().map(Snapshot::fingerprint);
+        self.ledgers.take().into_iter().for_each(|held| ledgers.merge(held));
+        self.raise_offer(ledgers.plan);
+        self.is_unsaved |= before != Some(ledgers.fingerprint());
+        (self.nodes, self.ledgers) = (ledgers.nodes(), Some(ledgers));
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        let mut ledgers = self.ledgers.clone()?;
+        ledgers.plan = self.offer;
+        Some(Progress { ledgers, plan: self.bytes.clone() })
+    }
+
+    pub fn into_ledgers(self) -> Option<Snapshot> {
+        self.ledgers
+    }
+
+    /// `None` while it has no ledgers.
+    pub fn is_unsaved(&self) -> Option<bool> {
+        self.ledgers.is_some().then_some(self.is_unsaved)
+    }
+
+    pub fn on_checkpoint(&mut self) {
+        self.is_unsaved = false;
+    }
+}
