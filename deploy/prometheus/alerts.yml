@@ -84,7 +84,10 @@ groups:
           description: It goes on searching, but stores nothing and is no keeper.
 
       - alert: GridwisePeerSick
-        expr: increase(gridwise_setbacks_total[2m]) > 1
+        # A disk remembers 64 deaths, so from there the count of a peer that keeps dying is level.
+        expr: >-
+          increase(gridwise_setbacks_total[2m]) > 1
+          or (gridwise_setbacks_total >= 64 and resets(gridwise_sent_messages_total[2m]) > 1)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps failing at its work"

@@ -44,11 +44,16 @@ impl Snapshot {
         }
         for (index, (best, trie)) in (0..).zip(other.parts) {
             let cutoff = best.cost;
-            if let Some((mine, _)) = self.parts.get_mut(index as usize).filter(|(mine, _)| cutoff < mine.cost)
-            {
-                *mine = best;
-            }
+            self.offer(index, best);
             self.add(index, &decode(&trie), cutoff);
+        }
+    }
+
+    pub fn offer(&mut self, part: u32, solution: Arc<Solution>) {
+        if let Some((best, _)) =
+            self.parts.get_mut(part as usize).filter(|(best, _)| solution.cost < best.cost)
+        {
+            *best = solution;
         }
     }
 

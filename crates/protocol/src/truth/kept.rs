@@ -8,7 +8,6 @@ use crate::base::message::{KeptOffer, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
 use crate::{BlobId, Bytes, Digest, MAX_BLOB_BYTES, Time};
-use search::{Cost, Trie};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
@@ -79,10 +78,10 @@ impl Kept {
         self.renew_offer();
     }
 
-    /// What a worker had finished when it was stopped.
-    pub fn add(&mut self, plan: Digest, part: u32, trie: &Trie, cutoff: Cost) {
+    /// What a worker had found or finished when it was stopped.
+    pub fn amend(&mut self, plan: Digest, add: impl FnOnce(&mut Snapshot)) {
         if let Some(held) = self.progress.as_mut().filter(|held| held.ledgers.plan.id.digest == plan) {
-            held.ledgers.add(part, trie, cutoff);
+            add(&mut held.ledgers);
             self.renew_offer();
         }
     }

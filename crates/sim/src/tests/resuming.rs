@@ -123,16 +123,14 @@ fn a_tree_that_is_found_as_its_job_stops_is_kept_with_the_work_behind_it() {
     rehearsal.wait(60.0);
     let &(found, finder, _) = rehearsal.log.iter().find(is_find).unwrap();
     // With one of these, the finder hears of the end while it has the tree's leaf in hand.
-    known::may_fail("a-tree-found-at-the-stop-is-dropped", "searched again", || {
-        for millis in [10, 70, 130, 190] {
-            let (mut fleet, job) = searching(1);
-            fleet.wait((found - fleet.world.now() - Duration::from_millis(millis)).as_secs_f64());
-            fleet.ask(finder, Request::Cancel { job });
-            fleet.wait(5.0);
-            let resumed = fleet.shown(0, resume(job)).job;
-            assert_eq!(fleet.repeats_until_proved(resumed), 0, "nodes were searched again");
-        }
-    });
+    for millis in [10, 70, 130, 190] {
+        let (mut fleet, job) = searching(1);
+        fleet.wait((found - fleet.world.now() - Duration::from_millis(millis)).as_secs_f64());
+        fleet.ask(finder, Request::Cancel { job });
+        fleet.wait(5.0);
+        let resumed = fleet.shown(0, resume(job)).job;
+        assert_eq!(fleet.repeats_until_proved(resumed), 0, "nodes were searched again");
+    }
 }
 
 #[test]

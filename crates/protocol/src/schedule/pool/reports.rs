@@ -72,10 +72,15 @@ impl Pool {
         let is_stale = |job: &Job| !slot.is_current(job) && !is_planted(Flaw::ReportsOutlivePlan);
         if let Some(job) = jobs.wake(slot.job).filter(|job| job.is_running() && !is_stale(job)) {
             self.apply(&mut slot, report, job, overlay, out);
-        } else if let Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) = &report
-            && let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.task.part())
+        } else if let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.task.part())
         {
-            job.kept.add(plan, part, &last.trie, last.cutoff);
+            job.kept.amend(plan, |ledgers| match report {
+                Report::Found(solution) => ledgers.offer(part, solution),
+                Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) => {
+                    ledgers.add(part, &last.trie, last.cutoff);
+                }
+                _ => {}
+            });
         }
         if !ended {
             self.workers.put_back(slot);
