@@ -175,6 +175,7 @@ New kinds of run and the detector changed what a simulator seed plays, so a seed
 | `jobs_share_the_fleet_by_their_weights` | Each of three first minutes on nine peers within 0.08 | Each of three runs on 14 peers within 0.08, over two minutes once settled. Nine of the old runs, the old three among them, within 0.04 on average, and each within 0.16 |
 | `a_cut_that_heals_before_work_runs_short_wastes_little` | The mean of 12 runs under 63.5 s | The mean of 60, those 12 among them, under 63.5 s, and a third of them under 62.5 |
 | `old_disks_do_not_bring_a_replaced_plan_back` | One site is down. The plan is replaced in 35 s, and is the same 10 s after the site returns | Each site in turn. It is replaced in 15 s, or in 50 where the challenger died. No survivor goes back at any moment of those 10 s |
+| `an_idle_fleet_rescues_a_dead_thiefs_work_…` | Each run under 2.5 s | The same, but 3 s where no gateway had seen the work claimed. The mean is under 2 s |
 | The two tests of a job that fails everywhere | One submission | It is sent again if its peer dies before it has stored it. No assertion changed |
 | The receipts' tests | Any job that was set aside for the planted bug was excused, in up to half of the runs that caught it | Only if the machines really had failed at it as often as rule 11 asks, and still in under half |
 
@@ -196,3 +197,11 @@ By a reviewer who wrote none of those changes.
 |---|---|---|
 | The page's what-if test waits for the old popup to go, and for the route to be under the pointer | Yes. It clicked a button that was fading out | Stricter. Every assertion stays, and it now demands that a route shows under the pointer and that a click opens its question |
 | A test's signal waits until the peer has stopped, and each peer has its own process group | Yes. `kill` returns before a process has stopped | Yes. No assertion or limit changed |
+| A doctored export is given digests that fit | Yes, once exports had digests: it would have been refused before it was read | Stricter. The same forgeries must prove nothing, and one with the old digests must be refused |
+| A reach of 40 m and back need not cost as the original | Yes. It expected a site to vanish from a variant unsaid | Yes. The difference must be just that site's revenue, and none where there is no such site |
+| Three tests of lengths expect the ellipsoid, not a sphere | The behaviour changed | Yes, with the same tolerances. The test of the spanning tree now takes its lengths from the library that `import` uses, so the two fixed lengths are the only outside check |
+| A variant and a fresh import have the same instance and totals, where every row of their bills had to match | Yes. Free cable makes ties | Stricter on the problem. The rows of a variant's bill are no longer compared there |
+| A lost site's weight has moved in 15 s, where it was 10 s on 20 peers a site and 20 s on five | Yes. Moving it within 12 s breaks [P21](runs/promise-list.md#where-the-promises-conflict) | Stricter on small sites, and **looser** on large ones by 5 s. That is the cost of the fix |
+| Keepers that are lost one by one get 15 s, not 4, once six machines are left and the margin is 0 | Yes, by the same conflict | **No**, and it cannot be. It goes by the fleet's own margin, which other tests hold to the truth |
+| The store hands back a folder, a loop or a huge file as a damaged record, where it left it out | The behaviour changed | Yes |
+| The test of a failed write uses the keepers' record, not a job's | Yes. A job's record now gets a second try, in the spare room | Yes |

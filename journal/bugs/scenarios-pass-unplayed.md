@@ -8,6 +8,6 @@ Class 5. Fixed.
 
 **Fix.** It writes `NOT PLAYED` past that capture, and `scripts/test` repeats the line at its end. Under `.ci/run`, which sets `GRIDWISE_TEST_ALL`, it fails.
 
-**Test.** `no_promise_is_broken_in_any_scenario`, in `crates/cli/tests/lab.rs`, run with no `ip` on the path.
+**Test.** `no_promise_is_broken_in_any_scenario`, in `crates/cli/tests/lab.rs`, run under `unshare -U`.
 
 **Cost.** CI needs a machine that allows namespaces.

@@ -13,6 +13,8 @@ Class 5. Fixed.
 | `a_cut_that_heals_before_work_runs_short_…` | 2 of 24 | Runs take 61.5 s, or up to 70 if a side does run short. The true mean is 63.0 s, and the mean of twelve strays by 0.45, against a limit of 63.5 |
 | `old_disks_do_not_bring_a_replaced_plan_back` | 4 of 24 | No plan came back. One time in three it killed the challenger, whose successor needs 30 to 40 s, and it waited 35 |
 | `a_dead_challenger_has_a_successor` | 0 of 250 | It takes 23 to 35 s of its 40. It is unchanged |
+| `an_idle_fleet_rescues_a_dead_thiefs_work_…` | 2 of 21 | Work that nobody saw claimed is rescued only after the 1.5 s that a first claim is given. Such a run takes up to 2.55 s, against a limit of 2.5 |
+| `a_ticket_that_reaches_two_peers_at_once_…` | 23 of 100 | The system's fault. A first claim overtook the news of its job, and when it was repeated nobody told the rival to yield |
 | Two tests of a job that fails everywhere | 1 of 24 | The peer died of loading the file before it had stored it. The job was never acknowledged, and no client sent it again |
 
 **Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.

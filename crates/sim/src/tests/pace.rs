@@ -24,6 +24,8 @@ struct Stopwatch {
     first_node: Option<Time>,
     ended: Option<Time>,
     rescues: usize,
+    /// Whether some work was lost before any gateway had seen a claim on it.
+    lost_unclaimed: bool,
     /// The most that any ledger has held of each job.
     nodes: BTreeMap<JobId, u64>,
     /// The same, when the shares have had the time to settle.
@@ -35,7 +37,10 @@ impl Onlooker for Stopwatch {
         match sighting {
             Sighting::Searched { .. } => _ = self.first_node.get_or_insert(world.now()),
             Sighting::Noted(Note::Ended { .. }) => _ = self.ended.get_or_insert(world.now()),
-            Sighting::Noted(Note::Rescued { .. }) => self.rescues += 1,
+            Sighting::Noted(Note::Rescued { boots, .. }) => {
+                self.rescues += 1;
+                self.lost_unclaimed |= boots.is_empty();
+            }
             _ => {}
         }
     }
@@ -64,11 +69,11 @@ fn death(moment: Moment, millis: u64) -> Fault {
     }
 }
 
-/// Returns the seconds to the end, and the rescues.
-fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<Fault>) -> (f64, usize) {
+/// Returns the seconds to the end, too.
+fn play(seed: u64, nodes: u64, node_millis: u64, death: Option<Fault>) -> (f64, Stopwatch) {
     let setup = Setup { faults: Vec::from_iter(death), ..setup(seed, nodes, node_millis) };
     let (stopwatch, _) = watch(setup, seed);
-    ((stopwatch.ended.unwrap() - SUBMITTED).as_secs_f64(), stopwatch.rescues)
+    ((stopwatch.ended.unwrap() - SUBMITTED).as_secs_f64(), stopwatch)
 }
 
 /// One job on three sites of three. Presolve takes as long as a node.
@@ -138,10 +143,15 @@ fn jobs_share_the_fleet_by_their_weights() {
 
 #[test]
 fn an_idle_fleet_rescues_a_dead_thiefs_work_before_its_lease_is_overdue() {
+    let mut total = 0.0;
     for seed in SEEDS {
-        let (seconds, _) = play(seed, 601, 5, Some(death(Moment::Steal, 1)));
-        assert!(seconds < Timing::default().beat.as_secs_f64() * 2.5, "seed {seed}: {seconds} s");
+        let (seconds, stopwatch) = play(seed, 601, 5, Some(death(Moment::Steal, 1)));
+        // A first claim is given a beat and a half to arrive, and only the roll call after that rescues.
+        let beats = if stopwatch.lost_unclaimed { 3.0 } else { 2.5 };
+        assert!(seconds < Timing::default().beat.as_secs_f64() * beats, "seed {seed}: {seconds} s");
+        total += seconds;
     }
+    assert!(total < 2.0 * SEEDS.count() as f64, "{total} s in all");
 }
 
 #[test]
@@ -159,7 +169,7 @@ fn peers_of_many_threads_steal_before_they_run_dry() {
 #[test]
 fn a_long_node_is_not_taken_from_a_live_peer() {
     for seed in SEEDS {
-        assert_eq!(play(seed, 31, 1700, None).1, 0, "seed {seed}");
+        assert_eq!(play(seed, 31, 1700, None).1.rescues, 0, "seed {seed}");
     }
 }
 
