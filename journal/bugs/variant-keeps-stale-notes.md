@@ -6,7 +6,7 @@ Class 5. Fixed.
 
 **Cause.** Only a variant's first note was replaced, and the legend had only the rounded revenue.
 
-**Fix.** All that a variant says of itself is taken out and worked out anew (`variant/notes.rs`). The legend keeps a rounded revenue as it was stated, and a variant starts from that.
+**Fix.** All that a variant says of itself is taken out and worked out anew (`variant/notes.rs`). The legend keeps a rounded revenue as it was stated, and a variant starts from that. An import's note on towns with `serve` 0 now speaks of the import, and so stays true.
 
 **Test.** The chains of random changes in `crates/maps/tests/imports/chains.rs` check the note at each step. `a_variant_keeps_a_revenue_as_it_was_stated` is in `crates/maps/tests/imports/variants.rs`. The first case had a revenue of `50.004` in a CSV, which is now [refused as unsure](../reading-sheets.md). With `50.0004` it shows the same.
 

@@ -10,6 +10,6 @@ Class 1. Fixed.
 
 **Test.** `an_island_is_still_there_for_an_exchange_that_is_put_on_it` in `crates/maps/tests/imports/variants.rs`, and the chains.
 
-**Cost.** A file grows by the courses and attributes of its islands. One that was imported before this still lacks them.
+**Cost.** A file grows by the courses and attributes of its islands. That is 0.1% for Lauf and 0.3% for Andorra. One that was imported before this must be imported again before its tariffs, sites or reach are changed.
 
 **Tried.** Writing the islands as edges would need no new format. But they would cross the slow links as edges, and a plan with a reach could lie on one.

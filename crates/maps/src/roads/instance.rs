@@ -79,7 +79,7 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let spare = Spare::of(&streets);
+        let spare = Some(Spare::of(&streets));
         drop(streets);
         if draft.positions.is_empty() {
             // A file has a vertex, even with nothing to serve.

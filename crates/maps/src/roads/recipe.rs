@@ -23,8 +23,8 @@ pub struct Recipe {
     pub(super) tariffs: Tariffs,
     /// The file's first edges are the streets'. Each piece was cut into so many.
     pub(super) pieces: Vec<usize>,
-    #[serde(default)]
-    pub(super) spare: Spare,
+    /// `None` in a file from before this was kept, whose drops and links were found by other rules too.
+    pub(super) spare: Option<Spare>,
     pub(super) areas: Vec<Rings>,
     pub(super) barriers: Vec<Barrier>,
     pub(super) notes: Vec<String>,
@@ -35,6 +35,11 @@ fn damaged() -> ImportError {
 }
 
 impl Recipe {
+    /// Whether running it again with no change would give the same instance.
+    pub fn is_current(&self) -> bool {
+        self.spare.is_some()
+    }
+
     /// Returns the change in words. One that is for none of the draft's roads is refused, since it is likely to be misspelt.
     pub fn change_tariff(&mut self, text: &str, draft: &Draft) -> Result<String, ImportError> {
         let roads = draft.legend.iter().filter_map(|entry| match entry {
@@ -43,7 +48,7 @@ impl Recipe {
             }
             _ => None,
         });
-        let spare = self.spare.roads.iter().filter(|road| road.role == Role::Road);
+        let spare = self.spare.iter().flat_map(|spare| &spare.roads).filter(|road| road.role == Role::Road);
         let roads = roads.chain(spare.map(|road| (road.class.as_str(), road.attributes.fields())));
         let is_forbidden =
             |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
@@ -70,7 +75,7 @@ impl Recipe {
     /// Its first nodes are the draft's vertices. Those that only sites needed are on no piece.
     fn streets(&mut self, draft: &Draft, report: &mut Report) -> Option<Streets> {
         let mut nodes: Vec<_> = draft.positions.iter().copied().collect::<Option<_>>()?;
-        let spare = std::mem::take(&mut self.spare).restore(&mut nodes)?;
+        let spare = self.spare.take()?.restore(&mut nodes)?;
         let (mut ways, mut all, mut unpriced) = (Vec::new(), Vec::new(), Default::default());
         for Road { role, class, attributes, pieces } in self.roads(draft)?.into_iter().chain(spare) {
             let (fields, at) = (attributes.fields(), Some(nodes[pieces.first()?.0[0]]));

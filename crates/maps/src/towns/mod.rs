@@ -70,7 +70,7 @@ impl Import<'_> {
         let unwanted = unwanted.map(|town| crate::error::quote(&town.name)).collect::<Vec<_>>().into_iter();
         words
             .notes
-            .extend(lines::list("Towns whose revenue does not count, since their `serve` is 0", unwanted));
+            .extend(lines::list("Towns whose revenue was not imported, since their `serve` was 0", unwanted));
         words.notes.extend(all.iter().any(|town| town.revenue.is_some()).then(|| FORGONE_NOTE.into()));
         words.notes.extend(table.notes.iter().cloned());
         words.remarks.extend(remark);

@@ -110,7 +110,7 @@ impl Change {
             return Err(ImportError("change the original first, and then force or ban its routes".into()));
         }
         let old = || ImportError("this file was made by an older release; import it again first".into());
-        let mut recipe = recipe(&draft).ok_or_else(old)?.clone();
+        let mut recipe = recipe(&draft).filter(|recipe| recipe.is_current()).ok_or_else(old)?.clone();
         for tariff in &self.tariff {
             words.push(recipe.change_tariff(tariff, &draft)?);
         }

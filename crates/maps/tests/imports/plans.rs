@@ -163,7 +163,11 @@ fn a_straight_cable_is_kept_for_as_long_as_it_is_within_three_metres() {
 
 #[test]
 fn a_plan_starts_its_own_instance_with_its_very_tree() {
-    let plan = Town { rules: Rules { reach: Some(30.0), ..Rules::default() }, ..last_quarter() }.plan();
+    // One spot is within reach of both, so there is no cable to match by place.
+    let (sites, rules) =
+        (sites(&[[0.0, -20.0], [10.0, -20.0]]), Rules { reach: Some(30.0), ..Rules::default() });
+    let plan = Town { sites, rules, ..last_quarter() }.plan();
+    assert!(plan.those("kind", "cable").is_empty() && plan.answer.edges.as_ref().unwrap().len() == 2);
     let ends = plan.answer.edges.iter().flatten().map(|&(from, to, _)| [from, to]);
     assert_eq!(plan.atlas.edges_along(&plan.drawing()).unwrap(), Vec::from_iter(ends));
 }

@@ -141,6 +141,9 @@ fn an_island_is_still_there_for_an_exchange_that_is_put_on_it() {
     let both = old.what_if(json!({"site": ["3=source"]}));
     both.assert_costs(240.0);
     assert!(both.found("island").is_empty());
+    let older =
+        crate::town::variant(&old.file.replace("\"spare\":", "\"other\":"), json!({"site": ["3=source"]}));
+    assert!(older.err().unwrap().contains("import it again"));
 }
 
 #[test]
