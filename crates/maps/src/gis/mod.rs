@@ -282,6 +282,7 @@ struct Found<'a> {
 impl Found<'_> {
     /// `stated` is `None` if the file does not say.
     fn set_crs(&mut self, stated: Option<Result<Crs, String>>) -> Result<(), Fault> {
+        self.reader.budget.spend(if stated.is_some() { crs::REGISTRY_BYTES } else { 0 })?;
         self.crs = match (stated, self.reader.crs) {
             (Some(Ok(stated)), _) => Some(stated),
             (Some(Err(fault)), None) => Err(format!("{fault}; name its system with --crs"))?,
