@@ -20,23 +20,24 @@ const CLASSES: [&str; 2] = ["residential", "Straße"];
 pub const SITES: &str = "id,lat,lon\na,48,9.5\nb,48.01,9.51\n";
 pub const METRES: f64 = 1858.16;
 
-fn roads() -> impl Iterator<Item = (&'static str, [[f64; 2]; 2])> {
-    CLASSES.into_iter().zip(CORNERS.windows(2).map(|ends| [ends[0][1], ends[1][1]]))
-}
+/// Its class and its polyline.
+pub type Road = (&'static str, Vec<[f64; 2]>);
 
 pub fn all() -> [Vec<u8>; 4] {
-    [geojson(), geopackage(), zipped_shapefile(), osm()]
+    let roads =
+        Vec::from_iter(CLASSES.into_iter().zip(CORNERS.windows(2).map(|ends| vec![ends[0][1], ends[1][1]])));
+    [geojson(&roads), geopackage(&roads, 32632), zipped_shapefile(&roads, UTM_32), osm()]
 }
 
-fn geojson() -> Vec<u8> {
-    let feature = |(class, ends)| json!({"type": "Feature", "properties": {"highway": class}, "geometry": {"type": "LineString", "coordinates": ends}});
+fn geojson(roads: &[Road]) -> Vec<u8> {
+    let feature = |(class, ends): &Road| json!({"type": "Feature", "properties": {"highway": class}, "geometry": {"type": "LineString", "coordinates": ends}});
     let crs = json!({"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::32632"}});
-    json!({"type": "FeatureCollection", "crs": crs, "features": Vec::from_iter(roads().map(feature))})
+    json!({"type": "FeatureCollection", "crs": crs, "features": Vec::from_iter(roads.iter().map(feature))})
         .to_string()
         .into()
 }
 
-fn geopackage() -> Vec<u8> {
+pub fn geopackage(roads: &[Road], code: u32) -> Vec<u8> {
     let mut database = rusqlite::Connection::open_in_memory().unwrap();
     let schema = "PRAGMA page_size = 512;
         CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition);
@@ -44,8 +45,8 @@ fn geopackage() -> Vec<u8> {
         CREATE TABLE streets (fid INTEGER PRIMARY KEY, shape, highway);
         INSERT INTO gpkg_spatial_ref_sys VALUES (7, 'epsg', 32632, '');
         INSERT INTO gpkg_geometry_columns VALUES ('hydrants', 'shape', 'POINT', 7), ('streets', 'shape', 'LINESTRING', 7);";
-    database.execute_batch(schema).unwrap();
-    for (class, ends) in roads() {
+    database.execute_batch(&schema.replace("32632", &code.to_string())).unwrap();
+    for (class, ends) in roads {
         let shape = geo::Geometry::LineString(ends.to_vec().into());
         let shape = shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap();
         database.execute("INSERT INTO streets VALUES (NULL, ?1, ?2)", (shape, class)).unwrap();
@@ -53,19 +54,20 @@ fn geopackage() -> Vec<u8> {
     database.serialize("main").unwrap().to_vec()
 }
 
-fn zipped_shapefile() -> Vec<u8> {
+pub fn zipped_shapefile(roads: &[Road], system: &str) -> Vec<u8> {
     let (mut shapes, mut rows) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
     let table = TableWriterBuilder::new().add_character_field("highway".try_into().unwrap(), 20);
     let mut writer =
         shapefile::Writer::new(shapefile::ShapeWriter::new(&mut shapes), table.build_with_dest(&mut rows));
-    for (class, ends) in roads() {
+    for (class, ends) in roads {
         let mut record = Record::default();
-        record.insert("highway".into(), FieldValue::Character(Some(class.into())));
-        let shape = shapefile::Polyline::new(ends.map(|[x, y]| shapefile::Point::new(x, y)).into());
+        record.insert("highway".into(), FieldValue::Character(Some((*class).into())));
+        let shape =
+            shapefile::Polyline::new(ends.iter().map(|&[x, y]| shapefile::Point::new(x, y)).collect());
         writer.write_shape_and_record(&shape, &record).unwrap();
     }
     drop(writer);
-    zipped(&[("a/r.shp", shapes.get_ref()), ("a/r.dbf", rows.get_ref()), ("a/r.prj", UTM_32.as_bytes())])
+    zipped(&[("a/r.shp", shapes.get_ref()), ("a/r.dbf", rows.get_ref()), ("a/r.prj", system.as_bytes())])
 }
 
 pub fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
@@ -131,11 +133,15 @@ pub fn bytes(field: u64, content: &[u8]) -> Vec<u8> {
 
 /// Its one block of data is given as a blob's fields.
 pub fn osm_of(blob: &[u8]) -> Vec<u8> {
+    osm_needing("OsmSchema-V0.6", blob)
+}
+
+fn osm_needing(feature: &str, blob: &[u8]) -> Vec<u8> {
     let block = |kind: &[u8], blob: &[u8]| {
         let header = [bytes(1, kind), number(3, blob.len() as u64)].concat();
         [&(header.len() as u32).to_be_bytes(), &header[..], blob].concat()
     };
-    [block(b"OSMHeader", &bytes(1, &bytes(4, b"OsmSchema-V0.6"))), block(b"OSMData", blob)].concat()
+    [block(b"OSMHeader", &bytes(1, &bytes(4, feature.as_bytes()))), block(b"OSMData", blob)].concat()
 }
 
 /// Signed numbers are doubled, and a way's nodes are each told as a step from the last. The third way is a fence.
@@ -151,4 +157,33 @@ fn osm() -> Vec<u8> {
     let nodes: Vec<u8> = CORNERS.into_iter().zip(1..).flat_map(node).collect();
     let ways = [(1, 1, 3, [2, 2]), (2, 1, 4, [4, 2]), (3, 2, 3, [2, 4])].map(way).concat();
     osm_of(&bytes(1, &[bytes(1, &words.concat()), bytes(2, &nodes), bytes(2, &ways)].concat()))
+}
+
+/// Its nodes, counted from 0, and its tags.
+pub type Way = (Vec<usize>, Vec<[&'static str; 2]>);
+
+/// `feature` is what a reader must know.
+pub fn extract(nodes: &[[f64; 2]], ways: &[Way], feature: &str) -> Vec<u8> {
+    let signed = |value: i64| (value << 1 ^ value >> 63) as u64;
+    let (mut words, mut groups) = (vec![""], [Vec::new(), Vec::new()]);
+    for (at, id) in nodes.iter().zip(0..) {
+        let [longitude, latitude] = at.map(|degrees| signed((degrees * 1e7).round() as i64));
+        groups[0]
+            .extend(bytes(1, &[number(1, signed(id)), number(8, latitude), number(9, longitude)].concat()));
+    }
+    for ((nodes, tags), id) in ways.iter().zip(1..) {
+        let [keys, values] = [0, 1].map(|half| {
+            Vec::from_iter((0..tags.len()).flat_map(|tag| varint((words.len() + 2 * tag + half) as u64)))
+        });
+        words.extend(tags.as_flattened());
+        let steps = nodes.iter().zip([&0].into_iter().chain(nodes));
+        let steps =
+            Vec::from_iter(steps.flat_map(|(&node, &last)| varint(signed(node as i64 - last as i64))));
+        groups[1].extend(bytes(
+            3,
+            &[number(1, id), bytes(2, &keys), bytes(3, &values), bytes(8, &steps)].concat(),
+        ));
+    }
+    let words = Vec::from_iter(words.iter().flat_map(|word| bytes(1, word.as_bytes())));
+    osm_needing(feature, &bytes(1, &[bytes(1, &words), bytes(2, &groups[0]), bytes(2, &groups[1])].concat()))
 }

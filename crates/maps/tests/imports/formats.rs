@@ -1,8 +1,10 @@
 //! Every format, and coordinate systems against what PROJ makes of them.
 
 use crate::files;
-use crate::town::Town;
-use gridwise_maps::gis::Crs;
+use crate::town::{Town, dataset, degrees, layer, line, lines, point, sites};
+use gridwise_maps::gis::{Crs, Dataset};
+use gridwise_maps::{Budget, Import};
+use serde_json::json;
 
 #[test]
 fn every_format_gives_the_same_plan() {
@@ -17,6 +19,14 @@ fn every_format_gives_the_same_plan() {
 #[test]
 fn projected_coordinates_land_within_a_few_metres() {
     let ed_50 = r#"PROJCS["ED_1950_UTM_Zone_32N",GEOGCS["GCS_European_1950",DATUM["D_European_1950",SPHEROID["International_1924",6378388.0,297.0]],PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]],PROJECTION["Transverse_Mercator"],PARAMETER["False_Easting",500000.0],PARAMETER["False_Northing",0.0],PARAMETER["Central_Meridian",9.0],PARAMETER["Scale_Factor",0.9996],PARAMETER["Latitude_Of_Origin",0.0],UNIT["Meter",1.0]]"#;
+    let greek = [
+        ("ED_1950_UTM_Zone_32N", "Greek_Grid"),
+        ("European_1950", "GGRS_1987"),
+        ("6378388.0,297.0", "6378137.0,298.257222101"),
+        ("9.0]", "24.0]"),
+    ];
+    let greek = greek.iter().fold(ed_50.to_owned(), |text, (old, new)| text.replace(old, new));
+    let etrf = r#"GEOGCS["ETRF97",DATUM["European_Terrestrial_Reference_Frame_1997",SPHEROID["GRS_1980",6378137.0,298.257222101]],PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]"#;
     for (system, projected, expected) in [
         ("EPSG:32719", [282855.808, 6684625.755], [-71.25, -29.95]),
         ("EPSG:2056", [2757870.359, 1223096.059], [9.52, 47.14]),
@@ -25,9 +35,72 @@ fn projected_coordinates_land_within_a_few_metres() {
         ("EPSG:3857", [2771855.321, 8444400.93], [24.9, 60.2]),
         ("EPSG:2263", [989791.457, 212522.519], [-73.98, 40.75]),
         ("EPSG:2154", [652301.565, 6861302.726], [2.35, 48.85]),
+        // These have no shift in the table, or no place in it, or count in grads.
+        ("EPSG:5683", [3476024.038, 5552373.605], [8.6638, 50.1071]),
+        ("EPSG:5178", [954090.434, 1951725.960], [126.978, 37.5665]),
+        ("EPSG:4807", [0.017437552, 54.285188068], [2.3522, 48.8566]),
+        ("EPSG:26714", [620935.9, 3348858.4], [-97.7431, 30.2672]),
+        ("EPSG:9377", [4881143.1, 2078651.3], [-74.0721, 4.711]),
+        (&greek, [475920.265, 4203764.699], [23.7275, 37.9838]),
+        (etrf, [8.6638, 50.1071], [8.6638, 50.1071]),
         (ed_50, [512554.376, 6206304.545], [9.2, 56.0]),
     ] {
         let degrees = system.parse::<Crs>().unwrap().degrees(projected).unwrap();
         assert!((0..2).all(|axis| (degrees[axis] - expected[axis]).abs() < 5e-5), "{system}: {degrees:?}");
     }
+}
+
+#[test]
+fn a_datum_that_nothing_places_is_refused() {
+    assert!("EPSG:2062".parse::<Crs>().err().unwrap().contains("datum whose place is not known"));
+}
+
+/// A road, and a bridge over it whose ramp leads round to the road's end. Node 4 lies where node 1 does.
+fn flyover(middle: usize, highway: &'static str, feature: &str) -> Town {
+    let nodes =
+        [[-500.0, 0.0], [0.0, 0.0], [500.0, 0.0], [0.0, -500.0], [0.0, 0.0], [0.0, 50.0], [500.0, -500.0]];
+    let ways = [
+        (vec![0, 1, 2], vec![["highway", "street"]]),
+        (vec![3, middle, 5], vec![["highway", highway], ["bridge", "yes"]]),
+        (vec![2, 6, 3], vec![["highway", "street"]]),
+    ];
+    let roads = files::extract(&nodes.map(degrees), &ways, feature);
+    Town { roads, sites: sites(&[nodes[0], nodes[3]]), ..Town::default() }
+}
+
+#[test]
+fn levels_of_an_extract_are_joined_by_a_shared_node_and_not_by_a_shared_position() {
+    flyover(1, "street", "DenseNodes").plan().assert_costs(1000.0);
+    flyover(4, "street", "DenseNodes").plan().assert_costs(2000.0);
+}
+
+#[test]
+fn a_way_that_is_not_built_is_counted_or_used_and_history_is_refused() {
+    let town = flyover(1, "abandoned", "DenseNodes");
+    assert_eq!(town.plan().found("unbuilt"), ["road way/2"]);
+    Town { tariffs: Some("class,price\nabandoned,1\n*,1"), ..town }.plan().assert_costs(1000.0);
+    assert!(flyover(1, "street", "HistoricalInformation").fault().contains("history"));
+}
+
+#[test]
+fn no_feature_attribute_or_layer_is_passed_over_without_a_word() {
+    let street: &[_] = &[[0.0, 0.0], [100.0, 0.0]];
+    let with = |more| Town {
+        roads: lines(&[street]),
+        sites: layer([point(street[0], json!({"id": "a#3"})), more]),
+        ..Town::default()
+    };
+    assert!(with(line(street, json!({"kind": "cable"}))).fault().contains("feature 2"));
+    let remarks = with(point(street[1], json!({"revenu": 1}))).import(&Budget::unlimited()).unwrap().remarks;
+    assert!(remarks.concat().contains("`revenu`"), "{remarks:?}");
+    with(point(street[1], json!({"serve ": 0}))).plan().assert_costs(0.0);
+
+    let town = Town { sites: "id,lat,lon\na#3,48,9\na,48,9\na,48,9".into(), ..with(json!(null)) };
+    assert_eq!(town.plan().those("site", "a#3").len(), 1);
+    let roads = Some(Dataset { layer: Some("tracks"), ..dataset(&town.roads) });
+    let import = Import { roads, sites: Some(dataset(&town.sites)), ..Import::default() };
+    assert!(import.run(&Budget::unlimited()).err().unwrap().to_string().contains("no layer `tracks`"));
+    assert!(
+        Town { tariffs: Some("class,price\ndrop,€1\n*,$2"), ..town }.fault().contains("a row above is in €")
+    );
 }

@@ -25,12 +25,18 @@ fn road(spots: &[Spot], cost: u32) -> Value {
 
 /// Towns are `t0`, `t1` and so on.
 fn import(towns: &[Spot], lines: &[Value]) -> Result<Imported, String> {
+    import_with(towns, lines, &[])
+}
+
+fn import_with(towns: &[Spot], lines: &[Value], built: &[Value]) -> Result<Imported, String> {
+    let built = (!built.is_empty()).then(|| json!({"features": built}).to_string());
+    let existing = built.as_ref().map(|built| Source { name: "built", bytes: built.as_bytes() }.into());
     let rows = towns.iter().copied().map(degrees).enumerate();
     let rows: String = rows.map(|(id, [east, north])| format!("\nt{id},{north},{east}")).collect();
     let (towns, routes) = (format!("id,lat,lon{rows}"), json!({"features": lines}).to_string());
     let routes = Some(Source { name: "routes", bytes: routes.as_bytes() }.into());
     let towns = Source { name: "towns", bytes: towns.as_bytes() }.into();
-    Import { name: "test", towns: Some(towns), routes, ..Import::default() }
+    Import { name: "test", towns: Some(towns), routes, existing, ..Import::default() }
         .run(&Budget::unlimited())
         .map_err(|error| error.to_string())
 }
@@ -138,6 +144,20 @@ fn a_pile_of_lines_is_refused_before_it_becomes_a_huge_network() {
 }
 
 proptest! {
+    /// The step is such that many ends are just within reach of a town, and many are not.
+    #[test]
+    fn existing_cable_never_makes_a_way_dearer(
+        lines in prop::collection::vec((prop::collection::vec([0..6, 0..6], 2..4), 1..1000u32), 2..7),
+        towns in prop::collection::vec([0..6, 0..6], 2..5),
+    ) {
+        let spots = |cells: &[[i32; 2]]| Vec::from_iter(cells.iter().map(|cell| cell.map(|steps| f64::from(steps) * 41.0)));
+        let roads: Vec<_> = lines.iter().map(|(cells, cost)| road(&spots(cells), *cost)).collect();
+        let [without, with] = [&[], &roads[..1]].map(|built| {
+            cost_with(&spots(&towns), &roads[1..], built).map_or(f64::INFINITY, |cost| cost.parse().unwrap())
+        });
+        prop_assert!(with <= without + 1.0, "{with} {without}");
+    }
+
     /// A coarse grid gives shared vertices, overlaps, loops and lines of no length.
     #[test]
     fn the_pieces_cost_exactly_what_the_lines_did(
@@ -156,4 +176,30 @@ proptest! {
         let total: u64 = edges.map(|edge| thousandths.parse(edge.rsplit(' ').next().unwrap()).unwrap()).sum();
         prop_assert_eq!(total, lines.iter().map(|&(_, cost)| u64::from(cost) * 1000).sum::<u64>());
     }
+}
+
+/// The cheapest way between the first two towns.
+fn cost_with(towns: &[Spot], lines: &[Value], built: &[Value]) -> Option<String> {
+    cost(&import_with(towns, lines, built).unwrap())
+}
+
+#[test]
+fn existing_cable_keeps_no_route_from_its_town() {
+    let towns = [[0.0, 0.0], [5000.0, 0.0]];
+    let far = line(&[[9000.0, 0.0], [9900.0, 0.0]], json!({}));
+    assert_eq!(cost_with(&towns, &[road(&[[20.0, 0.0], [4980.0, 0.0]], 10)], &[far]).unwrap(), "10");
+    let through = line(&[[0.0, -900.0], towns[0], [-900.0, 0.0]], json!({}));
+    assert_eq!(cost_with(&towns, &[road(&[[-1000.0, 30.0], [5000.0, 30.0]], 6)], &[through]).unwrap(), "5");
+}
+
+#[test]
+fn a_line_is_drawn_on_only_to_a_town_that_it_leads_to() {
+    let towns = [[0.0, 0.0], [5000.0, 0.0], [2500.0, 2000.0]];
+    let towards = line(&[towns[1], [200.0, 0.0]], json!({"from": "t0", "cost": 1000}));
+    assert_eq!(cost_with(&towns, &[towards], &[]).unwrap(), "1000");
+    let misnamed = [line(&[towns[0], towns[2]], json!({"from": "t2", "to": "t1", "cost": 1}))];
+    assert!(import(&towns, &misnamed).err().unwrap().contains("property `to`: the line ends"));
+    // What is built is where it is drawn, whoever has its ids now.
+    let renumbered = line(&[towns[0], towns[2]], json!({"from": "t0", "to": "t1"}));
+    assert_eq!(cost_with(&towns, &[road(&towns[1..], 7)], &[renumbered]).unwrap(), "7");
 }

@@ -1,17 +1,21 @@
 //! From a planner's files to an instance, and from its answer to a plan.
 
 mod chains;
+mod drops;
 mod files;
 mod formats;
 mod generate;
 mod joining;
 mod optima;
+mod places;
 mod plans;
+mod properties;
 mod readers;
 mod round_trip;
 mod sheets;
 mod stopping;
 mod streets;
+mod tariffs;
 mod town;
 mod towns;
 mod variants;

@@ -15,15 +15,24 @@ use steiner::{Instance, Settings};
 pub type Metres = [f64; 2];
 
 pub fn degrees([east, north]: Metres) -> [f64; 2] {
-    Geodesic.destination(geo::Point::new(9.0, 48.0), east.atan2(north).to_degrees(), east.hypot(north)).into()
+    degrees_from([9.0, 48.0], [east, north])
 }
 
-fn feature(kind: &str, coordinates: Value, properties: Value) -> Value {
+pub fn degrees_from(origin: [f64; 2], [east, north]: Metres) -> [f64; 2] {
+    Geodesic.destination(origin.into(), east.atan2(north).to_degrees(), east.hypot(north)).into()
+}
+
+pub fn feature(kind: &str, coordinates: Value, properties: Value) -> Value {
     json!({"type": "Feature", "geometry": {"type": kind, "coordinates": coordinates}, "properties": properties})
 }
 
 pub fn line(polyline: &[Metres], properties: Value) -> Value {
     feature("LineString", polyline.iter().map(|&at| json!(degrees(at))).collect(), properties)
+}
+
+/// With no attributes.
+pub fn lines(polylines: &[&[Metres]]) -> Vec<u8> {
+    layer(polylines.iter().map(|polyline| line(polyline, json!({}))))
 }
 
 pub fn point(at: Metres, properties: Value) -> Value {
@@ -55,7 +64,7 @@ pub struct Town {
     pub hints: Hints,
 }
 
-fn dataset(bytes: &[u8]) -> Dataset<'_> {
+pub fn dataset(bytes: &[u8]) -> Dataset<'_> {
     Source { name: "file", bytes }.into()
 }
 
@@ -74,6 +83,10 @@ impl Town {
             ..Import::default()
         };
         import.run(budget).map_err(|error| error.to_string())
+    }
+
+    pub fn fault(&self) -> String {
+        self.import(&Budget::unlimited()).err().expect("it was imported")
     }
 
     pub fn plan(&self) -> Solved {

@@ -164,3 +164,20 @@ fn a_legend_cannot_make_a_variant_large() {
     assert!(old.file.contains("5000000"));
     assert!(old.variant(json!({"ban": ["a:b"]})).unwrap().imported.file.contains("Nodes 5\n"));
 }
+
+#[test]
+fn proposed_routes_are_measured_on_the_ellipsoid_and_keep_their_metres_at_any_price() {
+    for price in [1e3, 1.0, 1e-3, 3e-7] {
+        let import = Import { price_per_km: Some(price), ..between(b"id,lat,lon\na,0,0\nb,0.9,0") };
+        let plan = Solved::new(import.run(&Budget::unlimited()).unwrap().file);
+        assert!((plan.cost / price - 99.5169).abs() < 1e-3, "{price}: {}", plan.cost);
+        assert_eq!(plan.those("kind", "cable")[0]["km"], 99.517);
+    }
+}
+
+#[test]
+fn the_sheet_of_a_plan_whose_ids_now_mean_other_towns_is_refused() {
+    let existing = Some(dataset(b"from,to,cost,from_name,to_name,km\n1,2,10,West,Middle,10"));
+    let import = Import { existing, ..between(b"id,lat,lon\n1,48,9\n2,48.3,9") };
+    assert!(import.run(&Budget::unlimited()).err().unwrap().to_string().contains("km apart"));
+}

@@ -1,0 +1,162 @@
+//! Drops and links are pruned only once it is known which are allowed.
+
+use crate::town::{Metres, Town, area, degrees, feature, layer, line, lines, point, sites};
+use gridwise_maps::Rules;
+use serde_json::{Value, json};
+
+const STREET: &[Metres] = &[[0.0, 0.0], [1000.0, 0.0]];
+const NEVER_ACROSS: Option<&str> = Some("class,crosses,price\ndrop,yes,never\n*,,1");
+
+fn reach(metres: f64) -> Rules {
+    Rules { reach: Some(metres), ..Rules::default() }
+}
+
+/// The first is an exchange.
+fn from_exchange(places: &[Metres]) -> Vec<u8> {
+    layer(places.iter().enumerate().map(|(number, &at)| point(at, json!({"source": number == 0}))))
+}
+
+#[test]
+fn existing_cable_is_linked_wherever_it_comes_near_a_road() {
+    let bay: &[_] = &[[0.0, 0.0], [0.0, 1000.0], [500.0, 1000.0], [1000.0, 1000.0], [1000.0, 0.0]];
+    let town = |cable: &[Metres]| Town {
+        roads: lines(&[bay]),
+        sites: sites(&[[0.0, 0.0], [1000.0, 0.0]]),
+        existing: Some(lines(&[cable])),
+        ..Town::default()
+    };
+    town(&[[-50.0, 300.0], [1050.0, 300.0]]).plan().assert_costs(600.0);
+    let beside = [[200.0, 300.0], [5.0, 300.0], [5.0, 600.0], [995.0, 600.0], [995.0, 300.0], [800.0, 300.0]];
+    town(&beside).plan().assert_costs(610.0);
+    let roads = lines(&[bay, &[[500.0, 1000.0], [500.0, 305.0]]]);
+    Town { roads, sites: sites(&[[0.0, 0.0], [500.0, 500.0]]), ..town(&[[0.0, 300.0], [1000.0, 300.0]]) }
+        .plan()
+        .assert_costs(500.0);
+}
+
+#[test]
+fn scraps_beside_an_exchange_do_not_make_an_island_of_the_street() {
+    for (north, drops) in [(20.0, 3), (20.0, 1), (150.0, 3)] {
+        let scraps = [3.0, 4.0, 5.0].map(|gap| [[0.0, north + gap], [10.0, north + gap]]);
+        let roads = lines(&[STREET, &scraps[0], &scraps[1], &scraps[2]]);
+        let sites = from_exchange(&[[0.0, north], [600.0, -10.0], [800.0, -10.0]]);
+        let rules = Rules { drops, ..Rules::default() };
+        Town { roads, sites, rules, ..Town::default() }.plan().assert_costs(820.0 + north);
+    }
+}
+
+#[test]
+fn loose_cable_beside_most_sites_does_not_make_an_island_of_the_street() {
+    let sites = sites(&[[0.0, 20.0], [20.0, 20.0], [900.0, 0.0]]);
+    let existing = Some(lines(&[&[[0.0, 25.0], [20.0, 25.0]]]));
+    let tariffs = Some("class,price\ndrop,5\n*,1");
+    Town { roads: lines(&[STREET]), sites, existing, tariffs, ..Town::default() }.plan().assert_costs(1100.0);
+}
+
+#[test]
+fn a_site_with_a_road_in_reach_is_still_served_by_its_built_drop() {
+    let roads = lines(&[&[[0.0, 0.0], [1000.0, 0.0], [1000.0, 100.0], [400.0, 100.0]]]);
+    let built = [
+        line(&[[0.0, 0.0], [500.0, 0.0]], json!({})),
+        line(&[[500.0, 0.0], [500.0, 70.0]], json!({"class": "drop"})),
+    ];
+    let sites = from_exchange(&[[0.0, 0.0], [500.0, 70.0]]);
+    Town { roads, sites, existing: Some(layer(built)), rules: reach(50.0), ..Town::default() }
+        .plan()
+        .assert_costs(0.0);
+}
+
+#[test]
+fn no_number_of_barred_roads_hides_one_that_is_allowed() {
+    let bank = Vec::from_iter((0..=70).map(|step| [f64::from(step) * 3.0 - 100.0, 60.0]));
+    let round = [bank[70], [500.0, 60.0], [500.0, -150.0], [0.0, -150.0]];
+    let whole = [&bank[..], &round[1..]].concat();
+    for roads in [lines(&Vec::from_iter(bank.windows(2).chain([&round[..]]))), lines(&[&whole])] {
+        let (sites, barriers) =
+            (sites(&[[500.0, -150.0], [0.0, 0.0]]), Some(lines(&[&[[-900.0, 30.0], [900.0, 30.0]]])));
+        Town { roads, sites, barriers, tariffs: NEVER_ACROSS, ..Town::default() }.plan().assert_costs(650.0);
+    }
+}
+
+#[test]
+fn a_drop_passes_a_pond_that_hides_the_nearest_spot() {
+    let avoid = Some(layer([area([485.0, 20.0], [540.0, 40.0], json!({}))]));
+    let plan = Town {
+        roads: lines(&[STREET]),
+        sites: sites(&[[0.0, 0.0], [500.0, 60.0]]),
+        avoid,
+        ..Town::default()
+    }
+    .plan();
+    plan.assert_costs(455.0 + 75.0);
+}
+
+#[test]
+fn the_cut_end_of_a_road_gets_drops_however_it_is_rounded() {
+    for west in (0..20).map(|millimetres| 500.0 + f64::from(millimetres) / 1e3) {
+        let ring = [
+            [west + 100.0, 50.0],
+            [west - 100.0, -50.0],
+            [900.0, -50.0],
+            [900.0, 50.0],
+            [west + 100.0, 50.0],
+        ];
+        let avoid = Some(layer([feature("Polygon", json!([ring.map(degrees)]), json!({}))]));
+        let town = Town {
+            roads: lines(&[STREET]),
+            sites: sites(&[[0.0, 0.0], [520.0, 60.0]]),
+            avoid,
+            ..Town::default()
+        };
+        town.plan().assert_costs(563.2);
+    }
+}
+
+#[test]
+fn with_a_reach_cable_may_still_pass_through_a_site_that_has_drops() {
+    let roads = lines(&[&[[0.0, 0.0], [0.0, 1000.0]], &[[0.0, 1000.0], [100.0, 1000.0], [100.0, 0.0]]]);
+    let (sites, rules) =
+        (sites(&[[-10.0, 0.0], [50.0, 0.0], [110.0, 0.0]]), Rules { transit: true, ..reach(5.0) });
+    Town { roads, sites, rules, ..Town::default() }.plan().assert_costs(120.0);
+}
+
+#[test]
+fn the_drop_of_an_exchange_serves_the_sites_within_its_reach() {
+    let sites = from_exchange(&[[0.0, 300.0], [550.0, 0.0], [10.0, 200.0]]);
+    Town { roads: lines(&[STREET]), sites, rules: reach(50.0), ..Town::default() }.plan().assert_costs(800.0);
+}
+
+#[test]
+fn a_cheap_road_gets_its_drop_although_a_dear_one_leads_on_from_it_or_runs_between() {
+    let town = |dear: &[Metres], site| Town {
+        roads: layer([line(&[[-500.0, 0.0], [0.0, 0.0]], json!({"class": "track"})), line(dear, json!({}))]),
+        sites: sites(&[[-500.0, 0.0], site]),
+        tariffs: Some("class,price\ntrack,1\ndrop,2\n*,100"),
+        ..Town::default()
+    };
+    town(&[[0.0, 0.0], [100.0, 0.0]], [40.0, 30.0]).plan().assert_costs(600.0);
+    town(&[[0.0, 0.0], [0.0, 10.0], [-490.0, 10.0]], [-400.0, 30.0]).plan().assert_costs(160.0);
+}
+
+#[test]
+fn only_a_bridge_or_a_tunnel_gets_no_drops() {
+    let plan = |tags: Value| {
+        let round = line(&[[0.0, 0.0], [-200.0, 0.0], [-200.0, 100.0], [300.0, 100.0]], json!({}));
+        let roads = layer([line(&[[0.0, 0.0], [100.0, 0.0]], tags), round]);
+        Town { roads, sites: sites(&[[25.0, 10.0], [75.0, 10.0]]), ..Town::default() }.plan()
+    };
+    for tags in [json!({"layer": -1, "bridge": "F"}), json!({"bridge": "none"}), json!({"tunnel": "yes;"})] {
+        plan(tags).assert_costs(70.0);
+    }
+    assert_eq!(plan(json!({"bridge": "perhaps"})).found("unknown_word"), ["road 1"]);
+    assert!(plan(json!({"bridge": "Viaduct", "layer": 0})).cost > 100.0);
+}
+
+#[test]
+fn a_plan_whose_street_passed_under_a_building_can_be_tapped() {
+    let passage = line(&[[990.0, 0.0], [1000.0, 0.0]], json!({"tunnel": "building_passage", "bridge": "no"}));
+    let roads = layer([line(&[[0.0, 0.0], [990.0, 0.0]], json!({})), passage]);
+    let town = Town { roads, sites: sites(STREET), ..Town::default() };
+    let existing = Some(town.plan().geopackage);
+    Town { existing, sites: sites(&[STREET[0], STREET[1], [500.0, 10.0]]), ..town }.plan().assert_costs(10.0);
+}

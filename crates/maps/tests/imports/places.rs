@@ -1,0 +1,76 @@
+//! Areas to avoid, and layers that lie elsewhere than they were taken to.
+
+use crate::town::{Town, area, dataset, degrees, feature, layer, lines, sites};
+use gridwise_maps::{Budget, Hints, Import};
+use serde_json::{Value, json};
+
+const DIRECT: f64 = 1000.0;
+const ROUND: f64 = 2000.0;
+
+fn block(areas: impl IntoIterator<Item = Value>) -> Town {
+    let direct = [[0.0, 0.0], [1000.0, 0.0]];
+    let roads = lines(&[&direct, &[direct[0], [0.0, 500.0], [1000.0, 500.0], direct[1]]]);
+    Town { roads, sites: sites(&direct), avoid: Some(layer(areas)), ..Town::default() }
+}
+
+fn ring(from: [f64; 2], to: [f64; 2]) -> Value {
+    area(from, to, json!({}))["geometry"]["coordinates"][0].clone()
+}
+
+#[test]
+fn parts_of_an_area_that_overlap_do_not_cancel_and_a_hole_is_open() {
+    let parts = |polygons: Value| block([feature("MultiPolygon", polygons, json!({}))]).plan();
+    parts(json!([[ring([400.0, -100.0], [600.0, 50.0])], [ring([600.0, -50.0], [400.0, 100.0])]]))
+        .assert_costs(ROUND);
+    let holed = json!([ring([-200.0, -200.0], [1200.0, 200.0]), ring([-100.0, -100.0], [1100.0, 100.0])]);
+    parts(json!([holed])).assert_costs(DIRECT);
+}
+
+#[test]
+fn no_road_passes_a_narrow_area_or_between_two_that_touch() {
+    block([area([500.0, -50.0], [500.15, 50.0], json!({}))]).plan().assert_costs(ROUND);
+    let ([west, east], side) =
+        ([0.0, 1000.0].map(|east| degrees([east, 0.0])), |north| degrees([500.0, north]));
+    let half = |north| feature("Polygon", json!([[west, east, side(north), west]]), json!({}));
+    block([half(90.0)]).plan().assert_costs(DIRECT);
+    block([half(90.0), half(-90.0)]).plan().assert_costs(ROUND);
+}
+
+#[test]
+fn a_system_for_a_sheet_does_not_move_a_geojson_in_degrees() {
+    let hints = Hints { crs: "EPSG:25832".parse().ok(), ..Hints::default() };
+    let sites = "x,y\n500000,5316300.22\n500999.6,5316300.22".into();
+    Town { hints, sites, ..block([area([400.0, -100.0], [600.0, 100.0], json!({}))]) }
+        .plan()
+        .assert_costs(ROUND);
+}
+
+#[test]
+fn a_layer_that_lies_nowhere_near_is_refused() {
+    let swapped = json!([[48.0, 9.0], [48.1, 9.0], [48.1, 9.1], [48.0, 9.0]]);
+    let (far, town) = (Some(layer([feature("LineString", swapped.clone(), json!({}))])), block([]));
+    for town in [
+        block([feature("Polygon", json!([swapped]), json!({}))]),
+        Town { existing: far.clone(), ..town.clone() },
+        Town { barriers: far.clone(), ..town.clone() },
+    ] {
+        assert!(town.fault().contains("nowhere near"));
+    }
+    let import = Import {
+        towns: Some(dataset(&town.sites)),
+        existing: far.as_deref().map(dataset),
+        ..Import::default()
+    };
+    assert!(import.run(&Budget::unlimited()).err().unwrap().to_string().contains("nowhere near"));
+    block([area([40e3, 0.0], [41e3, 1e3], json!({}))]).plan().assert_costs(DIRECT);
+}
+
+#[test]
+fn roads_that_are_cut_at_the_date_line_are_joined() {
+    let road =
+        |ends: [f64; 2]| feature("LineString", json!(ends.map(|longitude| [longitude, 0.0])), json!({}));
+    let roads = layer([road([179.99, 180.0]), road([-180.0, -179.99])]);
+    Town { roads, sites: "lat,lon\n0,179.99\n0,-179.99".into(), ..Town::default() }
+        .plan()
+        .assert_costs(2226.39);
+}

@@ -1,0 +1,121 @@
+//! A row prices what it names, all of that, and nothing else. One that prices nothing is reported.
+
+use crate::town::{Town, layer, line, lines, sites};
+use gridwise_maps::{Budget, Rules};
+use serde_json::{Value, json};
+
+/// A road of 100 m and two drops of 10 m.
+fn street(tags: Value, tariffs: &'static str) -> Town {
+    let (roads, sites) =
+        (layer([line(&[[0.0, 0.0], [100.0, 0.0]], tags)]), sites(&[[0.0, 10.0], [100.0, 10.0]]));
+    Town { roads, sites, tariffs: Some(tariffs), ..Town::default() }
+}
+
+#[test]
+fn a_row_prices_what_it_names() {
+    let main = || json!({"class": "main"});
+    for (tags, tariffs, cost) in [
+        (main(), "class,price\nother,1\ndrop,0\n*,5", 500.0),
+        (main(), "class,price\nother,1\ndrop,0\nside,5", 100.0),
+        (json!({"class": "N"}), "class,price\nF,1\nN,5\ndrop,0", 500.0),
+        (json!({"zone": "N"}), "class,zone,price\n*,F,1\n*,N,5\ndrop,,0", 500.0),
+        (json!({"toll": true}), "class,toll,price\n*,Y,5\ndrop,,0\n*,,7", 500.0),
+        (main(), "class,bridge,price\nmain,no,5\ndrop,no,0\n*,,7", 500.0),
+        (json!({"État": "PAVÉ"}), "class,État,price\n*,pavé,5\ndrop,,0\n*,,7", 500.0),
+        (main(), "class,price,notes\nmain,5,new rate\ndrop,0,\n*,7,", 500.0),
+        (main(), "class,crosses,price\ndrop,no,5\ndrop,yes,9\n*,,0", 100.0),
+        (json!({"kerb": "high"}), "class,kerb,price\n*,drop,1\ndrop,,5\n*,,0", 100.0),
+        (json!({"kind": "lane"}), "kind,price\nlane,0\ndrop,5\n*,9", 100.0),
+    ] {
+        assert!((street(tags, tariffs).plan().cost - cost).abs() < 0.2, "{tariffs}");
+    }
+}
+
+#[test]
+fn a_row_that_prices_nothing_is_reported_and_a_sheet_that_cannot_be_meant_is_refused() {
+    let town = |tariffs| street(json!({"class": "main"}), tariffs);
+    assert_eq!(town("class,price\nmian,5\n*,1").plan().found("unused_tariff").len(), 1);
+    let warnings =
+        town("class,Bemerkung,price\nmain,neu,5\n*,,1").import(&Budget::unlimited()).unwrap().warnings;
+    assert!(warnings[0].contains("No road has the attribute `bemerkung`"));
+    assert!(town("class,price,price_2025\nmain,5,6\n*,1,2").fault().contains("`price_2025`"));
+    assert!(town("class,price,cost\nmain,5,6").fault().contains("a second price"));
+}
+
+#[test]
+fn existing_cable_is_priced_by_the_rows_that_name_it() {
+    let existing = Some(layer([line(&[[0.0, 0.0], [100.0, 0.0]], json!({"owner": "them"}))]));
+    let cost =
+        |tariffs| Town { existing: existing.clone(), ..street(json!({}), tariffs) }.plan().cost.round();
+    assert_eq!(cost("class,owner,price\nexisting,them,2\ndrop,,0\n*,,9"), 200.0);
+    assert_eq!(cost("class,duct,price\n*,existing,2\ndrop,,0\n*,,9"), 0.0);
+}
+
+#[test]
+fn nothing_is_laid_across_a_railway_that_the_tariffs_forbid() {
+    let rail = |tags| line(&[[-50.0, 10.0], [200.0, 10.0]], tags);
+    let (plain, stream) = (
+        rail(json!({"railway": "rail"})),
+        line(&[[-50.0, 20.0], [50.0, 20.0]], json!({"waterway": "stream"})),
+    );
+    let usual = "class,crosses,price\ndrop,railway,never\n*,,1";
+    let town = |barriers, tariffs| Town {
+        roads: lines(&[&[[0.0, 0.0], [100.0, 0.0], [100.0, 100.0]]]),
+        sites: sites(&[[0.0, 0.0], [0.0, 30.0]]),
+        barriers: Some(layer(barriers)),
+        tariffs: Some(tariffs),
+        ..Town::default()
+    };
+    for (barriers, tariffs) in [
+        (vec![stream, plain.clone()], usual),
+        (vec![rail(json!({"fclass": "rail", "layer": -1, "bridge": "F", "tunnel": "F"}))], usual),
+        (vec![plain.clone()], "class,crosses,price\ndrop,,1\n*,railway,never\n*,,1"),
+        (vec![plain.clone()], "class,crosses,price\ndrop,yes,1\ndrop,railway,never\n*,,1"),
+    ] {
+        assert!(town(barriers, tariffs).plan().cost > 200.0, "{tariffs}");
+    }
+    let roads = lines(&[
+        &[[0.0, 0.0], [0.0, 6.0]],
+        &[[0.0, 14.0], [0.0, 100.0], [100.0, 100.0], [100.0, 0.0], [0.0, 0.0]],
+    ]);
+    let rules = Rules { snap: 10.0, ..Rules::default() };
+    assert!(Town { roads, rules, ..town(vec![plain], usual) }.plan().cost > 200.0);
+}
+
+#[test]
+fn costs_that_cannot_be_added_are_refused_before_any_are() {
+    let road = |from: f64, class| line(&[[from, 0.0], [from + 700.0, 0.0]], json!({"class": class}));
+    let town = Town {
+        roads: layer([road(0.0, "street"), road(700.0, "motorway"), road(1400.0, "street")]),
+        sites: "lat,lon,revenue\n48,9.005,100\n48,9.025,100".into(),
+        tariffs: Some("class,price\nduct,0.000001\nmotorway,1000000000\n*,50"),
+        rules: Rules { reach: Some(50.0), ..Rules::default() },
+        ..Town::default()
+    };
+    assert!(town.fault().contains("too large to add up"));
+}
+
+#[test]
+fn a_variant_has_the_links_of_a_new_import_and_a_new_row_holds() {
+    let ends = [[0.0, 0.0], [0.0, 205.0]];
+    let roads = layer([
+        line(&[ends[0], [0.0, 100.0]], json!({"bridge": "yes", "class": "street"})),
+        line(&[[0.0, 100.0], [0.0, 200.0]], json!({"class": "street"})),
+        line(&[[0.0, 200.0], [400.0, 200.0], [400.0, 205.0]], json!({"class": "track"})),
+        line(&[[400.0, 205.0], ends[1], [-90.0, 205.0]], json!({"class": "street"})),
+        line(&[ends[0], [0.0, -9.0]], json!({"class": "street"})),
+    ]);
+    let (sites, rules) =
+        (sites(&[ends[0], [-90.0, 205.0]]), Rules { snap: 6.0, drops: 1, ..Rules::default() });
+    let old = Town {
+        roads,
+        sites,
+        rules,
+        tariffs: Some("class,price\nstreet,1\ntrack,1\ndrop,1\n*,never"),
+        ..Town::default()
+    }
+    .plan();
+    old.what_if(json!({"tariff": ["track=never"]})).assert_costs(295.0);
+    old.what_if(json!({"tariff": ["bridge:yes=2"]})).assert_costs(old.cost + 100.0);
+    assert!(old.variant(json!({"tariff": ["crosses:river=9"]})).err().unwrap().contains("no such"));
+}
