@@ -186,19 +186,25 @@ impl Meetings {
             match self.vertices(segment) {
                 [this, other] | [other, this] if this.place == place => {
                     own.insert(segment.0, this.along);
-                    neighbours.insert(other.place);
+                    neighbours.insert((other.place, lines[segment.0].is_built));
                 }
                 _ => feet.push(self.foot(place, segment)),
             }
         }
         let levels: HashSet<_> = own.keys().map(|&line| lines[line].level).collect();
-        let is_level =
-            |level| levels.is_empty() || levels.contains(&level) || (level == 0 && self.uses[place] == 1);
+        let is_level = |level| {
+            levels.is_empty()
+                || levels.contains(&level)
+                || (level == 0 && [self.uses[place], self.new_uses[place]].contains(&1))
+        };
+        let leads_to = |vertex, is_built| neighbours.contains(&(vertex, is_built));
         // What a place leads to anyway is no meeting, or a short line would be bypassed.
         feet.retain(|foot| {
             foot.metres <= NEAR_METRES
                 && is_level(lines[foot.line].level)
-                && !foot.vertex.is_some_and(|vertex| neighbours.contains(&vertex))
+                && !foot.vertex.is_some_and(|vertex| {
+                    leads_to(vertex, false) || leads_to(vertex, lines[foot.line].is_built)
+                })
                 && own.get(&foot.line).is_none_or(|along| (along - foot.along).abs() > 2.0 * NEAR_METRES)
         });
         feet.sort_by(|one, other| one.line.cmp(&other.line).then(one.metres.total_cmp(&other.metres)));
@@ -262,6 +268,7 @@ impl Meetings {
     ) -> Result<bool, Crowded> {
         let mut near = segments.around(self.positions[place], reach)?;
         near.retain(|&(line, _)| may_be_built || !self.is_built[line]);
+        near.sort_unstable();
         let feet = near.into_iter().map(|segment| self.foot(place, segment));
         let Some(foot) = nearest(feet, |foot| foot.metres).filter(|foot| foot.metres <= reach) else {
             return Ok(false);

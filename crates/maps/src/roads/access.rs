@@ -5,9 +5,9 @@ use super::drops::{Drops, SPARE_METRES};
 use super::ground::Ground;
 use super::islands::{self, Net};
 use super::report::{Kind, Report};
-use super::streets::{Foot, Piece, SAME_METRES, Spot, Streets};
+use super::streets::{Foot, Piece, Spot, Streets};
 use crate::earth::{Plane, Position};
-use crate::join::Crowded;
+use crate::join::{Crowded, TOUCH_METRES};
 use crate::legend::Role;
 use crate::sites::Site;
 use crate::{Budget, ImportError};
@@ -27,7 +27,7 @@ pub struct Access {
 impl Access {
     /// Whether the site is part of the problem.
     pub fn is_some(&self) -> bool {
-        self.is_in_reach || !self.drops.is_empty()
+        self.is_in_reach || !self.drops.is_empty() || !self.rim.is_empty()
     }
 }
 
@@ -79,6 +79,13 @@ pub fn find(
             None => {}
         }
         taps.report(site, rules, report);
+        // A built drop of a few centimetres has become one node, and still serves its site.
+        let is_built = |foot: &mut Foot| {
+            streets.way_of(foot.spot.piece).role == Role::ExistingDrop
+                && foot.metres > 0.0
+                && foot.metres <= TOUCH_METRES
+        };
+        taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot));
         budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
         let [drops, rim] = [taps.feet.iter().map(|foot| foot.spot).collect(), taps.rim].map(|spots| {
             let mut nodes: Vec<_> = spots.into_iter().map(|spot| streets.cut(spot)).collect();
@@ -98,16 +105,20 @@ impl Taps {
         let mut has_road = false;
         if let Some(reach) = drops.rules.reach {
             let plane = Plane::at(at);
-            for segment in streets.segments(at, reach + SAME_METRES)? {
+            for segment in streets.segments(at, reach + TOUCH_METRES)? {
                 let (piece, ends) = (&streets.pieces[segment.0], streets.ends(segment));
                 if !is_wanted(piece) {
                     continue;
                 }
                 let (is_road, span) = (streets.ways[piece.way].role == Role::Road, plane.span(ends, reach));
                 let mut shares = Vec::from_iter(span.into_iter().flat_map(Plane::rim));
-                // An earlier plan stopped just at the rim, and its end was rounded.
-                let (share, metres) = plane.foot(ends);
-                shares.extend((!is_road && span.is_none() && metres <= reach + SAME_METRES).then_some(share));
+                // An earlier plan stopped just at the rim, and its end has since been joined to what it touches.
+                if !is_road && span.is_none() {
+                    let is_near = |end: &usize| plane.metres(ends[*end]) <= reach + TOUCH_METRES;
+                    let near = (0..2).filter(is_near).map(|end| end as f64);
+                    shares
+                        .extend(near.filter(|&share| streets.end_at(streets.spot(segment, share)).is_some()));
+                }
                 self.is_in_reach |= span.is_some() || !shares.is_empty();
                 has_road |= is_road && span.is_some();
                 self.rim.extend(shares.into_iter().map(|share| streets.spot(segment, share)));

@@ -83,13 +83,15 @@ impl Drops<'_> {
         let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
         let is_open =
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
-        let feet = streets.feet(at, most, is_open)?;
+        // Each with whether it passes the end of a barrier, which may only be where that was no longer drawn.
+        let mut feet =
+            Vec::from_iter(streets.feet(at, most, is_open)?.into_iter().rev().map(|foot| (foot, false)));
         let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::new());
         let (mut done, mut passed) = (HashSet::new(), HashSet::new());
-        for foot in self.aslant(at, &feet, most)?.into_iter().chain(feet) {
+        while let Some((foot, is_last_resort)) = feet.pop() {
             let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
             let (count, price) = (counts.entry(piece.part).or_insert(0), way(piece).price.to_bits());
-            if *count == few || done.contains(&foot.spot.piece) {
+            if *count == few || done.contains(&foot.spot.piece) || (is_last_resort && !chosen.is_empty()) {
                 continue;
             }
             // A road that only leads on from a nearer one, at the same price, is not another road.
@@ -99,6 +101,15 @@ impl Drops<'_> {
             });
             if !is_sequel {
                 if !self.ground.allows([at, foot.spot.at])? {
+                    let is_last_resort = !self.ground.areas.blocks([at, foot.spot.at])?;
+                    if (!is_last_resort || chosen.is_empty())
+                        && let Some(other) = self.aslant(at, foot)?.filter(|other| other.metres <= most)
+                    {
+                        feet.insert(
+                            feet.partition_point(|own| own.0.metres > other.metres),
+                            (other, is_last_resort),
+                        );
+                    }
                     continue;
                 }
                 *count += 1;
@@ -110,23 +121,12 @@ impl Drops<'_> {
         Ok(chosen)
     }
 
-    /// A drop that just passes an obstacle, if that is shorter than any that leads straight to a road.
-    fn aslant(self, at: Position, feet: &[Foot], mut most: f64) -> Result<Option<Foot>, Crowded> {
-        let mut best = None;
-        for foot in feet {
-            if foot.metres > most {
-                break;
-            } else if self.ground.allows([at, foot.spot.at])? {
-                return Ok(None);
-            }
-            let share = self.ground.in_sight(at, self.streets.ends(foot.segment), foot.share)?;
-            let Some(share) = share else { continue };
-            let spot = self.streets.spot(foot.segment, share);
-            let metres = Plane::at(at).metres(spot.at);
-            if metres <= most && self.ground.allows([at, spot.at])? {
-                (best, most) = (Some(Foot { spot, share, metres, ..*foot }), metres);
-            }
-        }
-        Ok(best)
+    /// The nearest spot of a segment that is allowed, if its foot is not.
+    fn aslant(self, at: Position, foot: Foot) -> Result<Option<Foot>, Crowded> {
+        let share = self.ground.in_sight(at, self.streets.ends(foot.segment), foot.share)?;
+        let Some(share) = share else { return Ok(None) };
+        let spot = self.streets.spot(foot.segment, share);
+        let metres = Plane::at(at).metres(spot.at);
+        Ok(self.ground.allows([at, spot.at])?.then_some(Foot { spot, share, metres, ..foot }))
     }
 }

@@ -142,8 +142,8 @@ fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {
 fn check_reached(sites: &[Site], access: &[Access], rules: Rules) -> Result<(), ImportError> {
     let stranded = sites.iter().zip(access).find(|(site, access)| site.is_source && !access.is_some());
     let fault = match stranded {
-        _ if !access.iter().any(Access::is_some) => "no site to serve is".into(),
         Some((site, _)) => format!("the exchange {} is not", quote(&site.name)),
+        None if !access.iter().any(Access::is_some) => "no site to serve is".into(),
         None => return Ok(()),
     };
     let most = rules.longest_drop;

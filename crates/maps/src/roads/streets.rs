@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 
 const BYTES_PER_FINDING: usize = 600;
 /// A cut this near an end is that end.
-pub const SAME_METRES: f64 = 0.02;
+const SAME_METRES: f64 = 0.02;
 
 /// The part of a way between two nodes.
 pub struct Piece {

@@ -132,7 +132,13 @@ impl Ways {
         for polyline in polylines {
             let positions: Vec<_> = polyline.into_iter().map(earth::to_centimetres).collect();
             let is_noded = positions.iter().map(&is_junction).collect();
-            self.lines.push(Line { positions, level: way.level.layer, is_noded, ..Line::default() });
+            self.lines.push(Line {
+                positions,
+                level: way.level.layer,
+                is_noded,
+                is_built: way.role != Role::Road,
+                ..Line::default()
+            });
             self.way_of_line.push(self.ways.len());
         }
         self.ways.push(way);
