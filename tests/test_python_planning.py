@@ -3,8 +3,10 @@
 import itertools
 import random
 import signal
+from decimal import Decimal, localcontext
 
 import networkx as nx
+import numpy
 import osmnx
 import pytest
 from conftest import gridwise as command
@@ -190,3 +192,30 @@ def test_a_job_is_submitted_now_and_collected_later_from_another_peer(lab, tmp_p
     tree = gridwise.collect(job, graph, terminals[::-1], on=others, certificate=tmp_path)
     assert (tree.graph["status"], cost(tree)) == ("optimal", cost(gridwise.solve(graph, terminals)))
     gridwise.check(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "weights",
+    [
+        [numpy.int32(1_500_000_000)] * 2,
+        [numpy.uint8(200), numpy.uint8(100)],
+        [numpy.float32(20_000_000), numpy.float32(1)],
+        [Decimal(1_234_567), Decimal(2)],
+        [Decimal(1_234_567), 2.0],
+    ],
+)
+def test_weights_and_prizes_are_added_up_without_loss(weights):
+    graph, whole = nx.Graph(), sum(map(int, weights))
+    graph.add_weighted_edges_from((at, at + 1, weight) for at, weight in enumerate(weights))
+    graph.add_nodes_from("ab")
+    with localcontext(prec=6):
+        facts = gridwise.solve(graph, [0, 2], prizes=dict(zip("ab", weights))).graph
+    assert (facts["spent"], facts["forgone"], facts["cost"], facts["lower_bound"]) == (whole, whole, 2 * whole, 2 * whole)
+
+
+def test_no_variable_and_no_config_changes_what_a_call_asks_for(monkeypatch, tmp_path):
+    (tmp_path / "flags.toml").write_text("no-verify = true\nround = 0")
+    monkeypatch.setenv("GRIDWISE_CONFIG", str(tmp_path / "flags.toml"))
+    monkeypatch.setenv("GRIDWISE_NO_VERIFY", "1")
+    facts = gridwise.solve(nx.Graph([(0, 1, {"weight": Decimal("1.5")})]), [0, 1]).graph
+    assert (facts["assurance"], facts["status"], facts["rounded"]) == ("verify", "optimal", None)

@@ -98,6 +98,10 @@ pub struct Rounded {
     pub decimals: u32,
     /// The least that any tree found so far costs after that. It need not be the answer's tree.
     pub cost: Option<Decimal>,
+    /// The ends of that tree's edges, if it is proved and is not the answer's. `check` holds the two against each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Vec<u32>>>)]
+    pub tree: Option<Vec<[u32; 2]>>,
 }
 
 pub type Edge = (u32, u32, Decimal);

@@ -1,15 +1,13 @@
-//! Certificate files: writing one from a local search or from a fleet, and checking one.
+//! Certificate files: writing one from a local search or from a fleet.
 
 use crate::progress::Line;
 use anyhow::{Context, Result, ensure};
-use api::{Client, Collection, Decimal, Edge, ErrorKind};
-use proof::Proved;
+use api::{Client, Collection, ErrorKind};
 use search::Archive;
 use std::fs::File;
-use std::io::{BufReader, Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use steiner::format::Amount;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How many peers may fail in the midst of a collection before it is given up.
@@ -94,66 +92,4 @@ async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Re
         offset += chunk.len() as u64;
     }
     output.finish()
-}
-
-/// What an answer says of its tree, in the file's own numbers and without tolls.
-#[derive(Clone, Copy)]
-pub struct Stated<'a> {
-    pub edges: &'a [Edge],
-    pub cost: &'a Decimal,
-    /// The cost, or after rounding the lower bound.
-    pub optimum: &'a Decimal,
-}
-
-/// Checks that the tree is optimal, or with no tree that there is none. Only the checker's own code decides that.
-///
-/// With `decimals`, the optimum is that of the costs rounded down to so many. The tree must then meet it too, or else
-/// cost no more in the file's own numbers, as `solver` reads them, than the certificate's tree.
-pub fn check(
-    file: &[u8],
-    solver: &steiner::Instance,
-    decimals: Option<u32>,
-    tree: Option<Stated>,
-    certificate: File,
-    threads: usize,
-) -> Result<()> {
-    let instance = proof::Instance::parse_rounded(file, decimals)?;
-    let mut input = BufReader::new(certificate);
-    let certificate = proof::Certificate::open(&mut input).context("the certificate")?;
-    let rival = instance.plan_of(certificate.tree().unwrap_or_default());
-    let proved = certificate.check(&instance, threads).context("the certificate")?;
-    let not_optimal = "the certificate is sound, and shows that the answer is not the optimum";
-    let Some(Stated { edges, cost, optimum }) = tree else {
-        ensure!(proved == Proved::Infeasible, not_optimal);
-        return Ok(());
-    };
-    let with_tolls = |cost: &Decimal| {
-        Amount::parse(cost.as_str())
-            .map(|cost| cost.plus(solver.tolls().total()))
-            .context("a cost is no number")
-    };
-    let least = instance.parse_cost(&with_tolls(optimum)?.to_string())?;
-    ensure!(proved == Proved::Optimum(least), not_optimal);
-    let ends = edges.iter().map(|&(from, to, _)| Some([instance.vertex(from)?, instance.vertex(to)?]));
-    let ends = ends.collect::<Option<Vec<_>>>().context("the tree has a vertex that the file has not")?;
-    let meets_it = instance.cost_of_plan(&ends)? == least;
-    let Some(decimals) = decimals else {
-        ensure!(meets_it, "by the checker's reading of the file, the tree does not cost {cost}");
-        return Ok(());
-    };
-    // The checker prices the cheapest of parallel edges, and the answer may name another.
-    let stated = |ends: [u32; 2]| {
-        let [from, to] = ends.map(|end| instance.number(end));
-        Some((from, to, solver.stated_cost_between(from, to, decimals)?))
-    };
-    let most = |tree: &[[u32; 2]]| -> Result<Amount> {
-        let costs = tree.iter().copied().map(stated).collect::<Option<Vec<_>>>();
-        Ok(solver.total(&costs.context("the checker and the solver read the file differently")?))
-    };
-    let cost = with_tolls(cost)?;
-    ensure!(
-        meets_it && cost <= most(&ends)? || instance.cost_of_plan(&rival)? == least && cost <= most(&rival)?,
-        "the tree is not optimal for the rounded costs, and costs more than the certificate's, which is"
-    );
-    Ok(())
 }

@@ -2,23 +2,48 @@
 //!
 //! A key at the top applies to every command that has that flag. A key in a table, such as `[submit]`,
 //! applies to that command alone.
+//!
+//! The file's flags are added to the command line, so they meet the same checks as any. One that cannot go with what
+//! the user has said is left out.
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Command;
+use clap::builder::{BoolishValueParser, TypedValueParser, ValueParser};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command};
+use std::ffi::OsString;
 use std::path::PathBuf;
 use toml::{Table, Value};
 
-pub const CONFIG_VARIABLE: &str = "GRIDWISE_CONFIG";
+const CONFIG_VARIABLE: &str = "GRIDWISE_CONFIG";
 
-pub fn with_config_file(command: Command) -> Result<Command> {
-    let Some(path) = config_path() else { return Ok(command) };
-    let apply_file = || apply(command, &std::fs::read_to_string(&path)?.parse()?);
-    apply_file().with_context(|| path.display().to_string())
+/// Flags that undo each other, though clap lets them go together. Whichever is said more directly holds.
+const OPPOSITES: [[&str; 2]; 3] = [["verify", "no_verify"], ["resume", "no_save"], ["save_dir", "no_save"]];
+
+pub fn matches(command: Command) -> Result<ArgMatches> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let path = config_path(&arguments);
+    let read = |path: &PathBuf| {
+        let read = || checked(&command, std::fs::read_to_string(path)?.parse()?);
+        read().with_context(|| path.display().to_string())
+    };
+    let table = path.as_ref().map(read).transpose()?.unwrap_or_default();
+    let mut line = Line { lenient: lenient(command.clone()), typed: arguments.clone(), arguments, at: 1 };
+    let Ok(said) = line.lenient.clone().ignore_errors(true).try_get_matches_from(&line.typed) else {
+        return Ok(command.get_matches());
+    };
+    let command = line.complete(command, &said, &[&table])?;
+    Ok(command.try_get_matches_from(&line.arguments).unwrap_or_else(|error| {
+        if let Some(path) = path.filter(|_| error.use_stderr() && line.arguments != line.typed) {
+            eprintln!("note: some flags come from {}", path.display());
+        }
+        error.exit()
+    }))
 }
 
 /// The file has to be found before clap runs, since it may supply required flags.
-fn config_path() -> Option<PathBuf> {
-    let mut arguments = std::env::args_os();
+fn config_path(arguments: &[OsString]) -> Option<PathBuf> {
+    let mut arguments = arguments.iter();
     while let Some(argument) = arguments.next() {
         if argument == "--config" {
             return arguments.next().map(PathBuf::from);
@@ -27,21 +52,21 @@ fn config_path() -> Option<PathBuf> {
             return Some(path.into());
         }
     }
-    std::env::var_os(CONFIG_VARIABLE).map(PathBuf::from)
+    std::env::var_os(CONFIG_VARIABLE).filter(|path| !path.is_empty()).map(PathBuf::from)
 }
 
-fn apply(mut command: Command, table: &Table) -> Result<Command> {
-    for (key, value) in table.iter().filter(|(_, value)| !value.is_table()) {
-        let flag = key.replace('_', "-");
-        ensure!(has_flag(&command, &flag), "`{key}` is not a flag of `{}`", command.get_name());
-        command = set_default(command, &flag, &words(value));
-    }
-    for (name, table) in table.iter().filter_map(|(name, value)| Some((name, value.as_table()?))) {
-        let Some(inner) = command.find_subcommand(name) else { bail!("`{name}` is not a command") };
-        let inner = apply(inner.clone(), table)?;
-        command = command.mut_subcommand(name, |_| inner);
-    }
-    Ok(command)
+/// With its keys spelt as flags are.
+fn checked(command: &Command, table: Table) -> Result<Table> {
+    let entry = |(key, value): (String, Value)| match (value, command.find_subcommand(&key)) {
+        (Value::Table(table), Some(inner)) => Ok((key, checked(inner, table)?.into())),
+        (Value::Table(_), None) => bail!("`{key}` is not a command"),
+        (value, _) => {
+            let flag = format!("--{}", key.replace('_', "-"));
+            ensure!(has_flag(command, &flag[2..]), "`{key}` is not a flag of `{}`", command.get_name());
+            Ok((flag, value))
+        }
+    };
+    table.into_iter().map(entry).collect()
 }
 
 fn has_flag(command: &Command, flag: &str) -> bool {
@@ -49,19 +74,85 @@ fn has_flag(command: &Command, flag: &str) -> bool {
         || command.get_subcommands().any(|inner| has_flag(inner, flag))
 }
 
-fn set_default(command: Command, flag: &str, values: &[String]) -> Command {
-    command
-        .mut_args(|argument| match argument.get_long() == Some(flag) {
-            true => argument.required(false).default_values(values.to_vec()),
-            false => argument,
-        })
-        .mut_subcommands(|inner| set_default(inner, flag, values))
+/// It takes any value, so that no address is looked up and no bad value hides a conflict.
+fn lenient(command: Command) -> Command {
+    let any_value = |argument: Arg| match argument.get_action().takes_values() {
+        true => argument.value_parser(ValueParser::os_string()),
+        false => argument,
+    };
+    command.mut_args(any_value).mut_subcommands(lenient)
 }
 
-fn words(value: &Value) -> Vec<String> {
-    match value {
-        Value::Array(values) => values.iter().flat_map(words).collect(),
-        Value::String(text) => vec![text.clone()],
-        other => vec![other.to_string()],
+struct Line {
+    lenient: Command,
+    typed: Vec<OsString>,
+    /// Those, with the file's flags so far.
+    arguments: Vec<OsString>,
+    /// Where the flags of the present command begin among the `typed`.
+    at: usize,
+}
+
+impl Line {
+    /// Adds the flags of this command and then of its subcommand. Later `tables` beat earlier ones.
+    fn complete(&mut self, command: Command, said: &ArgMatches, tables: &[&Table]) -> Result<Command> {
+        let (end, mut silenced) = (self.arguments.len() - (self.typed.len() - self.at), Vec::new());
+        for argument in command.get_arguments() {
+            let (id, opposed) = (argument.get_id().as_str(), opposed(argument, said));
+            silenced.extend((opposed == Some(ValueSource::CommandLine)).then(|| id.to_owned()));
+            let flag = format!("--{}", argument.get_long().unwrap_or_default());
+            let Some(value) = tables.iter().rev().find_map(|table| table.get(&flag)) else { continue };
+            let words = words(argument, &flag, value, &command)?;
+            if said.value_source(id).max(opposed) <= Some(ValueSource::DefaultValue) && self.allows(&words) {
+                self.arguments.splice(end..end, words);
+            }
+        }
+        let silence = |argument: Arg| match silenced.iter().any(|id| argument.get_id() == id.as_str()) {
+            true => argument.env(None),
+            false => argument,
+        };
+        let command = command.mut_args(silence);
+        let Some((name, said)) = said.subcommand() else { return Ok(command) };
+        let is_name = |&at: &usize| self.typed[at] == name && self.typed[at - 1] != "--config";
+        let place = (self.at..self.typed.len()).find(is_name);
+        let Some((inner, place)) = command.find_subcommand(name).zip(place) else { return Ok(command) };
+        self.at = place + 1;
+        let own = tables.last().and_then(|table| table.get(name)?.as_table());
+        let inner = self.complete(inner.clone(), said, &Vec::from_iter(tables.iter().copied().chain(own)))?;
+        Ok(command.mut_subcommand(name, |_| inner))
     }
+
+    fn allows(&self, words: &[OsString]) -> bool {
+        let arguments = [&self.typed[..self.at], words, &self.typed[self.at..]].concat();
+        let parsed = self.lenient.clone().try_get_matches_from(arguments);
+        !parsed.is_err_and(|error| error.kind() == ErrorKind::ArgumentConflict)
+    }
+}
+
+/// Where its opposite was said, if it was.
+fn opposed(argument: &Arg, said: &ArgMatches) -> Option<ValueSource> {
+    let pairs = OPPOSITES.into_iter().flat_map(|[one, other]| [(one, other), (other, one)]);
+    let others = pairs.filter(|&(one, _)| argument.get_id() == one).map(|(_, other)| other);
+    let is_on = |other: &&str| {
+        said.ids().any(|id| id == other) && !matches!(said.try_get_one(other), Ok(Some(false)))
+    };
+    others.filter(is_on).filter_map(|other| said.value_source(other)).max()
+}
+
+fn words(argument: &Arg, flag: &str, value: &Value, command: &Command) -> Result<Vec<OsString>> {
+    let text = match value {
+        Value::Array(values) => {
+            let each = values.iter().map(|value| words(argument, flag, value, command));
+            return Ok(each.collect::<Result<Vec<_>>>()?.concat());
+        }
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    };
+    if argument.get_action().takes_values() {
+        return Ok(vec![format!("{flag}={text}").into()]);
+    }
+    let is_on = BoolishValueParser::new().parse_ref(command, Some(argument), text.as_ref());
+    let Ok(is_on) = is_on else {
+        bail!("in the config, {flag} of `{}` is true or false", command.get_name())
+    };
+    Ok(Vec::from_iter(is_on.then(|| flag.into())))
 }

@@ -29,7 +29,8 @@ pub struct Solving {
 
     /// Search with costs rounded down to this many decimals. `auto` rounds only a file that does not fit as it is
     ///
-    /// The answer says so. Its cost and its lower bound are still for the file's own costs.
+    /// The answer says so. Its cost and its lower bound are still for the file's own costs. With prizes it keeps a few
+    /// decimals more, so that their errors together stay below one of the last.
     #[arg(long, value_name = "DECIMALS")]
     pub round: Option<String>,
 

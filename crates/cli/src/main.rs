@@ -28,8 +28,8 @@ const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("COMMIT"), "
 #[derive(Parser)]
 #[command(name = "gridwise", version = VERSION, after_help = exit::HELP)]
 struct Cli {
-    /// A TOML file of default flags, such as `peer = ["a:7401", "b:7401"]`
-    #[arg(long, global = true, value_name = "FILE", env = flags::CONFIG_VARIABLE)]
+    /// A TOML file of default flags, such as `peer = ["a:7401", "b:7401"]` [env: GRIDWISE_CONFIG]
+    #[arg(long, global = true, value_name = "FILE")]
     config: Option<PathBuf>,
 
     #[command(subcommand)]
@@ -48,6 +48,6 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<Exit> {
-    let matches = flags::with_config_file(Cli::command())?.get_matches();
+    let matches = flags::matches(Cli::command())?;
     Cli::from_arg_matches(&matches)?.command.run()
 }

@@ -24,7 +24,7 @@ pub mod variant;
 pub use budget::Budget;
 pub use error::ImportError;
 pub use import::{Import, Imported, Rules};
-pub use legend::{brief_notes, is_of_roads};
+pub use legend::{brief_notes, is_of_roads, may_lack_notes, notes};
 pub use plan::Atlas;
 pub use table::{DecimalMark, Hints};
 

@@ -5,11 +5,14 @@ use api::{Answer, Assurance, Rounded, TimeLeft};
 use protocol::{JobOptions, JobView, Status};
 use search::outlook::Share;
 
+const MORE_NOTES: &str = "These notes may be cut short. An answer with its edges has them all.";
+
 /// All of it that needs no file. It is not acknowledged.
 pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     let (units, cost) = (settings.units, view.best.as_ref().map(|best| best.cost));
     let until_limit = view.options.time_limit.map(|limit| limit.saturating_sub(view.elapsed).as_secs_f64());
     let gap = cost.map(|cost| units.gap(cost, view.lower_bound));
+    let more_notes = maps::may_lack_notes(&settings.notes).then(|| MORE_NOTES.to_owned());
     Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
@@ -33,8 +36,8 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
         assurance: if view.is_bound_checked { settings.assurance } else { Assurance::Plain },
         ended_by: view.ended_by.map(|peer| peer.address.to_string()),
         failure: view.failure.clone(),
-        rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None }),
-        notes: settings.notes.clone(),
+        rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None, tree: None }),
+        notes: settings.notes.iter().cloned().chain(more_notes).collect(),
         start: settings.start.clone(),
         resumes: resumes(&view.options),
         restored: settings.origin.clone(),
@@ -50,7 +53,20 @@ pub fn with_edges(mut answer: Answer, view: &JobView, loaded: &Loaded) -> Option
     if fall_back_on_start(&mut answer) {
         answer.edges = loaded.edges_of_start();
     }
+    if let Loaded::Steiner(instance) = loaded {
+        answer.notes = instance.notes().to_vec();
+        // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
+        let best = view.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
+        let best = best.and_then(|best| instance.edges_of(&best.bytes)).map(|edges| ends(&edges));
+        if let Some(rounded) = &mut answer.rounded {
+            rounded.tree = best.filter(|best| Some(best) != answer.edges.as_deref().map(ends).as_ref());
+        }
+    }
     Some(answer)
+}
+
+fn ends<Cost>(edges: &[(u32, u32, Cost)]) -> Vec<[u32; 2]> {
+    edges.iter().map(|&(from, to, _)| [from, to]).collect()
 }
 
 pub(crate) fn resumes(options: &JobOptions) -> Option<String> {

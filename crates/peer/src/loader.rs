@@ -25,7 +25,7 @@ impl Loaded {
         }
         let instance =
             steiner::Instance::parse(file, settings).map_err(|error| Failure(error.to_string()))?;
-        Ok(Self::Steiner(Arc::new(instance)))
+        Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
     }
 
     pub fn instance(&self) -> Arc<dyn Instance> {
@@ -127,7 +127,8 @@ impl Loaded {
             if answer.status == Status::Optimal && cost != bound {
                 answer.status = Status::OptimalRounded;
             }
-            answer.rounded = Some(Rounded { decimals, cost: answer.cost.replace(json_number(&cost)) });
+            answer.rounded =
+                Some(Rounded { decimals, cost: answer.cost.replace(json_number(&cost)), tree: None });
             answer.gap = Some(cost.share_above(&bound));
         }
         Some(Answer { edges: Some(shown_edges(instance, edges)), ..answer })
@@ -161,6 +162,13 @@ pub fn fall_back_on_start(answer: &mut Answer) -> bool {
     }
     (answer.cost, answer.gap) = (Some(json_number(&start)), bound.map(|bound| start.share_above(&bound)));
     true
+}
+
+/// In whole millionths, and never more than was asked for. A gap of nothing asks for the proof.
+pub fn gap_ppm(gap: f64) -> Option<u32> {
+    // The product itself may fall just short of a whole number.
+    let nearest = (gap * 1e6).round();
+    Some(nearest as u32 - u32::from(nearest / 1e6 > gap)).filter(|&ppm| ppm > 0)
 }
 
 fn json_number(cost: impl ToString) -> Decimal {
@@ -209,7 +217,7 @@ pub struct JobSettings {
     /// Techniques, by name.
     pub without: Vec<String>,
     pub assurance: Assurance,
-    /// As the user asked: a number of decimals, or `auto`.
+    /// A number of decimals, or `auto`. See [`Self::keep_prizes`].
     pub round: Option<String>,
     /// What came of that. See [`Loaded::rounded_to`].
     pub rounded_to: Option<u32>,
@@ -261,6 +269,24 @@ impl JobSettings {
         }
     }
 
+    /// For a new job. Where rounding would cut the prizes too short, this keeps as many more decimals as fit, and
+    /// returns the file as it is read then. `read` gives `None` if they do not fit.
+    pub fn keep_prizes<E>(
+        &mut self,
+        loaded: Loaded,
+        read: impl Fn(&Self) -> Result<Option<Loaded>, E>,
+    ) -> Result<Loaded, E> {
+        let Loaded::Steiner(instance) = &loaded else { return Ok(loaded) };
+        for decimals in instance.decimals_for_prizes().rev() {
+            let finer = Self { round: Some(decimals.to_string()), ..self.clone() };
+            if let Some(loaded) = read(&finer)? {
+                *self = finer;
+                return Ok(loaded);
+            }
+        }
+        Ok(loaded)
+    }
+
     pub fn encode(&self) -> String {
         serde_json::to_string(self).expect("plain data is valid JSON")
     }
@@ -296,5 +322,11 @@ mod tests {
         let mut answer = Answer { status: Status::Queued, start, ..Answer::default() };
         assert!(fall_back_on_start(&mut answer));
         assert_eq!((answer.status, answer.cost), (Status::Running, Some(json_number(9))));
+    }
+
+    #[test]
+    fn a_gap_is_never_rounded_up_and_a_whole_millionth_is_kept() {
+        assert_eq!([0.0, 0.0000006, 0.0000019, 1.0].map(gap_ppm), [None, None, Some(1), Some(1_000_000)]);
+        assert!((1..=20_000).all(|ppm| gap_ppm(format!("{ppm}e-6").parse().unwrap()) == Some(ppm)));
     }
 }

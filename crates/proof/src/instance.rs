@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 const MAX_VERTICES: usize = 5_000_000;
 /// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
 const SPARE_VERTICES: usize = 1 << 16;
-const MAX_PLACES: i64 = 400;
+pub(crate) const MAX_PLACES: i64 = 400;
 const IGNORED_SECTIONS: &[&str] =
     &["comment", "comments", "coordinates", "tree", "treedecomposition", "drawing", "presolve", "solutions"];
 
@@ -28,24 +28,40 @@ pub struct Instance {
     /// The file as it is written, unless it is plain, with the graph's offset and toll.
     written: Option<(Sites, Cost, Cost)>,
     places: i64,
-    /// The file's numbers, less one, of the vertices that were kept, unless all were.
-    kept: Option<Vec<Vertex>>,
+    kept: Kept,
     fingerprint: OnceLock<Fingerprint>,
 }
 
+/// The file's numbers, less one, of the vertices that were kept, unless all were.
+#[derive(Default)]
+pub(crate) struct Kept(Option<Vec<Vertex>>);
+
+impl Kept {
+    pub fn vertex(&self, number: u32) -> Option<Vertex> {
+        let index = number.checked_sub(1)?;
+        self.0
+            .as_ref()
+            .map_or(Some(index), |kept| kept.binary_search(&index).ok().map(|place| place as Vertex))
+    }
+
+    pub fn number(&self, vertex: Vertex) -> u32 {
+        1 + self.0.as_ref().map_or(vertex, |kept| kept[vertex as usize])
+    }
+}
+
 /// The digits, perhaps with a point that means nothing, and the power of ten that they are multiplied by.
-type Number<'a> = (&'a str, i64);
+pub(crate) type Number<'a> = (&'a str, i64);
 
 #[derive(Default)]
-struct Listing<'a> {
+pub(crate) struct Listing<'a> {
     section: Option<String>,
     vertex_count: Option<usize>,
     edge_count: Option<usize>,
     terminal_count: Option<usize>,
-    edges: Vec<(Ends, Number<'a>)>,
+    pub edges: Vec<(Ends, Number<'a>)>,
     terminals: Vec<Vertex>,
     roots: Vec<Vertex>,
-    prizes: Vec<(Vertex, Number<'a>)>,
+    pub prizes: Vec<(Vertex, Number<'a>)>,
     group_count: Option<usize>,
     groups: Vec<Vertex>,
 }
@@ -58,18 +74,15 @@ impl Instance {
     /// With every cost rounded down to this many decimals. No tree of the file costs less than the optimum then.
     pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Checked<Self> {
         let text = String::from_utf8_lossy(file).to_ascii_lowercase();
-        let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
-        let mut listing = Listing::default();
-        let mut words = Vec::new();
-        for (index, line) in text.split(if text.contains('\n') { '\n' } else { '\r' }).enumerate() {
-            words.clear();
-            words.extend(line.split('#').next().unwrap_or_default().split_ascii_whitespace());
-            if words.first() == Some(&"eof") {
-                break;
-            }
-            listing.read(&words).map_err(|why| why.at(format_args!("line {} of the file", index + 1)))?;
+        let (sites, places, kept) = Listing::of(&text)?.finish(decimals).map_err(|why| why.at("the file"))?;
+        let instance = Self { hash: blake3::hash(file).into(), places, kept, ..Self::default() };
+        if sites.are_plain() {
+            let Sites { vertex_count, edges, required, .. } = sites;
+            return Ok(Self { vertex_count, edges, terminals: required.into_iter().collect(), ..instance });
         }
-        listing.finish(blake3::hash(file).into(), decimals).map_err(|why| why.at("the file"))
+        let Plain { vertex_count, edges, terminals, leaves, offset, toll } = sites.as_plain();
+        let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
+        Ok(Self { vertex_count, edges, terminals, leaves, written, ..instance })
     }
 
     pub fn hash(&self) -> [u8; 32] {
@@ -78,15 +91,12 @@ impl Instance {
 
     /// The vertex that the file calls `number`.
     pub fn vertex(&self, number: u32) -> Option<Vertex> {
-        let index = number.checked_sub(1)?;
-        self.kept
-            .as_ref()
-            .map_or(Some(index), |kept| kept.binary_search(&index).ok().map(|place| place as Vertex))
+        self.kept.vertex(number)
     }
 
     /// What the file calls a vertex, which must be in range.
     pub fn number(&self, vertex: Vertex) -> u32 {
-        1 + self.kept.as_ref().map_or(vertex, |kept| kept[vertex as usize])
+        self.kept.number(vertex)
     }
 
     /// Reads a plan's cost that is written in the file's units, as that of its tree.
@@ -101,7 +111,7 @@ impl Instance {
     /// What the tree costs that stands for these of the file's edges, if they are a plan.
     pub fn cost_of_plan(&self, plan: &[Ends]) -> Checked<Cost> {
         let Some((sites, offset, _)) = &self.written else { return self.cost_of(plan) };
-        let cost = sites.cost_of(plan)? + offset;
+        let cost = sites.cost_of(plan, &|vertex| self.number(vertex))? + offset;
         ensure!(cost < MAX_COST, "the plan costs too much");
         Ok(cost)
     }
@@ -149,6 +159,21 @@ impl Instance {
 }
 
 impl<'a> Listing<'a> {
+    /// The text is in lower case.
+    pub fn of(text: &'a str) -> Checked<Self> {
+        let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
+        let (mut listing, mut words) = (Self::default(), Vec::new());
+        for (index, line) in text.split(if text.contains('\n') { '\n' } else { '\r' }).enumerate() {
+            words.clear();
+            words.extend(line.split('#').next().unwrap_or_default().split_ascii_whitespace());
+            if words.first() == Some(&"eof") {
+                break;
+            }
+            listing.read(&words).map_err(|why| why.at(format_args!("line {} of the file", index + 1)))?;
+        }
+        Ok(listing)
+    }
+
     fn read(&mut self, words: &[&'a str]) -> Checked {
         match (self.section.as_deref(), words) {
             (_, []) | (None, ["33d32945", ..]) => {}
@@ -169,7 +194,8 @@ impl<'a> Listing<'a> {
         Ok(())
     }
 
-    fn finish(mut self, hash: [u8; 32], decimals: Option<u32>) -> Checked<Instance> {
+    /// With the decimal places that its costs are counted in.
+    pub fn finish(mut self, decimals: Option<u32>) -> Checked<(Sites, i64, Kept)> {
         let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
@@ -190,24 +216,7 @@ impl<'a> Listing<'a> {
         let places = costs.fold(0, |places, (_, power)| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
         let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
-        let (sites, fingerprint) = (self.into_sites(vertex_count, places)?, OnceLock::new());
-        if sites.are_plain() {
-            let (edges, terminals) = (sites.edges, sites.required.into_iter().collect());
-            return Ok(Instance {
-                hash,
-                vertex_count,
-                edges,
-                terminals,
-                leaves: Vec::new(),
-                written: None,
-                places,
-                kept,
-                fingerprint,
-            });
-        }
-        let Plain { vertex_count, edges, terminals, leaves, offset, toll } = sites.as_plain();
-        let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
-        Ok(Instance { hash, vertex_count, edges, terminals, leaves, written, places, kept, fingerprint })
+        Ok((self.into_sites(vertex_count, places)?, places, Kept(kept)))
     }
 
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
@@ -263,7 +272,7 @@ fn vertex(word: &str) -> Checked<Vertex> {
 }
 
 /// Reads `12`, `0.50` or `1.5e3`, and leaves no trailing zero in the digits.
-fn number(word: &str) -> Checked<Number<'_>> {
+pub(crate) fn number(word: &str) -> Checked<Number<'_>> {
     let malformed = || rejection!("a cost is malformed or negative");
     let (mantissa, exponent) = word.split_once('e').unwrap_or((word, "0"));
     let exponent: i32 = exponent.parse().map_err(|_| malformed())?;

@@ -12,6 +12,8 @@ const LAYERS: &[&str] = &[
     "outline",
     "sites",
     "instance",
+    "tolls",
+    "prices",
     "receipts",
     "format",
     "allowance",
@@ -22,6 +24,7 @@ const LAYERS: &[&str] = &[
     "reduce",
     "nesting",
     "check",
+    "answer",
 ];
 
 #[test]

@@ -6,6 +6,7 @@
 //! This crate shares no code with the solver. It evaluates witnesses in integers, and never looks for one.
 
 mod allowance;
+mod answer;
 mod argument;
 mod check;
 mod fingerprint;
@@ -19,6 +20,7 @@ mod leaves;
 mod meter;
 mod nesting;
 mod outline;
+mod prices;
 mod receipts;
 pub mod reduce;
 mod rejection;
@@ -26,8 +28,10 @@ pub mod search;
 mod sets;
 mod sites;
 mod stop;
+mod tolls;
 mod units;
 
+pub use answer::{Answer, Rounded};
 pub use argument::components::check_window;
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};

@@ -23,6 +23,9 @@ pub(crate) struct Sites {
     pub groups: BTreeSet<Vertex>,
 }
 
+/// What the file calls each vertex.
+type Numbers<'a> = &'a dyn Fn(Vertex) -> u32;
+
 /// Its edges may be in any order.
 pub(crate) struct Plain {
     pub vertex_count: usize,
@@ -49,31 +52,44 @@ impl Sites {
     }
 
     /// The cost of the edges and of the prizes that they forgo, if they are a plan.
-    pub fn cost_of(&self, plan: &[Ends]) -> Checked<Cost> {
-        let (mut sets, mut served, mut costs) = (Sets::new(self.vertex_count), BTreeSet::new(), Vec::new());
+    pub fn cost_of(&self, plan: &[Ends], number: Numbers) -> Checked<Cost> {
+        let forgone = self.forgone(plan, number, |site| self.prizes[&site])?;
+        let cable = plan.iter().filter_map(|&ends| cost_among(&self.edges, ends));
+        Ok(total(cable.chain(forgone.iter().map(|site| self.prizes[site]))))
+    }
+
+    /// The sites with a prize that the edges leave out, if they are a plan.
+    pub fn forgone<Prize: Ord>(
+        &self,
+        plan: &[Ends],
+        number: Numbers,
+        prize: impl Fn(Vertex) -> Prize,
+    ) -> Checked<Vec<Vertex>> {
+        let (mut sets, mut served) = (Sets::new(self.vertex_count), BTreeSet::new());
+        let amiss =
+            |group| rejection!("vertex {} is a group, so it has one edge if it is served", number(group));
         for &[a, b] in plan {
-            let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
-            costs.push(
-                cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?,
-            );
-            ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
-            for end in [a, b] {
-                ensure!(served.insert(end) || !self.groups.contains(&end), "{} is a group's second", name());
+            ensure!(cost_among(&self.edges, [a, b]).is_some(), "the file has no such edge");
+            ensure!(sets.join(a, b, 0), "the edge between {} and {} closes a cycle", number(a), number(b));
+            if let Some(group) =
+                [a, b].into_iter().find(|&end| !served.insert(end) && self.groups.contains(&end))
+            {
+                return Err(amiss(group));
             }
         }
-        ensure!(
-            self.required.intersection(&self.groups).all(|group| served.contains(group)),
-            "a group has no edge"
-        );
+        if let Some(&group) = self.required.intersection(&self.groups).find(|group| !served.contains(group)) {
+            return Err(amiss(group));
+        }
         self.links_between_roots().for_each(|([a, b], _)| _ = sets.join(a, b, 0));
         let members = Vec::from_iter(served.union(&self.required).copied());
-        ensure!(sets.holds_together(&members), "the edges do not join all the terminals in one tree");
-        if members.is_empty() {
-            let alone = self.prizes.iter().filter(|(site, _)| !self.groups.contains(site));
-            served.extend(alone.max_by_key(|&(_, prize)| prize).map(|(site, _)| site));
+        if let Some(&stray) = members.iter().find(|&&member| sets.root(member) != sets.root(members[0])) {
+            return Err(rejection!("vertex {} is not connected to the rest of the tree", number(stray)));
         }
-        costs.extend(self.prizes.iter().filter(|(site, _)| !served.contains(site)).map(|(_, prize)| prize));
-        Ok(total(costs))
+        if members.is_empty() {
+            let alone = self.prizes.keys().copied().filter(|site| !self.groups.contains(site));
+            served.extend(alone.max_by_key(|&site| prize(site)));
+        }
+        Ok(self.prizes.keys().copied().filter(|site| !served.contains(site)).collect())
     }
 
     fn links_between_roots(&self) -> impl Iterator<Item = (Ends, Cost)> {

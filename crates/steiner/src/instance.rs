@@ -28,6 +28,7 @@ pub struct Instance {
     numbering: Numbering,
     costs: Costs,
     tolls: Tolls,
+    notes: Vec<String>,
     coordinates: Vec<(Vertex, [f64; 2])>,
     settings: Settings,
     start: Option<Start>,
@@ -60,11 +61,18 @@ impl Instance {
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
-        let format::File { name, graph, sites, model, numbering, costs, coordinates } =
+        let format::File { name, graph, sites, model, numbering, costs, doubts: mut notes, coordinates } =
             format::parse(bytes, settings.rounding)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
         let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
+        let tolls = tolls.unwrap_or_default();
+        notes.extend((tolls.total() > 0).then(|| {
+            format!(
+                "Costs are shown without the tolls that release 0.2 put into the file, {} in all.",
+                tolls.total()
+            )
+        }));
         let instance = Self {
             shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
             name,
@@ -74,15 +82,19 @@ impl Instance {
             model,
             numbering,
             costs,
-            tolls: tolls.unwrap_or_default(),
+            tolls,
+            notes,
             coordinates,
             settings,
             start: None,
             file,
             slice: None,
         };
-        let price =
-            |edges: &[EdgeId]| instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge)));
+        let price = |edges: &[EdgeId]| {
+            let ends = Vec::from_iter(edges.iter().map(|&edge| instance.graph.edges()[edge as usize].ends));
+            instance.check_shape(&ends).ok()?;
+            Some(instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge))))
+        };
         let Self { graph, model, numbering, costs, .. } = &instance;
         let mend = |given: Vec<_>| Start::mend(graph, model, numbering, costs, &given, &price);
         Ok(Self { start: given.and_then(mend), ..instance })
@@ -91,6 +103,17 @@ impl Instance {
     /// Has presolve make a draft after this much work, so that a test needs no large graph to see one.
     pub fn with_slice(self, work: u64) -> Self {
         Self { slice: Some(work), ..self }
+    }
+
+    #[must_use]
+    pub fn with_notes(mut self, notes: Vec<String>) -> Self {
+        self.notes.extend(notes);
+        self
+    }
+
+    /// What an answer must say of how the file was made and read (rule 12).
+    pub fn notes(&self) -> &[String] {
+        &self.notes
     }
 
     /// `None` if none was given, or there is no tree at all.
@@ -193,15 +216,6 @@ impl Instance {
         self.costs.stated(&self.graph, edge)
     }
 
-    /// The most that the file can state for an edge between the two that is cheapest after rounding to so many decimals.
-    pub fn stated_cost_between(&self, from: u32, to: u32, places: u32) -> Option<Amount> {
-        let [from, to] = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
-        let edges = self.graph.neighbours(from).iter().filter(|next| next.vertex == to);
-        let costs = edges.map(|next| self.stated_cost(next.edge));
-        let rounded = |cost: &Amount| Scale { places }.parse_rounded(&cost.to_string()).unwrap_or(Cost::MAX);
-        costs.max_by_key(|cost| (std::cmp::Reverse(rounded(cost)), cost.clone()))
-    }
-
     pub fn tolls(&self) -> &Tolls {
         &self.tolls
     }
@@ -213,6 +227,16 @@ impl Instance {
     /// How many decimals were kept, if any cost had more.
     pub fn rounded_to(&self) -> Option<u32> {
         (self.dropped_decimals() > 0).then_some(self.scale().places)
+    }
+
+    /// Each site that is left out adds its own error to a plan's bounds. With the last of these in place of the
+    /// decimals that were asked for, all of them together add less than a tenth of one. Empty if no prize lost a digit.
+    pub fn decimals_for_prizes(&self) -> std::ops::Range<u32> {
+        let places = self.scale().places;
+        let cut = self.sites.prizes.iter().filter(|prize| prize.stated.places() > places).count();
+        let is_asked = matches!(self.settings.rounding, Some(format::Rounding::Decimals(_)));
+        let more = cut.checked_ilog10().filter(|_| is_asked).map_or(0, |digits| digits + 2);
+        places + 1..(places + more).min(self.costs.finest.places) + 1
     }
 
     pub fn dropped_decimals(&self) -> u32 {
@@ -233,15 +257,26 @@ impl Instance {
     /// and add up to `cost` with the prizes that they forgo.
     /// All costs are as they are shown, without [tolls](Tolls).
     pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
-        let mut sets = DisjointSets::new(self.graph.vertex_count());
-        let (mut members, mut stated) = (self.graph.terminals().to_vec(), Vec::new());
-        let mut degrees = vec![0u32; self.graph.vertex_count()];
+        let (mut plan, mut stated) = (Vec::new(), Vec::new());
         for &(from, to, ref cost) in edges {
             stated.push((from, to, cost.plus(self.tolls.between(from, to))));
-            let Some(ends) = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated)) else {
-                return Err(WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() });
-            };
+            let ends = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated));
+            plan.push(ends.ok_or_else(|| WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() })?);
+        }
+        self.check_shape(&plan)?;
+        match self.total(&stated).less(self.tolls.total()) {
+            actual if actual == *cost => Ok(()),
+            actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
+        }
+    }
+
+    fn check_shape(&self, plan: &[[Vertex; 2]]) -> Result<(), WrongAnswer> {
+        let mut sets = DisjointSets::new(self.graph.vertex_count());
+        let mut members = self.graph.terminals().to_vec();
+        let mut degrees = vec![0u32; self.graph.vertex_count()];
+        for &ends in plan {
             if !sets.join(ends) {
+                let [from, to] = ends.map(|end| self.number_of(end));
                 return Err(WrongAnswer::Cycle { from, to });
             }
             members.push(ends[0]);
@@ -254,13 +289,8 @@ impl Instance {
             return Err(WrongAnswer::Group(self.number_of(group)));
         }
         self.sites.roots.windows(2).for_each(|pair| _ = sets.join([pair[0], pair[1]]));
-        if let Some(stray) = first_stray(&mut sets, members.into_iter()) {
-            return Err(WrongAnswer::Disconnected(self.number_of(stray)));
-        }
-        match self.total(&stated).less(self.tolls.total()) {
-            actual if actual == *cost => Ok(()),
-            actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
-        }
+        let stray = first_stray(&mut sets, members.into_iter());
+        stray.map_or(Ok(()), |stray| Err(WrongAnswer::Disconnected(self.number_of(stray))))
     }
 
     /// Whether any tree joins the terminals.

@@ -23,14 +23,14 @@ pub struct Start {
 }
 
 impl Start {
-    /// `price` gives what a plan costs in the file's own numbers. `None` if no tree joins the terminals.
+    /// `price` gives what edges cost in the file's own numbers, if they are a plan. `None` if no tree joins the terminals.
     pub(crate) fn mend(
         file: &Graph,
         model: &Model,
         numbering: &Numbering,
         costs: &Costs,
         given: &[[u64; 2]],
-        price: &dyn Fn(&[EdgeId]) -> Amount,
+        price: &dyn Fn(&[EdgeId]) -> Option<Amount>,
     ) -> Option<Self> {
         let (graph, own) = (&*model.graph, file.edges().len() as EdgeId);
         let stated = |edge: EdgeId| costs.stated(file, edge);
@@ -70,11 +70,11 @@ impl Start {
         trees.extend(trees.is_empty().then(|| model.fallback()).flatten());
         let solutions = trees.iter().filter_map(|tree| Tree::spanning(graph, &tree.vertices(graph)));
         let best = solutions.filter(|tree| model.admits(tree.cost)).min_by_key(|tree| tree.cost);
-        let priced = |mut tree: Tree| {
-            tree.edges.retain(|&edge| edge < own);
-            (price(&tree.edges), tree.edges)
-        };
-        let (cost, mut edges) = trees.into_iter().map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
+        // The model has lost the sites whose prizes were rounded to 0, so the given edges themselves may be cheaper.
+        let plans = trees.into_iter().map(|tree| tree.edges.into_iter().filter(|&edge| edge < own).collect());
+        let priced = |edges: Vec<EdgeId>| Some((price(&edges)?, edges));
+        let (cost, mut edges) =
+            plans.chain([kept.clone()]).filter_map(priced).min_by(|a, b| a.0.cmp(&b.0))?;
         edges.sort_unstable();
         Some(Self {
             solution: best
@@ -96,8 +96,21 @@ fn in_order([a, b]: [Vertex; 2]) -> [Vertex; 2] {
 
 #[cfg(test)]
 mod tests {
+    use crate::format::Rounding;
     use crate::{Instance, Settings, Technique};
     use search::{Cheapest, Instance as _, Presolved};
+
+    #[test]
+    fn a_start_keeps_the_sites_whose_prizes_are_rounded_to_nothing() {
+        let file = "SECTION Start\nE 1 2\nEND\nSECTION Graph\nNodes 2\nEdges 1\nE 1 2 0.1\nEND\n\
+                    SECTION Terminals\nTerminals 1\nRootP 1\nTP 2 0.9\nEND\n";
+        for groups in ["", "SECTION Groups\nGroups 1\nG 2\nEND\n"] {
+            let mut settings = Settings::default();
+            settings.rounding = Some(Rounding::Decimals(0));
+            let instance = Instance::parse([file, groups].concat().as_bytes(), settings).unwrap();
+            assert_eq!(instance.start().unwrap().cost.to_string(), "0.1");
+        }
+    }
 
     #[test]
     fn the_search_begins_with_the_start_for_its_cutoff() {

@@ -21,6 +21,7 @@ class Answer(TypedDict):
     lower_bound: Decimal | int | None
     edges: list[tuple[int, int, Decimal | int]] | None
     failure: str | None
+    assurance: str
     rounded: Rounded | None
     start: dict[str, Decimal | int] | None
     # As it was printed.

@@ -11,7 +11,7 @@ import networkx as nx
 
 from .answer import Answer
 from .errors import GridwiseError, Infeasible
-from .weights import as_decimal, bound_like, ensure_amount, is_decimal, value
+from .weights import as_decimal, bound_like, ensure_amount, is_decimal, total, value, widened
 
 Node = TypeVar("Node", bound=Hashable)
 
@@ -84,8 +84,9 @@ class Instance(Generic[Node]):
         graph, edges = self._graph, dict[tuple[int, int], Edge]()
         listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
         for name in listed:
-            edge = Edge(self._weight_of(graph.edges[name]), name)
-            ensure_amount(edge.weight, f"edge {name!r} has the weight")
+            weight = self._weight_of(graph.edges[name])
+            ensure_amount(weight, f"edge {name!r} has the weight")
+            edge = Edge(widened(weight), name)
             start, end = sorted(self._numbers[node] for node in name[:2])
             if edge.weight != math.inf and (
                 (start, end) not in edges or edge.weight < edges[start, end].weight
@@ -121,13 +122,13 @@ class Instance(Generic[Node]):
         tree.add_nodes_from((node, self._graph.nodes[node]) for node in [*self._required, *alone])
         forgone = [prize for node, prize in self._prizes.items() if node not in tree]
         # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
-        cost: Any = sum(self._weight_of(data) for *_, data in tree.edges(data=True))
+        cost: Any = total(self._weight_of(data) for *_, data in tree.edges(data=True))
         if self._has_prizes:
             tree.graph["spent"] = cost
-            tree.graph["won"] = sum(prize for node, prize in self._prizes.items() if node in tree)
-            tree.graph["forgone"] = sum(forgone)
+            tree.graph["won"] = total(prize for node, prize in self._prizes.items() if node in tree)
+            tree.graph["forgone"] = total(forgone)
             tree.graph["unserved"] = [node for node in self._offered if node not in tree]
-            cost += tree.graph["forgone"]
+            cost = total([cost, tree.graph["forgone"]])
         status, bound = answer["status"], answer["lower_bound"] or 0
         # The file holds only the first digits of a fraction.
         if status == "optimal" and sum(map(value, [*(edge.weight for edge in chosen), *forgone])) != value(
@@ -137,6 +138,7 @@ class Instance(Generic[Node]):
         tree.graph.update(
             job=answer["job"],
             status=status,
+            assurance=answer["assurance"],
             cost=cost,
             lower_bound=cost if status == "optimal" else bound_like(cost, bound),
             rounded=answer["rounded"] and answer["rounded"]["decimals"],

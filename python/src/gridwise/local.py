@@ -1,5 +1,6 @@
 """Solving with the `gridwise` command on this machine."""
 
+import os
 import subprocess
 import tempfile
 from collections.abc import Mapping
@@ -11,6 +12,9 @@ from .answer import PROVED_STATUSES, Answer, Watcher, parse_answer, parse_progre
 from .certificate import Certificate
 from .errors import GridwiseError
 from .program import find_program
+
+# They would decide what is solved, which only the call's own arguments do, as on a fleet.
+UNHEEDED = ("GRIDWISE_CONFIG", "GRIDWISE_GAP", "GRIDWISE_TIME_LIMIT", "GRIDWISE_NO_VERIFY")
 
 
 @dataclass(frozen=True)
@@ -65,7 +69,10 @@ class Local:
         with tempfile.TemporaryFile() as output:
             try:
                 process = subprocess.Popen(
-                    [self.binary, *arguments, *threads], stdout=output, stderr=subprocess.PIPE
+                    [self.binary, *arguments, *threads],
+                    stdout=output,
+                    stderr=subprocess.PIPE,
+                    env={name: value for name, value in os.environ.items() if name not in UNHEEDED},
                 )
             except FileNotFoundError:
                 advice = (

@@ -1,19 +1,39 @@
 """Python's numbers as a file's costs, and back. Nothing here rounds unnoticed."""
 
 import math
-from decimal import ROUND_FLOOR, Context, Decimal
+from collections.abc import Iterable
+from decimal import MAX_PREC, ROUND_FLOOR, Context, Decimal
 from fractions import Fraction
+from functools import reduce
 from numbers import Integral, Rational, Real
 from typing import Any
 
 # A third has no decimal form. This is far more than the solver keeps.
 FRACTIONS = Context(prec=60, rounding=ROUND_FLOOR)
+EXACT = Context(prec=MAX_PREC)
 
 
 def ensure_amount(amount: Any, what: str) -> None:
     """Text is refused, since `"1,200"` cannot be read for sure."""
     if not isinstance(amount, (Real, Decimal)) or amount != amount or amount < 0:
         raise ValueError(f"{what} {amount!r}; it must be a number, and zero or more")
+
+
+def widened(weight: Any) -> Any:
+    """In Python's own type. NumPy's would wrap or round as they are added and compared."""
+    if isinstance(weight, Integral):
+        return int(weight)
+    return weight if isinstance(weight, (Decimal, Rational)) else float(weight)
+
+
+def total(weights: Iterable[Any]) -> Any:
+    """It is exact, unless there are floats and otherwise only integers. Then it is the sum that a caller would get."""
+    numbers = list(map(widened, weights))
+    if any(isinstance(number, Fraction) for number in numbers):
+        return sum(map(value, numbers))
+    if any(isinstance(number, Decimal) for number in numbers):
+        return reduce(EXACT.add, map(as_decimal, numbers))
+    return sum(numbers)
 
 
 def is_decimal(weight: Any) -> bool:

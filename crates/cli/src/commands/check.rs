@@ -1,13 +1,12 @@
 use crate::exit::Exit;
 use crate::input::{self, Input, Threads};
-use crate::{certificate, show};
+use crate::show;
 use anyhow::{Context, Result, bail, ensure};
 use api::{Decimal, Edge, Rounded, Status};
 use peer::loader::Loaded;
 use std::fs::File;
+use std::io::BufReader;
 use std::path::PathBuf;
-use steiner::Instance;
-use steiner::format::Amount;
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
 ///
@@ -64,7 +63,8 @@ struct Claim {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let Input { loaded: Loaded::Steiner(instance), bytes, name, .. } =
+    // The solver's reader only names what is wrong with a file. All numbers are the checker's.
+    let Input { loaded: Loaded::Steiner(_), bytes, name, .. } =
         Input::read(&args.file, input::any_rounding())?
     else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
@@ -73,39 +73,11 @@ pub fn run(args: Args) -> Result<Exit> {
         .with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
-    // After rounding a certificate proves the lower bound, which need not be the tree's cost.
-    let decimals = claim.rounded.as_ref().map(|rounded| rounded.decimals);
-    let bound = claim.lower_bound.as_ref().filter(|_| decimals.is_some()).or(claim.cost.as_ref());
-    let tree = bound.zip(claim.cost.as_ref()).zip(claim.edges.as_deref());
-    let tree = tree.map(|((optimum, cost), edges)| certificate::Stated { edges, cost, optimum });
-    let checked = judge(&instance, &claim).and_then(|shown| {
-        let Some(proof) = proof else {
-            let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
-            return Ok(match tree {
-                Some(_) => (Outcome::Feasible, format!("{shown}. {unchecked}")),
-                None => (Outcome::Infeasible, shown),
-            });
-        };
-        certificate::check(&bytes, &instance, decimals, tree, proof, args.threads.count())?;
-        if let Some((stated, optimum)) =
-            claim.rounded.as_ref().and_then(|rounded| rounded.cost.as_ref()).zip(bound)
-        {
-            let [stated, optimum] = [stated, optimum].map(|cost| Amount::parse(cost.as_str()));
-            ensure!(stated == optimum, "the rounded cost is not the optimum of the rounded costs");
-        }
-        let (verdict, proved) = match tree {
-            Some(_) if bound == claim.cost.as_ref() => (Outcome::Optimal, "it optimal".into()),
-            Some(tree) => (
-                Outcome::OptimalRounded,
-                format!(
-                    "it as good as an optimum of the rounded costs, and that no tree costs less than {}",
-                    tree.optimum
-                ),
-            ),
-            None => (Outcome::Infeasible, "it".into()),
-        };
-        Ok((verdict, format!("{shown}, and the certificate proves {proved}")))
-    });
+    let proof = proof.map(|proof| (BufReader::new(proof), args.threads.count()));
+    let checked = match claim.status {
+        Some(Status::Infeasible) => judge_infeasible(&bytes, &claim, proof),
+        _ => judge(&bytes, &claim, proof),
+    };
     let (verdict, message) = checked.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
     match verdict {
         Outcome::Wrong => eprintln!("wrong: {message}"),
@@ -122,36 +94,54 @@ pub fn run(args: Args) -> Result<Exit> {
     Ok(if verdict == Outcome::Wrong { Exit::CheckFailed } else { Exit::Done })
 }
 
-fn judge(instance: &Instance, claim: &Claim) -> Result<String> {
-    if claim.status == Some(Status::Infeasible) {
-        ensure!(!instance.is_feasible(), "the answer says infeasible, but the terminals can be joined");
-        ensure!(claim.cost.is_none(), "the answer says infeasible, but has a cost");
-        return Ok("the terminals cannot be joined".into());
-    }
-    let (Some(stated), Some(edges)) = (&claim.cost, &claim.edges) else { bail!("the answer has no tree") };
-    let amount = |cost: &Decimal| {
-        Amount::parse(cost.as_str()).with_context(|| format!("nothing in the file can cost {cost}"))
+/// With the threads to check it on.
+type Proof = (BufReader<File>, usize);
+
+fn judge_infeasible(file: &[u8], claim: &Claim, proof: Option<Proof>) -> Result<(Outcome, String)> {
+    let instance = proof::Instance::parse_rounded(file, Some(0))?;
+    ensure!(!instance.is_feasible(), "the answer says infeasible, but the terminals can be joined");
+    ensure!(claim.cost.is_none(), "the answer says infeasible, but has a cost");
+    let shown = "the terminals cannot be joined";
+    let Some((mut proof, threads)) = proof else { return Ok((Outcome::Infeasible, shown.into())) };
+    proof::check(&instance, &mut proof, threads).context("the certificate")?;
+    Ok((Outcome::Infeasible, format!("{shown}, and the certificate proves it")))
+}
+
+fn judge(file: &[u8], claim: &Claim, proof: Option<Proof>) -> Result<(Outcome, String)> {
+    let (Some(cost), Some(edges)) = (&claim.cost, &claim.edges) else { bail!("the answer has no tree") };
+    let answer = proof::Answer {
+        edges: edges.iter().map(|(from, to, cost)| ([*from, *to], cost.as_str())).collect(),
+        cost: cost.as_str(),
+        lower_bound: claim.lower_bound.as_ref().map(Decimal::as_str),
+        says_optimal: claim.status == Some(Status::Optimal),
+        rounded: claim.rounded.as_ref().map(|rounded| proof::Rounded {
+            decimals: rounded.decimals,
+            cost: rounded.cost.as_ref().map(Decimal::as_str),
+            tree: rounded.tree.as_deref(),
+        }),
     };
-    let edges =
-        edges.iter().map(|(from, to, cost)| Ok((*from, *to, amount(cost)?))).collect::<Result<Vec<_>>>()?;
-    let cost = amount(stated)?;
-    instance.check(&edges, &cost)?;
-    if let Some(bound) = &claim.lower_bound {
-        ensure!(amount(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
-        let is_closed = amount(bound)? == cost;
-        ensure!(
-            is_closed || claim.status != Some(Status::Optimal),
-            "it says optimal, with a lower bound of {bound}"
-        );
-    }
     let count = edges.len();
-    Ok(match instance.forgone(&edges).len() {
-        _ if instance.sites().are_plain() => {
-            format!("a tree of {count} edges joins every terminal at a cost of {stated}")
+    let shown = match answer.check(file)? {
+        None => format!("a tree of {count} edges joins every terminal at a cost of {cost}"),
+        Some(0) => format!("a plan of {count} edges serves every site at a cost of {cost}"),
+        Some(left) => {
+            format!("a plan of {count} edges, with the prizes of the sites left out ({left}), costs {cost}")
         }
-        0 => format!("a plan of {count} edges serves every site at a cost of {stated}"),
-        left => {
-            format!("a plan of {count} edges, with the prizes of the sites left out ({left}), costs {stated}")
+    };
+    let Some((mut proof, threads)) = proof else {
+        let unchecked = "Optimality was not checked, nor the lower bound: that takes a --certificate";
+        return Ok((Outcome::Feasible, format!("{shown}. {unchecked}")));
+    };
+    let is_exact = answer.check_optimal(file, &mut proof, threads)?;
+    Ok(match answer.rounded.as_ref().filter(|_| !is_exact) {
+        None => (Outcome::Optimal, format!("{shown}, and the certificate proves it optimal")),
+        Some(proof::Rounded { decimals, .. }) => {
+            let proved = format!("as good as an optimum of the rounded costs ({decimals} decimals)");
+            let bound = format!("no tree costs less than {}", answer.optimum());
+            (
+                Outcome::OptimalRounded,
+                format!("{shown}, and the certificate proves it {proved}, and that {bound}"),
+            )
         }
     })
 }

@@ -11,7 +11,7 @@ use indicatif::MultiProgress;
 use local::{Options, Run};
 use maps::Atlas;
 use peer::answer::{outline, with_edges};
-use peer::loader::{JobSettings, fall_back_on_start};
+use peer::loader::{JobSettings, Loaded, fall_back_on_start, gap_ppm};
 use protocol::{Found, JobView};
 use search::{ArchiveError, Failure, WORKER_STACK_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -93,7 +93,7 @@ pub(super) fn prove(
     if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let Some(input) = read_unless_stopped(file, start, &settings, &stop)? else {
+    let Some((input, settings)) = read_unless_stopped(file, start, settings, &stop)? else {
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer = Answer { name, status: stop.status(), seconds, ..Answer::default() };
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
@@ -110,7 +110,7 @@ pub(super) fn prove(
     });
     let draft = draft.transpose()?;
     let options = Options { threads: args.threads.count(), seed: args.seed, time_limit: None };
-    let gap_ppm = args.solving.gap.filter(|&gap| gap > 0.0).map(|gap| (gap * 1e6) as u32);
+    let gap_ppm = args.solving.gap.and_then(gap_ppm);
     let archive = draft.as_ref().map(|draft| draft.archive.clone());
     let run = Run::new(input.loaded.instance(), &options, gap_ppm, archive, checkpoint)
         .context("cannot continue the saved run")?;
@@ -175,13 +175,21 @@ impl Stop {
 fn read_unless_stopped(
     file: &Path,
     start: Option<&Path>,
-    settings: &JobSettings,
+    mut settings: JobSettings,
     stop: &Stop,
-) -> Result<Option<Input>> {
-    let (file, start, settings) = (file.to_owned(), start.map(Path::to_owned), settings.solver()?);
+) -> Result<Option<(Input, JobSettings)>> {
+    let (file, start) = (file.to_owned(), start.map(Path::to_owned));
+    let read_input = move || {
+        let input = Input::read_with_start(&file, settings.solver()?, start.as_deref())?;
+        let again = |finer: &JobSettings| {
+            anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
+        };
+        let loaded = settings.keep_prizes(input.loaded, again)?;
+        anyhow::Ok((Input { loaded, ..input }, settings))
+    };
     let (sender, read) = channel();
     let reader = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
-    reader.spawn(move || drop(sender.send(Input::read_with_start(&file, settings, start.as_deref()))))?;
+    reader.spawn(move || drop(sender.send(read_input())))?;
     loop {
         match read.recv_timeout(PATIENCE / 20) {
             Err(RecvTimeoutError::Timeout) if stop.patience().is_zero() => return Ok(None),

@@ -158,3 +158,90 @@ fn a_continued_solve_prints_no_dearer_tree_than_it_has_shown() {
         later["rounded"]["cost"].as_u64() < shown["rounded"]["cost"].as_u64()
     });
 }
+
+#[test]
+fn a_toll_counts_only_in_a_file_that_the_last_release_wrote() {
+    let desk = Desk::new();
+    let path = "SECTION Graph\nNodes 3\nEdges 2\nE 1 2 30\nE 2 3 120\nEND\nSECTION Terminals\nTerminals 2\nT 1\nT 3\nEND\nEOF";
+    let (site, toll) = ("#map {\"site\":{}}\n", "#toll 3 100\n");
+    for (head, end, cost) in [
+        (toll.to_owned(), "\n", 150),
+        ([site, "#map {\"recipe\":{}}\n", toll].concat(), "\n", 150),
+        ([site, "#toll 3 121\n"].concat(), "\n", 150),
+        ([site, toll].concat(), "\n", 50),
+        (toll.to_owned(), "", 50),
+    ] {
+        desk.write("job.stp", [&head, path, end].concat());
+        let solved = desk.run("solve job.stp --json --certificate proof").exits(0);
+        assert_eq!((&solved.answer()["cost"], solved.stdout.contains("tolls")), (&cost.into(), cost == 50));
+        for (stated, edge) in [(150, 120), (50, 20)] {
+            desk.write("answer.json", format!(r#"{{"cost":{stated},"edges":[[1,2,30],[2,3,{edge}]]}}"#));
+            desk.run(CHECK).exits((stated != cost).into());
+        }
+    }
+}
+
+#[test]
+fn no_number_of_decimals_passes_the_dearer_of_two_parallel_edges() {
+    let desk = Desk::new();
+    desk.write("job.stp", triangle(["9", "9", "2\nE 1 3 1000"]).replace("Edges 4", "Edges 5"));
+    desk.run("solve job.stp --certificate proof").exits(0);
+    for decimals in [0, 19, 400, u32::MAX] {
+        let rounded = format!(r#""rounded":{{"decimals":{decimals},"cost":2,"tree":[[1,3]]}}"#);
+        desk.write(
+            "answer.json",
+            format!(r#"{{{rounded},"lower_bound":2,"cost":1000,"edges":[[1,3,1000]]}}"#),
+        );
+        desk.run(CHECK).complains(1, "not optimal for the rounded costs");
+    }
+}
+
+/// The stars through 4 and through 5 tie after rounding. The start, two sides, is cheaper than one and dearer than the other.
+#[test]
+fn a_rounded_answer_passes_with_a_certificate_that_is_about_another_tree() {
+    let desk = Desk::new();
+    desk.write("start.json", r#"{"edges":[[1,2],[2,3]]}"#);
+    let mut answers = 0;
+    for [fourth, fifth] in [["1.9", "1.1"], ["1.1", "1.9"]] {
+        let stars: String = (1..=3).map(|end| format!("E {end} 4 {fourth}\nE {end} 5 {fifth}\n")).collect();
+        let terminals = "SECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND\nEOF\n";
+        desk.write(
+            "job.stp",
+            format!("SECTION Graph\nNodes 5\nEdges 8\nE 1 2 2\nE 2 3 2\n{stars}END\n{terminals}"),
+        );
+        let solved = desk.run("solve job.stp --round 0 --threads 1 --start start.json --json").exits(0);
+        let cheap = if fourth == "1.1" { 4 } else { 5 };
+        desk.write("cheap.json", format!(r#"{{"edges":[[1,{cheap}],[2,{cheap}],[3,{cheap}]]}}"#));
+        desk.run("solve job.stp --round 0 --threads 1 --start cheap.json --certificate proof").exits(0);
+        desk.write("answer.json", &solved.stdout);
+        desk.run(CHECK).exits(0);
+        answers += u32::from(solved.answer()["cost"] == 4 && solved.answer()["rounded"]["tree"].is_array());
+    }
+    assert!(answers > 0);
+}
+
+#[test]
+fn rounded_prizes_together_widen_the_bounds_by_less_than_one_decimal() {
+    let fleet = Fleet::of("a");
+    let drops: String = (3..103).map(|site| format!("E 2 {site} {}\n", site % 2 * 7)).collect();
+    let prizes: String = (3..103).map(|site| format!("TP {site} 0.987654321\n")).collect();
+    let terminals = format!("SECTION Terminals\nTerminals 101\nRootP 1\nT 2\n{prizes}END\nEOF\n");
+    fleet
+        .desk
+        .write("job.stp", format!("SECTION Graph\nNodes 102\nEdges 101\nE 1 2 5\n{drops}END\n{terminals}"));
+    let solved = fleet.desk.run("solve job.stp --round 0 --json --certificate proof").exits(0);
+    for ran in [solved, fleet.ask("submit job.stp --round 0 --wait").exits(0)] {
+        let [cost, bound] = ["cost", "lower_bound"].map(|key| ran.answer()[key].as_f64().unwrap());
+        assert!(cost == 54.38271605 && cost - bound < 0.1, "{}", ran.stdout);
+        fleet.desk.write("answer.json", ran.stdout);
+        fleet.desk.run(CHECK).exits(0);
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_a_start_too_dear_to_count_is_still_answered() {
+    let fleet = Fleet::of("a");
+    let job = fleet.submit(&triangle(["1", "1", "1e300"]));
+    let (status, answer) = insist(&fleet, 0, &format!("GET /v1/jobs/{job}?wait=60&seen=1e300"), b"");
+    assert!(status == 200 && answer.contains(r#""cost":2,"#), "{answer}");
+}

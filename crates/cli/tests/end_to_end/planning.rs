@@ -43,6 +43,18 @@ fn an_answer_says_what_import_did_to_the_network() {
 }
 
 #[test]
+fn an_answer_has_all_its_notes_or_says_that_it_may_not() {
+    let fleet = Fleet::of("a");
+    let notes = Vec::from_iter((1..=12).map(|number| "Long. ".repeat(5 * number)));
+    let lines: String = notes.iter().map(|note| format!("#map {{\"note\":\"{note}\"}}\n")).collect();
+    fleet.desk.write("map.stp", lines + crate::solve::PATH_OF_THREE);
+    for ran in [fleet.desk.run("solve map.stp --json"), fleet.ask("submit map.stp --wait")] {
+        assert_eq!(ran.exits(0).answer()["notes"], serde_json::json!(notes));
+    }
+    assert!(fleet.ask("status").exits(0).stdout.contains("may be cut short"));
+}
+
+#[test]
 fn each_file_of_a_batch_is_checked_against_its_own_answer() {
     let fleet = Fleet::of("a");
     let desk = &fleet.desk;

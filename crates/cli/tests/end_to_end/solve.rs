@@ -130,6 +130,33 @@ fn ctrl_c_prints_the_best_so_far() {
 }
 
 #[test]
+fn what_is_typed_beats_any_default_that_goes_against_it() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    desk.write("towns.csv", "id,name,lat,lon\na,A,50,9\nb,B,50,9.1\n");
+    let import = "import --towns towns.csv --price-per-km 7 -o map.stp";
+    desk.run(import).exits(0);
+    let asked = std::fs::read(desk.path("map.stp")).unwrap();
+    desk.write(
+        "flags.toml",
+        "verify = true\nno-save = true\nroads = 'r'\nsites = 's'\n[import]\nroutes = 'r'",
+    );
+    desk.run(&format!("--config flags.toml {import}")).exits(0);
+    assert_eq!(std::fs::read(desk.path("map.stp")).unwrap(), asked);
+
+    let solve = |flags: &str, variable: &str| {
+        let mut command = desk.command(&format!("solve path.gr --json --config flags.toml {flags}"));
+        Ran::from(command.env(variable, "1").output().unwrap()).exits(0).answer()["assurance"].clone()
+    };
+    assert_eq!(solve("--no-verify --resume", "GRIDWISE_NO_SAVE"), "plain");
+    assert_eq!(solve("", "GRIDWISE_NO_VERIFY"), "plain");
+    assert_eq!(solve("--verify", "GRIDWISE_NO_VERIFY"), "verify");
+
+    desk.write("flags.toml", "tls-cert = 'cert.pem'");
+    desk.run("peer --config flags.toml").complains(2, "--tls-key").complains(2, "come from flags.toml");
+}
+
+#[test]
 fn flags_come_from_the_environment_or_a_file() {
     let desk = Desk::new();
     desk.write("endless", ENDLESS);

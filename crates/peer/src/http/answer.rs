@@ -38,7 +38,8 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
     let mut answer = Answer { acknowledged, ..outline(view, &settings) };
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (shows_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
-    if !needs_tree || view.best.is_none() && answer.start.is_none() {
+    let lacks_notes = answer.status.has_ended() && maps::may_lack_notes(&settings.notes);
+    if !needs_tree || view.best.is_none() && answer.start.is_none() && !lacks_notes {
         fall_back_on_start(&mut answer);
         if shows_edges && view.status == Status::Infeasible {
             // The verdict is not held back for want of the file.

@@ -77,7 +77,10 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
         let start = start.and_then(|start| Amount::parse(start.cost.as_str()));
         let start_will_do = start.zip(Amount::parse(seen)).is_some_and(|(start, seen)| start <= seen);
         // After rounding the protocol's cost is no higher than the one shown, so this is a first test only.
-        let seen = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
+        let counted = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
+        // A start may cost more than the search can count, and then every tree of the search is cheaper.
+        let is_too_dear = units.parse_rounded(seen).is_none() && Amount::parse(seen).is_some();
+        let seen = counted.or(is_too_dear.then_some(search::Cost::MAX));
         let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
         let is_behind = |view: &JobView| match &view.best {
             _ if start_will_do => false,

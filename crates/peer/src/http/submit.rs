@@ -6,7 +6,7 @@ use super::ticket::Dated;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
 use crate::library::bytes_to_read;
-use crate::loader::{JobSettings, Loaded};
+use crate::loader::{JobSettings, Loaded, gap_ppm};
 use crate::memory::{MIB, Room, mebibytes};
 use api::{
     Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
@@ -80,7 +80,7 @@ impl Draft {
     pub async fn check(
         state: &State,
         mut options: JobOptions,
-        settings: JobSettings,
+        mut settings: JobSettings,
         file: Bytes,
     ) -> Outcome<(Self, Loaded)> {
         let library = state.library.clone();
@@ -99,7 +99,14 @@ impl Draft {
                     "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
                 )));
             }
-            let (loaded, notes) = library.read(&file, bytes, &settings, maps::brief_notes)?;
+            let (mut loaded, notes) = library.read(&file, bytes, &settings, maps::brief_notes)?;
+            // A restored job's tree and bound count in the decimals that it had.
+            if settings.origin.is_none() {
+                loaded = settings.keep_prizes(loaded, |finer| match library.open(&file, finer) {
+                    Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
+                    read => read.map(Some),
+                })?;
+            }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
             if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
                 return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
@@ -189,9 +196,7 @@ fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration
     if gap.is_some_and(|gap| !(0.0..=1.0).contains(&gap)) {
         return Err(bad_input("a gap is a share from 0 to 1"));
     }
-    // A gap of nothing asks for the proof.
-    let gap_ppm = gap.map(|gap| (gap * 1e6).round() as u32).filter(|&ppm| ppm > 0);
-    Ok((time_limit.map(Duration::from_secs_f64), gap_ppm))
+    Ok((time_limit.map(Duration::from_secs_f64), gap.and_then(gap_ppm)))
 }
 
 /// Room is taken as bytes arrive, so a stated length alone reserves nothing.

@@ -145,7 +145,14 @@ impl StatedGraph<'_> {
         loop {
             let counted = self.counted_in(places);
             let Tree { cost, edges } = counted.model.fallback().unwrap_or_default();
-            if cost == TOO_DEAR {
+            if cost == TOO_DEAR && places > 0 {
+                // Prizes that were 0 have come to have leaves, whose tolls no coarser tree showed.
+                let fits = |(_, counted): &(_, Counted)| {
+                    counted.model.fallback().is_none_or(|tree| tree.cost <= AUTO_LIMIT)
+                };
+                let coarser = (1..places).rev().map(|places| (places, self.counted_in(places))).find(fits);
+                return Ok(coarser.unwrap_or_else(|| (0, self.counted_in(0))));
+            } else if cost == TOO_DEAR {
                 let own = edges.iter().filter_map(|&edge| self.edges.get(edge as usize));
                 let dearest = |&(_, number): &(usize, Decimal)| units(number, places);
                 let culprit = match counted.sites.are_plain() {

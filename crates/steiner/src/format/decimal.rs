@@ -93,6 +93,11 @@ impl Amount {
         (digits.len() <= 4).then(|| Unrounded(std::array::from_fn(digit)))
     }
 
+    /// How many decimal places it needs.
+    pub fn places(&self) -> u32 {
+        self.0.normalized().fractional_digit_count().max(0) as u32
+    }
+
     #[must_use]
     pub fn plus(&self, whole: u64) -> Self {
         Self(&self.0 + BigDecimal::from(whole))

@@ -15,6 +15,8 @@ pub enum Fault {
     Unexpected { expected: &'static str, found: String },
     #[error("the file is truncated: a section has no END")]
     Truncated,
+    #[error("the file is truncated: Gridwise wrote it, and it has no EOF")]
+    NoEof,
     #[error("{0} is missing")]
     Missing(&'static str),
     #[error("{0} appears twice")]

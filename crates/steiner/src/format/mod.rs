@@ -21,7 +21,7 @@ pub use model::Model;
 pub use numbering::Numbering;
 pub use sites::{Prize, Sites};
 pub use stp::parse;
-pub use tolls::{TOLL_PREFIX, Tolls};
+pub use tolls::Tolls;
 
 use crate::graph::{Graph, Vertex};
 use std::sync::Arc;
@@ -38,6 +38,8 @@ pub struct File {
     pub model: Model,
     pub numbering: Numbering,
     pub costs: Costs,
+    /// Signs that the problem may not be the one that was meant.
+    pub doubts: Vec<String>,
     /// Sorted by the file's vertex numbers, less one. Not every vertex need have any.
     pub coordinates: Vec<(Vertex, [f64; 2])>,
 }

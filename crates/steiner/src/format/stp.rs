@@ -46,6 +46,10 @@ struct Parser<'a> {
     section: Option<Section>,
     has_graph: bool,
     has_terminals: bool,
+    has_eof: bool,
+    /// Whether it says that Gridwise wrote it.
+    is_ours: bool,
+    doubts: Vec<String>,
     name: Option<String>,
     vertex_count: Option<u64>,
     edge_count: Option<u64>,
@@ -63,14 +67,23 @@ pub fn parse(bytes: &[u8], rounding: Option<Rounding>) -> Result<File, ParseErro
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
     let line_end = if bytes.contains(&b'\n') { b'\n' } else { b'\r' };
     let mut parser = Parser::default();
-    for text in bytes.split(|&byte| byte == line_end) {
+    let mut lines = bytes.split(|&byte| byte == line_end);
+    for text in lines.by_ref() {
         parser.line += 1;
         let mut line = Line::new(text);
         let Some(keyword) = line.word() else { continue };
         if is(keyword, "eof") {
+            parser.has_eof = true;
             break;
         }
         parser.read(keyword, &mut line).map_err(|fault| ParseError { line: parser.line, fault })?;
+    }
+    if !parser.has_eof {
+        parser
+            .doubts
+            .push("The file has no EOF line. If it was cut short, this is not its whole problem.".into());
+    } else if lines.any(|text| Line::new(text).word().is_some_and(|word| is(word, "section"))) {
+        parser.doubts.push(format!("The sections after EOF, in line {}, were not read.", parser.line));
     }
     parser.finish(rounding)
 }
@@ -169,6 +182,8 @@ impl<'a> Parser<'a> {
         if is(keyword, "name") {
             let name: String = line.text().chars().take(MAX_NAME_LETTERS).collect();
             self.name = (!name.is_empty()).then_some(name);
+        } else if is(keyword, "creator") {
+            self.is_ours = line.text() == "gridwise";
         } else if is(keyword, "problem") {
             let problem = line.text().to_ascii_lowercase();
             let mut words = problem.split(|letter: char| !letter.is_ascii_alphabetic());
@@ -253,6 +268,10 @@ impl<'a> Parser<'a> {
         if !self.has_terminals {
             return Err(at_end(Fault::Missing("the Terminals section")));
         }
+        // Its groups come last, and the rest is a problem without them.
+        if self.is_ours && !self.has_eof {
+            return Err(at_end(Fault::NoEof));
+        }
         let checked = |line, vertex| in_range(vertex, vertices).map_err(|fault| ParseError { line, fault });
         let terminals = self.terminals.iter().map(|&(line, vertex)| checked(line, vertex));
         let terminals = terminals.collect::<Result<_, _>>()?;
@@ -273,7 +292,7 @@ impl<'a> Parser<'a> {
             StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
         let numbering = Numbering::of(&mut stated);
         let (Counted { graph, sites, model }, costs) = stated.in_integers(rounding)?;
-        Ok(File { name: self.name, graph, sites, model, numbering, costs, coordinates })
+        Ok(File { name: self.name, graph, sites, model, numbering, costs, doubts: self.doubts, coordinates })
     }
 
     fn roots(&self, vertices: u64, groups: &[Vertex]) -> Result<Vec<Vertex>, ParseError> {

@@ -62,6 +62,27 @@ fn a_truncated_file_is_refused() {
 }
 
 #[test]
+fn a_file_of_our_own_needs_its_eof_and_any_other_is_doubted_without() {
+    let (ours, cut) = ("SECTION Comment\nCreator \"gridwise\"\nEND\n", PLAIN.replace("EOF", ""));
+    assert_eq!(parse([ours, &cut].concat().as_bytes()).unwrap_err().fault, Fault::NoEof);
+    let doubts = |file: &str| parse(file.as_bytes()).unwrap().doubts.concat();
+    assert_eq!(doubts(&[ours, PLAIN].concat()), "");
+    assert!(doubts(&cut).contains("no EOF"));
+    assert!(doubts(&[PLAIN, "SECTION Groups\nGroups 1\nG 3\nEND"].concat()).contains("after EOF"));
+}
+
+#[test]
+fn rounding_fits_prizes_that_get_their_leaves_only_with_decimals() {
+    let edges: String = (1..=200).map(|at| format!("E {at} {} 5000\n", at + 1)).collect();
+    let prizes: String = (2..=201).map(|at| format!("TP {at} 0.7182818284590451\n")).collect();
+    let file = format!(
+        "SECTION Graph\nNodes 201\nEdges 200\n{edges}END\nSECTION Terminals\nTerminals 200\nRootP 1\n{prizes}END"
+    );
+    assert_eq!(super::parse(file.as_bytes(), Some(Rounding::Auto)).unwrap().costs.scale.places, 8);
+    assert_eq!(parse(file.as_bytes()).unwrap_err().fault, Fault::TooFine { places: 16, fitting: 8 });
+}
+
+#[test]
 fn harmless_oddities_are_accepted() {
     let text = "\u{feff}33d32945 STP File\r\n# hello\r\nsection comment\r\nname \"A #1\"\r\n\
                 Problem \"Undirected Steiner tree\"\r\nend\r\n\

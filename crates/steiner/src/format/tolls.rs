@@ -2,14 +2,15 @@
 //!
 //! `#toll 7 50000` before the Graph section says that vertex 7's edges cost 50000 more than they really do. Every tree
 //! pays that, so the file is still a plain problem with the same optima, and only what is shown is less.
+//!
+//! Only release 0.2 wrote them, in `import` and in Python. In any other file such a line is a comment.
 
-use super::line::Line;
 use super::{Amount, Numbering, Scale};
-use crate::graph::{Graph, TOO_DEAR};
+use crate::graph::{Edge, Graph, TOO_DEAR};
 use rustc_hash::FxHashMap;
 use search::Cost;
 
-pub const TOLL_PREFIX: &str = "#toll ";
+const TOLL_PREFIX: &str = "#toll ";
 
 /// Whole numbers, so that rounding leaves them alone. Vertices are in the file's own numbers.
 #[derive(Default)]
@@ -21,16 +22,27 @@ pub struct Tolls {
 impl Tolls {
     /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
     pub(crate) fn read(file: &[u8], graph: &Graph, numbering: &Numbering, scale: Scale) -> Self {
-        let is_head = |line: &&[u8]| !line.get(..2).is_some_and(|word| word.eq_ignore_ascii_case(b"e "));
+        let head = || file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"E "));
         let entry = |line: &[u8]| {
-            let mut line = Line::new(line.strip_prefix(TOLL_PREFIX.as_bytes())?);
-            Some((line.integer("").ok()?.try_into().ok()?, line.integer("").ok()?))
+            let words = str::from_utf8(line.strip_prefix(TOLL_PREFIX.as_bytes())?).ok()?;
+            let (vertex, toll) = words.trim_ascii_end().split_once(' ')?;
+            Some((vertex.parse().ok()?, toll.parse().ok()?))
         };
-        let by_vertex: FxHashMap<u32, u64> =
-            file.split(|&byte| byte == b'\n').take_while(is_head).filter_map(entry).collect();
+        let by_vertex: FxHashMap<u32, u64> = head().filter_map(entry).collect();
+        let has = |start: &[u8]| head().any(|line| line.starts_with(start));
+        let is_imported = || has(br#"#map {"site""#) && !has(br#"#map {"recipe""#);
+        let is_added = |&number: &u32| {
+            numbering
+                .vertex_of(number)
+                .is_some_and(|at| at as usize + by_vertex.len() >= graph.vertex_count())
+        };
+        let is_of_python = file.starts_with(TOLL_PREFIX.as_bytes())
+            && file.ends_with(b"\nEND\nEOF")
+            && by_vertex.keys().all(is_added);
         let total = by_vertex.values().fold(0u64, |total, &toll| total.saturating_add(toll));
         let tolls = Self { by_vertex, total };
-        if total > 0 && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
+        let are_meant = total > 0 && (is_of_python || is_imported());
+        if are_meant && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
     }
 
     /// Hang a tree from a vertex with no toll: then each terminal has an edge of its own, the one to its parent.
@@ -38,13 +50,15 @@ impl Tolls {
         let unit = 10u64.checked_pow(scale.places).unwrap_or(u64::MAX);
         let toll = |vertex| self.by_vertex.get(&numbering.number_of(vertex)).map_or(0, |toll| toll * unit);
         let is_terminal = |number: &u32| numbering.vertex_of(*number).is_some_and(|at| graph.is_terminal(at));
-        let leads_off_tolls =
-            |&at: &u32| toll(at) == 0 || graph.neighbours(at).iter().all(|next| toll(next.vertex) == 0);
+        let leads_off_tolls = |&at: &u32| {
+            toll(at) == 0
+                || graph.neighbours(at).iter().all(|next| next.vertex == at || toll(next.vertex) == 0)
+        };
         self.total.saturating_mul(unit) < TOO_DEAR
             && graph.terminals().len() > 1
             && self.by_vertex.keys().all(is_terminal)
             && graph.terminals().iter().any(leads_off_tolls)
-            && graph.edges().iter().all(|edge| edge.ends.iter().all(|&end| edge.cost >= toll(end)))
+            && graph.edges().iter().all(|&Edge { ends: [a, b], cost }| a == b || cost >= toll(a).max(toll(b)))
     }
 
     /// What every tree pays.
@@ -84,7 +98,9 @@ mod tests {
             ("#toll 1 99999999999999999999", [1, 3], 0),
         ] {
             let [one, other] = terminals;
-            let file = format!("{tolls}\n{graph}SECTION Terminals\nTerminals 2\nT {one}\nT {other}\nEND\n");
+            let file = format!(
+                "#map {{\"site\":{{}}}}\n{tolls}\n{graph}SECTION Terminals\nTerminals 2\nT {one}\nT {other}\nEND\n"
+            );
             assert_eq!(
                 Instance::parse(file.as_bytes(), Settings::default()).unwrap().offset(),
                 offset,

@@ -1,0 +1,90 @@
+//! Holds an answer against the file, and against a certificate. Every number is read or added up here, and none by the solver.
+
+use crate::prices::{Pair, Prices, amount, shown};
+use crate::rejection::ensure;
+use crate::{Certificate, Checked, Instance, Proved};
+use std::io::Read;
+
+/// What it says of its tree. Vertices and costs are in the file's own numbers.
+pub struct Answer<'a> {
+    pub edges: Vec<(Pair, &'a str)>,
+    pub cost: &'a str,
+    pub lower_bound: Option<&'a str>,
+    pub says_optimal: bool,
+    pub rounded: Option<Rounded<'a>>,
+}
+
+pub struct Rounded<'a> {
+    pub decimals: u32,
+    pub cost: Option<&'a str>,
+    /// A tree that is optimal after rounding, where the answer's own is not.
+    pub tree: Option<&'a [Pair]>,
+}
+
+impl Answer<'_> {
+    /// Checks that the edges are a plan, and cost what it says. Returns how many prizes they forgo, unless the file is plain.
+    pub fn check(&self, file: &[u8]) -> Checked<Option<usize>> {
+        let prices = Prices::read(file, self.edges.iter().map(|edge| edge.0))?;
+        self.check_by(&prices)
+    }
+
+    fn check_by(&self, prices: &Prices) -> Checked<Option<usize>> {
+        let (plan, stated) = (prices.find(&self.edges)?, self.cost);
+        let cost = prices.cost_of(&plan, None)?;
+        ensure!(cost == amount(stated)?, "the edges cost {}, not {stated}", shown(&cost));
+        if let Some(bound) = self.lower_bound {
+            ensure!(amount(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
+            ensure!(
+                amount(bound)? == cost || !self.says_optimal,
+                "it says optimal, with a lower bound of {bound}"
+            );
+        }
+        Ok((!prices.is_plain()).then_some(prices.forgone(&plan)?.len()))
+    }
+
+    /// What a certificate must show that no tree costs less than.
+    pub fn optimum(&self) -> &str {
+        self.rounded.as_ref().and(self.lower_bound).unwrap_or(self.cost)
+    }
+
+    /// Checks all that, and that the tree is optimal. Returns false if it is only as good as an optimum of the rounded
+    /// costs: it is one itself, or costs no more in the file's own numbers than the one that it names, or the certificate's.
+    pub fn check_optimal(&self, file: &[u8], certificate: &mut dyn Read, threads: usize) -> Checked<bool> {
+        let instance = Instance::parse_rounded(file, self.rounded.as_ref().map(|rounded| rounded.decimals))?;
+        let certificate = Certificate::open(certificate).map_err(|why| why.at("the certificate"))?;
+        let claimed = certificate.tree().unwrap_or_default().to_vec();
+        let proved = certificate.check(&instance, threads).map_err(|why| why.at("the certificate"))?;
+        let claimed = Vec::from_iter(
+            instance.plan_of(&claimed).iter().map(|ends| ends.map(|end| instance.number(end))),
+        );
+
+        let rivals = [self.rounded.as_ref().and_then(|rounded| rounded.tree), Some(&claimed[..])];
+        let pairs =
+            self.edges.iter().map(|edge| edge.0).chain(rivals.into_iter().flatten().flatten().copied());
+        let prices = Prices::read(file, pairs)?;
+        self.check_by(&prices)?;
+        let (cost, optimum) = (amount(self.cost)?, amount(self.optimum())?);
+        ensure!(
+            Ok(proved) == instance.parse_cost(&shown(&(&optimum + prices.tolls()))).map(Proved::Optimum),
+            "the certificate is sound, and shows that the answer is not the optimum"
+        );
+        let Some(Rounded { decimals, cost: rounded_cost, .. }) = self.rounded else { return Ok(true) };
+        let rounded_cost = rounded_cost.map(amount).transpose()?;
+        ensure!(
+            rounded_cost.is_none_or(|cost| cost == optimum),
+            "the rounded cost is not the optimum of the rounded costs"
+        );
+        let rivals = rivals.into_iter().flatten().map(|pairs| prices.dearest(pairs, decimals));
+        let will_do = |plan| {
+            Ok(prices.cost_of(&plan, Some(decimals))? == optimum && cost <= prices.cost_of(&plan, None)?)
+        };
+        ensure!(
+            [prices.find(&self.edges)]
+                .into_iter()
+                .chain(rivals)
+                .any(|plan| plan.and_then(will_do) == Ok(true)),
+            "the tree is not optimal for the rounded costs, and costs more than the certificate's, which is"
+        );
+        Ok(cost == optimum)
+    }
+}

@@ -1,0 +1,133 @@
+//! What a plan costs in the file's own numbers, with every digit and with no limit on its size.
+
+use crate::instance::{Kept, Listing, MAX_PLACES, Number, number};
+use crate::rejection::{ensure, rejection};
+use crate::sites::Sites;
+use crate::tolls::{self, Tolls};
+use crate::{Checked, Vertex};
+use bigdecimal::{BigDecimal, RoundingMode};
+use std::collections::BTreeMap;
+
+/// The ends of an edge, in the file's own numbers.
+pub(crate) type Pair = [u32; 2];
+
+/// Each edge with its cost as the file has it.
+pub(crate) type Plan<'a> = Vec<(Pair, &'a BigDecimal)>;
+
+pub(crate) struct Prices {
+    sites: Sites,
+    kept: Kept,
+    /// Of the pairs that were asked for, lower end first: the costs of all their edges.
+    costs: BTreeMap<Pair, Vec<BigDecimal>>,
+    /// By the file's numbers.
+    prizes: BTreeMap<u32, BigDecimal>,
+    tolls: Tolls,
+}
+
+pub(crate) fn amount(text: &str) -> Checked<BigDecimal> {
+    number(&text.to_ascii_lowercase()).and_then(|number| exactly(&number))
+}
+
+fn exactly(&(digits, power): &Number) -> Checked<BigDecimal> {
+    // A sum may be longer than any one cost.
+    ensure!(power.abs().max(digits.len() as i64) <= 3 * MAX_PLACES, "a cost has too many digits");
+    let digits = format!("0{}", digits.replace('.', "")).parse();
+    Ok(BigDecimal::new(digits.map_err(|_| rejection!("a cost is malformed"))?, -power))
+}
+
+pub(crate) fn shown(amount: &BigDecimal) -> String {
+    amount.normalized().to_plain_string()
+}
+
+fn rounded_down(amount: &BigDecimal, decimals: Option<u32>) -> BigDecimal {
+    let kept = decimals.map(i64::from).filter(|&decimals| decimals < amount.fractional_digit_count());
+    kept.map_or_else(|| amount.clone(), |decimals| amount.with_scale_round(decimals, RoundingMode::Floor))
+}
+
+fn in_order([a, b]: Pair) -> Pair {
+    [a.min(b), a.max(b)]
+}
+
+impl Prices {
+    /// It knows only the edges between these pairs.
+    pub fn read(file: &[u8], pairs: impl Iterator<Item = Pair>) -> Checked<Self> {
+        let text = String::from_utf8_lossy(file);
+        let lower_case = text.to_ascii_lowercase();
+        let listing = Listing::of(&lower_case)?;
+        let mut costs = BTreeMap::from_iter(pairs.map(|pair| (in_order(pair), Vec::new())));
+        for (ends, cost) in listing.edges.iter().filter(|([a, b], _)| a != b) {
+            if let Some(costs) = costs.get_mut(&in_order(ends.map(|end| end + 1))) {
+                costs.push(exactly(cost)?);
+            }
+        }
+        let prizes = listing.prizes.iter().map(|(site, prize)| Ok((site + 1, exactly(prize)?)));
+        let prizes = prizes.collect::<Checked<_>>()?;
+        let (sites, _, kept) = listing.finish(Some(0))?;
+        Ok(Self { tolls: tolls::read(&text, &sites, &kept), sites, kept, costs, prizes })
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.sites.are_plain()
+    }
+
+    /// What every tree pays, and no answer shows.
+    pub fn tolls(&self) -> BigDecimal {
+        self.tolls.values().copied().map(BigDecimal::from).sum()
+    }
+
+    fn between(&self, pair: Pair) -> impl Iterator<Item = &BigDecimal> {
+        self.costs.get(&in_order(pair)).into_iter().flatten()
+    }
+
+    /// These edges as an answer shows them. Of two tolls, an edge carries only the greater.
+    pub fn find(&self, edges: &[(Pair, &str)]) -> Checked<Plan<'_>> {
+        let mut plan = BTreeMap::new();
+        for &(pair @ [from, to], cost) in edges {
+            let tolls = pair.iter().filter_map(|&end| self.tolls.get(&self.kept.vertex(end)?));
+            let stated = amount(cost)? + BigDecimal::from(tolls.copied().max().unwrap_or(0));
+            let found = self.between(pair).find(|&own| *own == stated);
+            let found = found
+                .ok_or_else(|| rejection!("the file has no edge between {from} and {to} that costs {cost}"));
+            ensure!(
+                plan.insert(in_order(pair), found?).is_none(),
+                "the edge between {from} and {to} closes a cycle"
+            );
+        }
+        Ok(plan.into_iter().collect())
+    }
+
+    /// Between each pair, the dearest of the edges that are cheapest after rounding. A search may have taken any of those.
+    pub fn dearest(&self, pairs: &[Pair], decimals: u32) -> Checked<Plan<'_>> {
+        let mut plan = BTreeMap::new();
+        for &pair @ [from, to] in pairs {
+            let rank = |&cost: &_| (rounded_down(cost, Some(decimals)), std::cmp::Reverse(cost));
+            let cost = self.between(pair).min_by_key(rank);
+            let cost = cost.ok_or_else(|| rejection!("the file has no edge between {from} and {to}"));
+            ensure!(
+                plan.insert(in_order(pair), cost?).is_none(),
+                "the edge between {from} and {to} closes a cycle"
+            );
+        }
+        Ok(plan.into_iter().collect())
+    }
+
+    /// The prizes that the edges forgo, if they are a plan.
+    pub fn forgone(&self, plan: &Plan) -> Checked<Vec<&BigDecimal>> {
+        let ends = plan.iter().map(|&([a, b], _)| Some([self.kept.vertex(a)?, self.kept.vertex(b)?]));
+        let ends =
+            ends.collect::<Option<Vec<_>>>().ok_or_else(|| rejection!("the file has no such vertex"))?;
+        let prize = |site: Vertex| &self.prizes[&self.kept.number(site)];
+        Ok(self
+            .sites
+            .forgone(&ends, &|vertex| self.kept.number(vertex), prize)?
+            .into_iter()
+            .map(prize)
+            .collect())
+    }
+
+    /// As an answer shows it, or with each number rounded down first.
+    pub fn cost_of(&self, plan: &Plan, decimals: Option<u32>) -> Checked<BigDecimal> {
+        let numbers = plan.iter().map(|&(_, cost)| cost).chain(self.forgone(plan)?);
+        Ok(numbers.map(|number| rounded_down(number, decimals)).sum::<BigDecimal>() - self.tolls())
+    }
+}
