@@ -40,6 +40,8 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    pub const BLANK: Self = Self { bound: 0, check: 0 };
+
     /// Only the checker may call this.
     pub fn issue(place: Place, bound: u64) -> Self {
         Self::new(place.share, bound)
@@ -54,6 +56,17 @@ impl Receipt {
     /// 0 unless it is a receipt for that node.
     pub fn bound_at(self, place: Place) -> u64 {
         if self.share() == place.share { self.bound } else { 0 }
+    }
+
+    /// Whichever claims more.
+    #[must_use]
+    pub fn or_higher(self, other: Self) -> Self {
+        if other.bound > self.bound { other } else { self }
+    }
+
+    /// Only [`Self::bound_at`] says whether that is so.
+    pub fn claim(self) -> u64 {
+        self.bound
     }
 
     /// The bound that it claims, and the rest of it.

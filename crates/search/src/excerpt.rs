@@ -15,10 +15,10 @@ impl Trie {
     }
 
     fn along(&self, shape: &Self) -> Self {
-        let Self::Open { bound, splits } = self else { return self.clone() };
+        let Self::Open { bound, receipt, splits } = self else { return self.clone() };
         let paths = match shape {
             Self::Open { splits: paths, .. } if !paths.is_empty() => paths,
-            _ => return Self::bounded(*bound),
+            _ => return Self::bounded(*bound).with_receipt(*receipt),
         };
         let follow = |split: &Split| {
             let path = paths.iter().find(|path| path.variable == split.variable);
@@ -28,6 +28,6 @@ impl Trie {
             let least_rank = if splits.len() > 1 { split.rank() } else { split.least_rank };
             Split { variable: split.variable, children: [0, 1].map(child), least_rank }
         };
-        Self::Open { bound: *bound, splits: splits.iter().map(follow).collect() }
+        Self::Open { bound: *bound, receipt: *receipt, splits: splits.iter().map(follow).collect() }
     }
 }

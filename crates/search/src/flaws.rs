@@ -51,6 +51,10 @@ pub enum Flaw {
     CountTooHigh,
     /// Rule 13: the solver takes the bounds of its pieces for a twentieth more than they are.
     InflatedPresolveBound,
+    /// Rule 13: a merge takes a child's bound for its parent's.
+    BoundsRiseToParents,
+    /// Rule 13: presolve says that there is no tree, and does not ask the checker.
+    FalseInfeasible,
     /// Rule 7: records are believed without their checksums.
     NoChecksum,
     /// Rule 7: a keeper's vote counts though it has booted since its epoch began.
@@ -80,9 +84,15 @@ thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = std::cell::Cell::n
 #[cfg(feature = "flaws")]
 fn of_process() -> Option<Flaw> {
     let name = std::env::var("GRIDWISE_TEST_FLAW").ok()?;
-    [Flaw::HalfFinishes, Flaw::DamagedPlan, Flaw::GiftsFinish, Flaw::InflatedPresolveBound]
-        .into_iter()
-        .find(|flaw| format!("{flaw:?}") == name)
+    [
+        Flaw::HalfFinishes,
+        Flaw::DamagedPlan,
+        Flaw::GiftsFinish,
+        Flaw::InflatedPresolveBound,
+        Flaw::FalseInfeasible,
+    ]
+    .into_iter()
+    .find(|flaw| format!("{flaw:?}") == name)
 }
 
 /// Applies to the calling thread only.

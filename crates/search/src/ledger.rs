@@ -67,14 +67,15 @@ impl Ledger {
         self.trie.is_finished() && is_vouched && (self.is_exact() || is_planted(Flaw::GapProves))
     }
 
-    /// What the search has shown of the part's optimum.
+    /// What the search has shown of the part's optimum. If it is checked, that is what the receipts add up to (rule 13).
     pub fn searched_bound(&self) -> Cost {
-        self.trie.lower_bound().min(self.cutoff())
+        let checked = self.problem.root().map(|root| self.trie.receipt_for(root).bound_at(root));
+        checked.unwrap_or_else(|| self.trie.lower_bound()).min(self.cutoff())
     }
 
-    /// With the part's first bound, so it serves only to aim work.
+    /// With the part's first bound, and with those that have no receipt, so it serves only to aim work.
     pub fn lower_bound(&self) -> Cost {
-        self.searched_bound().max(self.problem.first_bound()).min(self.best.cost)
+        self.trie.lower_bound().min(self.cutoff()).max(self.problem.first_bound()).min(self.best.cost)
     }
 
     /// A trie that any search may take up along with the best solution, whatever its tolerance.
@@ -96,7 +97,7 @@ impl Ledger {
             return Err(NeedsSolution);
         }
         self.restored.merge(stored);
-        Ok(self.trie.merge(&stored.closed_at(self.cutoff())))
+        self.merge(&stored.closed_at(self.cutoff(), self.problem.root().is_some()), self.cutoff())
     }
 
     /// Keeps the solution if it is better and really costs what it says. Returns whether it did.
@@ -115,11 +116,8 @@ impl Ledger {
             return Err(NeedsSolution);
         }
         let Some(root) = self.problem.root() else { return Ok(self.trie.merge(trie)) };
-        // Within a gap, stored bounds finish nodes too. They have no receipts, and so never give a proof.
-        let (cutoff, needs_one) = (self.cutoff(), self.tolerance.is_none());
-        let is_good = |receipt: Receipt, place| {
-            receipt.bound_at(place) >= cutoff || !needs_one && receipt == Receipt::default()
-        };
+        let cutoff = self.cutoff();
+        let is_good = |receipt: Receipt, place| receipt.bound_at(place) >= cutoff;
         // Before, so that a false claim displaces no work. And after, since the merge is not trusted either.
         let mut trie = Cow::Borrowed(trie);
         for code in trie.unvouched(&trie, root, &is_good) {

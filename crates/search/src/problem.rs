@@ -122,6 +122,11 @@ pub trait Instance: Send + Sync {
         0
     }
 
+    /// Whether some solution is known to exist. No peer then believes another that says there is none.
+    fn has_solution(&self) -> bool {
+        false
+    }
+
     /// `None` if no cost was rounded, or the bytes are not a solution.
     fn unrounded_cost_of(&self, _solution: &[u8]) -> Option<Unrounded> {
         None

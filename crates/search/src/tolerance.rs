@@ -34,7 +34,7 @@ impl Tolerance {
         shares.unwrap_or_else(|| vec![Self::default(); weights.len()])
     }
 
-    pub(crate) fn is_none(self) -> bool {
+    fn is_none(self) -> bool {
         self.gap_ppm == 0
     }
 

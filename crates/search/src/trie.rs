@@ -14,7 +14,8 @@ pub enum Trie {
     Finished { nodes: u64, receipt: Receipt },
     /// Nothing wanted below here costs less than `bound`, or than the bound of any ancestor.
     /// There are several `splits` only where two runs branched differently. The one to follow comes first.
-    Open { bound: Cost, splits: Vec<Split> },
+    /// In a checked search the `bound` only steers, and what is shown goes by the `receipt` (rule 13).
+    Open { bound: Cost, receipt: Receipt, splits: Vec<Split> },
 }
 
 /// A node's two children, indexed by whether the variable is included.
@@ -65,7 +66,16 @@ impl Default for Trie {
 impl Trie {
     /// An open node of which only a bound is known.
     pub fn bounded(bound: Cost) -> Self {
-        Self::Open { bound, splits: Vec::new() }
+        Self::Open { bound, receipt: Receipt::BLANK, splits: Vec::new() }
+    }
+
+    /// The same, with the checker's word for its own bound if it is open.
+    #[must_use]
+    pub fn with_receipt(mut self, own: Receipt) -> Self {
+        if let Self::Open { receipt, .. } = &mut self {
+            *receipt = own;
+        }
+        self
     }
 
     /// A finished node without a receipt.
@@ -75,7 +85,7 @@ impl Trie {
 
     /// An open node of which nothing is known.
     pub fn blank() -> &'static Self {
-        static BLANK: Trie = Trie::Open { bound: 0, splits: Vec::new() };
+        static BLANK: Trie = Trie::Open { bound: 0, receipt: Receipt::BLANK, splits: Vec::new() };
         &BLANK
     }
 
@@ -83,7 +93,7 @@ impl Trie {
     pub fn parent(bound: Cost, decision: Decision, child: Self, sibling: Self) -> Self {
         let children = if decision.included() { [sibling, child] } else { [child, sibling] };
         let split = Split { variable: decision.variable(), children, least_rank: 0 };
-        let mut parent = Self::Open { bound, splits: vec![split] };
+        let mut parent = Self::Open { bound, receipt: Receipt::BLANK, splits: vec![split] };
         parent.settle();
         parent
     }
@@ -97,17 +107,14 @@ impl Trie {
         matches!(self, Self::Finished { .. })
     }
 
-    /// An open node's is for no node at all. A blank one would pass for a stored bound's, in a search with a gap.
     pub fn receipt(&self) -> Receipt {
-        match self {
-            Self::Finished { receipt, .. } => *receipt,
-            Self::Open { .. } => Receipt::from_parts(1, 0),
-        }
+        let (Self::Finished { receipt, .. } | Self::Open { receipt, .. }) = self;
+        *receipt
     }
 
     /// Whether it says nothing at all.
     pub fn is_blank(&self) -> bool {
-        matches!(self, Self::Open { bound: 0, splits } if splits.is_empty())
+        matches!(self, Self::Open { bound: 0, receipt: Receipt::BLANK, splits } if splits.is_empty())
     }
 
     /// Adds what `other` knows, and returns whether any of it was news.
@@ -116,13 +123,18 @@ impl Trie {
     }
 
     fn merge_below(&mut self, inherited: Cost, other: &Self) -> bool {
-        let Self::Open { bound, splits } = self else { return false };
-        let Self::Open { bound: other_bound, splits: other_splits } = other else {
+        let Self::Open { bound, receipt, splits } = self else { return false };
+        let Self::Open { bound: other_bound, splits: other_splits, .. } = other else {
             *self = other.clone();
             return true;
         };
-        let mut news = *other_bound > inherited.max(*bound);
-        *bound = (*bound).max(*other_bound);
+        let mut news = *other_bound > inherited.max(*bound) || other.receipt().claim() > receipt.claim();
+        (*bound, *receipt) = ((*bound).max(*other_bound), receipt.or_higher(other.receipt()));
+        if let Some(split) = other_splits.first().filter(|_| is_planted(Flaw::BoundsRiseToParents))
+            && let Self::Open { bound: below, receipt: its, .. } = split.children[1]
+        {
+            (*bound, *receipt) = (below.max(*bound), receipt.or_higher(its));
+        }
         let inherited = inherited.max(*bound);
         for theirs in other_splits {
             let is_same = |mine: &Split| mine.variable == theirs.variable || is_planted(Flaw::BareBits);
@@ -161,8 +173,8 @@ impl Trie {
     }
 
     fn beyond_below(&self, other: &Self, known: Cost) -> Option<Self> {
-        let Self::Open { bound: other_bound, splits: other_splits } = other else { return None };
-        let Self::Open { bound, splits } = self else { return Some(self.clone()) };
+        let Self::Open { bound: other_bound, splits: other_splits, .. } = other else { return None };
+        let Self::Open { bound, receipt, splits } = self else { return Some(self.clone()) };
         let known = known.max(*other_bound);
         let news = |mine: &Split| {
             let Some(theirs) = other_splits.iter().find(|theirs| theirs.variable == mine.variable) else {
@@ -173,7 +185,8 @@ impl Trie {
             any.then(|| Split { children: children.map(Option::unwrap_or_default), ..*mine })
         };
         let splits: Vec<Split> = splits.iter().filter_map(news).collect();
-        (*bound > known || !splits.is_empty()).then_some(Self::Open { bound: *bound, splits })
+        let is_news = *bound > known || receipt.claim() > other.receipt().claim() || !splits.is_empty();
+        is_news.then_some(Self::Open { bound: *bound, receipt: *receipt, splits })
     }
 
     /// The split that work under this node should follow.
@@ -234,7 +247,7 @@ impl Trie {
     pub fn lower_bound(&self) -> Cost {
         match self {
             Self::Finished { .. } => Cost::MAX,
-            Self::Open { bound, splits } => splits
+            Self::Open { bound, splits, .. } => splits
                 .iter()
                 .map(|split| split.children[0].lower_bound().min(split.children[1].lower_bound()))
                 .fold(*bound, Cost::max),
@@ -252,19 +265,26 @@ impl Trie {
 
     /// The same with no bound above `cutoff`, and with what is finished open at that bound.
     pub fn reopened(&self, cutoff: Cost) -> Self {
-        let Self::Open { bound, splits } = self else { return Self::bounded(cutoff) };
+        let receipt = self.receipt();
+        let Self::Open { bound, splits, .. } = self else {
+            return Self::bounded(cutoff).with_receipt(receipt);
+        };
         let splits = splits.iter().map(|split| split.map(|child| child.reopened(cutoff)));
-        Self::Open { bound: cutoff.min(*bound), splits: splits.collect() }
+        Self::Open { bound: cutoff.min(*bound), receipt, splits: splits.collect() }
     }
 
-    /// The same with whatever has a bound of `cutoff` finished.
-    pub(crate) fn closed_at(&self, cutoff: Cost) -> Self {
+    /// The same with whatever has a bound of `cutoff` finished. If it `is_checked`, that takes a receipt.
+    pub(crate) fn closed_at(&self, cutoff: Cost, is_checked: bool) -> Self {
+        let receipt = self.receipt();
         let mut closed = match self {
-            Self::Open { bound, splits } if *bound < cutoff => {
-                let splits = splits.iter().map(|split| split.map(|child| child.closed_at(cutoff)));
-                Self::Open { bound: *bound, splits: splits.collect() }
+            Self::Open { bound, splits, .. }
+                if cutoff > if is_checked { receipt.claim() } else { *bound } =>
+            {
+                let splits =
+                    splits.iter().map(|split| split.map(|child| child.closed_at(cutoff, is_checked)));
+                Self::Open { bound: *bound, receipt, splits: splits.collect() }
             }
-            _ => Self::finished(self.nodes().max(1)),
+            _ => Self::Finished { nodes: self.nodes().max(1), receipt },
         };
         closed.settle();
         closed

@@ -1,4 +1,4 @@
-//! Holds a trie's finished nodes against their [receipts](receipt).
+//! Holds a trie's finished nodes and bounds against their [receipts](receipt).
 
 use crate::{Code, Decision, Trie};
 use receipt::{Place, Receipt};
@@ -11,6 +11,18 @@ impl Trie {
         let mut vetting = Vetting { is_good, code: Code::new(), unvouched: Vec::new() };
         vetting.visit(self, shape, root);
         vetting.unvouched
+    }
+
+    /// The best that the receipts in it add up to for `place`. Those that are for other nodes are passed over.
+    pub(crate) fn receipt_for(&self, place: Place) -> Receipt {
+        let own = Some(self.receipt()).filter(|own| own.bound_at(place) > 0).unwrap_or_default();
+        let Self::Open { splits, .. } = self else { return own };
+        let joined = splits.iter().filter(|split| !split.children.iter().any(Self::is_blank)).map(|split| {
+            let [out, inside] = [false, true]
+                .map(|side| split.children[usize::from(side)].receipt_for(place.child(split.variable, side)));
+            out.join(inside)
+        });
+        joined.fold(own, Receipt::or_higher)
     }
 
     /// Forgets all that it knew at `code`.

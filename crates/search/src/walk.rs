@@ -14,6 +14,8 @@ pub struct Walk {
     frames: Vec<Frame>,
     /// The current node's bound.
     bound: Cost,
+    /// For its own, if the search is checked and it was interrupted.
+    receipt: Receipt,
     /// Once the walk is over: the current node's finished subtree.
     finished: Option<Finished>,
     /// Whether the cursor is at the current node.
@@ -53,6 +55,10 @@ impl From<Finished> for Trie {
 }
 
 impl Frame {
+    fn receipt(&self) -> Receipt {
+        self.checked.unwrap_or_default().1
+    }
+
     /// A receipt may show less than the bound, which an ancestor can have passed down.
     fn reaches(&self, cutoff: Cost) -> bool {
         self.bound >= cutoff && self.checked.is_none_or(|(place, receipt)| receipt.bound_at(place) >= cutoff)
@@ -74,6 +80,7 @@ impl Walk {
             code,
             frames: Vec::new(),
             bound: 0,
+            receipt: Receipt::BLANK,
             finished: None,
             positioned: false,
             expanded: 0,
@@ -109,11 +116,13 @@ impl Walk {
         if is_root && !passes_on {
             context.raise_bound(self.bound);
         }
+        let earlier = std::mem::take(&mut self.receipt);
+        let checked = checked.map(|(place, receipt)| (place, receipt.or_higher(earlier)));
         let after = self.expanded;
         self.expanded += 1;
         match expansion {
             Expansion::Interrupted => {
-                self.positioned = false;
+                (self.positioned, self.receipt) = (false, checked.unwrap_or_default().1);
                 Ok(Step::Interrupted)
             }
             Expansion::Split(decision) => {
@@ -143,9 +152,7 @@ impl Walk {
                 Sibling::Finished(other) => {
                     (nodes, receipt) = (nodes + other.nodes + 1, receipt.join(other.receipt))
                 }
-                Sibling::Open if frame.reaches(cutoff) => {
-                    (nodes, receipt) = (nodes + 1, frame.checked.unwrap_or_default().1)
-                }
+                Sibling::Open if frame.reaches(cutoff) => (nodes, receipt) = (nodes + 1, frame.receipt()),
                 Sibling::Open => {
                     frame.other_child = Sibling::Finished(Finished { nodes, receipt });
                     self.bound = frame.bound;
@@ -196,7 +203,7 @@ impl Walk {
     pub fn progress(&self) -> Trie {
         let mut trie = match self.finished {
             Some(finished) => finished.into(),
-            None => Trie::bounded(self.bound),
+            None => Trie::bounded(self.bound).with_receipt(self.receipt),
         };
         for (index, frame) in self.frames.iter().enumerate().rev() {
             let depth = self.base() + index;
@@ -209,8 +216,22 @@ impl Walk {
             } else {
                 Trie::bounded(frame.bound)
             };
+            // One that says no more than its parent's would only take room.
+            let inherited = index.checked_sub(1).map_or(0, |above| self.frames[above].receipt().claim());
+            if frame.receipt().claim() > inherited {
+                trie = trie.with_receipt(frame.receipt());
+            }
         }
         Trie::at(&self.code[..self.base()], trie)
+    }
+
+    /// For the best bound that it has shown on its own code.
+    pub fn receipt(&self) -> Receipt {
+        let current = self.finished.map_or(self.receipt, |finished| finished.receipt);
+        self.frames.iter().rev().fold(current, |below, frame| match frame.other_child {
+            Sibling::Finished(other) => frame.receipt().or_higher(below.join(other.receipt)),
+            Sibling::Open | Sibling::GivenAway => frame.receipt(),
+        })
     }
 
     fn base(&self) -> usize {

@@ -90,6 +90,40 @@ fn a_merge_that_confuses_two_splits_finishes_nothing() {
     }
 }
 
+/// Says that nothing in `claimed` costs less than `bound`, with a receipt for `shown`.
+fn bound(claimed: &[i32], shown: &[i32], bound: Cost) -> Trie {
+    let place = shown.iter().fold(Place::root(1), |place, &step| place.child(step.unsigned_abs(), step > 0));
+    Trie::at(&code(claimed), Trie::bounded(bound).with_receipt(Receipt::issue(place, bound)))
+}
+
+#[test]
+fn a_bound_is_shown_only_as_far_as_receipts_cover_the_root() {
+    let mut ledger = Ledger::new(Arc::new(Checked));
+    for (trie, shown) in [
+        (Trie::bounded(90), 0),
+        (bound(&[], &[], 10), 10),
+        (bound(&[1], &[1], 50), 10),
+        (bound(&[-1, 2], &[-1, 3], 60), 10),
+        (claim(&[-1, -2], &[-1, -2], BEST), 10),
+        (bound(&[-1], &[-1], 40), 40),
+    ] {
+        ledger.merge(&Trie::from_bytes(&trie.to_bytes()).unwrap(), BEST).unwrap();
+        assert_eq!(ledger.searched_bound(), shown, "{trie:?}");
+    }
+}
+
+#[test]
+fn a_stored_bound_finishes_a_search_within_a_gap_only_with_its_receipt() {
+    for (stored, is_finished) in
+        [(Trie::bounded(95), false), (bound(&[], &[1], 95), false), (bound(&[], &[], 95), true)]
+    {
+        let mut ledger = Ledger::of_parts(&Parts(vec![Arc::new(Checked)]), 100_000, 0).remove(0);
+        ledger.restore(&stored, BEST).unwrap();
+        assert_eq!(ledger.trie().is_finished(), is_finished);
+        assert_eq!(ledger.merge(&Trie::finished(1), 90), Ok(false));
+    }
+}
+
 /// Ledgers on disks and at older peers hold them.
 #[test]
 fn receipts_keep_their_bytes() {

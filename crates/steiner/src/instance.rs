@@ -337,6 +337,10 @@ impl search::Instance for Instance {
         self.tree_of(solution).map(|tree| tree.cost)
     }
 
+    fn has_solution(&self) -> bool {
+        self.is_feasible()
+    }
+
     fn offset(&self) -> Cost {
         self.model.offset + self.tolls.in_units(self.scale())
     }

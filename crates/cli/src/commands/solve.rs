@@ -124,13 +124,14 @@ pub(super) fn prove(
     if solved.as_ref().is_ok_and(|ending| ending.lacks_certificate) {
         answer.assurance = Assurance::Verify;
     }
+    let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
         saves.discard();
     } else {
         saves.keep();
     }
-    delivered.map(|()| Exit::after(answer.status))
+    delivered.map(|()| if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) })
 }
 
 /// The time limit and the signals. A second signal does no more than the first, since `timeout` and shells often send two.
@@ -211,6 +212,8 @@ struct Ending {
     /// Continuing could add nothing.
     is_done: bool,
     lacks_certificate: bool,
+    /// The stop came before the certificate was whole, though perhaps after the proof.
+    was_cut_short: bool,
 }
 
 impl Job {
@@ -227,6 +230,8 @@ impl Job {
         })?;
         drop(line);
         let preamble = self.run.preamble(&|| !self.stop.is_due())?;
+        let was_cut_short =
+            draft.is_some_and(|draft| preamble.is_none() && draft.archive.trouble().is_none());
         let error = draft.and_then(|draft| draft.finish(preamble).err());
         error.iter().for_each(|error| eprintln!("no certificate: {error:#}"));
         // A proof that is over its limit is not left on the disk.
@@ -235,7 +240,7 @@ impl Job {
         if !is_done {
             saves.save(&self.run);
         }
-        Ok(Ending { is_done, lacks_certificate: error.is_some() })
+        Ok(Ending { is_done, lacks_certificate: error.is_some(), was_cut_short })
     }
 
     /// With the time of all the processes that this one continues.

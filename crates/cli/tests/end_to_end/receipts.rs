@@ -80,3 +80,13 @@ fn one_machine_fails_rather_than_answer_with_such_a_bug() {
         assert!(ran.answer()["failure"].as_str().unwrap().contains(complaint), "{}", ran.stdout);
     }
 }
+
+#[test]
+fn a_presolve_that_wrongly_finds_no_tree_ends_no_job() {
+    let fleet = fleet_with("FalseInfeasible");
+    fleet.desk.write("job.stp", crate::solve::PATH_OF_THREE);
+    assert_eq!(fleet.ask("submit job.stp --wait").exits(0).answer()["status"], "optimal");
+    let mut command = fleet.desk.command("solve job.stp --json");
+    let ran = Ran::from(command.env("GRIDWISE_TEST_FLAW", "FalseInfeasible").output().unwrap());
+    assert_eq!(ran.exits(1).answer()["status"], "failed");
+}

@@ -1,14 +1,18 @@
 //! One machine leaves a search when a challenger wins.
 
 use crate::{assert_proved, begin, finish};
+use gridwise_local::{Options, Run};
 use search::synthetic::{Parts, Synthetic};
+use search::{Archive, Fragment, Trie};
 use search::{Challenge, Challenger, Context, Cost, Failure, Instance, Plan, Presolved, Presolver, Rival};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The first plan is empty and endless. Any other is a tree of 101 nodes.
 #[derive(Clone)]
-struct Shrinking;
+struct Shrinking {
+    is_challenged: bool,
+}
 
 fn tree(plan: &[u8]) -> Synthetic {
     Synthetic::new(if plan.is_empty() { 1 << 50 } else { 101 }, 1)
@@ -24,7 +28,7 @@ impl Instance for Shrinking {
     }
 
     fn challenger(&self, plan: &[u8], _: u64) -> Option<Box<dyn Challenger>> {
-        plan.is_empty().then(|| Box::new(Self) as _)
+        (self.is_challenged && plan.is_empty()).then(|| Box::new(self.clone()) as _)
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
@@ -43,9 +47,24 @@ impl Challenger for Shrinking {
 fn the_winning_plan_is_searched_and_saved_with_ledgers_of_its_own() {
     for threads in [1, 3] {
         let solve = |run| assert_proved(finish(run, |view| view.elapsed < Duration::from_secs(60)), 101);
-        let first = begin(&Shrinking, threads, None);
+        let first = begin(&Shrinking { is_challenged: true }, threads, None);
         solve(&first);
-        let second = begin(&Shrinking, threads, Some(first.checkpoint()));
+        let second = begin(&Shrinking { is_challenged: true }, threads, Some(first.checkpoint()));
         assert_proved(second.view(), 101);
     }
+}
+
+#[test]
+fn the_fragments_of_a_saved_plan_go_with_it_though_no_more_were_made() {
+    let begin = |is_challenged, checkpoint| {
+        let archive = Archive::new(std::io::sink(), u64::MAX);
+        let instance = Arc::new(Shrinking { is_challenged });
+        (Run::new(instance, &Options::default(), None, Some(archive.clone()), checkpoint).unwrap(), archive)
+    };
+    let (first, archive) = begin(false, None);
+    finish(&first, |view| view.nodes == 0);
+    archive.keep(0, &Fragment { finished: Trie::finished(1), bytes: vec![0; 3] });
+    let (second, archive) = begin(true, Some(first.checkpoint()));
+    assert_proved(finish(&second, |_| true), 101);
+    assert_eq!((second.checkpoint().proof.written, archive.start()), (3, 3));
 }

@@ -24,6 +24,7 @@ mod router;
 pub mod snapshot;
 pub mod spec;
 pub mod task;
+pub mod trie_bytes;
 pub mod tuning;
 pub mod verdict;
 pub mod version;

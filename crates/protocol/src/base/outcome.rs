@@ -45,7 +45,7 @@ impl Outcome {
         let kind = match self.status {
             Status::Running => return Some(Verified(verdict)),
             Status::Optimal if verdict.best.is_some() && self.lower_bound >= cost => EndKind::Optimal,
-            Status::Infeasible if verdict.best.is_none() => EndKind::Infeasible,
+            Status::Infeasible if verdict.best.is_none() && !instance.has_solution() => EndKind::Infeasible,
             Status::TimeLimit => EndKind::Stopped,
             Status::Cancelled => EndKind::Cancelled,
             Status::Failed => EndKind::Failed,

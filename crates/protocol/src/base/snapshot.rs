@@ -5,23 +5,23 @@
 
 use crate::base::message::PlanOffer;
 use crate::base::round::TileResult;
+use crate::base::trie_bytes::TrieBytes;
 use crate::base::version::{ROUNDS, Since};
 use search::{Cost, Ledger, Solution, Trie, mix};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub plan: PlanOffer,
-    parts: Vec<(Arc<Solution>, ByteBuf)>,
+    parts: Vec<(Arc<Solution>, TrieBytes)>,
     /// In place of a round's ledger, since a tile is not done without its result. Each peer keeps its own.
     pub results: Since<ROUNDS, Vec<TileResult>>,
 }
 
 impl Snapshot {
     pub fn of<'a>(plan: PlanOffer, ledgers: impl Iterator<Item = &'a Ledger>) -> Self {
-        let parts = ledgers.map(|ledger| (ledger.best().clone(), ledger.to_store().to_bytes().into()));
+        let parts = ledgers.map(|ledger| (ledger.best().clone(), (&ledger.to_store()).into()));
         Self { plan, parts: parts.collect(), results: Since(None) }
     }
 
@@ -62,7 +62,7 @@ impl Snapshot {
         if let Some((best, bytes)) = self.parts.get_mut(part as usize) {
             let mut merged = decode(bytes);
             merged.merge(&if best.cost <= cutoff { trie.clone() } else { trie.reopened(cutoff) });
-            *bytes = merged.to_bytes().into();
+            *bytes = (&merged).into();
         }
     }
 
@@ -72,14 +72,14 @@ impl Snapshot {
 
     /// Only the solutions.
     pub fn without_codes(mut self) -> Self {
-        self.parts.iter_mut().for_each(|(_, trie)| *trie = Trie::blank().to_bytes().into());
+        self.parts.iter_mut().for_each(|(_, trie)| *trie = Trie::blank().into());
         self
     }
 
     /// The same at two peers that have merged each other's snapshots, which their bytes need not be.
     pub fn fingerprint(&self) -> u64 {
         let plan = u128::from_le_bytes(self.plan.id.digest.0) as u64 ^ u64::from(self.plan.work);
-        let add = |sum: u64, (best, trie): &(Arc<Solution>, ByteBuf)| {
+        let add = |sum: u64, (best, trie): &(Arc<Solution>, TrieBytes)| {
             mix(mix(sum ^ best.cost) ^ fingerprint(&decode(trie), 0))
         };
         self.parts.iter().fold(mix(plan), add)
@@ -90,9 +90,9 @@ fn decode(bytes: &[u8]) -> Trie {
     Trie::from_bytes(bytes).unwrap_or_default()
 }
 
-/// It leaves out the counts of nodes, and the order of rival splits, which follows them.
+/// It leaves out the receipts, the counts of nodes, and the order of rival splits, which follows them.
 fn fingerprint(trie: &Trie, inherited: Cost) -> u64 {
-    let Trie::Open { bound, splits } = trie else { return 1 };
+    let Trie::Open { bound, splits, .. } = trie else { return 1 };
     let bound = inherited.max(*bound);
     splits.iter().fold(mix(!bound), |sum, split| {
         let [out, within] = split.children.each_ref().map(|child| fingerprint(child, bound));
@@ -116,7 +116,7 @@ mod tests {
         let best = Arc::new(Solution { cost, bytes: vec![work] });
         Snapshot {
             plan: PlanOffer { work, id: BlobId::of(plan), serial: Default::default() },
-            parts: vec![(best, trie.to_bytes().into())],
+            parts: vec![(best, (&trie).into())],
             results: Since(None),
         }
     }

@@ -145,7 +145,8 @@ impl Verdict {
         self.bound.0 = self.bound.0.max(bound.filter(|&bound| bound > 0));
     }
 
-    /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2).
+    /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2),
+    /// nor that there is none.
     pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
         let price = |best: &Solution| instance?.cost_of(&best.bytes);
         // A solution that has just been found is its own cheapest.
@@ -157,7 +158,8 @@ impl Verdict {
         {
             self.offer_cheapest(cost, solution);
         }
-        self.merge_if(other, |best| price(best) == Some(best.cost));
+        let has_none = || instance.is_some_and(|instance| !instance.has_solution());
+        self.merge_if(other, |best| price(best) == Some(best.cost), has_none);
     }
 
     /// For a peer with no memory to read the file. The sender has verified the solution, and nothing here prunes with it.
@@ -165,7 +167,7 @@ impl Verdict {
         if let Some((cost, solution)) = &other.cheapest {
             self.offer_cheapest(*cost, solution);
         }
-        self.merge_if(other, |_| true);
+        self.merge_if(other, |_| true, || true);
     }
 
     fn offer_cheapest(&mut self, cost: Unrounded, solution: &Arc<Solution>) {
@@ -174,7 +176,7 @@ impl Verdict {
         }
     }
 
-    fn merge_if(&mut self, other: &Self, is_valid: impl Fn(&Solution) -> bool) {
+    fn merge_if(&mut self, other: &Self, is_valid: impl Fn(&Solution) -> bool, has_none: impl Fn() -> bool) {
         if let Some(best) = &other.best
             && best.cost < self.mark().cost
             && is_valid(best)
@@ -185,7 +187,7 @@ impl Verdict {
         self.raise_bound(mine.bound.0.max(theirs.bound.0));
         let supported = match theirs.end {
             Some(EndKind::Optimal) => self.best.is_some() && mine.cost == theirs.cost,
-            Some(EndKind::Infeasible) => self.best.is_none(),
+            Some(EndKind::Infeasible) => self.best.is_none() && theirs.end > mine.end && has_none(),
             _ => true,
         };
         if theirs.end > mine.end && supported {

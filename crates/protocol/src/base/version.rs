@@ -34,6 +34,10 @@ pub(crate) fn using<T>(version: Version, work: impl FnOnce() -> T) -> T {
     outcome
 }
 
+pub(crate) fn in_use() -> Option<Version> {
+    IN_USE.get()
+}
+
 pub(crate) fn encode(version: Version, value: &impl Serialize) -> Vec<u8> {
     using(version, || codec::encode(&(version, value)))
 }

@@ -351,7 +351,7 @@ impl Job {
     /// The host has verified the solutions, so the job need not run for even a moment while its file is parsed.
     pub fn restore(&mut self, verdict: &Verdict, out: &mut Outbox) {
         self.verdict.take_findings(&HeldVerdict::new(verdict.clone(), false));
-        self.merge(verdict, out);
+        self.merge_on_trust(verdict, out);
         self.acknowledged.owe();
     }
 

@@ -85,7 +85,9 @@ impl Deepening {
                 let proved = attempt.walk.progress().lower_bound_at(&attempt.leaf).min(attempt.cutoff);
                 let bound = if is_planted(Flaw::DeepeningClaimsItsAim) { aim } else { proved };
                 let trie = match is_planted(Flaw::DeepeningFinishes) {
-                    false => Trie::at(&attempt.leaf, Trie::bounded(bound)),
+                    false => {
+                        Trie::at(&attempt.leaf, Trie::bounded(bound).with_receipt(attempt.walk.receipt()))
+                    }
                     true => attempt.walk.progress(),
                 };
                 _ = scene.ledgers[part].merge(&trie, Cost::MAX);

@@ -119,6 +119,10 @@ impl Instance for WatchedInstance {
         self.inner.cost_of(solution)
     }
 
+    fn has_solution(&self) -> bool {
+        self.inner.has_solution()
+    }
+
     fn unrounded_cost_of(&self, solution: &[u8]) -> Option<search::Unrounded> {
         let cost = self.is_rounded.then(|| self.cost_of(solution))??;
         Some(search::Unrounded([0, 0, 0, super::unrounded(cost, solution)]))

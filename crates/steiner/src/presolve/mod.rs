@@ -62,7 +62,9 @@ impl Source {
         seed: u64,
     ) -> Result<Option<Subproblem>, Failure> {
         let derivation = self.derivation()?;
-        if !self.graph.is_feasible() {
+        if search::flaws::is_planted(search::flaws::Flaw::FalseInfeasible) {
+            return Ok(None);
+        } else if !self.graph.is_feasible() {
             return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
         }
         let mut trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();

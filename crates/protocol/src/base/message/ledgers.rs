@@ -1,13 +1,13 @@
 //! Ledgers and claims as they travel.
 
 use crate::base::claims::WireLease;
+use crate::base::trie_bytes::TrieBytes;
 use crate::base::tuning::CLAIM_BYTES;
 use crate::base::version::{SHOWN_BOUNDS, Since};
 use crate::{Digest, JobId};
 use search::outlook::{Forecast, Share};
 use search::{Cost, Ledger, Trie};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 /// Ledgers of different plans never merge (rule 3), so every fact names its plan.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,14 +68,14 @@ pub struct PartGossip {
     pub part: u32,
     /// What the sender prunes with. The trie means nothing to a peer with a higher cutoff (rule 2).
     pub cutoff: Cost,
-    pub trie: ByteBuf,
+    pub trie: TrieBytes,
     pub claims: Vec<WireLease>,
 }
 
 impl PartGossip {
     /// `trie` is some of the ledger's.
     pub fn new(part: u32, ledger: &Ledger, trie: &Trie, claims: Vec<WireLease>) -> Self {
-        Self { part, cutoff: ledger.cutoff(), trie: trie.to_bytes().into(), claims }
+        Self { part, cutoff: ledger.cutoff(), trie: trie.into(), claims }
     }
 }
 

@@ -142,6 +142,15 @@ impl Pool {
             (Report::Ended(Ok(Ending::Challenged(challenger, was_idle))), _) => {
                 self.challenges.end_turn(slot, challenger, was_idle, out)
             }
+            (Report::Ended(Ok(Ending::Infeasible)), _)
+                if job.file.instance().is_some_and(|it| it.has_solution()) =>
+            {
+                self.queue_again(slot, job, out);
+                job.set_back(
+                    Activity::Presolve,
+                    search::Failure("presolve found no solution, and there is one".into()),
+                );
+            }
             (Report::Ended(Ok(Ending::Infeasible)), _) => job.end(EndKind::Infeasible, None, out),
             (Report::Ended(Ok(ending @ (Ending::Nothing | Ending::Paused(_)))), None) => {
                 if let (Ending::Paused(warm), false) = (ending, slot.is_aborted()) {

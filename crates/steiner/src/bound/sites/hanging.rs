@@ -33,15 +33,14 @@ impl Hanging {
             let links = graph.neighbours(head).iter().filter(|link| !is_inside(&link.vertex));
             links.map(move |link| arc(link.edge, link.vertex, head))
         };
-        let leaving = |site: Vertex| {
-            graph
-                .neighbours(site)
-                .iter()
-                .filter(|link| is_inside(&link.vertex))
-                .map(move |link| arc(link.edge, site, link.vertex))
-        };
-        let from_sites = hub.prizes().flat_map(|prize| leaving(prize.vertex)).collect();
         let cut = inside.iter().flat_map(entering).collect();
+        let leaving = |&site: &Vertex| {
+            let links = graph.neighbours(site).iter().filter(|link| is_inside(&link.vertex));
+            links.map(move |link| arc(link.edge, site, link.vertex))
+        };
+        // Not only the hub's own: a group may stand in for it, and has none.
+        let sites = graph.terminals().iter().filter(|&&terminal| hub.is_site(terminal));
+        let from_sites = sites.flat_map(leaving).collect();
         let is_place = |link: &&Neighbour| costs[arc(link.edge, hub.vertex, link.vertex)] < TOO_DEAR;
         let has_choice = hub.feeders().filter(is_place).count() > 1;
         Some(Self {
