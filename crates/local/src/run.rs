@@ -167,8 +167,6 @@ impl Host {
     }
 
     fn carry_out(self: &Arc<Self>, state: &mut State) {
-        // It must see every plan. A saved one may open late, and be replaced before it has made another fragment.
-        state.archive();
         for effect in state.lone.take_effects() {
             match effect {
                 Effect::Start(id, task) => {

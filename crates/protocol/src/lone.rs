@@ -90,8 +90,11 @@ impl Lone {
         job.alone = Some(Alone { seed, last_search: None });
         job.file.receive(Bytes::default());
         job.take_up(instance.clone(), &verdict, progress, out);
+        // The saved plan opens before the gap is looked at. A job that ended without it would save no progress.
+        job.advance(false, out);
         requests.start_when_ready(id);
         let mut lone = Self { peer, job: id, instance, effects: Vec::new(), failure: None };
+        lone.carry_out(Time::ZERO);
         lone.tick(Time::ZERO);
         lone.failure.take().map_or(Ok(lone), Err)
     }

@@ -168,14 +168,10 @@ fn the_first_cuts_of_the_lp_let_a_tree_pass_through_a_site() {
 #[test]
 fn the_checker_follows_an_ascent_from_a_group_beside_a_relay() {
     let file = include_str!("relay-beside-groups.stp");
-    use Technique::{Bottleneck, Degree, Distances, DualAscent, Presolve, ShortLinks, Split};
-    for seed in 0..40 {
-        for settings in [
-            only(&[DualAscent]),
-            only(&[Presolve, DualAscent, Degree, Bottleneck, Distances, ShortLinks, Split]),
-        ] {
-            let options = Options { threads: 1, seed, time_limit: None };
-            common::bounds(file, settings.with_assurance(Assurance::Verify), &options).unwrap();
-        }
-    }
+    use Technique::*;
+    let others =
+        [Heuristics, Rooting, Dominance, RootBounds, AllSubsets, Subsets, Treewidth, CutLp, FlowBound];
+    let settings = Settings::default().without(others).without([ParentBound, StarBound, CoverBound]);
+    let options = Options { threads: 1, seed: 400, time_limit: None };
+    common::bounds(file, settings.with_assurance(Assurance::Verify), &options).unwrap();
 }

@@ -55,16 +55,21 @@ fn the_winning_plan_is_searched_and_saved_with_ledgers_of_its_own() {
 }
 
 #[test]
-fn the_fragments_of_a_saved_plan_go_with_it_though_no_more_were_made() {
-    let begin = |is_challenged, checkpoint| {
+fn a_run_that_is_within_its_gap_at_once_keeps_its_plan_and_knows_whose_fragments_it_has() {
+    let begin = |is_challenged, gap_ppm, checkpoint| {
         let archive = Archive::new(std::io::sink(), u64::MAX);
         let instance = Arc::new(Shrinking { is_challenged });
-        (Run::new(instance, &Options::default(), None, Some(archive.clone()), checkpoint).unwrap(), archive)
+        (
+            Run::new(instance, &Options::default(), gap_ppm, Some(archive.clone()), checkpoint).unwrap(),
+            archive,
+        )
     };
-    let (first, archive) = begin(false, None);
-    finish(&first, |view| view.nodes == 0);
+    let (first, archive) = begin(false, None, None);
+    let nodes = finish(&first, |view| view.nodes == 0).nodes;
     archive.keep(0, &Fragment { finished: Trie::finished(1), bytes: vec![0; 3] });
-    let (second, archive) = begin(true, Some(first.checkpoint()));
-    assert_proved(finish(&second, |_| true), 101);
-    assert_eq!((second.checkpoint().proof.written, archive.start()), (3, 3));
+    let (second, _) = begin(false, Some(1_000_000), Some(first.checkpoint()));
+    assert!(finish(&second, |_| true).nodes >= nodes);
+    let (third, archive) = begin(true, None, Some(second.checkpoint()));
+    assert_proved(finish(&third, |_| true), 101);
+    assert_eq!((third.checkpoint().proof.written, archive.start()), (3, 3));
 }
