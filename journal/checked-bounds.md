@@ -43,6 +43,6 @@ and the greatest cost. Each now has its own, and the checker lowers each draw to
 
 Two copies do not help against a wrong argument. The checker's count is held against brute force for that.
 
-## What is left
+## Open nodes
 
-Ledgers keep no receipt for the bound of an open node. That would be four more bytes for each, in a new format of the trie, and was not built.
+Their bounds [have receipts too](bugs/open-bounds-had-no-receipts.md).

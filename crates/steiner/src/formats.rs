@@ -72,6 +72,32 @@ fn plans_solutions_and_codes_change_only_with_the_format() {
     );
 }
 
+/// Two releases that broke ties in different ways could each close the other's optimum (rule 3). Today none does.
+#[test]
+fn no_search_breaks_a_tie_below_the_root() {
+    use Technique::{CoverBound, CutLp, DualAscent, FlowBound, ParentBound, StarBound};
+    // Four terminals, and for each pair of them two like vertices. Any three of those that join all four are optimal.
+    let pairs = Vec::from_iter((0..4).flat_map(|one| (0..one).flat_map(move |other| [[one, other]; 2])));
+    let edges = (4..).zip(&pairs).flat_map(|(hub, ends)| ends.map(|end| (hub, end, 1))).collect();
+    let case = oracle::Case { vertices: 16, edges, terminals: vec![0, 1, 2, 3], decimals: 0 };
+    let bounds = [CutLp, FlowBound, ParentBound, StarBound, CoverBound];
+    for bound in bounds.into_iter().chain([DualAscent]) {
+        let others = bounds.into_iter().filter(|&other| other != bound);
+        let settings =
+            Settings::default().without(others).without([Technique::Presolve, Technique::Heuristics]);
+        let instance = Instance::parse(case.stp().as_bytes(), settings).unwrap();
+        let Ok(Presolved::Plan(plan)) = instance.presolve(1, 0, &mut Cheapest::default()) else {
+            panic!("no plan")
+        };
+        let mut cursor = instance.open(&plan).unwrap().parts()[0].clone().cursor();
+        for (hub, inside) in (4..16).flat_map(|hub| [(hub, false), (hub, true)]) {
+            let mut found = Cheapest::default();
+            search(&mut *cursor, &[Decision::new(hub, inside)], &mut found);
+            assert_eq!(found.best.map(|best| best.cost), Some(6), "{bound}: {hub}, {inside}");
+        }
+    }
+}
+
 /// Three groups round a triangle, and a root.
 const GROUPS: &str = "SECTION Graph\nNodes 7\nEdges 10\nE 1 2 1\nE 2 3 1\nE 1 3 1\nE 7 1 1\nE 4 1 90\nE 4 2 90\nE 5 2 90\n\
                       E 5 3 90\nE 6 3 90\nE 6 1 90\nEND\nSECTION Terminals\nTerminals 4\nT 4\nT 5\nT 6\nT 7\nEND\nEOF\n";

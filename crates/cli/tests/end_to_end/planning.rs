@@ -51,7 +51,9 @@ fn an_answer_has_all_its_notes_or_says_that_it_may_not() {
     for ran in [fleet.desk.run("solve map.stp --json"), fleet.ask("submit map.stp --wait")] {
         assert_eq!(ran.exits(0).answer()["notes"], serde_json::json!(notes));
     }
-    assert!(fleet.ask("status").exits(0).stdout.contains("may be cut short"));
+    let job = fleet.ask("result map").exits(0).answer()["job"].as_str().unwrap().to_owned();
+    let (_, brief) = crate::http::insist(&fleet, 0, &format!("GET /v1/jobs/{job}?edges=false"), b"");
+    assert!(brief.contains("may be cut short"), "{brief}");
 }
 
 #[test]
