@@ -218,4 +218,5 @@ def test_no_variable_and_no_config_changes_what_a_call_asks_for(monkeypatch, tmp
     monkeypatch.setenv("GRIDWISE_CONFIG", str(tmp_path / "flags.toml"))
     monkeypatch.setenv("GRIDWISE_NO_VERIFY", "1")
     facts = gridwise.solve(nx.Graph([(0, 1, {"weight": Decimal("1.5")})]), [0, 1]).graph
-    assert (facts["assurance"], facts["status"], facts["rounded"]) == ("verify", "optimal", None)
+    assert (facts.get("assurance"), facts["status"], facts["rounded"]) == (None, "optimal", None)
+    assert gridwise.solve(nx.path_graph(2), [0, 1], verify=False).graph["assurance"] == "plain"

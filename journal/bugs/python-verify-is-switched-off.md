@@ -6,7 +6,7 @@ Class 5. Fixed.
 
 **Cause.** The program inherited the caller's environment. A gap, a time limit and a config's `round` came in the same way, though none reaches a fleet.
 
-**Fix.** The package hides those variables and the config from the program, and `tree.graph` has `assurance`.
+**Fix.** The package hides those variables and the config from the program, and an unverified tree has `assurance` in its `graph`.
 
 **Test.** `test_no_variable_and_no_config_changes_what_a_call_asks_for` in `tests/test_python_planning.py`.
 

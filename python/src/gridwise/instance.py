@@ -138,11 +138,12 @@ class Instance(Generic[Node]):
         tree.graph.update(
             job=answer["job"],
             status=status,
-            assurance=answer["assurance"],
             cost=cost,
             lower_bound=cost if status == "optimal" else bound_like(cost, bound),
             rounded=answer["rounded"] and answer["rounded"]["decimals"],
         )
+        if answer["assurance"] == "plain":
+            tree.graph["assurance"] = "plain"
         if self._notes:
             tree.graph["notes"] = " ".join(self._notes)
         if mended := answer["start"]:

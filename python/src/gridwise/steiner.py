@@ -56,7 +56,8 @@ def solve(
     - `"optimal_rounded"`: that holds for the rounded weights. The true optimum is between the bound and the cost.
     - `"time_limit"`: the search stopped at `time_limit` (seconds) or `gap` (a share, such as 0.01).
 
-    A separate checker passes every step of the search, unless `verify` is false. `tree.graph["assurance"]` says which.
+    A separate checker passes every step of the search, unless `verify` is false. A tree that rests on the
+    solver's word has `tree.graph["assurance"] == "plain"`.
 
     `start` is a tree to start from, as a graph or as edges, and the result costs no more. It may be from an older
     graph: only its edges' ends are read, and those that are gone are replaced. `tree.graph["start"]` then counts
