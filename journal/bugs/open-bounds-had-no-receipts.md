@@ -8,6 +8,8 @@ Class 1. Fixed.
 
 **Fix.** An open node keeps the checker's receipt for its bound. The bound that is shown is what all receipts add up to at the root, and the bare numbers only steer. A stored bound finishes a node with that receipt, so the exception for blank ones is gone. They follow the trie's old bytes, and `TrieBytes` cuts them off for version 9.
 
-**Test.** `a_merge_that_raises_the_bounds_of_open_nodes_shows_none_of_that` in `sim/src/tests/receipts.rs`, and two in `search/tests/receipts.rs`.
+**Test.** `a_merge_that_takes_a_childs_bound_for_its_parents_shows_none_of_that` and its two neighbours in `search/tests/receipts.rs`.
 
 **Cost.** About five bytes for each open node whose bound is above its parent's, and one for any other. While a peer of 0.2 is alive, and after older disks are read, the shown bound rises later. What an earlier build finished only within a gap is searched again. Receipts still have 32 bits, since 0.2 reads them: a bug must also hit one chance in four billion.
+
+**Tried.** The simulator cannot play that flaw: it also holds each ledger's bare bounds against the optimum, and the flaw spoils those by design.

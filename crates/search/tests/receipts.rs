@@ -113,6 +113,16 @@ fn a_bound_is_shown_only_as_far_as_receipts_cover_the_root() {
 }
 
 #[test]
+fn a_merge_that_takes_a_childs_bound_for_its_parents_shows_none_of_that() {
+    plant(Some(Flaw::BoundsRiseToParents));
+    let mut ledger = Ledger::new(Arc::new(Checked));
+    for trie in [bound(&[-1], &[-1], 20), bound(&[1], &[1], 50)] {
+        ledger.merge(&trie, BEST).unwrap();
+    }
+    assert_eq!((ledger.trie().lower_bound(), ledger.searched_bound()), (50, 20));
+}
+
+#[test]
 fn a_stored_bound_finishes_a_search_within_a_gap_only_with_its_receipt() {
     for (stored, is_finished) in
         [(Trie::bounded(95), false), (bound(&[], &[1], 95), false), (bound(&[], &[], 95), true)]

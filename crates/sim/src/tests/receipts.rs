@@ -122,13 +122,3 @@ fn a_merge_that_collapses_half_a_node() {
 fn a_merge_of_codes_without_their_solution() {
     costs_only_time(Flaw::CodesOutliveBound);
 }
-
-#[test]
-fn a_merge_that_raises_the_bounds_of_open_nodes_shows_none_of_that() {
-    let broken = |seed, assurance| play(seed, Some(Flaw::BoundsRiseToParents), assurance).0.err();
-    let harmful = Vec::from_iter((0..2000).filter(|&seed| broken(seed, Assurance::Plain).is_some()).take(10));
-    assert!(!harmful.is_empty(), "the flaw does no harm");
-    for seed in harmful {
-        assert_eq!(broken(seed, Assurance::Verify), None, "seed {seed}");
-    }
-}
