@@ -154,6 +154,14 @@ Four of those were looser in one respect. The next review read their mending, an
 | The test of a restart on a hung disk also covers a pause (5165c38c) | No, and it was new | Yes, with the same times. The peer is now away for the first 25 s, where its disk had hung |
 | The tests of sides, of the check of leaves, of added edges and of a listing on several threads are gone (1dd7f902, 91bd916e, 4d250ae6, d6a484f0) | Their mechanisms are gone too | The tests of windows now add edges. Nothing is left for the others to test |
 | `a_doctored_or_damaged_export_proves_nothing` makes the digests fit each doctored export | Exports have digests, so each would be refused before the checks that it tests | The same cases with the same expectations, and one more that is left damaged |
+| `of_rival_changes_across_a_partition_the_later_wins` makes its rival changes at one moment, with a quorum | Yes. It had a peer without a quorum change a job | The same winners and shares. It also shows that the peer that is cut off changes nothing |
+| The test of peers that cannot start a job keeps each slow until its cancel is made | A cancel now takes a round trip | Yes, with the same limits |
+| The tests of a survivor that is out of reach end with a retry, where they read | They needed a refused submission to leave its file behind | The same answers are expected |
+| In a lone site the simulator's clients also ask `without_quorum`, and take that answer | A peer that has heard no quorum since its boot now shows a final answer only so | Yes. The search must still end there, and the same checks judge the answer |
+| `a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows` asks `without_quorum` after the restart | Yes. It required a peer that had been down to vouch for a job that may have been forgotten | The same allowances and codes |
+| `a_client_that_hangs_up_is_logged_all_the_same` hangs up on `recover` | It waited for a cancel to take effect without a quorum | Yes. The request is under way, and is logged |
+| Four tests that looked at a lone peer's jobs ask for its own list, and two expect `revoke` to name the quorum | The behaviour changed | Yes |
+| The two tests of setting records aside no longer wait for it. The thief's cancel is forged on its disk, and the last copy must keep its proof with no `recover` | The mechanism lost data, and is gone | Yes, and the second asks more |
 | Three tests of `round_trip.rs` measure on the ellipsoid, and one's triangle is equilateral there | Yes. They held lengths between towns [to a sphere](bugs/town-lengths-on-a-sphere.md) | Yes, with the same tolerances |
 | `a_variant_is_what_an_import_of_changed_files_would_be` compares the two instances, their costs and the bills' totals, and not each row of the bills | Yes. Two optimal plans may use different lengths of free cable | Stricter: every edge, terminal and place must be the same |
 | `a_lost_site_loses_its_weight_so_that_three_more_keepers_may_die` waits 15 s between its steps, where it waited 10 s in sites of 20 and 20 s in sites of 5 | The behaviour changed: [there is one grace](bugs/majority-returns-into-a-loss.md), and 10 s was never promised | It holds both to the promised 15 s |

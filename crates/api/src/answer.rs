@@ -155,6 +155,9 @@ pub enum Acknowledged {
 pub struct JobList {
     /// Oldest first.
     pub jobs: Vec<JobEntry>,
+    /// It is only what one peer has heard of, so it may lack jobs, or have some that are forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_quorum: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

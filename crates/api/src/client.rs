@@ -4,8 +4,8 @@
 use crate::connection::{Call, Connections};
 use crate::{
     Answer, Collection, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, MachineList,
-    PriorityParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters, Revoked,
-    SubmitParameters, Ticket, Upload,
+    PriorityParameters, QuorumParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters,
+    Revoked, SubmitParameters, Ticket, Upload,
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -107,9 +107,9 @@ impl Client {
         self.json(call(Method::DELETE, format!("/v1/jobs/{job}"))).await
     }
 
-    pub async fn file(&self, job: &str) -> Result<Bytes, Error> {
-        let expected = Duration::from_secs(30);
-        self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/file")) }).await
+    pub async fn file(&self, job: &str, parameters: &QuorumParameters) -> Result<Bytes, Error> {
+        let target = format!("/v1/jobs/{job}/file?{}", query(parameters)?);
+        self.fail_over(&Call { expected: Duration::from_secs(30), ..call(Method::GET, target) }).await
     }
 
     pub async fn export(&self, job: &str) -> Result<Bytes, Error> {
@@ -155,6 +155,11 @@ impl Client {
 
     pub async fn jobs(&self) -> Result<JobList, Error> {
         self.json(call(Method::GET, "/v1/jobs".into())).await
+    }
+
+    /// Those that one peer has heard of. It is for people to look at, and nothing should act on it.
+    pub async fn jobs_without_quorum(&self) -> Result<JobList, Error> {
+        self.json(call(Method::GET, "/v1/jobs?without_quorum=true".into())).await
     }
 
     pub async fn fleet(&self) -> Result<Fleet, Error> {

@@ -24,6 +24,6 @@ pub use error::{Error, ErrorKind, Reason};
 pub use export::Export;
 pub use fleet::{Fleet, Health, Keepers, Machine, MachineList, Member, Recovery, Site};
 pub use request::{
-    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, ReadParameters, RestoreParameters,
-    ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
+    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, QuorumParameters, ReadParameters,
+    RestoreParameters, ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
 };

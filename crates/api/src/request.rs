@@ -111,6 +111,14 @@ pub struct ReadParameters {
     pub without_quorum: Option<bool>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct QuorumParameters {
+    /// Accept a list that is only this peer's, or the file of a proved job that two sites have stored.
+    pub without_quorum: Option<bool>,
+}
+
 /// Whether an answer lists its edges. Watching is cheaper without them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub enum Edges {

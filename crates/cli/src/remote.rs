@@ -3,7 +3,8 @@
 use crate::progress::Line;
 use crate::{input, seen, show};
 use anyhow::{Result, bail};
-use api::{Answer, Client, Credential, Edges, ErrorKind, ReadParameters};
+use api::{Answer, Client, Credential, Edges, ErrorKind, JobList, QuorumParameters, ReadParameters};
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -74,18 +75,35 @@ impl Session {
         if seen::is_job_id(wanted) {
             return Ok(wanted.to_lowercase());
         }
-        let mut jobs = self.client.jobs().await?.jobs;
-        jobs.retain(|entry| entry.name == wanted || (wanted.len() >= 4 && entry.job.starts_with(wanted)));
-        let resumed: Vec<String> = jobs.iter().filter_map(|entry| entry.resumes.clone()).collect();
-        jobs.retain(|entry| !resumed.contains(&entry.job));
-        match jobs.as_slice() {
-            [only] => Ok(only.job.clone()),
+        let list = match self.client.jobs().await {
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                return Err(self.with_ids(error, wanted).await.into());
+            }
+            list => list?,
+        };
+        match going_by(wanted, list).as_slice() {
+            [only] => Ok(only.clone()),
             [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),
             several => {
-                let ids: Vec<_> = several.iter().map(|entry| entry.job.as_str()).collect();
-                bail!("several jobs go by `{wanted}`, so give an id. Oldest first: {}", ids.join(", "))
+                bail!("several jobs go by `{wanted}`, so give an id. Oldest first: {}", several.join(", "))
             }
         }
+    }
+
+    /// A final answer can be read without a quorum, but only its user can say which job is meant.
+    async fn with_ids(&self, mut error: api::Error, wanted: &str) -> api::Error {
+        let heard = self.client.clone().patience(Duration::ZERO).jobs_without_quorum().await;
+        if let Some(ids) = heard.ok().map(|list| going_by(wanted, list)).filter(|ids| !ids.is_empty()) {
+            error.message += &format!(
+                ". Only a quorum knows which job is `{wanted}`, so give an id. One peer has heard of: {}",
+                ids.join(", ")
+            );
+        }
+        error
+    }
+
+    pub async fn file(&self, job: &str) -> Result<impl Deref<Target = [u8]> + use<>, api::Error> {
+        self.client.file(job, &QuorumParameters { without_quorum: self.without_quorum.then_some(true) }).await
     }
 
     pub async fn read(&self, job: &str, edges: Edges) -> Result<Answer, api::Error> {
@@ -129,6 +147,13 @@ impl Session {
             }
         }
     }
+}
+
+/// Their ids, oldest first.
+fn going_by(wanted: &str, JobList { mut jobs, .. }: JobList) -> Vec<String> {
+    jobs.retain(|entry| entry.name == wanted || (wanted.len() >= 4 && entry.job.starts_with(wanted)));
+    let resumed: Vec<String> = jobs.iter().filter_map(|entry| entry.resumes.clone()).collect();
+    jobs.into_iter().map(|entry| entry.job).filter(|job| !resumed.contains(job)).collect()
 }
 
 pub fn warn_if_exposed(secret: &Path) {

@@ -9,6 +9,7 @@ use crate::proofs::Desk;
 use crate::store::{Operation, Queue};
 use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
+use api::Serial;
 use protocol::{
     Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, PeerId, Reply, Report,
     Request, RequestId, Stats, Time,
@@ -28,12 +29,16 @@ const PAUSE: Duration = Duration::from_secs(2);
 
 /// What the API's thread may ask of this one.
 pub enum Question {
-    Request(Request, oneshot::Sender<Reply>),
+    /// With the credential of the user who asks, unless the peer itself does.
+    Request(Request, Option<Serial>, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
     Census(oneshot::Sender<Census>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
     Options(JobId, oneshot::Sender<Option<JobOptions>>),
-    Samples { except: Vec<JobId>, caller: oneshot::Sender<Vec<(JobId, JobSample)>> },
+    Samples {
+        except: Vec<JobId>,
+        caller: oneshot::Sender<Vec<(JobId, JobSample)>>,
+    },
 }
 
 pub struct Health {
@@ -109,7 +114,7 @@ pub struct Host {
 #[derive(Default)]
 pub struct Callers {
     last: RequestId,
-    waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
+    waiting: HashMap<RequestId, (Option<Serial>, oneshot::Sender<Reply>)>,
 }
 
 impl Host {
@@ -168,9 +173,9 @@ impl Host {
 
     fn answer(&mut self, question: Question) {
         match question {
-            Question::Request(request, caller) => {
+            Question::Request(request, credential, caller) => {
                 self.callers.last += 1;
-                self.callers.waiting.insert(self.callers.last, caller);
+                self.callers.waiting.insert(self.callers.last, (credential, caller));
                 self.handle(Event::Request(self.callers.last, request));
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
@@ -220,7 +225,12 @@ impl Host {
                 tokio::task::spawn_blocking(move || desk.discard(job));
             }
             Effect::Send { to, lane, message } => self.network.send(to, lane, message),
-            Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.send(reply)),
+            Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.1.send(reply)),
+            Effect::Authorize(id) => {
+                let revoked =
+                    self.callers.waiting.get(&id)?.0.and_then(|it| self.network.revocations.holder(it));
+                return Some(Event::Authorized(id, revoked.is_none()));
+            }
             Effect::Start(id, task) => self.workers.start(id, task),
             Effect::Order(id, order) => self.workers.threads.order(id, order),
             Effect::Load(load) => self.start_load(load),

@@ -70,28 +70,17 @@ pub struct Options {
 pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
-    /// The process must start again: the sites have changed, or it has taken news from a revoked machine and will set
-    /// its records aside. With the API's socket as its standard input, no client is refused meanwhile.
+    /// The process must start again: the sites have changed. With the API's socket as its standard input, no client
+    /// is refused meanwhile.
     Restart(OwnedFd),
 }
 
 pub fn run(options: Options) -> Result<Ending> {
     options.fleet.check_site(&options.site)?;
-    let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
+    let (store, records) = Store::open(&options.data, &options.fleet.id)?;
     let revocations = Revocations::open(&options.fleet, Some(&options.data));
     let (site, sites) = (revocations.sites.find(&options.site)?, &revocations.sites);
     store.claim_for_site(&options.site, &sites.names, &records)?;
-    if let Some(machine) = revocations.misled_by() {
-        let folder = format!("set-aside-{}", machine.serial);
-        records =
-            store.set_aside(&folder).context("cannot set aside what a revoked machine has told this peer")?;
-        revocations.hearsay.settle(machine.serial);
-        tracing::error!(
-            machine = machine.name,
-            folder,
-            "this peer took news from a revoked machine, so it keeps only its jobs and their trees"
-        );
-    }
     store.convert(&records, options.version);
     if options.version == PREVIOUS_VERSION {
         crate::way_back::warn_of_jobs(&records);
@@ -194,7 +183,7 @@ pub fn run(options: Options) -> Result<Ending> {
         tokio::select! {
             outcome = leave_on_signal(leave) => outcome.map(|()| Ending::Left),
             left = has_left => left.map(|()| Ending::Left).map_err(|_| anyhow!("the protocol's thread panicked")),
-            socket = server.serve(revocations.until(|| revocations.needs_restart().then_some(()))) => {
+            socket = server.serve(revocations.until(|| revocations.have_sites_changed().then_some(()))) => {
                 revocations.save().context("this peer must start again, and cannot store why")?;
                 tokio::time::sleep(TIME_TO_TELL).await;
                 Ok(Ending::Restart(socket?))

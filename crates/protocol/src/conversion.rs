@@ -20,18 +20,6 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
     (record.first() != Some(&to)).then(|| reseal(record, to))?
 }
 
-/// A job's record with only what needs nobody's word: what was asked, and trees that this peer has verified. How it ended is
-/// heard again, or worked out again. `None` if it cannot be read, or was forgotten and so has no file.
-pub fn without_hearsay(record: &[u8]) -> Option<Bytes> {
-    let mut job = unseal::<JobRecord>(record).filter(|job| !job.verdict.mark().is_forgotten())?;
-    (job.verdict.end, job.settled, job.priority) = (None, false, Default::default());
-    job.verdict.bound = Default::default();
-    if job.unread.0.take().is_some() {
-        job.verdict = Default::default();
-    }
-    Some(seal_in(*record.first()?, &job))
-}
-
 fn reseal<T: Serialize + DeserializeOwned>(record: &[u8], to: Version) -> Option<Bytes> {
     unseal::<T>(record).map(|value| seal_in(to, &value))
 }

@@ -5,7 +5,7 @@
 
 use crate::base::activity::Activity;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Ailment, Attachment, Body, Change, Completeness, Envelope, Scope, Sketch};
+use crate::base::message::{Ailment, Attachment, Body, Change, Completeness, Envelope, Marks, Scope, Sketch};
 use crate::base::record::seal_in;
 use crate::base::verdict::EndKind;
 use crate::base::version;
@@ -107,6 +107,7 @@ fn messages_change_only_with_the_version() {
             EndKind,
             Change,
             Lane,
+            Marks,
             Scope,
             Sketch,
             Body,

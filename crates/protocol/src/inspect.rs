@@ -1,8 +1,8 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
 use crate::base::message::{Body, Change, Envelope, JobGossip, Subtree, Summary};
-use crate::base::record::unseal;
-use crate::base::verdict::Mark;
+use crate::base::record::{seal, unseal};
+use crate::base::verdict::{End, EndKind, Mark};
 use crate::base::version::{self, VERSION};
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{BlobId, Status};
@@ -51,6 +51,15 @@ pub fn message(bytes: &[u8]) -> String {
         .map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
 }
 
+/// A job's record as a thief would forge it.
+pub fn cancelled(record: &[u8]) -> Option<crate::Bytes> {
+    let mut record: JobRecord = unseal(record)?;
+    let (kind, elapsed) = (EndKind::Cancelled, Default::default());
+    record.verdict.end =
+        Some(End { kind, lower_bound: 0, nodes: 0, elapsed, failure: None, by: None, plan: None });
+    Some(seal(&record))
+}
+
 /// What a message is for, in a word.
 pub fn purpose(bytes: &[u8]) -> &'static str {
     match version::decode(VERSION, bytes).map(|Envelope { body, .. }| body) {
@@ -62,7 +71,7 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
         Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_) | Body::Results(..)) => "ledgers",
         Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
-        Some(Body::Change(_)) => "keepers",
+        Some(Body::Change(_) | Body::Canvass(_) | Body::Canvassed(_)) => "keepers",
         Some(_) => "stealing",
         None => "nothing",
     }
@@ -86,6 +95,8 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
             format!("{} {}", if keep.read { "read, and store" } else { "store" }, mark(keep.mark))
         }
         Body::Vote(vote) => format!("vote: stored {}", vote.stored.map_or("nothing".into(), mark)),
+        Body::Canvass(_) => "canvass".into(),
+        Body::Canvassed(_) => "canvassed".into(),
         Body::Steal(steal) => if steal.lifeline { "steal (lifeline)" } else { "steal" }.into(),
         Body::Gift(gift) => {
             let subtree = |(subtree, generation): &(Subtree, u32)| match subtree.part {

@@ -5,7 +5,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `peer`, `requests`, `lone` | The wiring, the order of its steps, and a peer that is all of its fleet |
+//! | `peer`, `requests`, `changes`, `lone` | The wiring, the order of its steps, and a peer that is all of its fleet |
 //! | `schedule` | Who searches what: the queue, workers, stealing, rescue, failures |
 //! | `answers` | What clients are told: the register, and changes of its keepers |
 //! | `spread` | How jobs, files, ledgers and solutions reach other peers |
@@ -17,6 +17,7 @@
 
 mod answers;
 mod base;
+mod changes;
 mod conversion;
 #[cfg(test)]
 mod formats;
@@ -47,7 +48,7 @@ pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Wa
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MOST_TEXT_BYTES, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
 pub use conversion::{
-    convert, job_of_record, record_of_sites, sites_named, sites_of_record, sites_of_writer, without_hearsay,
+    convert, job_of_record, record_of_sites, sites_named, sites_of_record, sites_of_writer,
 };
 pub use lone::{Found, Lone};
 pub use peer::Peer;

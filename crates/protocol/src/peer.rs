@@ -7,7 +7,7 @@ use crate::base::record::{is_intact, unseal};
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::version::{self, VERSION};
 use crate::overlay::Overlay;
-use crate::requests::Requests;
+use crate::requests::{Context, Requests};
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution, takes_ends_on_trust};
@@ -56,6 +56,9 @@ impl Peer {
                 _ => jobs.restore(key, &bytes, &mut out),
             }
         }
+        if answers.has_fleet_grown(&out) {
+            jobs.unsettle();
+        }
         let (spread, schedule, requests) = Default::default();
         let next_beat = out.now();
         let mut peer = Self {
@@ -86,6 +89,7 @@ impl Peer {
                 self.receive_envelope(envelope)
             }
             Event::Request(id, request) => self.requests.add(id, request, out),
+            Event::Authorized(id, is_valid) => self.requests.on_authorized(id, is_valid),
             Event::Written(id, result) => self.on_written(id, result),
             Event::Read(key, read) => {
                 out.on_read(key, read.as_ref().err().map(String::as_str));
@@ -153,7 +157,7 @@ impl Peer {
         stats.busy_micros += self.busy_micros_until(now + CLOCK_OFFSET);
         stats.disk_error = self.out.any_disk_trouble().map(String::from);
         stats.queued = self.schedule.queued();
-        stats.running_jobs = self.jobs.running().count();
+        stats.running_jobs = self.jobs.running().filter(|job| !job.is_hollow()).count();
         stats.ledger_bytes =
             self.jobs.running().filter_map(Job::search).map(Search::encoded_bytes).max().unwrap_or(0);
         stats
@@ -161,7 +165,7 @@ impl Peer {
 
     /// Whether no job takes any of its memory.
     pub fn is_idle(&self) -> bool {
-        self.jobs.running().next().is_none() && self.jobs.cache.bytes() == 0 && self.out.stats.busy == 0
+        self.jobs.running().all(Job::is_hollow) && self.jobs.cache.bytes() == 0 && self.out.stats.busy == 0
     }
 
     /// How each running job stood at the last event or tick.
@@ -171,7 +175,7 @@ impl Peer {
     }
 
     pub fn census(&self) -> Census {
-        let running = self.jobs.running().map(|job| RunningJob {
+        let running = self.jobs.running().filter(|job| !job.is_hollow()).map(|job| RunningJob {
             job: job.id,
             options: job.options(),
             sample: job_sample(job, &self.out),
@@ -325,8 +329,8 @@ impl Peer {
             overlay.greet_arrivals(digests(spread, answers), out);
         }
         // Requests and changes of keepers touch jobs, so they come before the jobs' turns.
-        self.requests.advance(jobs, answers, schedule, overlay, out);
-        answers.advance(jobs, overlay, out);
+        self.requests.advance(Context { jobs, answers, schedule, overlay, out });
+        answers.advance(!self.readiness.is_comparing(), jobs, overlay, out);
         jobs.advance(overlay.is_leaf(), out, |job, out| {
             // A job concludes and saves before its register votes, and the vote may settle it before it is announced.
             let is_waiting = spread.advance_job(job, overlay, out) | answers.advance_job(job, overlay, out);
@@ -393,10 +397,12 @@ impl Peer {
             Body::Gossip(batch) => spread.gossip.on_gossip(from, batch, jobs, overlay, out),
             Body::Keep(keep) => {
                 if let Some(job) = jobs.learn(keep.spec.clone(), out) {
-                    answers.on_keep(from, &keep, job, &mut spread.files, out);
+                    answers.on_keep(from, *keep, job, &mut spread.files, out);
                 }
             }
             Body::Change(change) => answers.on_change(from, change, jobs, overlay, out),
+            Body::Canvass(question) => answers.on_canvass(from, question, jobs, out),
+            Body::Canvassed(page) => answers.on_canvassed(from, &page, out),
             Body::Solution(..)
             | Body::Steal(_)
             | Body::CancelSteal
@@ -427,12 +433,13 @@ impl Peer {
             }
             Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
             Body::WantKept(_) => stopped.on_asked(from, job, out),
-            Body::Verdict(_, verdict) if verdict.end.is_some() && takes_ends_on_trust(overlay) => {
-                job.merge_on_trust(&verdict, out)
+            Body::Verdict(_, mut verdict) => {
+                let is_trusted = verdict.end.is_some() && takes_ends_on_trust(overlay);
+                self.answers.screen(from, &mut verdict, job, out);
+                if is_trusted { job.merge_on_trust(&verdict, out) } else { _ = job.merge(&verdict, out) }
             }
-            Body::Verdict(_, verdict) => _ = job.merge(&verdict, out),
             Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict().clone())),
-            Body::Vote(vote) => self.answers.on_vote(from, &vote, job, out),
+            Body::Vote(vote) => self.answers.on_vote(from, vote, job, out),
             _ => {}
         }
     }

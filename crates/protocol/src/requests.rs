@@ -1,40 +1,108 @@
-//! Clients' requests.
+//! Clients' requests. Whatever speaks for the fleet waits for a quorum: a job's own for a poll, and the rest for a canvass.
 
-use crate::answers::{Answers, Waiter};
+use crate::answers::{Answers, Listing, Pending, Share, Waiter};
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
-use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
-use crate::base::verdict::EndKind;
+use crate::base::tuning::MOST_WAITING_REQUESTS;
+use crate::changes::{Change, Kind};
 use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
-use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Reply, Request, RequestId, Spec, Time, Verified};
-use std::time::Duration;
+use crate::{BlobId, Effect, Founding, JobId, PeerId, Reply, Request, RequestId, Spec, Time};
+use search::Cost;
+use search::flaws::{Flaw, is_planted};
 
 /// Requests that wait for news from the fleet: of other sites, or of a job.
 #[derive(Default)]
 pub struct Requests {
-    waiting: Vec<(RequestId, Request, Time)>,
+    waiting: Vec<(RequestId, Task, Time)>,
     /// Jobs that were resumed here, whose search this peer starts once it has opened their plans.
     resumed: Vec<JobId>,
-    /// Changes of priority that have been made, and wait for the disk.
-    unsaved: Vec<(RequestId, JobId, PriorityChange, Time)>,
+}
+
+/// A request, with how far it has come.
+enum Task {
+    Ticket,
+    Read { job: JobId, seen: Option<Cost>, accepts_two_sites: bool },
+    File(JobId),
+    List(Option<Listing>),
+    OwnList,
+    Fleet,
+    Margin,
+    Recover,
+    AreQuorum(Vec<PeerId>, Option<Share>),
+    Change(Box<Change>),
+    Saving(JobId, PriorityChange),
+}
+
+/// The parts of the peer that requests touch.
+pub struct Context<'a> {
+    pub jobs: &'a mut Jobs,
+    pub answers: &'a mut Answers,
+    pub schedule: &'a mut Schedule,
+    pub overlay: &'a mut Overlay,
+    pub out: &'a mut Outbox,
 }
 
 /// What became of a request.
-enum Handled {
+pub enum Handled {
     Replied(Reply),
     /// The job will reply.
     Passed,
-    NotYet(Request, Reply),
+    /// The same, by a successor that it has just made.
+    Resumed(JobId),
+    /// It waits for this peer's disk.
+    Saving(JobId, PriorityChange),
+    /// With the reply for when its time is up.
+    NotYet(Reply),
+    /// It waits for the keepers of this founding, or of all.
+    NoQuorum(Option<Founding>),
+}
+
+impl From<Request> for Task {
+    fn from(request: Request) -> Self {
+        let change = |job, kind| Self::Change(Box::new(Change::new(job, kind)));
+        let submit = |ticket, options, file: crate::Bytes, outcome| {
+            let spec = Spec { ticket, options, file: BlobId::of(&file) };
+            change(spec.id(), Kind::Submit { spec, file, outcome })
+        };
+        match request {
+            Request::Ticket => Self::Ticket,
+            Request::Submit { ticket, options, file } => submit(ticket, options, file, None),
+            Request::Restore { ticket, options, file, outcome } => {
+                submit(ticket, options, file, Some(outcome))
+            }
+            Request::Status { job, seen } => Self::Read { job, seen, accepts_two_sites: false },
+            Request::StatusWithoutQuorum { job } => Self::Read { job, seen: None, accepts_two_sites: true },
+            Request::Cancel { job } => change(job, Kind::Cancel),
+            Request::SetPriority { job, priority, clock } => {
+                change(job, Kind::SetPriority { priority, clock })
+            }
+            Request::Resume { job, time_limit, gap_ppm } => change(job, Kind::Resume { time_limit, gap_ppm }),
+            Request::Forget { job } => change(job, Kind::Forget),
+            Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(None),
+            Request::List | Request::OwnList => Self::OwnList,
+            Request::File { job } => Self::File(job),
+            Request::Fleet => Self::Fleet,
+            Request::Margin => Self::Margin,
+            Request::Recover => Self::Recover,
+            Request::AreQuorum(peers) => Self::AreQuorum(peers, None),
+        }
+    }
 }
 
 impl Requests {
     pub fn add(&mut self, id: RequestId, request: Request, out: &mut Outbox) {
-        if self.waiting.len() + self.unsaved.len() < MOST_WAITING_REQUESTS {
-            self.waiting.push((id, request, out.now() + out.timing.request));
+        if self.waiting.len() < MOST_WAITING_REQUESTS {
+            self.waiting.push((id, request.into(), out.now() + out.timing.request));
         } else {
-            out.emit(Effect::Reply(id, overloaded()));
+            out.emit(Effect::Reply(id, too_many()));
+        }
+    }
+
+    pub fn on_authorized(&mut self, id: RequestId, is_valid: bool) {
+        if let Some((_, Task::Change(change), _)) = self.waiting.iter_mut().find(|(other, ..)| *other == id) {
+            change.on_authorized(is_valid);
         }
     }
 
@@ -43,129 +111,117 @@ impl Requests {
         self.resumed.push(job);
     }
 
-    pub fn advance(
-        &mut self,
-        jobs: &mut Jobs,
-        answers: &mut Answers,
-        schedule: &mut Schedule,
-        overlay: &mut Overlay,
-        out: &mut Outbox,
-    ) {
-        self.resumed.retain(|&job| !start(job, jobs, schedule, overlay, out));
-        self.follow_priorities(jobs, out);
-        for (id, request, deadline) in std::mem::take(&mut self.waiting) {
-            let handled = match request {
-                Request::Ticket => {
-                    match answers.ticket(out.is_due(deadline - out.timing.ticket_margin()), overlay, out) {
-                        Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
-                        Err(refusal) => Handled::NotYet(request, refusal),
-                    }
+    pub fn advance(&mut self, mut at: Context) {
+        self.resumed.retain(|&job| !start(job, &mut at));
+        self.waiting.retain_mut(|(id, task, deadline)| {
+            let reply = match task.advance(*id, *deadline, &mut at) {
+                Handled::Replied(reply) => reply,
+                Handled::Passed => return false,
+                Handled::Resumed(job) => {
+                    self.resumed.push(job);
+                    return false;
                 }
-                Request::Submit { ticket, options, file } => {
-                    let spec = Spec { ticket, options, file: BlobId::of(&file) };
-                    submit(id, spec, (file, None), jobs, answers, schedule, out)
+                Handled::Saving(job, change) => {
+                    (*task, *deadline) = (Task::Saving(job, change), at.out.timer(at.out.timing.request));
+                    return true;
                 }
-                Request::Restore { ticket, options, file, outcome } => {
-                    let spec = Spec { ticket, options, file: BlobId::of(&file) };
-                    submit(id, spec, (file, Some(*outcome)), jobs, answers, schedule, out)
-                }
-                Request::Resume { job, time_limit, gap_ppm } => {
-                    self.resume(id, job, (time_limit, gap_ppm), jobs, answers, out)
-                }
-                Request::SetPriority { job: changed, priority, clock }
-                    if let Some(job) = jobs.wake(changed).filter(|job| job.is_running()) =>
-                {
-                    let change = PriorityChange::after(job.priority_change(), priority, clock);
-                    job.merge_priority(Some(change));
-                    self.unsaved.push((id, changed, change, deadline));
-                    Handled::Passed
-                }
-                Request::List => Handled::Replied(list(jobs, out)),
-                Request::Fleet => Handled::Replied(Reply::Fleet(
-                    overlay.detector(out).members(),
-                    answers.view(overlay, out),
-                )),
-                Request::Margin => {
-                    answers.check_margin(id, overlay, out);
-                    Handled::Passed
-                }
-                Request::Recover => {
-                    answers.recover(id, overlay, out);
-                    Handled::Passed
-                }
-                Request::Status { job, .. }
-                | Request::StatusWithoutQuorum { job }
-                | Request::Cancel { job }
-                | Request::SetPriority { job, .. }
-                | Request::Forget { job }
-                | Request::File { job } => about_job(id, job, request, deadline, jobs, answers, out),
+                _ if !at.out.is_due(*deadline) => return true,
+                Handled::NotYet(refusal) => refusal,
+                Handled::NoQuorum(founding) => at.answers.no_quorum(founding, at.overlay, at.out),
             };
-            match handled {
-                Handled::Replied(reply) => out.emit(Effect::Reply(id, reply)),
-                Handled::Passed => {}
-                Handled::NotYet(_, refusal) if out.is_due(deadline) => {
-                    out.emit(Effect::Reply(id, refusal));
+            at.out.emit(Effect::Reply(*id, reply));
+            false
+        });
+    }
+}
+
+impl Task {
+    fn advance(&mut self, id: RequestId, deadline: Time, at: &mut Context) -> Handled {
+        // Only keepers can vouch that there is no job, so a new fleet chooses them for these as for its first ticket.
+        if matches!(self, Self::List(None) | Self::AreQuorum(_, None))
+            && !at.answers.has_keepers()
+            && let unfounded @ Handled::NotYet(_) = ticket(deadline, at)
+        {
+            return unfounded;
+        }
+        match self {
+            Self::Ticket => ticket(deadline, at),
+            &mut Self::Read { job, seen, accepts_two_sites } => {
+                let waiter = Waiter::new(id, seen, deadline);
+                at.read(job, if accepts_two_sites { waiter.without_quorum() } else { waiter })
+            }
+            &mut Self::File(job) => at.wait_for(job, |job, _, out| job.file.request(id, deadline, out)),
+            Self::List(listing) => {
+                let listing = listing.get_or_insert_with(|| at.answers.begin_list());
+                match at.answers.list(listing, at.jobs, at.out) {
+                    Ok(listed) => list(listed.iter().filter_map(|&job| at.jobs.get(job)), at.out),
+                    Err(Pending::Quorum) => Handled::NoQuorum(None),
+                    Err(Pending::Job(job)) => Handled::NotYet(Reply::Unavailable(format!(
+                        "job {job} is still on its way to this peer, or to the keepers"
+                    ))),
                 }
-                Handled::NotYet(request, _) => self.waiting.push((id, request, deadline)),
             }
+            Self::OwnList => list(
+                at.jobs.all().filter(|job| !job.verdict().mark().is_forgotten() && !job.is_hollow()),
+                at.out,
+            ),
+            Self::Fleet => {
+                let members = at.overlay.detector(at.out).members();
+                Handled::Replied(Reply::Fleet(members, at.answers.view(at.overlay, at.out)))
+            }
+            Self::Margin => {
+                at.answers.check_margin(id, at.overlay, at.out);
+                Handled::Passed
+            }
+            Self::Recover => {
+                at.answers.recover(id, at.overlay, at.out);
+                Handled::Passed
+            }
+            Self::AreQuorum(peers, share) => {
+                let share = share.get_or_insert_with(|| at.answers.join_canvass(0, None, at.out));
+                match at.answers.canvass(share).is_some_and(|canvass| canvass.has_disks_of_quorums_at(peers))
+                {
+                    true => Handled::Replied(Reply::Quorum),
+                    false => Handled::NoQuorum(None),
+                }
+            }
+            Self::Change(change) => change.advance(id, at),
+            // Once a change is on the disk, what is left of its request is a read.
+            &mut Self::Saving(job, change) => match at.jobs.get(job) {
+                Some(held) if held.has_saved_priority(change) => {
+                    at.read(job, Waiter::new(id, None, deadline))
+                }
+                _ => Handled::NotYet(Reply::Unavailable("this peer's disk has not stored the change".into())),
+            },
         }
     }
+}
 
-    /// Once a change is on the disk, what is left of its request is a read.
-    fn follow_priorities(&mut self, jobs: &Jobs, out: &mut Outbox) {
-        for (id, job, change, deadline) in std::mem::take(&mut self.unsaved) {
-            if jobs.get(job).is_some_and(|job| job.has_saved_priority(change)) {
-                self.waiting.push((id, Request::Status { job, seen: None }, deadline));
-            } else if out.is_due(deadline) {
-                out.emit(Effect::Reply(
-                    id,
-                    Reply::Unavailable("this peer's disk has not stored the change".into()),
-                ));
-            } else {
-                self.unsaved.push((id, job, change, deadline));
-            }
-        }
+impl Context<'_> {
+    pub fn read(&mut self, job: JobId, waiter: Waiter) -> Handled {
+        self.wait_for(job, |job, answers, out| answers.wait(waiter, job, out))
     }
 
-    fn resume(
-        &mut self,
-        id: RequestId,
-        job: JobId,
-        (time_limit, gap_ppm): (Option<Duration>, Option<u32>),
-        jobs: &mut Jobs,
-        answers: &mut Answers,
-        out: &mut Outbox,
-    ) -> Handled {
-        let again = Request::Resume { job, time_limit, gap_ppm };
-        let Some(stopped) = jobs.wake(job).filter(|job| !job.is_running()) else {
-            return Handled::NotYet(
-                again,
-                Reply::Unavailable("this peer has not heard that the job has stopped".into()),
-            );
-        };
-        let lineage = stopped.spec.options.next_in_line(job);
-        if lineage.is_none() || stopped.verdict().mark().is_forgotten() {
-            return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
+    fn wait_for(&mut self, job: JobId, wait: impl FnOnce(&mut Job, &mut Answers, &mut Outbox)) -> Handled {
+        let Some(job) = self.jobs.wake(job) else { return unknown() };
+        if self.answers.waiters(job.id) + job.file.requests() >= MOST_WAITING_REQUESTS {
+            return overloaded();
         }
-        if !stopped.file.is_held() || !stopped.kept.load(out) {
-            return Handled::NotYet(
-                again,
-                Reply::Unavailable("this peer is still fetching the job's file or progress".into()),
-            );
-        }
-        let mut spec = stopped.spec.clone();
-        spec.options = JobOptions { time_limit, gap_ppm, lineage, ..spec.options };
-        match admit(id, spec, jobs, answers, out) {
-            Ok((successor, is_new)) => self.resumed.extend(is_new.then_some(successor.id)),
-            Err(reply) => return Handled::Replied(reply),
-        }
+        wait(job, self.answers, self.out);
         Handled::Passed
+    }
+}
+
+fn ticket(deadline: Time, Context { answers, overlay, out, .. }: &mut Context) -> Handled {
+    match answers.ticket(out.is_due(deadline - out.timing.ticket_margin()), overlay, out) {
+        Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
+        Err(refusal) => Handled::NotYet(refusal),
     }
 }
 
 /// Queues the parts that nobody has claimed, which spares the wait for their rescue. A leaf cannot, since it does not
 /// know what is finished. Returns false while it is too early to say.
-fn start(job: JobId, jobs: &mut Jobs, schedule: &mut Schedule, overlay: &Overlay, out: &mut Outbox) -> bool {
+fn start(job: JobId, Context { jobs, schedule, overlay, out, .. }: &mut Context) -> bool {
     let Some(job) = jobs.wake(job).filter(|job| job.is_running() && !overlay.is_leaf()) else { return true };
     if !job.is_up_to_date() {
         return false;
@@ -179,102 +235,21 @@ fn start(job: JobId, jobs: &mut Jobs, schedule: &mut Schedule, overlay: &Overlay
     true
 }
 
-fn overloaded() -> Reply {
+/// A peer cannot tell a job that does not exist from one that it has not heard of.
+pub fn unknown() -> Handled {
+    Handled::NotYet(Reply::Unavailable("this peer knows of no such job".into()))
+}
+
+pub fn overloaded() -> Handled {
+    Handled::Replied(too_many())
+}
+
+fn too_many() -> Reply {
     Reply::Unavailable("too many requests are waiting at this peer".into())
 }
 
-fn submit(
-    id: RequestId,
-    spec: Spec,
-    (file, outcome): (Bytes, Option<Verified>),
-    jobs: &mut Jobs,
-    answers: &mut Answers,
-    schedule: &mut Schedule,
-    out: &mut Outbox,
-) -> Handled {
-    let (job, is_new) = match admit(id, spec, jobs, answers, out) {
-        Ok(admitted) => admitted,
-        Err(reply) => return Handled::Replied(reply),
-    };
-    job.file.receive(file);
-    if let Some(Verified(verdict)) = outcome {
-        job.restore(&verdict, out);
-    }
-    if is_new && job.is_running() {
-        schedule.start(job, None, out);
-        job.hints.hurry();
-    }
-    Handled::Passed
-}
-
-/// The job, which will answer the request once it is acknowledged, and whether it is new here.
-fn admit<'a>(
-    id: RequestId,
-    spec: Spec,
-    jobs: &'a mut Jobs,
-    answers: &mut Answers,
-    out: &mut Outbox,
-) -> Result<(&'a mut Job, bool), Reply> {
-    let is_new = jobs.get(spec.id()).is_none();
-    if is_new && jobs.running().count() >= MOST_RUNNING_JOBS {
-        return Err(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
-    }
-    if is_new && jobs.is_full() {
-        return Err(Reply::Refused("the fleet holds too many jobs: forget some old ones".into()));
-    }
-    // It shares the slow links with the other files that clients are waiting for here.
-    let others = jobs.running().filter(|job| answers.waiters(job.id) > 0 && !job.acknowledged.is_any());
-    let ahead: u32 = others.map(|job| job.spec.file.length >> 20).sum();
-    let transfer = out.timing.transfer_per_mib() * (spec.file.length >> 20)
-        + out.timing.batch_transfer_per_mib() * ahead;
-    let deadline = out.now() + out.timing.request + transfer;
-    let Some(job) = jobs.learn(spec, out) else {
-        return Err(Reply::Refused("the job's file, name or ticket is not acceptable".into()));
-    };
-    if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
-        return Err(overloaded());
-    }
-    answers.wait(Waiter::new(id, None, deadline), job, out);
-    Ok((job, is_new))
-}
-
-fn list(jobs: &Jobs, out: &Outbox) -> Reply {
-    let mut listed: Vec<_> = jobs.all().filter(|job| !job.verdict().mark().is_forgotten()).collect();
+fn list<'a>(jobs: impl Iterator<Item = &'a Job>, out: &Outbox) -> Handled {
+    let mut listed: Vec<_> = jobs.collect();
     listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted())));
-    Reply::List(listed.into_iter().map(|job| (job.id, job.options())).collect())
-}
-
-fn about_job(
-    id: RequestId,
-    job: JobId,
-    request: Request,
-    deadline: Time,
-    jobs: &mut Jobs,
-    answers: &mut Answers,
-    out: &mut Outbox,
-) -> Handled {
-    // A peer cannot tell a job that does not exist from one that it has not heard of.
-    let Some(job) = jobs.wake(job) else {
-        return Handled::NotYet(request, Reply::Unavailable("this peer knows of no such job".into()));
-    };
-    if answers.waiters(job.id) + job.file.requests() >= MOST_WAITING_REQUESTS {
-        return Handled::Replied(overloaded());
-    }
-    let mut waiter = Waiter::new(id, None, deadline);
-    match request {
-        Request::Status { seen, .. } => waiter = Waiter::new(id, seen, deadline),
-        Request::StatusWithoutQuorum { .. } => waiter = waiter.without_quorum(),
-        Request::Cancel { .. } if job.is_running() => job.end(EndKind::Cancelled, None, out),
-        Request::Forget { .. } if job.is_running() => {
-            return Handled::Replied(Reply::Refused("the job is still running: cancel it first".into()));
-        }
-        Request::Forget { .. } => job.end(EndKind::Forgotten, None, out),
-        Request::File { .. } => {
-            job.file.request(id, deadline, out);
-            return Handled::Passed;
-        }
-        _ => {}
-    }
-    answers.wait(waiter, job, out);
-    Handled::Passed
+    Handled::Replied(Reply::List(listed.into_iter().map(|job| (job.id, job.options())).collect()))
 }

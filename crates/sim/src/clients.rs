@@ -192,7 +192,7 @@ impl Clients {
             Ask::Forget
         } else if self.dice.percent(4) {
             self.dice.pick(&[Ask::File, Ask::List])
-        } else if self.dice.percent(5) {
+        } else if self.dice.percent(if self.site_is_alone { 50 } else { 5 }) {
             Ask::StatusWithoutQuorum
         } else if let Some(&(_, priority)) = job.intent.priorities.last().filter(|&&(time, _)| time <= now) {
             Ask::SetPriority(priority)
@@ -276,6 +276,10 @@ impl Clients {
                 job.ticket = Some(ticket.clone());
             }
             Reply::Withheld(Obstacle::AwaitingSecondSite, _) if self.site_is_alone => {
+                job.unsettled.iter_mut().for_each(|unsettled| _ = unsettled.remove(&call.machine));
+            }
+            // A peer that has heard no quorum since its boot shows a final answer only so.
+            Reply::Job(view) if view.acknowledged == Acknowledged::WithoutQuorum && self.site_is_alone => {
                 job.unsettled.iter_mut().for_each(|unsettled| _ = unsettled.remove(&call.machine));
             }
             Reply::Job(view) if view.acknowledged == Acknowledged::ByQuorum => {

@@ -41,7 +41,7 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
         let job = session.find(&args.job).await?;
         let mut atlas = None;
         if args.plan_files.are_wanted() {
-            let file = session.client.file(&job).await?;
+            let file = session.file(&job).await?;
             atlas = args.plan_files.atlas(
                 &file,
                 &Loaded::parse(&file, crate::input::any_rounding())?,

@@ -8,6 +8,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 /// Each machine has its own credential, issued before any revocation, so that only the fleet can tell it of one.
+const OWN_LIST: &str = "GET /v1/jobs?without_quorum=true";
+
 fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
     let mut fleet = Fleet::stopped(sites);
     for (peer, site) in sites.chars().enumerate() {
@@ -125,13 +127,13 @@ fn only_its_owner_or_an_admin_changes_a_priority_and_the_log_says_to_what() {
 #[test]
 fn a_client_that_hangs_up_is_logged_all_the_same() {
     let mut fleet = fleet("ab", &[]);
-    let job = fleet.submit(ENDLESS);
+    fleet.submit(ENDLESS);
     fleet.kill(1);
     let token = format!("Authorization: Bearer {}", fleet.token());
-    let socket = request(&fleet.api(0), &format!("POST /v1/jobs/{job}/cancel"), &token, b"");
-    eventually("it takes effect", || fleet.desk.read("log-0").contains("job ended"));
+    let socket = request(&fleet.api(0), "POST /v1/recover", &token, b"");
+    eventually("it is under way", || fleet.desk.read("log-0").contains("an operator declares"));
     drop(socket);
-    eventually("it is logged", || audit(&fleet, 0).iter().any(|line| line["action"] == "cancel"));
+    eventually("it is logged", || audit(&fleet, 0).iter().any(|line| line["action"] == "recover"));
 }
 
 #[test]
@@ -198,7 +200,7 @@ fn a_revocation_is_not_acknowledged_by_one_site_and_cannot_be_forged() {
     fleet
         .desk
         .run(&format!("user revoke ann --keys . --peer {}", fleet.api(0)))
-        .complains(4, "too few sites");
+        .complains(4, "no quorum has stored it");
     fleet.signal(1, Signal::CONT);
     eventually("it spreads all the same", || fleet.http_as("ann", 1, "GET /v1/jobs", b"").0 == 401);
 }
@@ -222,7 +224,7 @@ fn a_revoked_machine_gets_no_more_jobs_while_the_rest_run_on() {
     let ask = |words: String| fleet.ask_as("ann", &fleet.api(1), &words).exits(0).answer();
     assert_eq!(ask(format!("result {job} --wait"))["status"], "optimal");
     assert_eq!(ask(format!("status {endless}"))["status"], "running");
-    assert_eq!(fleet.http(0, "GET /v1/jobs", b"").1, r#"{"jobs":[]}"#);
+    assert!(!fleet.http(0, OWN_LIST, b"").1.contains(r#""job""#));
 }
 
 #[test]
@@ -232,17 +234,14 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
     fleet.ask_at(&fleet.api(stolen), &format!("status {job}")).exits(0);
     fleet.kill(stolen);
     revoke(&fleet, "machine revoke m3", 0);
+    let record = fleet.desk.path(format!("data-{stolen}/{job}.job"));
+    fs::write(&record, protocol::inspect::cancelled(&fs::read(&record).unwrap()).unwrap()).unwrap();
     fleet.start_joining(stolen, &fleet.address(wiped));
-    eventually("the thief cancels it", || {
-        fleet.http(stolen, &format!("POST /v1/jobs/{job}/cancel"), b"");
-        fleet.desk.read("log-3").contains("job ended")
-    });
     fleet.wipe(wiped);
     (0..2).for_each(|peer| fleet.signal(peer, Signal::STOP));
     fleet.start(wiped);
-    eventually("the empty disk hears of it", || fleet.http(wiped, "GET /v1/jobs", b"").1.contains(&job));
+    eventually("the empty disk hears of it", || fleet.http(wiped, OWN_LIST, b"").1.contains(&job));
     (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
-    eventually("it starts again", || fleet.desk.read("log-2").contains("so it keeps only its jobs"));
     eventually("it is refilled", || fleet.ask_at(&fleet.api(wiped), "status").stdout.contains(&job));
     for peer in 0..3 {
         assert_eq!(fleet.ask_at(&fleet.api(peer), &format!("status {job}")).answer()["status"], "running");
@@ -250,7 +249,7 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
 }
 
 #[test]
-fn a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job() {
+fn a_peer_that_has_heard_only_a_machine_that_is_then_revoked_keeps_its_answers() {
     let mut fleet = fleet("ab", &[]);
     let job = fleet.submit(PATH_OF_THREE);
     fleet.ask_at(&fleet.api(0), &format!("result {job} --wait")).exits(0);
@@ -260,11 +259,11 @@ fn a_peer_that_doubts_all_that_it_heard_still_keeps_the_last_copy_of_a_job() {
     fleet.desk.run("machine add new --site b --keys . -o new.toml").exits(0);
     fleet.desk.write("machine-1.toml", fleet.desk.read("new.toml"));
     fleet.start(1);
-    eventually("it starts again", || fleet.desk.read("log-0").contains("so it keeps only its jobs"));
-    eventually("the job is proved again", || {
-        fleet.ask_at(&fleet.api(0), "recover");
-        fleet.ask_at(&fleet.api(0), &format!("status {job}")).stdout.contains("optimal")
+    eventually("it is replaced", || {
+        fleet.http(0, "GET /readyz", b"").0 == 200 && fleet.http(1, "GET /readyz", b"").0 == 200
     });
+    assert_eq!(fleet.ask_at(&fleet.api(1), &format!("status {job}")).exits(0).answer()["status"], "optimal");
+    assert_eq!(fleet.desk.read("log-0").matches("job ended").count(), 1, "it was searched again");
 }
 
 #[test]
@@ -275,10 +274,10 @@ fn the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked() {
     fleet
         .desk
         .run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(0)))
-        .complains(4, "too few sites");
+        .complains(4, "no quorum has stored it");
     fleet.kill(0);
     fleet.start(0);
-    assert!(fleet.http(0, "GET /v1/jobs", b"").1.contains(&job));
+    assert!(fleet.http(0, OWN_LIST, b"").1.contains(&job));
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
     for (allowance, status) in [("1h", 200), ("5s", 503)] {
         fleet.kill(0);
         fleet.spawn(0, &format!("{} --stale-revocations {allowance}", fleet.peer_command(0)));
-        let read = || fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}"), b"").0;
+        let read = || fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}?without_quorum=true"), b"").0;
         // It looks for the fleet first, and each refusal takes three seconds.
         assert_eq!([(); 4].map(|()| read())[3], status, "{allowance}");
     }

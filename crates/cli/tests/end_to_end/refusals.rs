@@ -54,7 +54,8 @@ fn a_peer_of_another_fleet() {
             !fleet.http(0, "GET /metrics", b"").1.contains("refused_handshakes_total 0")
         });
         assert!(!fleet.http(0, "GET /v1/fleet", b"").1.contains(&other.address(1)));
-        assert_eq!(other.ask_at(&other.api(1), "status").exits(0).stdout, "");
+        let heard = other.http(1, "GET /v1/jobs?without_quorum=true", b"");
+        assert_eq!(heard.1, r#"{"jobs":[],"without_quorum":true}"#);
         other.ask_at(&fleet.api(0), "status").complains(4, "not of this credential's fleet");
 
         other.kill(1);

@@ -7,7 +7,6 @@ mod authority;
 mod certificates;
 pub(crate) mod files;
 mod fleet_file;
-mod hearsay;
 mod key_folder;
 mod rekey;
 mod revocations;

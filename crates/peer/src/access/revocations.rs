@@ -3,7 +3,6 @@
 //! Changes of the sites are in the same set, since no news may overtake those either.
 
 use super::certificates::Subject;
-use super::hearsay::Hearsay;
 use super::statement::{Holder, Kind, Statement, User, Verifier};
 use super::{FleetFile, Sites, files};
 use crate::lock;
@@ -33,7 +32,6 @@ pub struct Revocations {
     path: Option<PathBuf>,
     /// How many are on the disk. It is locked for the whole of a write.
     saved: Mutex<usize>,
-    pub hearsay: Hearsay,
 }
 
 #[derive(Default)]
@@ -77,10 +75,8 @@ impl Revocations {
         let path = data.map(|data| data.join(FILE));
         let stored = path.as_deref().and_then(crate::store::read_at_start).unwrap_or_default();
         let held = watch::Sender::default();
-        let hearsay = Hearsay::open(fleet.serial().ok(), data);
         let (verifier, first_sites, sites) = (fleet.verifier.clone(), fleet.sites.clone(), Sites::default());
-        let mut revocations =
-            Self { verifier, first_sites, sites, held, path, saved: Mutex::new(0), hearsay };
+        let mut revocations = Self { verifier, first_sites, sites, held, path, saved: Mutex::new(0) };
         revocations.merge("");
         *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
         revocations.merge(&fleet.revocations.join("\n"));
@@ -136,23 +132,9 @@ impl Revocations {
         held.subsets.get(&set).copied().unwrap_or(0) == held.machines
     }
 
-    /// Whether a message of that machine may be taken, now that its revocations are held.
-    pub fn hear(&self, machine: Serial) -> bool {
-        self.hearsay.hear(machine, |serial| self.holder(serial).is_some())
-    }
-
-    /// The revoked machine on whose word alone this peer has taken news. Nothing that it holds may then be passed on.
-    pub fn misled_by(&self) -> Option<Holder> {
-        self.holder(self.hearsay.doubted()?)
-    }
-
+    /// The protocol must then be silent until the process has started again.
     pub fn have_sites_changed(&self) -> bool {
         self.held.borrow().sites != self.sites
-    }
-
-    /// Whether the protocol must be silent until the process has started again.
-    pub fn needs_restart(&self) -> bool {
-        self.have_sites_changed() || self.misled_by().is_some()
     }
 
     /// Returns what `find` does, once a revocation has made that something.

@@ -61,7 +61,7 @@ impl Fleet for GapJobs {
 
     /// A collector that died has left its job behind, and that one's fragments count too.
     fn jobs(&self) -> Vec<JobId> {
-        let all = self.runtime.block_on(self.state.jobs()).unwrap_or_default().into_iter();
+        let all = self.runtime.block_on(self.state.jobs(Request::OwnList)).unwrap_or_default().into_iter();
         let helpers =
             all.filter(|(_, options)| options.settings == self.options.settings).map(|(job, _)| job);
         self.originals.iter().copied().chain(helpers).collect()

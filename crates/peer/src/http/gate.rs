@@ -20,6 +20,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+tokio::task_local! {
+    /// Of the user whose request is being handled. It goes with all that the handler asks of the protocol.
+    pub static CREDENTIAL: Serial;
+}
+
 /// What is known of one connection.
 pub struct Caller {
     pub address: SocketAddr,
@@ -97,7 +102,7 @@ pub async fn require_token(
         biased;
         () = state.revocations.until_revoked(user.serial) => return Err(revoked(&user)),
         () = tokio::time::sleep(user.time_left().unwrap_or(Duration::MAX)) => return Err(expired(&user)),
-        response = next.run(request) => response,
+        response = CREDENTIAL.scope(user.serial, next.run(request)) => response,
     };
     lock(&caller.served).insert(user.serial);
     require_valid(&state, &user)?;

@@ -6,7 +6,7 @@ use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::access::User;
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, JobList, PriorityParameters, ReadParameters};
+use api::{Answer, Edges, ErrorKind, JobList, PriorityParameters, QuorumParameters, ReadParameters};
 use axum::{Extension, Json};
 use protocol::{JobId, JobView, Request, Status};
 use std::sync::Arc;
@@ -20,10 +20,18 @@ const LONGEST_WAIT_SECONDS: f64 = 60.0;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
-/// List the jobs that this peer has heard of
-#[utoipa::path(get, path = "/v1/jobs", responses((status = 200, body = JobList), (status = "default", body = api::Error)))]
-pub async fn list(state: Shared) -> Outcome<Json<JobList>> {
-    Ok(Json(JobList { jobs: super::listing::entries(state.jobs().await?) }))
+/// List the fleet's jobs. A quorum vouches for the list
+#[utoipa::path(
+    get, path = "/v1/jobs", params(QuorumParameters),
+    responses((status = 200, body = JobList), (status = "default", body = api::Error)),
+)]
+pub async fn list(
+    state: Shared,
+    Parameters(parameters): Parameters<QuorumParameters>,
+) -> Outcome<Json<JobList>> {
+    let without_quorum = parameters.without_quorum.unwrap_or(false);
+    let request = if without_quorum { Request::OwnList } else { Request::List };
+    Ok(Json(JobList { jobs: super::listing::entries(state.jobs(request).await?), without_quorum }))
 }
 
 /// Read a job, or wait for it to end
@@ -45,11 +53,7 @@ pub async fn read(
     let mut pause = FIRST_PAUSE;
     let mut has_ended = false;
     loop {
-        let request = match parameters.without_quorum {
-            Some(true) => Request::StatusWithoutQuorum { job },
-            _ => Request::Status { job, seen: None },
-        };
-        let view = view(&state, request).await?;
+        let view = view(&state, status(job, parameters.without_quorum)).await?;
         let is_searching = matches!(view.status, Status::Queued | Status::Running);
         if Instant::now() >= deadline || !is_searching {
             return reply(&state, view, &parameters).await;
@@ -60,6 +64,13 @@ pub async fn read(
             sleep_until(deadline.min(Instant::now() + pause)).await;
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
         }
+    }
+}
+
+fn status(job: JobId, without_quorum: Option<bool>) -> Request {
+    match without_quorum {
+        Some(true) => Request::StatusWithoutQuorum { job },
+        _ => Request::Status { job, seen: None },
     }
 }
 
@@ -164,13 +175,20 @@ pub async fn forget(
 
 /// Download the file that was submitted
 #[utoipa::path(
-    get, path = "/v1/jobs/{job}/file", params(("job" = String, Path)),
+    get, path = "/v1/jobs/{job}/file", params(("job" = String, Path), QuorumParameters),
     responses(
         (status = 200, body = String, content_type = "application/octet-stream"),
         (status = "default", body = api::Error),
     ),
 )]
-pub async fn file(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
+pub async fn file(
+    state: Shared,
+    JobPath(job): JobPath,
+    Parameters(parameters): Parameters<QuorumParameters>,
+) -> Outcome<Vec<u8>> {
+    if view(&state, status(job, parameters.without_quorum)).await?.status == Status::Forgotten {
+        return Err(ErrorKind::Refused.because("the job is forgotten, and its file with it").into());
+    }
     let packed = packed_file(&state, job).await?;
     let library = state.library.clone();
     state.offload(move || Ok(library.unpack(&packed, 1)?.0)).await

@@ -146,12 +146,13 @@ impl State {
     }
 
     async fn ask(&self, request: Request) -> Outcome<Reply> {
-        self.question(|caller| Question::Request(request, caller)).await
+        let credential = gate::CREDENTIAL.try_with(|&serial| serial).ok();
+        self.question(|caller| Question::Request(request, credential, caller)).await
     }
 
-    /// Oldest first.
-    async fn jobs(&self) -> Outcome<Vec<(JobId, JobOptions)>> {
-        match self.ask(Request::List).await? {
+    /// Oldest first, for a request for a list.
+    async fn jobs(&self, request: Request) -> Outcome<Vec<(JobId, JobOptions)>> {
+        match self.ask(request).await? {
             Reply::List(jobs) => Ok(jobs),
             other => Err(other.into()),
         }

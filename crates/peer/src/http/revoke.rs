@@ -1,13 +1,13 @@
 //! Taking a revocation from the operator, and seeing it onto the fleet's disks.
 
 use super::audit::Entry;
-use super::{Outcome, Shared, State, bad_input};
+use super::{Outcome, Refusal, Shared, State, bad_input};
 use crate::access::Statement;
-use api::{ErrorKind, Reason, Revoked};
+use api::{ErrorKind, Revoked};
 use axum::body::{Body, to_bytes};
 use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
-use std::collections::BTreeSet;
+use protocol::{Reply, Request};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -39,8 +39,6 @@ pub async fn revoke(
         Statement::Revoked(holder) => {
             if state.revocations.holder(holder.serial).is_none() {
                 entry.begin();
-                // The operator is here, so whatever this peer took from that machine came before.
-                state.revocations.hearsay.settle(holder.serial);
             }
             (holder.name, holder.serial.to_string())
         }
@@ -80,11 +78,13 @@ pub async fn revoke(
     });
     let outcomes: Vec<_> = asks.buffer_unordered(PEERS_AT_ONCE).collect().await;
     let (stored, missing): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(|&(_, has_stored)| has_stored);
-    let sites: BTreeSet<_> = stored.iter().map(|(peer, _)| peer.site).collect();
-    if sites.len() < state.sites.names.len().min(2) {
-        let error = ErrorKind::Unavailable
-            .because("the revocation holds here, but too few sites have stored it: repeat it");
-        return Err(api::Error { reason: Some(Reason::AwaitingSecondSite), ..error }.into());
+    // Every change asks a quorum too, and so meets it.
+    let reply = state.ask(Request::AreQuorum(stored.iter().map(|&(peer, _)| peer).collect())).await?;
+    if !matches!(reply, Reply::Quorum) {
+        let Refusal(error) = reply.into();
+        let message =
+            format!("the revocation holds here, but no quorum has stored it: repeat it ({})", error.message);
+        return Err(api::Error { message, ..error }.into());
     }
     let missing = missing.iter().map(|(peer, _)| peer.address.to_string()).collect();
     Ok(Json(Revoked { name, serial, peers: stored.len(), missing }))

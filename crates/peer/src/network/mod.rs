@@ -101,7 +101,7 @@ impl Network {
         let is_empty = message.is_empty();
         let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
         // Only after the fingerprint is read, which would vouch for the message.
-        let parcel = parcel.filter(|_| is_empty || !self.revocations.needs_restart());
+        let parcel = parcel.filter(|_| is_empty || !self.revocations.have_sites_changed());
         tokio::spawn(async move {
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,

@@ -96,33 +96,6 @@ impl Store {
         }
     }
 
-    /// Moves every record into a folder of that name, as if the disk had been wiped, and takes back the jobs
-    /// without their ends: this may be the last copy of one that was acknowledged. Returns the records to boot from.
-    pub fn set_aside(&self, name: &str) -> io::Result<Vec<(Key, Bytes)>> {
-        let folder = std::path::absolute(self.path.join(name))?;
-        durable::create_folder(&folder, 0o700)?;
-        for entry in fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()? {
-            if entry.file_name().to_string_lossy().parse::<Key>().is_ok() {
-                fs::rename(entry.path(), folder.join(entry.file_name()))?;
-            }
-        }
-        File::open(&folder)?.sync_all()?;
-        self.directory.sync_all()?;
-        let mut kept = Vec::new();
-        for entry in fs::read_dir(&folder)? {
-            let entry = entry?;
-            if let Ok(key @ Key::Job(job)) = entry.file_name().to_string_lossy().parse()
-                && let Some(record) = protocol::without_hearsay(&fs::read(entry.path())?)
-                && let Ok(file) = fs::read(folder.join(Key::File(job).to_string()))
-            {
-                self.write(Key::File(job), &file)?;
-                self.write(key, &record)?;
-                kept.push((key, record));
-            }
-        }
-        Ok(kept)
-    }
-
     fn claim(&self, names: &[String], fleet_id: &str) -> Result<()> {
         let owners: Vec<_> = names.iter().filter_map(|name| name.strip_prefix(OWNER)).collect();
         match owners.first() {

@@ -7,7 +7,7 @@ use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change};
 use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
-use crate::base::tuning::KEEPERS_PER_SITE;
+use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
@@ -31,6 +31,8 @@ pub struct Keepers {
     is_news: bool,
     /// The first epoch, if this peer founded it and no quorum is yet known to have heard of it.
     unconfirmed: Option<Epoch>,
+    /// Of tickets that clients have brought since the boot, and whose keepers were unknown. `recover` takes over those too.
+    strange: BTreeSet<Founding>,
     /// Whether any of the epochs names this peer.
     is_keeper: bool,
     /// The jobs whose records were found damaged at the boot, until the new identity is on the disk.
@@ -69,7 +71,7 @@ impl Keepers {
     /// All that are known here, if only from the ticket of a job that still needs its keepers.
     pub fn foundings_with(&self, jobs: &Jobs) -> BTreeSet<Founding> {
         let of_jobs = jobs.all().filter(|job| !job.is_settled()).map(|job| job.spec.ticket.founding);
-        self.epochs.foundings().into_iter().chain(of_jobs).collect()
+        self.epochs.foundings().into_iter().chain(of_jobs).chain(self.strange.iter().copied()).collect()
     }
 
     pub fn digest(&self) -> u64 {
@@ -99,6 +101,14 @@ impl Keepers {
     pub fn learn_from(&mut self, ticket: &Ticket, out: &mut Outbox) {
         if !ticket.founders.is_empty() && self.epochs.chain(ticket.founding).is_empty() {
             self.learn(&Epochs::with_installed(Epoch::first(ticket.founders.clone())), out);
+        }
+    }
+
+    /// For a client's ticket, which may have outlived every disk of its founding.
+    pub fn want(&mut self, ticket: &Ticket, out: &mut Outbox) {
+        self.learn_from(ticket, out);
+        if self.epochs.chain(ticket.founding).is_empty() && self.strange.len() < MOST_EPOCHS {
+            self.strange.insert(ticket.founding);
         }
     }
 

@@ -6,38 +6,53 @@
 //! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
 //! moves, or a site gains peers, and a `handover` installs it. Until then a poll needs a quorum of both.
 //!
+//! A `canvass` asks the keepers what they hold of many jobs at once. The `listing` of jobs rests on one, and so does
+//! every change, whether a client asks for it or another peer passes it on (`orders`).
+//!
 //! Safety rests on `base::epoch`, `base::epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
 
 mod attendance;
+mod canvass;
+mod canvasses;
 mod founders;
 mod handover;
 mod keepers;
+mod listing;
 mod margin;
 #[cfg(test)]
 mod model;
+mod orders;
 mod poll;
 mod recovery;
 mod refusal;
 mod register;
 mod succession;
 mod surveys;
+mod tombstones;
 mod upkeep;
 mod word;
 
+pub use canvasses::Share;
+pub use listing::{Listing, Pending};
 pub use register::Waiter;
 
-use crate::base::message::{Change, Keep, Vote};
+use crate::base::message::{Buckets, Change, Keep, Page, Question, Vote};
 use crate::base::outbox::Outbox;
+use crate::base::verdict::Verdict;
 use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
-use crate::{Founding, Identity, JobId, KeepersView, PeerId, Process, Reply, RequestId, Ticket};
+use crate::{Founding, Identity, JobId, KeepersView, Obstacle, PeerId, Process, Reply, RequestId, Ticket};
+use canvass::Canvass;
+use canvasses::Canvasses;
 use founders::Founders;
 use keepers::Keepers;
 use margin::Inquiries;
+use orders::Orders;
 use register::Register;
 use std::collections::{BTreeMap, BTreeSet};
 use surveys::Surveys;
+use tombstones::Tombstones;
 use upkeep::Upkeep;
 
 pub struct Answers {
@@ -46,6 +61,9 @@ pub struct Answers {
     upkeep: Upkeep,
     surveys: Surveys,
     inquiries: Inquiries,
+    canvasses: Canvasses,
+    orders: Orders,
+    tombstones: Tombstones,
     /// Only for jobs that run, or that someone is waiting for.
     registers: BTreeMap<JobId, Register>,
 }
@@ -54,7 +72,14 @@ impl Answers {
     /// Also gives the peer its identity, which is a new one unless the disk has this record intact, and no job's is `damaged`.
     pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
         let (founders, upkeep, surveys, inquiries, registers) = Default::default();
-        Self { keepers: Keepers::boot(record, damaged, out), founders, upkeep, surveys, inquiries, registers }
+        let (keepers, (canvasses, orders, tombstones)) =
+            (Keepers::boot(record, damaged, out), Default::default());
+        Self { keepers, founders, upkeep, surveys, inquiries, canvasses, orders, tombstones, registers }
+    }
+
+    /// Whether the keepers are still those of a fleet that had only one site.
+    pub fn has_fleet_grown(&self, out: &Outbox) -> bool {
+        self.keepers.epochs().installed().any(|epoch| !epoch.spans_enough_sites(out))
     }
 
     /// For beats. Neighbours whose digests differ tell each other their epochs.
@@ -93,28 +118,91 @@ impl Answers {
                 self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
             }
             Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
-            Change::Page(page) => self.upkeep.on_page(from, &page, &mut self.keepers, out),
+            Change::Page(page) => {
+                self.upkeep.on_page(from, &page, &mut self.keepers, out);
+                self.on_canvassed(from, &page, out);
+            }
         }
     }
 
-    pub fn on_keep(&mut self, from: PeerId, keep: &Keep, job: &mut Job, files: &mut Files, out: &mut Outbox) {
+    pub fn on_canvass(&self, from: PeerId, question: Question, jobs: &Jobs, out: &mut Outbox) {
+        canvasses::answer(from, question, &self.keepers, jobs, out);
+    }
+
+    pub fn on_canvassed(&mut self, from: PeerId, page: &Page, out: &mut Outbox) {
+        page.epochs.iter().for_each(|epochs| self.keepers.learn(epochs, out));
+        self.canvasses.on_page(from, page, &self.keepers, out);
+    }
+
+    /// Every verdict of another peer passes through this. Returns whether it is still whole.
+    pub fn screen(&mut self, from: PeerId, verdict: &mut Verdict, job: &Job, out: &Outbox) -> bool {
+        self.orders.screen(from, verdict, job, &mut self.canvasses, out)
+    }
+
+    pub fn on_keep(
+        &mut self,
+        from: PeerId,
+        mut keep: Keep,
+        job: &mut Job,
+        files: &mut Files,
+        out: &mut Outbox,
+    ) {
+        keep.verdict.iter_mut().for_each(|verdict| _ = self.screen(from, verdict, job, out));
         self.keepers.learn_from(&job.spec.ticket, out);
         if keep.has_file {
             files.on_file_offer(from, job, out);
         }
-        self.registers.entry(job.id).or_default().on_keep(from, keep, job, &self.keepers, out);
+        self.registers.entry(job.id).or_default().on_keep(from, &keep, job, &self.keepers, out);
     }
 
-    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &mut Job, out: &mut Outbox) {
+    pub fn on_vote(&mut self, from: PeerId, mut vote: Vote, job: &mut Job, out: &mut Outbox) {
         // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
         if let Some(epochs) = &vote.epochs {
             self.keepers.learn(epochs, out);
         }
         vote.stored.into_iter().for_each(|stored| job.take_bound_of(stored));
-        let is_verified = vote.verdict.as_ref().is_none_or(|verdict| job.merge(verdict, out));
+        let is_verified = vote
+            .verdict
+            .as_mut()
+            .is_none_or(|verdict| self.screen(from, verdict, job, out) & job.merge(verdict, out));
         if let Some(register) = self.registers.get_mut(&job.id).filter(|_| is_verified) {
-            register.on_vote(from, vote, job, out);
+            register.on_vote(from, &vote, job, out);
         }
+    }
+
+    pub fn has_keepers(&self) -> bool {
+        self.keepers.epochs().installed().next().is_some()
+    }
+
+    /// A ticket may be all that this peer knows of its keepers.
+    pub fn join_canvass(&mut self, buckets: Buckets, ticket: Option<&Ticket>, out: &mut Outbox) -> Share {
+        ticket.into_iter().for_each(|ticket| self.keepers.want(ticket, out));
+        self.canvasses.join(buckets)
+    }
+
+    /// Once it has begun.
+    pub fn canvass(&self, share: &Share) -> Option<&Canvass> {
+        self.canvasses.get(share)
+    }
+
+    pub fn begin_list(&mut self) -> Listing {
+        Listing::new(&mut self.canvasses)
+    }
+
+    pub fn list<'a>(
+        &mut self,
+        listing: &'a mut Listing,
+        jobs: &Jobs,
+        out: &mut Outbox,
+    ) -> Result<&'a BTreeSet<JobId>, Pending> {
+        listing.advance(&mut self.canvasses, jobs, out)
+    }
+
+    /// For a request that has waited in vain for the keepers of this founding, or of all.
+    pub fn no_quorum(&self, founding: Option<Founding>, overlay: &Overlay, out: &Outbox) -> Reply {
+        let epochs = self.keepers.epochs();
+        let chain = founding.map_or_else(|| epochs.all().collect(), |founding| epochs.chain(founding));
+        Reply::Withheld(Obstacle::NoQuorum, refusal::no_quorum(&chain, overlay, out))
     }
 
     /// Or else why none can be had yet. A peer that knows of no keepers founds a fleet.
@@ -124,7 +212,7 @@ impl Answers {
         overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Result<Ticket, Reply> {
-        if self.keepers.epochs().installed().next().is_none() {
+        if !self.has_keepers() {
             let first = self.founders.choose(is_urgent, overlay, out);
             self.keepers.found(first.map_err(|why| Reply::Unavailable(why.into()))?, out);
         }
@@ -151,7 +239,7 @@ impl Answers {
     }
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
-    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
         if self.keepers.advance(!self.surveys.is_empty(), overlay, out) {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));
@@ -160,12 +248,23 @@ impl Answers {
         if !self.inquiries.is_empty() {
             self.inquiries.advance(&self.keepers.current_chain(overlay, out), overlay, out);
         }
+        // A peer that is far behind would be sent every mark by every keeper.
+        let is_worth = || {
+            let mut foundings = self.keepers.epochs().foundings().into_iter().peekable();
+            has_caught_up
+                && foundings.peek().is_some()
+                && foundings.all(|founding| self.keepers.look_reachable(founding, overlay, out))
+        };
+        self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
+        self.orders.advance(&self.canvasses, out);
+        self.canvasses.advance(&self.keepers, jobs, overlay, out);
     }
 
     /// Does what is due about one job. Returns whether there is more to wait for.
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
         let register = self.registers.entry(job.id).or_default();
-        let is_busy = register.advance(job, &mut self.keepers, overlay, out);
+        let is_busy =
+            register.advance(job, self.tombstones.may_skip_poll(job), &mut self.keepers, overlay, out);
         if !is_busy && !job.is_running() {
             self.registers.remove(&job.id);
         }

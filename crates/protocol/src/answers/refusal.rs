@@ -10,6 +10,8 @@ const RECOVER: &str = "If they are gone for good, run `gridwise recover`";
 /// How far this peer's copy of the job has come.
 #[derive(Clone, Copy)]
 pub enum Progress {
+    /// A quorum answers, but the file has not come.
+    WithoutFile,
     Unproved,
     ProvedAtOneSite,
     ProvedAtTwoSites,
@@ -18,6 +20,9 @@ pub enum Progress {
 pub fn of_read(progress: Progress, chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> Reply {
     let why = no_quorum(chain, overlay, out);
     match progress {
+        Progress::WithoutFile => Reply::Unavailable(
+            "the job's file has not reached this peer. If its upload broke off, submit it again".into(),
+        ),
         Progress::Unproved => Reply::Withheld(Obstacle::NoQuorum, why),
         Progress::ProvedAtOneSite => Reply::Withheld(
             Obstacle::AwaitingSecondSite,

@@ -109,6 +109,7 @@ impl Register {
     pub fn advance(
         &mut self,
         job: &mut Job,
+        may_skip_poll: bool,
         keepers: &mut Keepers,
         overlay: &Overlay,
         out: &mut Outbox,
@@ -117,7 +118,8 @@ impl Register {
         let mark = job.verdict().mark();
         let is_duty = job.acknowledged.is_still_owed(mark)
             || (mark.end.is_some() && overlay.place() == 0 && !job.acknowledged.covers(mark));
-        if job.is_settled() {
+        let is_duty = is_duty && !job.is_hollow();
+        if may_skip_poll {
             self.polling = None;
             self.show(|_| true, job.verdict(), Acknowledged::ByQuorum, job, out);
         } else if !self.waiters.is_empty()
@@ -164,7 +166,7 @@ impl Register {
             && chain.iter().any(|epoch| epoch.spans_enough_sites(out))
         {
             keepers.confirm();
-            job.acknowledged.raise(polling.poll.value().mark());
+            job.acknowledged.raise_by_poll(polling.poll.value().mark());
             self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
             out.timer(Duration::from_micros(1));
             return;
@@ -216,9 +218,19 @@ impl Register {
         // A quorum that has answered is only waiting for its disks. A new request would wait for them all over again.
         let has_quorum = self.quorum_heard.is_some_and(|heard| out.since(heard) < out.timing.silence());
         let grace = if has_quorum { out.timing.slow_disks() } else { Duration::ZERO };
+        if job.is_settled() {
+            let now = out.now();
+            let is_late = |waiter: &Waiter| waiter.accepts_two_sites && now >= waiter.deadline + grace;
+            self.show(is_late, job.verdict(), Acknowledged::WithoutQuorum, job, out);
+        }
         let late = Vec::from_iter(self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline + grace)));
         for Waiter { request, .. } in late {
-            let progress = self.polling.as_ref().map_or(Progress::Unproved, |polling| polling.progress(out));
+            let progress = match &self.polling {
+                _ if job.is_settled() => Progress::ProvedAtTwoSites,
+                _ if has_quorum && job.is_hollow() => Progress::WithoutFile,
+                Some(polling) => polling.progress(out),
+                None => Progress::Unproved,
+            };
             let reply =
                 refusal::of_read(progress, &keepers.epochs().chain(job.spec.ticket.founding), overlay, out);
             out.emit(Effect::Reply(request, reply));

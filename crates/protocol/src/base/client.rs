@@ -53,9 +53,13 @@ pub enum Request {
     Forget {
         job: JobId,
     },
-    /// The jobs that this peer has heard of, oldest first.
+    /// The fleet's jobs, oldest first. A quorum vouches for it.
     List,
-    /// The submitted file, to turn a solution into edges.
+    /// Those that this peer has heard of. It is a hint.
+    OwnList,
+    /// Waits until these peers are seen to be a quorum of the keepers. What they have stored then reaches every change.
+    AreQuorum(Vec<PeerId>),
+    /// The submitted file, to turn a solution into edges. Only a `Status` says whether a client may have it.
     File {
         job: JobId,
     },
@@ -73,7 +77,9 @@ pub enum Reply {
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
     File(JobOptions, Bytes),
-    /// A fleet has no keepers until its first ticket.
+    /// The answer to `AreQuorum`.
+    Quorum,
+    /// A fleet has no keepers until the first request that needs them.
     Fleet(Vec<MemberView>, Option<KeepersView>),
     Recovered {
         was_needed: bool,

@@ -24,10 +24,13 @@ pub type WriteId = u64;
 pub type Mib = u32;
 
 pub enum Event {
-    /// A whole message from an authenticated peer of this fleet.
+    /// A whole message from an authenticated peer of this fleet. The host holds all of that peer's revocations, and
+    /// none that it holds is of that peer.
     Received(Bytes),
     /// Every request gets exactly one [`Effect::Reply`], within a few seconds.
     Request(RequestId, Request),
+    /// Whether the request's credential still holds.
+    Authorized(RequestId, bool),
     /// The write is on the disk and synced, or it failed with this message.
     Written(WriteId, Result<(), String>),
     /// What the disk holds under the key, which may be old or damaged, or why it cannot be read just now.
@@ -61,6 +64,9 @@ pub enum Effect {
         message: Bytes,
     },
     Reply(RequestId, Reply),
+    /// The request is about to change something, and a quorum has just been heard. So the host has every revocation that
+    /// succeeded before the request came, and answers at once with [`Event::Authorized`].
+    Authorize(RequestId),
     /// Replaces the key's value, syncs, and answers with [`Event::Written`].
     /// Writes, reads and deletes of one key happen in order.
     Write(WriteId, Key, Bytes),

@@ -338,6 +338,8 @@ pub const STAND_INS: usize = 3;
 pub const PAGE_MARKS: usize = 1024;
 /// Each rival proposer has one. The rest ask again.
 pub const MOST_WAITING_SURVEYS: usize = 64;
+/// Cancellations and deletions that wait for a canvass. Every event walks them, and the rest are heard again.
+pub const MOST_ORDERS: usize = 1024;
 /// A recovery reads the disks of this many peers of each site.
 pub const SURVIVORS_PER_SITE: usize = 32;
 /// Requests to recover that wait at one peer.

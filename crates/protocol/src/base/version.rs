@@ -21,6 +21,8 @@ pub const SHOWN_BOUNDS: Version = 10;
 pub const ROUNDS: Version = 10;
 /// The first in which a running job's ledgers can be asked for as they are stored.
 pub const UNOPENED_COPIES: Version = 10;
+/// The first in which a canvass has messages of its own.
+pub const CANVASSES: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

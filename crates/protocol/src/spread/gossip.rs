@@ -151,8 +151,9 @@ impl Gossip {
                 .loser_of_root(&gossip.presolve_claims, out)
                 .and_then(|loser| overlay.roster.peer_of(loser));
             claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
-            // What the loser is told is in no hurry, so two peers never answer each other without end.
-            if let Some(loser) = loser.filter(|&it| gossip.hurry && it != out.me() && !overlay.is_leaf()) {
+            // What the loser is told is in no hurry, and names the winner, so two peers never answer each other without end.
+            let is_told = |&loser: &PeerId| (gossip.hurry || loser == from) && loser != out.me();
+            if let Some(loser) = loser.filter(is_told).filter(|_| !overlay.is_leaf()) {
                 tell_all(loser, job, overlay, out);
             }
         }

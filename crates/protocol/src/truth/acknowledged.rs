@@ -5,6 +5,7 @@ use crate::base::verdict::Mark;
 #[derive(Default)]
 pub struct Acknowledgement {
     greatest: Option<Mark>,
+    was_polled: bool,
     is_owed: bool,
     is_awaited: bool,
 }
@@ -13,6 +14,17 @@ impl Acknowledgement {
     /// A quorum of keepers has stored a verdict with this mark.
     pub fn raise(&mut self, mark: Mark) {
         self.greatest = self.greatest.filter(|known| !mark.covers(*known)).or(Some(mark));
+    }
+
+    /// The same, by this peer's own poll.
+    pub fn raise_by_poll(&mut self, mark: Mark) {
+        self.was_polled = true;
+        self.raise(mark);
+    }
+
+    /// Since the boot.
+    pub fn was_polled(&self) -> bool {
+        self.was_polled
     }
 
     pub fn is_any(&self) -> bool {

@@ -94,6 +94,16 @@ impl Job {
         mark.is_unbeatable() && self.acknowledged.is_exactly(mark)
     }
 
+    /// Whether only its name is here: its file is on its way, or its upload broke off. No client has been shown it.
+    pub fn is_hollow(&self) -> bool {
+        let mark = self.verdict.mark();
+        !self.file.is_held()
+            && self.fit.can_fetch(self.spec.file)
+            && !self.acknowledged.is_any()
+            && mark.cost == Cost::MAX
+            && !mark.is_final()
+    }
+
     /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.
     pub fn is_asked_for(&self) -> bool {
         self.acknowledged.is_awaited() || self.file.requests() > 0

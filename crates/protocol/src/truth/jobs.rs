@@ -96,6 +96,12 @@ impl Jobs {
         }
     }
 
+    /// For a boot whose records were acknowledged by fewer sites than it now takes.
+    pub fn unsettle(&mut self) {
+        let kept = self.all.values_mut().filter(|job| !job.verdict().mark().is_forgotten());
+        kept.for_each(|job| job.acknowledged = Default::default());
+    }
+
     /// Frees the files that were parsed only to verify a solution. Returns what they took to read.
     pub fn drop_idle_instances(&mut self) -> Mib {
         let mut freed: Mib = 0;

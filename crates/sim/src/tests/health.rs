@@ -463,11 +463,12 @@ fn with_the_survivor_out_of_reach(
     fleet.cut_off(&[1]);
     fleet.wait(20.0);
     let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[0].file.clone());
-    let apart = status(fleet.ask(2, Request::Submit { ticket, options: options(0), file }));
+    let submit = || Request::Submit { ticket: ticket.clone(), options: options(0), file: file.clone() };
+    let apart = status(fleet.ask(2, submit()));
     fleet.world.network.heal();
     fleet.wait(10.0);
     fleet.ask(2, Request::Recover);
-    [apart, status(fleet.ask(2, Request::Status { job, seen: None }))]
+    [apart, status(fleet.ask(2, submit()))]
 }
 
 #[test]

@@ -211,6 +211,9 @@ fn peers_that_cannot_start_a_job_do_not_pass_it_to_and_fro_at_the_speed_of_the_n
         fleet.wait(1.0);
         fleet.world.machines[machine].slowdown = 1_000_000;
         fleet.world.tell(machine, Event::Request(0, Request::Cancel { job }));
+        while fleet.world.peer(machine).unwrap().census().running.iter().any(|one| one.job == job) {
+            fleet.step();
+        }
         fleet.world.machines[machine].slowdown = 1;
     }
     let delay = Duration::from_millis(10);

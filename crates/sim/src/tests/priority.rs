@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::{Damage, Partition};
-use protocol::{JobId, Reply, Request, Time};
+use protocol::{Event, JobId, Reply, Request, Time};
 use std::time::Duration;
 
 /// Three sites, which two long jobs share equally.
@@ -60,19 +60,25 @@ fn shares_follow_each_change_even_from_a_leaf_whose_clock_is_behind() {
 }
 
 #[test]
-fn of_rival_changes_across_a_partition_the_later_wins() {
+fn a_peer_without_a_quorum_changes_nothing_and_of_rival_changes_the_later_wins() {
     for (clock, winner, share) in [(1, 2, 0.8), (3, -2, 0.2)] {
         let (mut fleet, jobs) = searching(6);
         let sides = fleet.world.machines.iter().map(|machine| Some(machine.id.site / 2)).collect();
         let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
         fleet.world.network.partition(partition, Time::MAX);
         fleet.wait(15.0);
-        assert!(matches!(fleet.set_priority(0, jobs[0], 2, 2), Reply::Job(_)));
-        // It cannot show the job, but the change is made.
-        assert!(matches!(fleet.set_priority(17, jobs[0], -2, clock), Reply::Withheld(..)));
-        fleet.wait(2.0);
-        assert_eq!(fleet.priorities(jobs[0]), [[2; 6], [2; 6], [-2; 6]].concat());
+        assert!(matches!(fleet.set_priority(17, jobs[0], 8, 9), Reply::Withheld(..)));
         fleet.world.network.heal();
+        fleet.wait(5.0);
+        assert_eq!(fleet.priorities(jobs[0]), [0; 18]);
+        for (rank, priority, clock) in [(0, 2, 2), (17, -2, clock)] {
+            let request = Request::SetPriority { job: jobs[0], priority, clock };
+            fleet.world.tell(fleet.ranked[rank], Event::Request(0, request));
+        }
+        while !fleet.priorities(jobs[0]).contains(&2) || !fleet.priorities(jobs[0]).contains(&-2) {
+            assert_ne!(fleet.priorities(jobs[0]), [winner; 18], "the changes were no rivals");
+            fleet.step();
+        }
         fleet.wait(5.0);
         assert_eq!(fleet.priorities(jobs[0]), [winner; 18]);
         // One peer of these is 0.055, so a short window is mostly chance.

@@ -181,10 +181,12 @@ impl World {
     fn carry_out_effects(&mut self, machine: usize) {
         let Some(process) = &mut self.machines[machine].process else { return };
         let has_left = process.leaving && process.peer.has_left();
+        let mut authorized = Vec::new();
         for effect in process.peer.take_effects() {
             match effect {
                 Effect::Send { to, lane, message } => self.send(machine, to, lane, message),
                 Effect::Reply(id, reply) => self.sightings.push((machine, Sighting::Replied(id, reply))),
+                Effect::Authorize(id) => authorized.push(Event::Authorized(id, true)),
                 Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
                 Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
@@ -198,7 +200,12 @@ impl World {
                 Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),
             }
         }
-        if has_left { self.crash(machine, Damage::None) } else { self.schedule_tick(machine) }
+        if has_left {
+            self.crash(machine, Damage::None)
+        } else {
+            self.schedule_tick(machine)
+        }
+        authorized.into_iter().for_each(|event| self.tell(machine, event));
     }
 
     fn complain(&mut self, machine: usize, complaint: String) {

@@ -12,7 +12,7 @@ use super::{JobPath, Outcome, Shared, operations};
 use crate::lock;
 use api::{Answer, Decimal, Edges, Fleet, TimeLeft};
 use axum::Json;
-use protocol::{JobId, JobOptions};
+use protocol::{JobId, JobOptions, Request};
 use serde::Serialize;
 use std::sync::Mutex;
 use utoipa::ToSchema;
@@ -29,7 +29,7 @@ pub struct Overview {
     fleet: Fleet,
     /// Why this peer cannot take jobs, such as being cut off.
     obstacle: Option<String>,
-    /// Oldest first.
+    /// Those that this peer has heard of, oldest first.
     jobs: Vec<WatchedJob>,
 }
 
@@ -53,10 +53,10 @@ pub struct Moment {
     share_done: f64,
 }
 
-/// The fleet and every job, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
+/// This peer's view of the fleet and the jobs, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
 #[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
 pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
-    let listed = state.jobs().await?;
+    let listed = state.jobs(Request::OwnList).await?;
     readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
     let mut jobs = Vec::new();
     for (job, options) in listed {

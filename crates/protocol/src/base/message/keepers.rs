@@ -118,6 +118,38 @@ pub struct Survey {
     pub fetch: Vec<(JobId, Mark, PeerId)>,
 }
 
+/// Of a canvass. It is answered like a [`Survey`], but waits for no disk.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub round: u64,
+    /// The digest of the sender's epochs.
+    pub epochs: u64,
+    pub buckets: Buckets,
+    pub marks: Marks,
+    pub digests: BTreeMap<u8, u64>,
+}
+
+impl Question {
+    pub fn into_survey(self, epochs: Epochs) -> Survey {
+        let Self { round, buckets, digests, .. } = self;
+        Survey { round, epochs, buckets, lists: true, digests, fetch: Vec::new() }
+    }
+}
+
+/// Those that a canvass compares.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Marks {
+    All,
+    /// They seldom differ, however busy the fleet is.
+    Forgotten,
+}
+
+impl Marks {
+    pub fn include(self, mark: Mark) -> bool {
+        self == Self::All || mark.is_forgotten()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     pub round: u64,

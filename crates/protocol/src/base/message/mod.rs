@@ -96,6 +96,9 @@ pub enum Body {
     Agreed(Proposal, Identity),
     /// Of this draft's round, for whoever presolves.
     Results(JobId, BlobId, Vec<TileResult>),
+
+    Canvass(Question),
+    Canvassed(Box<Page>),
 }
 
 impl Body {
@@ -124,6 +127,8 @@ impl Body {
                 | Self::Vote(_)
                 | Self::SetAside(_)
                 | Self::Agreed(..)
+                | Self::Canvass(_)
+                | Self::Canvassed(_)
         )
     }
 
@@ -136,6 +141,7 @@ impl Body {
             | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
             Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
+            Self::Canvassed(page) if page.is_long() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }

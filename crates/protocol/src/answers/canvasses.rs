@@ -1,0 +1,114 @@
+//! Sends for the [`Canvass`]es that this peer wants, and answers those of others. Those who ask together share one.
+
+use super::canvass::Canvass;
+use super::keepers::Keepers;
+use super::surveys::{on_disk, page};
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::message::{Body, Buckets, Marks, Page, Question, Span};
+use crate::base::outbox::Outbox;
+use crate::overlay::Overlay;
+use crate::truth::Jobs;
+use crate::{PeerId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A share in a canvass that begins after the share was taken. The canvass ends once nobody has one.
+pub struct Share(Arc<()>);
+
+#[derive(Default)]
+pub struct Canvasses(Vec<Entry>);
+
+struct Entry {
+    shares: Arc<()>,
+    buckets: Buckets,
+    marks: Marks,
+    /// `None` until it has begun.
+    canvass: Option<Canvass>,
+    began: Time,
+    next_send: Time,
+}
+
+impl Canvasses {
+    /// For the marks of the jobs in these buckets.
+    pub fn join(&mut self, buckets: Buckets) -> Share {
+        self.join_for(buckets, Marks::All)
+    }
+
+    pub fn join_for(&mut self, buckets: Buckets, marks: Marks) -> Share {
+        let next =
+            self.0.iter().find(|it| it.canvass.is_none() && (it.buckets, it.marks) == (buckets, marks));
+        Share(next.map(|entry| entry.shares.clone()).unwrap_or_else(|| {
+            let (shares, began, next_send) = Default::default();
+            self.0.push(Entry {
+                shares: Arc::clone(&shares),
+                buckets,
+                marks,
+                canvass: None,
+                began,
+                next_send,
+            });
+            shares
+        }))
+    }
+
+    pub fn get(&self, share: &Share) -> Option<&Canvass> {
+        self.0.iter().find(|entry| Arc::ptr_eq(&entry.shares, &share.0))?.canvass.as_ref()
+    }
+
+    /// The keepers must already have learnt the page's epochs.
+    pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &Keepers, out: &mut Outbox) {
+        let canvasses = self.0.iter_mut().filter_map(|entry| entry.canvass.as_mut());
+        for canvass in canvasses.filter(|canvass| canvass.epochs() == keepers.epochs()) {
+            if canvass.on_page(from, page, out) {
+                canvass.left_for(from).into_iter().for_each(|left| canvass.ask(&[from], left, out));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, keepers: &Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        self.0.retain(|entry| Arc::strong_count(&entry.shares) > 1);
+        for index in 0..self.0.len() {
+            let is_alike = |other: &&Entry| other.canvass.is_some() && other.buckets == self.0[index].buckets;
+            let last = self.0.iter().filter(is_alike).map(|other| other.began).max();
+            let entry = &mut self.0[index];
+            let must_begin = match &entry.canvass {
+                Some(canvass) => canvass.epochs() != keepers.epochs(),
+                None => last.is_none_or(|last| out.is_due(last + out.timing.poll_gap())),
+            };
+            if must_begin {
+                entry.canvass = Some(Canvass::new(entry.buckets, entry.marks, keepers.epochs(), jobs, out));
+                (entry.began, entry.next_send) = (out.now(), out.now());
+            }
+            entry.send(overlay, out);
+        }
+    }
+}
+
+impl Entry {
+    fn send(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        let Some(canvass) = self.canvass.as_ref().filter(|_| out.is_due(self.next_send)) else { return };
+        self.next_send = out.timer((out.since(self.began) / 4).clamp(out.timing.retry(), out.timing.beat));
+        let detector = overlay.detector(out);
+        let keepers = canvass.epochs().all().flat_map(Epoch::keepers);
+        let peers: BTreeSet<PeerId> = keepers.flat_map(|keeper| detector.addresses_of(keeper)).collect();
+        let mut due: BTreeMap<Buckets, Vec<PeerId>> = BTreeMap::new();
+        for (peer, left) in peers.into_iter().filter_map(|peer| Some((peer, canvass.left_for(peer)?))) {
+            due.entry(left).or_default().push(peer);
+        }
+        due.into_iter().for_each(|(left, peers)| canvass.ask(&peers, left, out));
+    }
+}
+
+/// Like a vote, it is not given by a peer that has just stood still.
+pub fn answer(from: PeerId, question: Question, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
+    if keepers.is_awake(out) {
+        // Most ask for no bucket, and then cost nothing for each job.
+        let held = if question.buckets == 0 { Default::default() } else { on_disk(jobs) };
+        let held = held.within(Span::ALL).filter(|&(_, mark)| question.marks.include(mark)).collect();
+        let (epochs, survey) =
+            (keepers.unless_known(question.epochs), question.into_survey(Epochs::default()));
+        let page = Page { epochs, ..page(&held, &survey, out.process(), &survey.epochs) };
+        out.send(from, Body::Canvassed(Box::new(page)));
+    }
+}

@@ -1,0 +1,70 @@
+//! That a job is cancelled or forgotten is an **order**: no peer can verify it, and the sender may have been revoked.
+//!
+//! So a peer that hears one first canvasses the keepers, which brings it their revocations, and then asks the sender
+//! again. The host lets no revoked machine answer. What a revoked machine has ordered thus gets no further than itself.
+
+use super::canvasses::{Canvasses, Share};
+use crate::base::message::Body;
+use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_ORDERS;
+use crate::base::verdict::{EndKind, Verdict};
+use crate::truth::Job;
+use crate::{Founding, JobId, PeerId, Time};
+use search::flaws::{Flaw, is_planted};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Orders(BTreeMap<(JobId, EndKind), Order>);
+
+struct Order {
+    /// Who told of it last.
+    from: PeerId,
+    founding: Founding,
+    /// `None` once the revocations are here.
+    share: Option<Share>,
+    until: Time,
+}
+
+impl Orders {
+    /// Takes out of another peer's verdict an end that may not be obeyed yet. Returns whether it left it whole.
+    pub fn screen(
+        &mut self,
+        from: PeerId,
+        verdict: &mut Verdict,
+        job: &Job,
+        canvasses: &mut Canvasses,
+        out: &Outbox,
+    ) -> bool {
+        let is_news = verdict.mark().end > job.verdict().mark().end && !is_planted(Flaw::ObeysUnasked);
+        let Some(kind @ (EndKind::Cancelled | EndKind::Forgotten)) = verdict.mark().end.filter(|_| is_news)
+        else {
+            return true;
+        };
+        if self.0.len() < MOST_ORDERS {
+            let (founding, until) = (job.spec.ticket.founding, out.now() + out.timing.linger());
+            let first = || Order { from, founding, share: Some(canvasses.join(0)), until };
+            self.0.entry((job.id, kind)).or_insert_with(first);
+        }
+        let is_cleared = self.0.get_mut(&(job.id, kind)).is_some_and(|order| {
+            order.from = from;
+            order.share.is_none()
+        });
+        match is_cleared {
+            true => _ = self.0.remove(&(job.id, kind)),
+            false => verdict.end = None,
+        }
+        is_cleared
+    }
+
+    /// One that is dropped here is heard again from the catalog.
+    pub fn advance(&mut self, canvasses: &Canvasses, out: &mut Outbox) {
+        self.0.retain(|&(job, _), Order { from, founding, share, until }| {
+            let is_over =
+                |share: &mut Share| canvasses.get(share).is_some_and(|it| it.has_revocations(*founding));
+            if share.take_if(is_over).is_some() {
+                out.send(*from, Body::WantVerdict(job));
+            }
+            out.now() < *until
+        });
+    }
+}

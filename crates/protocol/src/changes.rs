@@ -1,0 +1,211 @@
+//! What clients change: they submit, resume, cancel, forget and set priorities. Each takes the same three steps.
+//!
+//! 1. A quorum of the keepers is canvassed. That says how the job stands, and brings their revocations.
+//! 2. The host says whether the client's credential still holds.
+//! 3. Only now is this peer's copy changed. What is left of the request is a read, which takes the change to the keepers.
+//!
+//! A peer without a quorum therefore changes nothing.
+
+use crate::answers::{Share, Waiter};
+use crate::base::job_set::Bucket;
+use crate::base::priority::PriorityChange;
+use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
+use crate::base::verdict::{EndKind, Mark};
+use crate::requests::{Context, Handled, overloaded, unknown};
+use crate::{Bytes, Effect, Founding, JobId, JobOptions, Lineage, Reply, RequestId, Spec, Verified};
+use search::flaws::{Flaw, is_planted};
+use std::time::Duration;
+
+pub struct Change {
+    job: JobId,
+    kind: Kind,
+    stage: Stage,
+}
+
+pub enum Kind {
+    Submit { spec: Spec, file: Bytes, outcome: Option<Box<Verified>> },
+    Resume { time_limit: Option<Duration>, gap_ppm: Option<u32> },
+    Cancel,
+    Forget,
+    SetPriority { priority: i8, clock: u64 },
+}
+
+/// The mark is what the quorum holds of the job that the change depends on.
+enum Stage {
+    New,
+    Canvassing { share: Share, founding: Founding, depends_on: Option<JobId> },
+    Authorizing(Option<Mark>),
+    Authorized(Option<Mark>),
+    Unauthorized,
+}
+
+impl Change {
+    pub fn new(job: JobId, kind: Kind) -> Self {
+        Self { job, kind, stage: Stage::New }
+    }
+
+    pub fn on_authorized(&mut self, is_valid: bool) {
+        if let Stage::Authorizing(held) = self.stage {
+            self.stage = if is_valid { Stage::Authorized(held) } else { Stage::Unauthorized };
+        }
+    }
+
+    pub fn advance(&mut self, id: RequestId, at: &mut Context) -> Handled {
+        match self.stage {
+            Stage::New => self.begin(id, at),
+            Stage::Canvassing { ref share, founding, depends_on } => {
+                if let Some(canvass) = at.answers.canvass(share).filter(|it| it.has_quorum(founding)) {
+                    self.stage = Stage::Authorizing(depends_on.and_then(|job| canvass.mark(job)));
+                    at.out.emit(Effect::Authorize(id));
+                }
+                Handled::NoQuorum(Some(founding))
+            }
+            Stage::Authorizing(_) => Handled::NotYet(Reply::Unavailable("the peer is busy".into())),
+            Stage::Authorized(held) => self.apply(id, held, at),
+            Stage::Unauthorized => Handled::Replied(Reply::Unavailable("the credential is revoked".into())),
+        }
+    }
+
+    /// A change that this peer's copy has already, or that an end has made moot, needs no canvass. So a lone survivor can be
+    /// sent the file of its job again.
+    fn begin(&mut self, id: RequestId, at: &mut Context) -> Handled {
+        let (ticket, depends_on, is_moot) = match (&self.kind, at.jobs.get(self.job)) {
+            (Kind::Submit { spec, .. }, _) if !spec.is_valid(at.out.config().sites) => return unacceptable(),
+            (Kind::Submit { spec, .. }, job) => (&spec.ticket, None, job.is_some()),
+            (_, None) => return unknown(),
+            (Kind::Resume { .. }, Some(job)) => {
+                let successor = job.spec.options.next_in_line(job.id).map(Lineage::id);
+                (&job.spec.ticket, successor, successor.is_none_or(|next| at.jobs.get(next).is_some()))
+            }
+            (Kind::Cancel, Some(job)) => (&job.spec.ticket, Some(job.id), !job.is_running()),
+            (Kind::SetPriority { .. }, Some(job)) => (&job.spec.ticket, None, !job.is_running()),
+            (Kind::Forget, Some(job)) => {
+                (&job.spec.ticket, job.is_running().then_some(job.id), job.verdict().mark().is_forgotten())
+            }
+        };
+        if is_moot || is_planted(Flaw::ChangesUnasked) {
+            return self.apply(id, None, at);
+        }
+        let (buckets, founding) = (depends_on.map_or(0, |job| Bucket::of(job).bit()), ticket.founding);
+        let share = at.answers.join_canvass(buckets, Some(ticket), at.out);
+        self.stage = Stage::Canvassing { share, founding, depends_on };
+        Handled::NoQuorum(Some(founding))
+    }
+
+    fn apply(&mut self, id: RequestId, held: Option<Mark>, at: &mut Context) -> Handled {
+        let job = match (&mut self.kind, at.jobs.wake(self.job)) {
+            (Kind::Submit { spec, file, outcome }, _) => {
+                return submit(id, spec.clone(), file.clone(), outcome.take(), at);
+            }
+            (&mut Kind::Resume { time_limit, gap_ppm }, _) => {
+                return resume(id, self.job, (time_limit, gap_ppm), held.is_some(), at);
+            }
+            (_, None) => return unknown(),
+            (_, Some(job)) => job,
+        };
+        let is_running = job.is_running() && held.is_none_or(|held| held.end.is_none());
+        match self.kind {
+            Kind::Cancel if is_running => job.end(EndKind::Cancelled, None, at.out),
+            // Only one keeper may hold that end, and then the read need not find it.
+            Kind::Cancel if job.is_running() => {
+                return Handled::NotYet(Reply::Unavailable(
+                    "this peer has yet to hear how the job ended".into(),
+                ));
+            }
+            Kind::Forget if is_running => {
+                return Handled::Replied(Reply::Refused("the job is still running: cancel it first".into()));
+            }
+            Kind::Forget => job.end(EndKind::Forgotten, None, at.out),
+            Kind::SetPriority { priority, clock } if is_running => {
+                let change = PriorityChange::after(job.priority_change(), priority, clock);
+                job.merge_priority(Some(change));
+                return Handled::Saving(self.job, change);
+            }
+            _ => {}
+        }
+        let deadline = at.out.now() + at.out.timing.request;
+        at.read(self.job, Waiter::new(id, None, deadline))
+    }
+}
+
+fn unacceptable() -> Handled {
+    Handled::Replied(Reply::Refused("the job's file, name or ticket is not acceptable".into()))
+}
+
+fn submit(
+    id: RequestId,
+    spec: Spec,
+    file: Bytes,
+    outcome: Option<Box<Verified>>,
+    at: &mut Context,
+) -> Handled {
+    let job = spec.id();
+    let is_new = at.jobs.get(job).is_none();
+    let handled = admit(id, spec, at);
+    if let (Handled::Passed, Some(job)) = (&handled, at.jobs.wake(job)) {
+        job.file.receive(file);
+        outcome.into_iter().for_each(|outcome| job.restore(&outcome.0, at.out));
+        if is_new && job.is_running() {
+            at.schedule.start(job, None, at.out);
+            job.hints.hurry();
+        }
+    }
+    handled
+}
+
+/// If some keeper holds the successor, it `was_resumed` before, and the limits of that time count.
+fn resume(
+    id: RequestId,
+    job: JobId,
+    (time_limit, gap_ppm): (Option<Duration>, Option<u32>),
+    was_resumed: bool,
+    at: &mut Context,
+) -> Handled {
+    let not_yet = |why: &str| Handled::NotYet(Reply::Unavailable(why.into()));
+    let Some(stopped) = at.jobs.wake(job).filter(|job| !job.is_running()) else {
+        return not_yet("this peer has not heard that the job has stopped");
+    };
+    let lineage = stopped.spec.options.next_in_line(job);
+    if lineage.is_none() || stopped.verdict().mark().is_forgotten() {
+        return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
+    }
+    if !stopped.file.is_held() || !stopped.kept.load(at.out) {
+        return not_yet("this peer is still fetching the job's file or progress");
+    }
+    let mut spec = stopped.spec.clone();
+    spec.options = JobOptions { time_limit, gap_ppm, lineage, ..spec.options };
+    let successor = spec.id();
+    let is_new = at.jobs.get(successor).is_none();
+    if is_new && was_resumed {
+        return not_yet("this peer has yet to hear of the job that resumes it");
+    }
+    match admit(id, spec, at) {
+        Handled::Passed if is_new => Handled::Resumed(successor),
+        handled => handled,
+    }
+}
+
+/// The job will answer the request once it is acknowledged.
+fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Context) -> Handled {
+    let is_new = jobs.get(spec.id()).is_none();
+    if is_new && jobs.running().filter(|job| !job.is_hollow()).count() >= MOST_RUNNING_JOBS {
+        return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
+    }
+    if is_new && jobs.is_full() {
+        return Handled::Replied(Reply::Refused(
+            "the fleet holds too many jobs: forget some old ones".into(),
+        ));
+    }
+    // It shares the slow links with the other files that clients are waiting for here.
+    let others = jobs.running().filter(|job| answers.waiters(job.id) > 0 && !job.acknowledged.is_any());
+    let ahead: u32 = others.map(|job| job.spec.file.length >> 20).sum();
+    let transfer = out.timing.transfer_per_mib() * (spec.file.length >> 20)
+        + out.timing.batch_transfer_per_mib() * ahead;
+    let deadline = out.now() + out.timing.request + transfer;
+    let Some(job) = jobs.learn(spec, out) else { return unacceptable() };
+    if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
+        return overloaded();
+    }
+    answers.wait(Waiter::new(id, None, deadline), job, out);
+    Handled::Passed
+}
