@@ -1,5 +1,10 @@
 //! The `gridwise` binary. Each command is one file in [`commands`].
 
+/// In place of the standard one, which panics if standard error is full or closed, and so changes the exit code.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{ _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes()); }};
+}
+
 mod certificate;
 mod commands;
 mod exit;

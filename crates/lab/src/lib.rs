@@ -3,6 +3,11 @@
 //! The lab never knows a peer's insides. It drives `gridwise` processes, their API and their traces.
 //! A command that shapes links must be run while the process still has a single thread.
 
+/// In place of the standard one, which panics if standard error is full or closed, and so changes the exit code.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{ _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes()); }};
+}
+
 mod bench;
 mod evidence;
 mod fleet;

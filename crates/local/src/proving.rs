@@ -12,9 +12,19 @@ pub fn certify(
     options: &Options,
     archive: &Archive,
 ) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
+    certify_while(instance, options, archive, &|| true)
+}
+
+/// The same, for as long as that `is_wanted`.
+pub fn certify_while(
+    instance: Arc<dyn Instance>,
+    options: &Options,
+    archive: &Archive,
+    is_wanted: &(dyn Fn() -> bool + Sync),
+) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
     on_deep_stack(|| {
         let run = Run::new(instance, options, None, Some(archive.clone()), None)?;
-        Ok((outcome(&run, options)?, run.preamble(&|| true)?))
+        Ok((outcome(&run, options, is_wanted)?, run.preamble(is_wanted)?))
     })
 }
 

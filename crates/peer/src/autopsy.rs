@@ -5,6 +5,7 @@
 //! since the kernel's cache outlives a process.
 
 use crate::lock;
+use crate::scribe::Scribe;
 use protocol::{Assignment, Death};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,8 +26,9 @@ const RECOUNT_EVERY: Duration = Duration::from_secs(5);
 /// What this process's threads are doing, kept in a file.
 pub struct Worklog {
     /// `None` if the disk has no room for it. The peer works all the same.
-    file: Option<File>,
-    state: Mutex<State>,
+    file: Option<Arc<File>>,
+    state: Arc<Mutex<State>>,
+    scribe: Scribe,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ impl KernelKills {
 
 impl Worklog {
     /// Also returns the deaths of the last processes here, as far back as each died of its work.
-    pub fn open(data: &Path) -> (Arc<Self>, Vec<Death>) {
+    pub fn open(data: &Path) -> io::Result<(Arc<Self>, Vec<Death>)> {
         let opened = Self::open_with(data, KernelKills::read());
         let hook = |file| signal_hook::low_level::pipe::register(signal_hook::consts::SIGABRT, file);
         if let Err(error) = File::create(data.join(ABORTED)).and_then(hook) {
@@ -62,7 +64,7 @@ impl Worklog {
         opened
     }
 
-    fn open_with(data: &Path, kills: Option<KernelKills>) -> (Arc<Self>, Vec<Death>) {
+    fn open_with(data: &Path, kills: Option<KernelKills>) -> io::Result<(Arc<Self>, Vec<Death>)> {
         let mut deaths: Vec<Death> = Vec::new();
         if let Some(death) = last_death(data, kills.as_ref()) {
             let jobs: Vec<_> = death.during.iter().map(|work| work.job).collect();
@@ -72,13 +74,14 @@ impl Worklog {
             deaths.drain(..deaths.len().saturating_sub(MOST_DEATHS));
         }
         let _ = fs::write(data.join(DEATHS), encode(&deaths));
-        let state = Mutex::new(State { kills, doing: Vec::new() });
-        (Arc::new(Self { file: File::create(data.join(WORKING)).ok(), state }), deaths)
+        let state = Arc::new(Mutex::new(State { kills, doing: Vec::new() }));
+        let file = File::create(data.join(WORKING)).ok().map(Arc::new);
+        Ok((Arc::new(Self { file, state, scribe: Scribe::spawn()? }), deaths))
     }
 
     /// If the process dies in `work`, the next one will know.
     pub fn during<T>(&self, assignment: Assignment, work: impl FnOnce() -> T) -> T {
-        self.update(|state| state.doing.push(assignment.clone()));
+        self.scribe.wait_for(self.update(|state| state.doing.push(assignment.clone())));
         let _entry = Entry(self, assignment);
         work()
     }
@@ -88,16 +91,20 @@ impl Worklog {
             tokio::time::sleep(RECOUNT_EVERY).await;
             let kills = KernelKills::read();
             if lock(&self.state).kills != kills {
-                self.update(|state| state.kills = kills);
+                self.scribe.hand_over(self.update(|state| state.kills = kills));
             }
         }
     }
 
-    fn update(&self, change: impl FnOnce(&mut State)) {
-        let mut state = lock(&self.state);
-        change(&mut state);
-        // What is left of a longer state comes after the end, and is never read.
-        let _: Option<io::Result<()>> = self.file.as_ref().map(|file| file.write_all_at(&encode(&*state), 0));
+    /// Returns the write that brings the file up to date.
+    fn update(&self, change: impl FnOnce(&mut State)) -> Box<dyn FnOnce() + Send> {
+        change(&mut lock(&self.state));
+        let (file, state) = (self.file.clone(), self.state.clone());
+        Box::new(move || {
+            // What is left of a longer state comes after the end, and is never read.
+            let bytes = encode(&*lock(&state));
+            let _: Option<io::Result<()>> = file.map(|file| file.write_all_at(&bytes, 0));
+        })
     }
 }
 
@@ -106,11 +113,11 @@ struct Entry<'a>(&'a Worklog, Assignment);
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        self.0.update(|state| {
+        self.0.scribe.wait_for(self.0.update(|state| {
             if let Some(index) = state.doing.iter().position(|work| *work == self.1) {
                 state.doing.swap_remove(index);
             }
-        });
+        }));
     }
 }
 
@@ -140,7 +147,7 @@ mod tests {
     use super::*;
 
     fn boot(data: &Path, machine_boot: &str, count: u64) -> (Arc<Worklog>, Vec<Death>) {
-        Worklog::open_with(data, Some(KernelKills { boot: machine_boot.into(), count }))
+        Worklog::open_with(data, Some(KernelKills { boot: machine_boot.into(), count })).unwrap()
     }
 
     fn work() -> Assignment {
@@ -153,7 +160,7 @@ mod tests {
         let data = dir.path();
         let killed_at_work = |machine_boot, count| {
             let (log, deaths) = boot(data, machine_boot, count);
-            log.update(|state| state.doing.push(work()));
+            log.update(|state| state.doing.push(work()))();
             deaths.len()
         };
         assert_eq!(killed_at_work("first", 3), 0);

@@ -4,6 +4,7 @@ use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::chronicle::Chronicle;
 use crate::library::Library;
+use crate::loader::JobSettings;
 use crate::network::Network;
 use crate::proofs::Desk;
 use crate::store::{Operation, Queue};
@@ -34,6 +35,9 @@ pub enum Question {
     Health(oneshot::Sender<Health>),
     Census(oneshot::Sender<Census>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
+    IsForgotten(JobId, oneshot::Sender<bool>),
+    /// The jobs that search the gaps in the proof of a forgotten one.
+    Orphans(oneshot::Sender<Vec<JobId>>),
     Options(JobId, oneshot::Sender<Option<JobOptions>>),
     Samples {
         except: Vec<JobId>,
@@ -180,6 +184,13 @@ impl Host {
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
+            Question::IsForgotten(job, caller) => drop(caller.send(self.peer.is_forgotten(job))),
+            Question::Orphans(caller) => {
+                let is_orphan =
+                    |settings| JobSettings::parent(settings).is_some_and(|job| self.peer.is_forgotten(job));
+                let orphans = self.peer.settings().filter(|&(_, settings)| is_orphan(settings));
+                drop(caller.send(orphans.map(|(job, _)| job).collect()));
+            }
             Question::Options(job, caller) => drop(caller.send(self.peer.options(job).cloned())),
             Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {
@@ -221,8 +232,7 @@ impl Host {
             Effect::Read(key) => return self.disk.push(key, Operation::Read),
             Effect::Delete(key) => return self.disk.push(key, Operation::Delete),
             Effect::DiscardProof(job) => {
-                let desk = self.desk.clone();
-                tokio::task::spawn_blocking(move || desk.discard(job));
+                self.desk.discard(job);
             }
             Effect::Send { to, lane, message } => self.network.send(to, lane, message),
             Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.1.send(reply)),

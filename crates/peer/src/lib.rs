@@ -20,7 +20,9 @@ mod memory;
 pub mod network;
 mod process;
 mod proofs;
+mod scribe;
 mod sickness;
+mod signals;
 pub mod store;
 mod trace;
 mod way_back;
@@ -29,7 +31,7 @@ mod workers;
 pub use access::FleetFile;
 pub use http::CompanyCertificate;
 pub use memory::LEAST_BUDGET;
-pub use process::{Ending, Options, run};
+pub use process::{Ending, Options, may_pass, run};
 pub use protocol::{PREVIOUS_VERSION, VERSION, Version};
 
 /// No lock here guards anything that a panic could leave half done.

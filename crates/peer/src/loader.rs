@@ -253,6 +253,11 @@ impl JobSettings {
         serde_json::from_str(text).map_err(|error| Failure(format!("unreadable settings: {error}")))
     }
 
+    /// The [`Self::gaps_of`] of encoded settings. Few have one, so few are decoded.
+    pub fn parent(text: &str) -> Option<protocol::JobId> {
+        text.contains("\"gaps_of\"").then(|| Self::decode(text).ok()?.gaps_of?.parse().ok())?
+    }
+
     /// With what comes of them once the file is read.
     #[must_use]
     pub fn for_file(self, loaded: &Loaded, notes: Vec<String>) -> Self {

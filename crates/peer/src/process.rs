@@ -12,11 +12,12 @@ use crate::memory::{self, Memory};
 use crate::network::{Network, Topic};
 use crate::proofs::{Desk, Shelf};
 use crate::sickness::Sickness;
+use crate::signals::Signals;
 use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
 use crate::{CompanyCertificate, FleetFile, contacts, http};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use protocol::{Config, Event, PREVIOUS_VERSION, Peer, PeerId, Site, Timing, Version};
 use search::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
@@ -25,16 +26,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
 /// When a queue is full, its senders wait.
 const QUEUE_LENGTH: usize = 1024;
-/// For the disk and for looking up names. They end when they are idle.
+/// For the disk and for looking up names. Once started they stay, since the machine may have no more to give.
 const BLOCKING_THREADS: usize = crate::store::MOST_THREADS + 16;
 
 /// Before a restart, neighbours get this long to fetch the reason.
 const TIME_TO_TELL: Duration = Duration::from_millis(500);
+/// And the disk this long to store it.
+const TIME_TO_SAVE: Duration = Duration::from_secs(3);
 
 /// Addresses are `HOST:PORT`.
 pub struct Options {
@@ -61,6 +63,8 @@ pub struct Options {
     pub stale_revocations: Duration,
     /// The newest version of the protocol that it speaks, and the one that its disk is kept in.
     pub version: Version,
+    /// From [`Ending::Restart`].
+    pub sites_handed_on: String,
     pub trace: Option<PathBuf>,
     pub audit: Option<PathBuf>,
     /// Where the lab says that this peer is sick.
@@ -72,10 +76,17 @@ pub enum Ending {
     Left,
     /// The process must start again: the sites have changed. With the API's socket as its standard input, no client
     /// is refused meanwhile.
-    Restart(OwnedFd),
+    Restart {
+        socket: OwnedFd,
+        /// The signed changes of the sites, which a full disk cannot carry over.
+        sites: String,
+    },
 }
 
-pub fn run(options: Options) -> Result<Ending> {
+pub fn run(mut options: Options) -> Result<Ending> {
+    // Once caught, a limit on file sizes is an error of one write, like a full disk.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    options.fleet.revocations.extend(options.sites_handed_on.lines().map(String::from));
     options.fleet.check_site(&options.site)?;
     let (store, records) = Store::open(&options.data, &options.fleet.id)?;
     let revocations = Revocations::open(&options.fleet, Some(&options.data));
@@ -85,7 +96,7 @@ pub fn run(options: Options) -> Result<Ending> {
     if options.version == PREVIOUS_VERSION {
         crate::way_back::warn_of_jobs(&records);
     }
-    let (worklog, deaths) = Worklog::open(&options.data);
+    let (worklog, deaths) = Worklog::open(&options.data).context("cannot start threads")?;
     let (socket, me) = listen(&options, site)?;
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
@@ -119,6 +130,7 @@ pub fn run(options: Options) -> Result<Ending> {
     api_runtime.spawn(http::ask_after_pauses(state.clone()));
     api_runtime.spawn(http::note_news(state.clone()));
     api_runtime.spawn(http::keep_machines(state.clone()));
+    api_runtime.spawn(http::forget_orphans(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
@@ -179,17 +191,43 @@ pub fn run(options: Options) -> Result<Ending> {
         let _ = left.send(());
     })?;
 
-    api_runtime.block_on(async {
-        tokio::select! {
-            outcome = leave_on_signal(leave) => outcome.map(|()| Ending::Left),
-            left = has_left => left.map(|()| Ending::Left).map_err(|_| anyhow!("the protocol's thread panicked")),
-            socket = server.serve(revocations.until(|| revocations.have_sites_changed().then_some(()))) => {
-                revocations.save().context("this peer must start again, and cannot store why")?;
-                tokio::time::sleep(TIME_TO_TELL).await;
-                Ok(Ending::Restart(socket?))
-            }
+    let signals = Signals::default();
+    let restart = async {
+        let socket =
+            server.serve(revocations.until(|| revocations.have_sites_changed().then_some(()))).await?;
+        let to_save = revocations.clone();
+        let saving = tokio::time::timeout(TIME_TO_SAVE, tokio::task::spawn_blocking(move || to_save.save()));
+        let _ = tokio::join!(saving, tokio::time::sleep(TIME_TO_TELL));
+        if !signals.may_restart() {
+            return std::future::pending().await;
         }
-    })
+        Ok(Ending::Restart { socket, sites: revocations.text_of_sites() })
+    };
+    let ending = api_runtime.block_on(async {
+        tokio::select! {
+            biased;
+            outcome = signals.leave_at_first(leave) => outcome.map(|()| Ending::Left).map_err(Into::into),
+            left = has_left => {
+                let panic = api::ErrorKind::Unavailable.because("the protocol's thread panicked");
+                left.map(|()| Ending::Left).map_err(|_| panic.into())
+            }
+            ending = restart => ending,
+        }
+    });
+    // A write that hangs must not keep the process.
+    api_runtime.shutdown_background();
+    ending
+}
+
+/// Whether a failure to start or to run is the machine's, and not that of a setting.
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    use rustix::io::Errno as E;
+    let passing =
+        [E::AGAIN, E::NOMEM, E::NOBUFS, E::MFILE, E::NFILE, E::NOSPC, E::DQUOT, E::IO, E::STALE, E::TIMEDOUT];
+    error
+        .chain()
+        .filter_map(|cause| E::from_io_error(cause.downcast_ref()?))
+        .any(|number| passing.contains(&number))
 }
 
 fn listen(options: &Options, site: Site) -> Result<(UdpSocket, PeerId)> {
@@ -225,12 +263,17 @@ fn join_network(
     Ok(network)
 }
 
+/// Tokio panics if it has no blocking thread and can start none, so the first is started now.
 fn runtime() -> std::io::Result<Runtime> {
-    Builder::new_current_thread()
+    let mut builder = Builder::new_current_thread();
+    builder
         .enable_all()
         .thread_name("disk")
         .max_blocking_threads(BLOCKING_THREADS)
-        .build()
+        .thread_keep_alive(Duration::MAX);
+    let runtime = builder.build()?;
+    drop(runtime.spawn_blocking(|| {}));
+    Ok(runtime)
 }
 
 fn config(options: &Options, me: PeerId, sites: &Sites, memory: &Memory, api_port: u16) -> Config {
@@ -246,22 +289,4 @@ fn config(options: &Options, me: PeerId, sites: &Sites, memory: &Memory, api_por
         timing: Timing::default(),
         version: options.version,
     }
-}
-
-/// Returns at the second signal, which does not wait for the hand-over.
-async fn leave_on_signal(events: mpsc::Sender<Event>) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    // Once caught, a limit on file sizes is an error of one write, like a full disk.
-    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    let mut next = async || {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
-    next().await;
-    tracing::info!("handing work on and leaving");
-    let _ = events.send(Event::Leave).await;
-    next().await;
-    Ok(())
 }

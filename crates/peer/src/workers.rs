@@ -2,6 +2,7 @@
 
 use crate::autopsy::Worklog;
 use crate::proofs::Shelf;
+use crate::scribe::Scribe;
 use crate::sickness::Sickness;
 use crate::trace::{Meter, Trace};
 use local::{Orders, Threads};
@@ -20,6 +21,7 @@ pub struct Workers {
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
+    scribe: Arc<Scribe>,
     sickness: Sickness,
 }
 
@@ -29,6 +31,7 @@ struct ThreadLine {
     events: mpsc::Sender<Event>,
     booted: Instant,
     shelf: Arc<Shelf>,
+    scribe: Arc<Scribe>,
     meter: Option<Meter>,
     sickness: Sickness,
 }
@@ -44,15 +47,16 @@ impl Workers {
         sickness: Sickness,
     ) -> std::io::Result<Self> {
         let (threads, worklog) = (Threads::reserved(count, be_nice)?, worklog.clone());
-        Ok(Self { threads, trace, worklog, events, booted, shelf, sickness })
+        Ok(Self { threads, trace, worklog, events, booted, shelf, scribe: Scribe::spawn()?.into(), sickness })
     }
 
     pub fn start(&mut self, id: WorkerId, task: Task) {
         let (trace, worklog, booted) = (self.trace.clone(), self.worklog.clone(), self.booted);
         let (events, shelf, sickness) = (self.events.clone(), self.shelf.clone(), self.sickness.clone());
+        let scribe = self.scribe.clone();
         self.threads.start(id, task, move |number, worker: &mut Worker, task: Task, orders| {
             let meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
-            let line = ThreadLine { id, orders, events, booted, shelf, meter, sickness };
+            let line = ThreadLine { id, orders, events, booted, shelf, scribe, meter, sickness };
             worklog.during(task.assignment(), || worker.run(task, &line, || line.sickness.strike()));
         });
     }
@@ -76,7 +80,8 @@ impl Line for ThreadLine {
     }
 
     fn keep(&self, piece: ProofPiece) {
-        self.shelf.keep(piece);
+        let shelf = self.shelf.clone();
+        self.scribe.wait_for(move || shelf.keep(piece));
     }
 
     fn report(&self, report: Report) {

@@ -138,3 +138,13 @@ fn a_full_disk_lends_its_spare_room_to_a_record_that_is_replaced() {
     }
     assert!(directory.path().join("spare-room").metadata().unwrap().len() > 0);
 }
+
+#[test]
+fn a_forgotten_jobs_file_goes_from_what_an_earlier_build_set_aside() {
+    let (directory, file) = (tempfile::tempdir().unwrap(), Key::File(Digest([1; 16])));
+    let folder = directory.path().join("set-aside-1f");
+    fs::create_dir(&folder).unwrap();
+    [file, job(1), job(2)].iter().for_each(|key| fs::write(folder.join(key.to_string()), b"secret").unwrap());
+    Store::open(directory.path(), "ours").unwrap().0.delete(file);
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 1);
+}

@@ -212,6 +212,16 @@ impl Peer {
         self.jobs.get(job).map(|job| &job.spec.options)
     }
 
+    pub fn is_forgotten(&self, job: JobId) -> bool {
+        self.jobs.get(job).is_some_and(|job| job.verdict().mark().is_forgotten())
+    }
+
+    /// The jobs that are not forgotten, with their settings.
+    pub fn settings(&self) -> impl Iterator<Item = (JobId, &str)> {
+        let jobs = self.jobs.all().filter(|job| !job.verdict().mark().is_forgotten());
+        jobs.map(|job| (job.id, &job.spec.options.settings[..]))
+    }
+
     /// The one that it writes its messages in.
     pub fn version(&self) -> crate::Version {
         self.out.version()

@@ -4,8 +4,10 @@ use crate::input::Threads;
 use crate::logging::Logging;
 use crate::remote::address;
 use anyhow::Result;
+use api::ErrorKind;
 use peer::{CompanyCertificate, FleetFile, LEAST_BUDGET, Options, PREVIOUS_VERSION, VERSION, Version};
 use std::os::unix::process::CommandExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -97,7 +99,22 @@ fn memory(text: &str) -> Result<u64, String> {
     enough.ok_or_else(|| format!("a peer needs at least {}M", LEAST_BUDGET >> 20))
 }
 
+/// Carries the changes of the sites to the next process, when a peer starts itself again.
+const SITES_VARIABLE: &str = "GRIDWISE_SITES_HANDED_ON";
+
+/// Supervisors give up on exit code 2, so only what no restart can mend has that.
 pub fn run(args: Args) -> Result<Exit> {
+    let unavailable =
+        |error: &dyn std::fmt::Display| ErrorKind::Unavailable.because(format!("{error:#}")).into();
+    // Libraries panic when they cannot start a thread.
+    match catch_unwind(AssertUnwindSafe(|| serve(args))) {
+        Ok(Err(error)) if peer::may_pass(&error) => Err(unavailable(&error)),
+        Ok(outcome) => outcome,
+        Err(_) => Err(unavailable(&"the peer panicked")),
+    }
+}
+
+fn serve(args: Args) -> Result<Exit> {
     let flush = args.logging.start();
     let secrets = [&args.fleet, &args.data].into_iter().chain(&args.tls_key).cloned().collect();
     let ending = peer::run(Options {
@@ -119,17 +136,24 @@ pub fn run(args: Args) -> Result<Exit> {
         allow_synthetic: args.allow_synthetic,
         stale_revocations: args.stale_revocations,
         version: args.protocol,
+        sites_handed_on: std::env::var(SITES_VARIABLE).unwrap_or_default(),
         trace: args.trace,
         audit: args.audit,
         fault_file: args.fault_file,
     })?;
     drop(flush);
-    if let peer::Ending::Restart(socket) = ending {
+    if let peer::Ending::Restart { socket, sites } = ending {
         // After an upgrade has replaced the file, only the link leads to this build.
         let program =
             std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-        let error = Command::new(program).args(std::env::args_os().skip(1)).stdin(socket).exec();
-        anyhow::bail!("this peer must be started again: {error}");
+        let error = Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .env(SITES_VARIABLE, sites)
+            .stdin(socket)
+            .exec();
+        return Err(ErrorKind::Unavailable
+            .because(format!("this peer must be started again: {error}"))
+            .into());
     }
     Ok(Exit::Done)
 }

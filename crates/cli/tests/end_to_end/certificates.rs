@@ -187,6 +187,39 @@ fn a_forgotten_job_takes_its_certificate_along() {
 }
 
 #[test]
+fn a_forgotten_job_takes_along_the_job_that_a_dead_collector_left() {
+    let mut fleet = Fleet::of("abc");
+    fleet.desk.write("job.stp", uneven_hypercube());
+    let answer = fleet.ask(&format!("submit job.stp {BY_LONG_SEARCH} --certify --wait")).exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    let shelves = (0..3).flat_map(|peer| fs::read_dir(fleet.desk.path(format!("data-{peer}/proofs/{job}"))));
+    let files = shelves.flatten().map(|file| file.unwrap().path());
+    files.filter(|file| file.extension().unwrap() != "0").for_each(|log| fs::remove_file(log).unwrap());
+    fleet.http(2, &format!("POST /v1/jobs/{job}/certificate"), b"");
+    let files = |fleet: &Fleet| {
+        let names = fs::read_dir(fleet.desk.path("data-0")).unwrap().map(|file| file.unwrap().path());
+        names.filter(|name| name.extension().is_some_and(|kind| kind == "file")).count()
+    };
+    eventually("the gaps are a job", || files(&fleet) == 2);
+    fleet.kill(2);
+    fleet.ask(&format!("forget {job}")).exits(0);
+    eventually("no copy is left", || files(&fleet) == 0);
+}
+
+#[test]
+fn a_forgotten_jobs_plan_is_served_no_more() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("job.stp", hypercube(3));
+    let answer = fleet.ask("submit job.stp --wait").exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    let get = |route: &str| fleet.http(0, &format!("GET /v1/watch{route}"), b"").0;
+    let routes = [format!("/{job}/plan?format=csv"), format!("/{job}/timeline")];
+    eventually("it is served", || get("") == 200 && routes.iter().all(|route| get(route) == 200));
+    fleet.ask("forget job").exits(0);
+    assert_eq!(routes.map(|route| get(&route)), [409; 2]);
+}
+
+#[test]
 fn a_fleet_says_why_it_has_no_certificate() {
     let mut fleet = Fleet::stopped("a");
     fleet.spawn(0, &format!("{} --proof-limit 100", fleet.peer_command(0)));

@@ -100,6 +100,7 @@ pub struct Fleet {
     peers: Vec<Option<Child>>,
     /// For the peers that are started from now on.
     pub allow_synthetic: bool,
+    pub preload: Option<PathBuf>,
     /// A bug for them to have, by its name in `search::flaws`.
     pub flaw: Option<&'static str>,
 }
@@ -127,7 +128,15 @@ impl Fleet {
         desk.run(&format!("init . --sites {at_first}")).exits(0);
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
         let peers = sites.chars().map(|_| None).collect();
-        Self { desk, host, sites: sites.chars().collect(), peers, allow_synthetic: true, flaw: None }
+        Self {
+            desk,
+            host,
+            sites: sites.chars().collect(),
+            peers,
+            allow_synthetic: true,
+            flaw: None,
+            preload: None,
+        }
     }
 
     pub fn address(&self, peer: usize) -> String {
@@ -163,6 +172,7 @@ impl Fleet {
         let mut command = self.desk.command(&words);
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
         command.envs(self.flaw.map(|flaw| ("GRIDWISE_TEST_FLAW", flaw)));
+        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         tether(&mut command);
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
@@ -188,6 +198,11 @@ impl Fleet {
     /// Returns the peer's exit code.
     pub fn end(&mut self, peer: usize, signal: Signal) -> Option<i32> {
         self.signal(peer, signal);
+        self.peers[peer].take().unwrap().wait().unwrap().code()
+    }
+
+    pub fn await_exit(&mut self, peer: usize) -> Option<i32> {
+        eventually("the peer exits", || self.peers[peer].as_mut().unwrap().try_wait().unwrap().is_some());
         self.peers[peer].take().unwrap().wait().unwrap().code()
     }
 

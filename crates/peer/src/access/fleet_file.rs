@@ -31,7 +31,7 @@ pub struct FleetFile {
     pub(super) client_token_hash: Option<String>,
     pub(super) verifier: Verifier,
     /// Those that were made before this file, so that even an empty disk starts with them.
-    pub(super) revocations: Vec<String>,
+    pub(crate) revocations: Vec<String>,
     pub(super) key: String,
     pub(super) certificate: String,
     pub(super) authority: String,

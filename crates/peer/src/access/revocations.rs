@@ -153,6 +153,12 @@ impl Revocations {
         self.held.borrow().lines.iter().flat_map(|line| [line, "\n"]).collect()
     }
 
+    /// Those that change the sites, one a line.
+    pub fn text_of_sites(&self) -> String {
+        let is_of_sites = |line: &&str| !matches!(self.verify(line), Some(Statement::Revoked(_)));
+        self.text().lines().filter(is_of_sites).flat_map(|line| [line, "\n"]).collect()
+    }
+
     pub fn verify(&self, line: &str) -> Option<Statement> {
         self.verifier.statement(line)
     }

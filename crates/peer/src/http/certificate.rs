@@ -23,6 +23,9 @@ pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Colle
         return Ok(Json(progress.map_err(|failure| ErrorKind::Refused.because(failure))?));
     }
     state.desk.start(order(&state, job).await?).map_err(|error| ErrorKind::Unavailable.because(error))?;
+    if state.is_forgotten(job).await? {
+        state.desk.discard(job);
+    }
     Ok(Json(Collection::Fetching { fetched: 0, listed: 0 }))
 }
 

@@ -2,13 +2,37 @@
 
 use super::answer::{settings, view};
 use super::{Outcome, State, ticket};
+use crate::host::Question;
 use crate::loader::JobSettings;
 use crate::proofs::{Fleet, gap_file};
 use api::{ErrorKind, job_name};
 use protocol::{Bytes, JobId, JobOptions, JobView, PeerId, Request, Status};
 use search::Gaps;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::runtime::Handle;
+
+/// Each look walks all jobs, and a boot discards the proofs of every forgotten one.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+
+/// A collector that died has left its job behind, with a copy of the file. That goes when the proved job is forgotten.
+pub async fn forget_orphans(state: Arc<State>) {
+    loop {
+        tokio::time::sleep(BETWEEN_LOOKS).await;
+        let Ok(orphans) = state.question(Question::Orphans).await else { return };
+        if orphans.is_empty() {
+            state.desk.has_discarded.notified().await;
+        }
+        for job in orphans {
+            dismiss(&state, job).await;
+        }
+    }
+}
+
+async fn dismiss(state: &State, job: JobId) {
+    _ = view(state, Request::Cancel { job }).await;
+    _ = view(state, Request::Forget { job }).await;
+}
 
 /// The fleet, as the collector of one job's proof sees it.
 pub struct GapJobs {
@@ -80,7 +104,6 @@ impl Fleet for GapJobs {
     }
 
     fn dismiss(&self, job: JobId) {
-        _ = self.ask(Request::Cancel { job });
-        _ = self.ask(Request::Forget { job });
+        self.runtime.block_on(dismiss(&self.state, job));
     }
 }

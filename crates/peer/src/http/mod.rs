@@ -23,6 +23,7 @@ mod unsent;
 mod watch;
 mod what_if;
 
+pub use gap_jobs::forget_orphans;
 pub use news::{News, ask_after_pauses, note_news};
 pub use peers::keep_machines;
 pub use server::Server;
@@ -143,6 +144,10 @@ impl State {
         let (caller, reply) = oneshot::channel();
         let _ = self.questions.send(question(caller)).await;
         Ok(reply.await.map_err(|_| ErrorKind::Unavailable.because("the peer is stopping"))?)
+    }
+
+    async fn is_forgotten(&self, job: JobId) -> Outcome<bool> {
+        self.question(|caller| Question::IsForgotten(job, caller)).await
     }
 
     async fn ask(&self, request: Request) -> Outcome<Reply> {

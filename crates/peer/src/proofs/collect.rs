@@ -49,9 +49,18 @@ pub struct Tally {
     listed: AtomicU64,
     fetched: AtomicU64,
     has_fetched_all: AtomicBool,
+    is_given_up: AtomicBool,
 }
 
 impl Tally {
+    pub fn give_up(&self) {
+        self.is_given_up.store(true, Ordering::Relaxed);
+    }
+
+    fn is_wanted(&self) -> bool {
+        !self.is_given_up.load(Ordering::Relaxed)
+    }
+
     pub fn stage(&self) -> api::Collection {
         if self.has_fetched_all.load(Ordering::Relaxed) {
             return api::Collection::Searching;
@@ -88,7 +97,10 @@ impl Collector<'_> {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
             self.tally.has_fetched_all.store(true, Ordering::Relaxed);
             let options = local::Options { threads: self.threads, ..local::Options::default() };
-            return Ok(local::certify(instance.clone(), &options, self.archive)?.1);
+            return Ok(local::certify_while(instance.clone(), &options, self.archive, &|| {
+                self.tally.is_wanted()
+            })?
+            .1);
         };
         let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
         let id = Digest::of(&bytes);
@@ -117,7 +129,7 @@ impl Collector<'_> {
             fetch(self.list(&fleet.jobs()), Duration::MAX)?;
         }
         let ledgers = std::mem::take(&mut *lock(&ledgers));
-        local::fill_gaps(instance, &plan, ledgers, self.archive, self.threads, &|| true)
+        local::fill_gaps(instance, &plan, ledgers, self.archive, self.threads, &|| self.tally.is_wanted())
     }
 
     /// Files the logs, and returns how many of their bytes were new to the archive. Those of other sites get only as long
@@ -133,7 +145,11 @@ impl Collector<'_> {
         self.tally.has_fetched_all.store(false, Ordering::Relaxed);
         let file = |logs: &[Holding], patience: Duration| {
             let started = Instant::now();
-            logs.iter().map(|&log| self.file_log(log, ledgers, &|| started.elapsed() < patience)).sum::<u64>()
+            logs.iter()
+                .map(|&log| {
+                    self.file_log(log, ledgers, &|| started.elapsed() < patience && self.tally.is_wanted())
+                })
+                .sum::<u64>()
         };
         let (near, far) = holdings.split_at(holdings.partition_point(|log| log.peer.site == self.me.site));
         let near = file(near, Duration::MAX);
@@ -205,7 +221,9 @@ impl Collector<'_> {
 
     fn wants_more(&self, ledgers: &Mutex<Vec<Ledger>>) -> bool {
         let parts = lock(ledgers).len();
-        self.archive.trouble().is_none() && !(0..parts).all(|part| self.archive.covered(part).is_finished())
+        self.tally.is_wanted()
+            && self.archive.trouble().is_none()
+            && !(0..parts).all(|part| self.archive.covered(part).is_finished())
     }
 
     /// Sorted by site, with this one first.

@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 /// A certificate that nobody has asked for in this long is deleted. The fragments stay on their shelves.
 const KEEP_FOR: Duration = Duration::from_secs(600);
@@ -23,6 +24,7 @@ pub struct Desk {
     threads: usize,
     commissions: Mutex<HashMap<JobId, (Arc<Commission>, Instant)>>,
     turn: Mutex<()>,
+    pub has_discarded: Notify,
 }
 
 #[derive(Default)]
@@ -42,7 +44,15 @@ pub struct Certificate {
 
 impl Desk {
     pub fn new(me: PeerId, shelf: Arc<Shelf>, network: Arc<Network>, threads: usize) -> Arc<Self> {
-        Arc::new(Self { me, shelf, network, threads, commissions: Mutex::default(), turn: Mutex::default() })
+        Arc::new(Self {
+            me,
+            shelf,
+            network,
+            threads,
+            commissions: Mutex::default(),
+            turn: Mutex::default(),
+            has_discarded: Notify::new(),
+        })
     }
 
     /// How the job's certificate stands, if it was asked for. A failure is told once, and can then be retried.
@@ -81,10 +91,15 @@ impl Desk {
         Ok(())
     }
 
-    /// Deletes the job's certificate and its fragments.
+    /// Stops collecting the job's certificate, and deletes that and its fragments.
     pub fn discard(&self, job: JobId) {
-        lock(&self.commissions).remove(&job);
-        self.shelf.discard(job);
+        let (commission, shelf) = (lock(&self.commissions).remove(&job), self.shelf.clone());
+        commission.iter().for_each(|(commission, _)| commission.tally.give_up());
+        self.has_discarded.notify_one();
+        tokio::task::spawn_blocking(move || {
+            drop(commission);
+            shelf.discard(job);
+        });
     }
 
     /// Returns once the job's certificate has gone.

@@ -24,6 +24,8 @@ const OWNER: &str = "fleet-";
 const SITE: &str = "site-";
 /// The names of the fleet's sites. Records know a site only by its place in this list.
 const SITES: &str = "sites";
+/// Folders of records that earlier builds put out of use.
+const SET_ASIDE: &str = "set-aside-";
 const DRAFT: &str = ".draft";
 /// A peer that was killed a moment ago may still hold the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,6 +35,7 @@ pub struct Store {
     /// Locked for as long as the store is open.
     directory: File,
     spare_room: SpareRoom,
+    set_aside: Vec<PathBuf>,
 }
 
 impl Store {
@@ -45,13 +48,16 @@ impl Store {
         durable::create_folder(path, 0o700)?;
         let directory = File::open(path)?;
         lock(&directory)?;
-        let store = Self { path: path.to_owned(), directory, spare_room: SpareRoom::open(path) };
+        let spare_room = SpareRoom::open(path);
+        let mut store = Self { path: path.to_owned(), directory, spare_room, set_aside: Vec::new() };
         let names: Vec<_> = fs::read_dir(path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<_>>()?;
         store.claim(&names, fleet_id)?;
         for name in &names {
-            if name.strip_suffix(DRAFT).is_some_and(|key| key.parse::<Key>().is_ok()) {
+            store.set_aside.extend(name.starts_with(SET_ASIDE).then(|| path.join(name)));
+            let is_ours = |name: &str| name.parse::<Key>().is_ok() || name.starts_with(".gridwise-");
+            if name.strip_suffix(DRAFT).is_some_and(is_ours) {
                 let _ = fs::remove_file(path.join(name));
             }
         }
@@ -186,6 +192,12 @@ impl Store {
 
     /// Not synced: a deleted record that comes back is only an old disk.
     pub fn delete(&self, key: Key) {
+        // A file goes only when its job is forgotten.
+        if let Key::File(job) = key {
+            for copy in [Key::Job, Key::File, Key::Plan, Key::Ledgers].map(|key| key(job).to_string()) {
+                self.set_aside.iter().for_each(|folder| drop(fs::remove_file(folder.join(&copy))));
+            }
+        }
         if fs::remove_file(self.file(key)).is_ok() {
             self.spare_room.refill();
         }

@@ -82,7 +82,7 @@ async fn watched(state: &Shared, job: JobId, options: JobOptions) -> Outcome<Wat
     responses((status = 200, body = Vec<Moment>), (status = "default", body = api::Error)),
 )]
 pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<Moment>>> {
-    let view = readings::require(&state, job)?;
+    let view = readings::require(&state, job).await?;
     let units = settings(&view.options)?.units;
     let moments = timeline::up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
     let moments = moments.map(|sample| Moment {

@@ -148,7 +148,7 @@ pub async fn variants(
 
 async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
     let mut recent = state.watch.plans.lock().await;
-    let view = readings::require(state, job)?;
+    let view = readings::require(state, job).await?;
     let (key, version) = ((job, format), (view.status, view.best.as_ref().map(|best| best.cost)));
     if let Some((.., plan)) = recent.iter().find(|kept| (kept.0, kept.1) == (key, version)) {
         return Ok(plan.clone());

@@ -46,7 +46,11 @@ async fn read(state: Arc<State>, job: JobId) {
     lock(&state.watch.readings).record(job, outcome.map_err(|refusal| refusal.0.message));
 }
 
-pub fn require(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+/// All that is served of one job begins here, so no cache outlives its being forgotten.
+pub async fn require(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+    if state.is_forgotten(job).await? {
+        return Err(ErrorKind::Refused.because("the job is forgotten").into());
+    }
     let (view, _) = lock(&state.watch.readings).latest(job);
     Ok(view.ok_or_else(|| ErrorKind::Unavailable.because("/v1/watch has not shown this job yet"))?)
 }

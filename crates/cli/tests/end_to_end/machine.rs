@@ -1,0 +1,104 @@
+//! A fault of the machine neither freezes a peer nor ends it.
+
+use crate::harness::{Desk, ENDLESS, Fleet, eventually};
+use crate::solve::PATH_OF_THREE;
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use std::fs;
+use std::process::Command;
+
+/// Only the first peer has `sick_machine.c`, and only it is started.
+fn with_a_sick_machine(sites: &str, at_first: &str) -> Fleet {
+    let mut fleet = Fleet::stopped_with_sites(sites, at_first);
+    fleet.desk.write("sick.c", include_str!("sick_machine.c"));
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "sick.so", "sick.c", "-ldl"]).current_dir(fleet.desk.path(""));
+    assert!(compile.status().unwrap().success());
+    fleet.preload = Some(fleet.desk.path("sick.so"));
+    fleet.start_joining(0, &fleet.address(0));
+    fleet.preload = None;
+    fleet
+}
+
+fn metric(fleet: &Fleet, name: &str) -> u64 {
+    let metrics = fleet.http(0, "GET /metrics", b"").1;
+    let line = metrics.lines().find(|line| line.starts_with(name));
+    line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0)
+}
+
+#[test]
+fn a_peer_whose_writes_hang_searches_answers_and_leaves() {
+    let mut fleet = with_a_sick_machine("abcb", "a,b,c");
+    (1..3).for_each(|peer| fleet.start_joining(peer, &fleet.address(0)));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    fleet.desk.write("disk-hangs", "");
+    // The list of machines is saved too.
+    fleet.start(3);
+    fleet.desk.write("job", ENDLESS);
+    fleet.ask_at(&fleet.api(1), "submit job").exits(0);
+    eventually("it searches", || metric(&fleet, "gridwise_nodes_total") > 0);
+    eventually("it is not ready", || fleet.http(0, "GET /readyz", b"").0 == 503);
+    fleet.signal(0, Signal::TERM);
+    assert_eq!(fleet.await_exit(0), Some(0));
+}
+
+#[test]
+fn a_peer_needs_no_new_thread_to_store() {
+    let mut fleet = with_a_sick_machine("a", "a");
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    fleet.desk.write("no-threads", "");
+    // Longer than Tokio keeps an idle thread by default.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    fleet.submit(PATH_OF_THREE);
+    assert_eq!(fleet.end(0, Signal::TERM), Some(0));
+    assert!(!fleet.desk.read("log-0").contains("panicked"));
+}
+
+#[test]
+fn a_peer_that_cannot_start_its_threads_does_not_blame_its_settings() {
+    let mut fleet = with_a_sick_machine("a", "a");
+    fleet.kill(0);
+    fleet.desk.write("no-threads", "");
+    let mut command = fleet.desk.command(&format!("{} --fleet fleet.toml", fleet.peer_command(0)));
+    let code = command.env("LD_PRELOAD", fleet.desk.path("sick.so")).output().unwrap().status.code();
+    assert_eq!(code, Some(4));
+}
+
+/// Peer 0 hears of a second site from that site's peer alone.
+fn before_a_new_site() -> Fleet {
+    let mut fleet = Fleet::stopped_with_sites("ab", "a");
+    fleet.desk.write("machine-0.toml", fleet.desk.read("fleet.toml"));
+    fleet.start(0);
+    fleet.desk.run("site add b --keys .").exits(0);
+    fleet
+}
+
+#[test]
+fn a_peer_whose_disk_takes_nothing_learns_of_a_new_site() {
+    let mut fleet = before_a_new_site();
+    eventually("it answers", || fleet.http(0, "GET /healthz", b"").0 == 200);
+    prlimit(Some(fleet.pid(0)), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    fleet.start(1);
+    let alive = || fleet.http(1, "GET /v1/fleet", b"").1.matches("\"alive\":true").count();
+    eventually("the two meet", || alive() == 2);
+    assert!(!fleet.desk.path("data-0/revocations").exists());
+}
+
+#[test]
+fn a_signal_is_not_lost_while_a_peer_starts_itself_again() {
+    let mut fleet = before_a_new_site();
+    fleet.start(1);
+    eventually("it hears of the site", || fleet.desk.read("log-0").contains("site added"));
+    fleet.signal(0, Signal::TERM);
+    fleet.await_exit(0);
+}
+
+#[test]
+fn a_full_log_does_not_change_the_exit_code() {
+    let desk = Desk::new();
+    desk.write("good.gr", PATH_OF_THREE);
+    desk.write("wrong.json", r#"{"cost": 3, "edges": [[1, 3, 3]]}"#);
+    for (words, code) in [("solve missing.stp", 2), ("check good.gr wrong.json", 1)] {
+        let full = fs::File::create("/dev/full").unwrap();
+        assert_eq!(desk.command(words).stderr(full).output().unwrap().status.code(), Some(code), "{words}");
+    }
+}

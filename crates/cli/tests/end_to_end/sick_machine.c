@@ -1,0 +1,37 @@
+// Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static void hang(int file) {
+    char link[32], path[4096] = {0};
+    if (access("disk-hangs", F_OK)) return;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data-0")) return;
+    while (!access("disk-hangs", F_OK)) usleep(100000);
+}
+
+ssize_t write(int file, const void *bytes, size_t length) {
+    hang(file);
+    return REAL(write)(file, bytes, length);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
+    hang(file);
+    return REAL(pwrite64)(file, bytes, length, at);
+}
+
+int fsync(int file) {
+    hang(file);
+    return REAL(fsync)(file);
+}
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
+    return access("no-threads", F_OK) ? REAL(pthread_create)(thread, attributes, run, argument) : EAGAIN;
+}
