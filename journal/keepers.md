@@ -25,6 +25,8 @@ A poll reads and writes a quorum of the installed epoch and of every pending one
 epoch sync the proposal and list its verdicts, and waits until each of those is at some quorum of the new keepers. The catalog copies jobs to every
 peer anyway, so a handover only compares 64 digests, and fetches the trees of running jobs. Often it is over in one round trip.
 
+A handover that is slow [hands over only marks](bugs/small-keepers-wedge-the-handover.md), and the files follow.
+
 **A keeper is one boot.** Before, a keeper that restarted caught up on each job, and a writer confirmed in a second round that no
 keeper had restarted meanwhile. Now a restart is a change of keepers like any other, and both mechanisms are gone.
 

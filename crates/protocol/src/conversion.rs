@@ -1,6 +1,6 @@
 //! Rewrites a record for another version, so that a disk follows its peer up and back.
 
-use crate::base::epochs::Epochs;
+use crate::answers::KeepersRecord;
 use crate::base::record::{seal_in, unseal};
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{Bytes, Identity, JobId, JobOptions, Key, PeerId, Site, Version};
@@ -12,7 +12,7 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
     let reseal = match key {
         Key::Roster => reseal::<Vec<(PeerId, Identity)>>,
         Key::Filled => reseal::<()>,
-        Key::Keepers => reseal::<(Identity, Epochs)>,
+        Key::Keepers => KeepersRecord::convert,
         Key::Job(_) => reseal::<JobRecord>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
         Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Pulse => return None,
@@ -45,7 +45,7 @@ pub fn sites_named(records: &[(Key, Bytes)]) -> usize {
     let peers = |(key, record): &(Key, Bytes)| -> Option<Vec<PeerId>> {
         Some(match key {
             Key::Keepers => {
-                let (_, epochs) = unseal::<(Identity, Epochs)>(record)?;
+                let epochs = KeepersRecord::unseal(record)?.epochs;
                 epochs.all().flat_map(|epoch| epoch.keepers()).map(|keeper| keeper.peer).collect()
             }
             Key::Job(_) => {
@@ -61,7 +61,7 @@ pub fn sites_named(records: &[(Key, Bytes)]) -> usize {
 pub fn sites_of_writer(records: &[(Key, Bytes)]) -> Vec<Site> {
     let record =
         |wanted| records.iter().find(|(key, _)| *key == wanted).map_or(&[][..], |(_, record)| record);
-    let me = unseal::<(Identity, Epochs)>(record(Key::Keepers)).map(|(identity, _)| identity);
+    let me = KeepersRecord::unseal(record(Key::Keepers)).map(|record| record.identity);
     let roster = unseal::<Vec<(PeerId, Identity)>>(record(Key::Roster)).unwrap_or_default();
     roster.into_iter().filter(|&(_, identity)| Some(identity) == me).map(|(peer, _)| peer.site).collect()
 }

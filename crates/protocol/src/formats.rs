@@ -5,7 +5,9 @@
 
 use crate::base::activity::Activity;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Ailment, Attachment, Body, Change, Completeness, Envelope, Marks, Scope, Sketch};
+use crate::base::message::{
+    Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Marks, Scope, Sketch,
+};
 use crate::base::record::seal_in;
 use crate::base::verdict::EndKind;
 use crate::base::version;
@@ -105,6 +107,7 @@ fn messages_change_only_with_the_version() {
             Attachment,
             Completeness,
             EndKind,
+            Flooring,
             Change,
             Lane,
             Marks,

@@ -291,7 +291,7 @@ impl Peer {
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         // The roles come first, since a gateway has duties.
         overlay.beat(digests(spread, answers), answers.look_reachable(overlay, out), out);
-        answers.beat(overlay, out);
+        answers.beat(jobs, overlay, out);
         schedule.beat(jobs, answers, overlay, out);
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));

@@ -73,6 +73,10 @@ pub enum Flaw {
     IgnoresRivalEpochs,
     /// Rule 9: an epoch is installed before its keepers hold what was acknowledged.
     InstallsEmpty,
+    /// Rule 9: a keeper that was handed only a job's mark votes before it has the verdict.
+    VotesBelowFloor,
+    /// Rule 8: keepers that are too small for a job's file acknowledge it by themselves.
+    CountsVotesWithoutFiles,
     /// Rule 9: keepers that stay silent are replaced, even if the rest are no quorum.
     SealsWithoutQuorum,
     /// Rule 9: the list of jobs is what one peer has heard of.

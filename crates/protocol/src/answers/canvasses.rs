@@ -104,7 +104,7 @@ impl Entry {
 pub fn answer(from: PeerId, question: Question, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
     if keepers.is_awake(out) {
         // Most ask for no bucket, and then cost nothing for each job.
-        let held = if question.buckets == 0 { Default::default() } else { on_disk(jobs) };
+        let held = if question.buckets == 0 { Default::default() } else { on_disk(jobs, keepers, out) };
         let held = held.within(Span::ALL).filter(|&(_, mark)| question.marks.include(mark)).collect();
         let (epochs, survey) =
             (keepers.unless_known(question.epochs), question.into_survey(Epochs::default()));

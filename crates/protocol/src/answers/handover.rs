@@ -3,15 +3,17 @@
 //! 1. **Seal** a quorum of each earlier epoch: they sync the proposal, and then list the verdicts on their disks.
 //!    Whatever is acknowledged later goes to the new keepers too, since some voter will tell of them.
 //! 2. **Fill**: wait until each of those verdicts is on the disks of some quorum of the new keepers. Under load no
-//!    keeper ever has them all.
+//!    keeper ever has them all. If that is slow, their marks will do, as `floors`.
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet};
-use crate::base::message::{Buckets, Page, Span, Survey};
+use crate::base::message::{Buckets, Flooring, Page, Span, Survey};
+use crate::base::tuning::SURVEY_FLOORS;
 use crate::base::verdict::Mark;
+use crate::base::version::Since;
 use crate::{JobId, PeerId, Process};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};
@@ -35,6 +37,8 @@ pub struct Handover {
     alike: BTreeMap<Process, Buckets>,
     /// What each new keeper has shown of the buckets that it is not done with.
     shortfalls: BTreeMap<Process, Shortfall>,
+    /// What these peers hold is handed over as floors.
+    floored: BTreeSet<PeerId>,
     /// Set once the sealing is over.
     trust: Option<Trust>,
 }
@@ -68,6 +72,7 @@ impl Handover {
             done: BTreeMap::new(),
             alike: BTreeMap::new(),
             shortfalls: BTreeMap::new(),
+            floored: BTreeSet::new(),
             trust: None,
         }
     }
@@ -122,8 +127,17 @@ impl Handover {
         digests.retain(|&index, _| buckets >> index & 1 == 1);
         let shortfalls = self.shortfalls.iter().filter(|(process, _)| process.peer == peer);
         let lacking = shortfalls.flat_map(|(_, shortfall)| shortfall.jobs.keys());
-        let fetch = lacking.filter_map(|&job| Some((job, self.wanted.get(job)?, *self.holders.get(&job)?)));
-        let fetch = fetch
+        let lacking = lacking.filter_map(|&job| Some((job, self.wanted.get(job)?, *self.holders.get(&job)?)));
+        let floors = lacking.clone().filter(|(.., holder)| self.floored.contains(holder));
+        let mut floors: Vec<_> = floors.map(|(job, mark, _)| (job, mark)).collect();
+        // In the order in which the next page will list them.
+        floors.sort_by_key(|&(job, _)| Bucket::of(job).bit());
+        floors.truncate(SURVEY_FLOORS);
+        let flooring = match self.is_recovery() && self.is_sealing() {
+            true => Some(Flooring::Lift),
+            false => (!floors.is_empty()).then_some(Flooring::Lay(floors)),
+        };
+        let fetch = lacking
             .filter(|(_, mark, _)| mark.end.is_none() && (mark.cost < Cost::MAX || mark.bound.0 > Some(0)))
             .collect();
         (buckets != 0).then(|| Survey {
@@ -133,7 +147,14 @@ impl Handover {
             lists: true,
             digests,
             fetch,
+            flooring: Since(flooring),
         })
+    }
+
+    /// Stops waiting for what these peers hold to be copied. Only an operator can lift a floor, so they should be
+    /// peers that still answer.
+    pub fn lay_floors(&mut self, holders: BTreeSet<PeerId>) {
+        self.floored = holders;
     }
 
     /// Returns whether it has come any further.

@@ -1,18 +1,20 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
+use super::arrears::Arrears;
 use super::margin::{self, margin};
+use super::record::KeepersRecord;
 use super::refusal;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change};
 use crate::base::outbox::Outbox;
-use crate::base::record::{seal, unseal};
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
+use crate::base::version::VERSION;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
-    Effect, Founding, Health, Identity, Incarnation, JobId, KeepersView, Key, Note, Obstacle, PeerId,
-    Process, Reply, Ticket, Time,
+    Effect, Founding, Health, Incarnation, JobId, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply,
+    Ticket, Time,
 };
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -21,6 +23,7 @@ use std::collections::BTreeSet;
 pub struct Keepers {
     epochs: Epochs,
     digest: u64,
+    pub arrears: Arrears,
     /// What the disk has, beside the identity, and what is on its way there.
     stored: Option<Saved>,
     writing: Option<Saved>,
@@ -43,17 +46,18 @@ pub struct Keepers {
 }
 
 struct Saved {
-    digest: u64,
+    /// Of the epochs and the floors.
+    version: (u64, u64),
     foundings: BTreeSet<Founding>,
 }
 
 impl Keepers {
     /// A disk that has lost a verdict is a lost disk, and must not speak for the keeper that it was.
     pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
-        let record = record.and_then(unseal::<(Identity, Epochs)>).filter(|(_, epochs)| epochs.is_valid(out));
+        let record = record.and_then(KeepersRecord::unseal).filter(|record| record.epochs.is_valid(out));
         let mut keepers = Self { last_awake: out.now(), is_news: true, damaged, ..Self::default() };
-        let identity = record.map(|(identity, epochs)| {
-            keepers.epochs = epochs;
+        let identity = record.map(|KeepersRecord { identity, epochs, floors }| {
+            (keepers.epochs, keepers.arrears) = (epochs, Arrears::new(floors, out));
             identity
         });
         keepers.digest = keepers.epochs.digest();
@@ -137,7 +141,7 @@ impl Keepers {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.stored.as_ref().is_some_and(|stored| stored.digest == self.digest)
+        self.stored.as_ref().is_some_and(|stored| stored.version == self.version())
     }
 
     /// What to sign a vote with, if it may count. After a blackout the disk must say whose vote it was, and in which
@@ -192,14 +196,21 @@ impl Keepers {
                 || self.stored.as_ref().is_none_or(|stored| stored.foundings != self.epochs.foundings());
             if is_wanted && out.is_due(self.next_write) {
                 self.writing = Some(self.saved());
-                out.write(Key::Keepers, seal(&(out.identity(), &self.epochs)));
+                out.write(
+                    Key::Keepers,
+                    KeepersRecord::seal(VERSION, out.identity(), &self.epochs, self.arrears.floors()),
+                );
             }
         }
         std::mem::take(&mut self.is_news)
     }
 
     fn saved(&self) -> Saved {
-        Saved { digest: self.digest, foundings: self.epochs.foundings() }
+        Saved { version: self.version(), foundings: self.epochs.foundings() }
+    }
+
+    fn version(&self) -> (u64, u64) {
+        (self.digest, self.arrears.version())
     }
 
     /// Whether enough of the keepers are alive for a poll to be worth sending. It may find them better than they look.
@@ -251,6 +262,11 @@ impl Keepers {
             Some(refusal::no_quorum(&chain, overlay, out))
         } else if chain.len() > 1 {
             Some("the keepers are handing over to new ones".into())
+        } else if !self.arrears.floors().is_empty() && !self.arrears.is_stranded(out) {
+            Some(format!(
+                "this keeper has yet to copy {} jobs that it was handed",
+                self.arrears.floors().len()
+            ))
         } else if !margin::is_enough(epoch, |keeper| overlay.detector(out).health_of(keeper) == Health::Well)
         {
             Some(margin::TOO_THIN.into())

@@ -9,11 +9,13 @@
 //! A `canvass` asks the keepers what they hold of many jobs at once. The `listing` of jobs rests on one, and so does
 //! every change, whether a client asks for it or another peer passes it on (`orders`).
 //!
-//! Safety rests on `base::epoch`, `base::epochs`, `poll` and `handover` alone. They read no clock, and `model` checks them.
+//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover` and `floors` alone. They read no clock, and `model` checks them.
 
+mod arrears;
 mod attendance;
 mod canvass;
 mod canvasses;
+mod floors;
 mod founders;
 mod handover;
 mod keepers;
@@ -23,6 +25,7 @@ mod margin;
 mod model;
 mod orders;
 mod poll;
+mod record;
 mod recovery;
 mod refusal;
 mod register;
@@ -34,6 +37,7 @@ mod word;
 
 pub use canvasses::Share;
 pub use listing::{Listing, Pending};
+pub use record::KeepersRecord;
 pub use register::Waiter;
 
 use crate::base::message::{Buckets, Change, Keep, Page, Question, Vote};
@@ -87,7 +91,8 @@ impl Answers {
         self.keepers.digest()
     }
 
-    pub fn beat(&mut self, overlay: &mut Overlay, out: &mut Outbox) {
+    pub fn beat(&mut self, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+        self.keepers.arrears.ask_for_trees(self.keepers.epochs(), jobs, out);
         self.upkeep.beat(&self.keepers, overlay, out);
     }
 
@@ -262,13 +267,14 @@ impl Answers {
 
     /// Does what is due about one job. Returns whether there is more to wait for.
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
+        let is_saving = self.keepers.arrears.advance_job(job, out);
         let register = self.registers.entry(job.id).or_default();
         let is_busy =
             register.advance(job, self.tombstones.may_skip_poll(job), &mut self.keepers, overlay, out);
         if !is_busy && !job.is_running() {
             self.registers.remove(&job.id);
         }
-        is_busy
+        is_busy || is_saving
     }
 
     /// Why the keepers could not be counted on to outlive one more peer, if so.

@@ -1,7 +1,7 @@
 //! One read of a job's register, with write-back.
 //!
 //! 1. Read a quorum of each epoch of the job's chain. That finds everything acknowledged before the poll began.
-//! 2. Write the result until a quorum of each has stored it.
+//! 2. Write the result until a quorum of each has stored it. Some may be too small for the job's file, but two sites must have that too.
 //!
 //! One round of votes can do both. A vote also tells of any epoch that its voter knows, so a poll either reaches a
 //! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
@@ -22,13 +22,16 @@ pub struct Poll {
     chain: Vec<Epoch>,
     /// The most that each voter has said it stores.
     votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
+    /// Those of them that store it without the file.
+    small: BTreeSet<(PeerId, Incarnation)>,
 }
 
 impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes: BTreeMap::new() }
+        let (votes, small) = Default::default();
+        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes, small }
     }
 
     pub fn round(&self) -> u64 {
@@ -50,6 +53,7 @@ impl Poll {
     /// `merged` is this peer's verdict, which must already cover the vote's.
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, merged: &Verdict) {
         let Some(incarnation) = vote.incarnation.filter(|_| vote.round == self.round) else { return };
+        self.small.extend(vote.lacks_file.0.map(|()| (from, incarnation)));
         let known = self.votes.entry((from, incarnation)).or_default();
         *known = vote.stored.filter(|new| known.is_none_or(|old| new.covers(old))).or(*known);
         let theirs = vote.verdict.as_ref().map(Verdict::mark);
@@ -74,7 +78,20 @@ impl Poll {
             stored.is_some_and(|stored| stored.covers(mark))
                 || (is_planted(Flaw::NoWriteBack) && self.value.best.is_some())
         };
-        !self.is_reading && self.has_quorums(holds)
+        let with_file =
+            self.votes.iter().filter(|&(voter, &stored)| !self.small.contains(voter) && holds(stored));
+        let sites =
+            |peers: &mut dyn Iterator<Item = PeerId>| BTreeSet::from_iter(peers.map(|peer| peer.site)).len();
+        !self.is_reading
+            && self.has_quorums(holds)
+            && (self.small.is_empty()
+                || is_planted(Flaw::CountsVotesWithoutFiles)
+                || sites(&mut with_file.map(|(&(peer, _), _)| peer))
+                    >= sites(&mut self.keepers().into_iter()).min(2))
+    }
+
+    pub fn has_small_voters(&self) -> bool {
+        !self.small.is_empty()
     }
 
     /// Whether it need not be sent the value. A bound travels in the mark.

@@ -7,9 +7,10 @@ use crate::base::message::{Body, Keep, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
+use crate::base::version::{FLOORS, Since};
 use crate::overlay::Overlay;
 use crate::truth::{Job, job_view};
-use crate::{Acknowledged, Effect, PeerId, Reply, RequestId, Site, Time};
+use crate::{Acknowledged, Effect, Incarnation, PeerId, Reply, RequestId, Site, Time};
 use rand::Rng;
 use search::Cost;
 use std::collections::BTreeMap;
@@ -100,7 +101,7 @@ impl Register {
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &Job, out: &Outbox) {
         let Some(polling) = &mut self.polling else { return };
         polling.poll.on_vote(from, vote, job.verdict());
-        if vote.stored.is_some_and(Mark::is_proved) {
+        if vote.stored.is_some_and(Mark::is_proved) && vote.lacks_file.0.is_none() {
             polling.proof_stored.insert(from.site, out.now());
         }
     }
@@ -260,7 +261,8 @@ impl Polling {
         }
         self.next_send = out.timer((age / 4).clamp(out.timing.retry(), out.timing.beat));
         let mut peers = poll.keepers();
-        if mark.is_proved() && is_slow {
+        // The largest peers of a site come first, and may have a file that is too large for its keepers.
+        if (mark.is_proved() || poll.has_small_voters()) && is_slow {
             let stand_ins =
                 (0..out.config().sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
             peers.extend(stand_ins.chain([&out.me()]));
@@ -286,20 +288,30 @@ impl Polling {
 }
 
 fn can_vouch_for(mark: Mark, job: &Job, keepers: &Keepers, out: &mut Outbox) -> bool {
-    keepers.signature(job.spec.ticket.founding, out).is_some()
-        && job.stored().is_some_and(|stored| stored.covers(mark))
+    signature(job, keepers, out).is_some() && stored(job, out).is_some_and(|stored| stored.covers(mark))
+}
+
+fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnation> {
+    keepers.signature(job.spec.ticket.founding, out).filter(|_| !keepers.arrears.holds_back(job, out))
+}
+
+/// A keeper that can never fetch the file vouches for the verdict alone, if the vote can say so.
+fn stored(job: &Job, out: &Outbox) -> Option<Mark> {
+    job.stored().or(job.recorded().filter(|_| job.is_too_large() && out.version() >= FLOORS))
 }
 
 fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
     // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
-    let asked = if job.stored().is_some() { asker.mark.without_bound() } else { asker.mark };
+    let stored = stored(job, out);
+    let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
     let vote = Vote {
         job: job.id,
         round: asker.round,
-        incarnation: keepers.signature(job.spec.ticket.founding, out),
+        incarnation: signature(job, keepers, out),
         epochs: keepers.unless_known(asker.epochs),
         verdict: (asker.read && !asked.covers(job.verdict().mark())).then(|| job.verdict().clone()),
-        stored: job.stored(),
+        stored,
+        lacks_file: Since((stored != job.stored()).then_some(())),
     };
     out.send(to, Body::Vote(vote));
 }

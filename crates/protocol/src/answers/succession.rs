@@ -79,7 +79,10 @@ pub fn plan(
         let is_spared = |old: &Process| {
             (old.peer.site != site || is_present(old)) && with_grace.weighty_keepers().any(|one| one == old)
         };
-        sparing(&is_spared).filter(|lean| lean != with_grace && lean.suits_any_majority_of(with_grace))
+        sparing(&is_spared).filter(|lean| {
+            lean != with_grace
+                && lean.is_content_with_any(in_any_majority(with_grace, overlay, out), with_grace)
+        })
     };
     let next = next.map(|next| (0..out.config().sites).find_map(|site| at_once(&next, site)).unwrap_or(next));
     let absences = seated.iter().filter(|one| !round.able.contains(one)).map(missed_for);
@@ -108,6 +111,21 @@ fn take_seats(last: &Epoch, newest: &Epoch, round: &Round) -> (Vec<Process>, Vec
     let is_absent = |old: &&Process| !has_disk(&seated, old) && seated.iter().all(|one| one.peer != old.peer);
     let absent: Vec<Process> = keepers.iter().filter(is_absent).copied().collect();
     ([seated, absent].concat(), others, newcomers)
+}
+
+/// The fewest of these keepers that a majority of the machines can have. In a fleet that is dying off, the dead of the
+/// last moments still count among the machines, and those that are past their grace are in no majority.
+fn in_any_majority(epoch: &Epoch, overlay: &Overlay, out: &Outbox) -> usize {
+    let others = overlay.roster.all().filter(|one| {
+        !one.is_lost(out)
+            && epoch.count_at(one.peer.site) < KEEPERS_PER_SITE
+            && epoch.keepers().iter().all(|keeper| keeper.peer != one.peer)
+    });
+    let (gone, away): (Vec<Duration>, Vec<Duration>) =
+        others.map(|one| one.age(out)).partition(|&age| age >= out.timing.grace());
+    let is_dying_off = out.since(overlay.roster.last_arrival) > out.timing.lost();
+    let machines = epoch.keepers().len() + away.len() + if is_dying_off { gone.len() } else { 0 };
+    (machines / 2 + 1).saturating_sub(away.len())
 }
 
 /// Of the same site as this one.

@@ -4,13 +4,14 @@
 use super::keepers::Keepers;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet, Value};
-use crate::base::message::{Body, Change, Fingerprint, Page, Survey};
+use crate::base::message::{Body, Change, Fingerprint, Flooring, Page, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_WAITING_SURVEYS, PAGE_MARKS};
 use crate::base::verdict::Mark;
-use crate::truth::Jobs;
+use crate::base::version::FLOORS;
+use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Process};
-use search::mix;
+use search::{Cost, mix};
 use std::collections::BTreeMap;
 
 impl Value for Mark {
@@ -22,7 +23,20 @@ impl Value for Mark {
     }
 }
 
-pub fn on_disk(jobs: &Jobs) -> JobSet<Mark> {
+/// How far this peer's record of the job has come, if it answers for one. A verdict counts though its file is gone,
+/// since it may have been shown. But nobody can copy that, so without floors it would hold up every handover.
+pub fn listed(job: &Job, out: &Outbox) -> Option<Mark> {
+    let has_verdict = |mark: &Mark| (mark.cost < Cost::MAX || mark.end.is_some()) && out.version() >= FLOORS;
+    job.on_disk().or(job.recorded().filter(|mark| has_verdict(mark) || job.is_too_large()))
+}
+
+/// All that this peer answers for.
+pub fn on_disk(jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
+    keepers.arrears.floors().with(jobs.all().filter_map(|job| Some((job.id, listed(job, out)?))).collect())
+}
+
+/// What can still be shown, which is all that a recovery keeps.
+pub fn with_files(jobs: &Jobs) -> JobSet<Mark> {
     jobs.all().filter_map(|job| Some((job.id, job.on_disk()?))).collect()
 }
 
@@ -60,7 +74,7 @@ impl Surveys {
     pub fn add(
         &mut self,
         from: PeerId,
-        survey: Survey,
+        mut survey: Survey,
         keepers: &mut Keepers,
         jobs: &mut Jobs,
         out: &mut Outbox,
@@ -69,24 +83,30 @@ impl Surveys {
             return;
         }
         keepers.learn(&survey.epochs, out);
+        if let Some(flooring) = &survey.flooring.0 {
+            keepers.arrears.on_survey(survey.round, flooring, jobs, out);
+        }
+        survey.flooring.0.take_if(|flooring| *flooring != Flooring::Lift);
         for &(id, mark, holder) in &survey.fetch {
             let Some(job) = jobs.wake(id) else { continue };
             job.assemble_if_short_of(mark, out);
-            if job.file.is_held() && !job.verdict().mark().covers(mark) {
+            if (job.file.is_held() || job.is_too_large()) && !job.verdict().mark().covers(mark) {
                 out.send(holder, Body::WantVerdict(id));
             }
         }
         self.0.insert(from, survey);
     }
 
-    /// A keeper that forgot a proposal in a crash could let a rival one through, so the epochs are synced first.
+    /// A keeper that forgot a proposal in a crash could let a rival one through, so the epochs are synced first,
+    /// and the floors with them.
     pub fn answer(&mut self, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
         if self.is_empty() || !keepers.is_synced() {
             return;
         }
-        let held = on_disk(jobs);
+        let held = on_disk(jobs, keepers, out);
         for (asker, survey) in std::mem::take(&mut self.0) {
-            let page = page(&held, &survey, out.process(), keepers.epochs());
+            let whole = survey.flooring.0.is_some().then(|| with_files(jobs));
+            let page = page(whole.as_ref().unwrap_or(&held), &survey, out.process(), keepers.epochs());
             out.send(asker, Body::Change(Change::Page(page)));
         }
     }

@@ -8,13 +8,15 @@ use super::handover::{Handover, can_seal, has_disk, is_displaced};
 use super::keepers::Keepers;
 use super::recovery::Operators;
 use super::succession::{Round, Succession, choose, plan};
-use super::surveys::on_disk;
+use super::surveys::{on_disk, with_files};
 use super::word::{Watch, Words};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
+use crate::base::job_set::JobSet;
 use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_FOUNDERS, SURVIVORS_PER_SITE};
+use crate::base::verdict::Mark;
 use crate::base::version::Since;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
@@ -41,6 +43,8 @@ pub struct Upkeep {
 struct Progress {
     handover: Handover,
     last_step: Time,
+    /// When the sealing ended.
+    sealed: Option<Time>,
     next_send: Time,
     /// All that have been present since it began.
     seen: BTreeSet<Process>,
@@ -62,7 +66,7 @@ impl Upkeep {
         let Some(is_able) = keepers.is_able(out) else { return };
         let newcomers =
             ping.newcomers.0.as_deref().filter(|all| all.len() <= MOST_FOUNDERS).unwrap_or_default();
-        let word = Since(Some(self.watch.word(newcomers, keepers.epochs(), overlay, out)));
+        let word = Since(Some(self.watch.word(newcomers, keepers, overlay, out)));
         let (Process { identity, incarnation, .. }, epochs) =
             (out.process(), keepers.unless_known(ping.epochs));
         let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word };
@@ -156,7 +160,8 @@ impl Upkeep {
         }
         if self.operators.are_waiting() {
             let all = keepers.foundings_with(jobs);
-            if all != in_reach {
+            let is_stranded = |epoch| self.last_round.words.are_stranded(epoch);
+            if all != in_reach || epochs.installed().any(is_stranded) {
                 return self.begin_recovery(all, keepers, jobs, overlay, out);
             }
             self.operators
@@ -198,7 +203,7 @@ impl Upkeep {
         let survivors = self.last_round.present.clone();
         let next = newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay)).recovered();
         if next.spans_enough_sites(out) {
-            let change = Progress::new(next, keepers, jobs, out);
+            let change = Progress::with_own(next, keepers, with_files(jobs), out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });
         } else {
             let why = "keepers must span two sites. Start a peer in another site first: an empty one will do";
@@ -241,7 +246,14 @@ impl Upkeep {
             return;
         }
         if was_sealing != change.handover.is_sealing() {
-            (change.last_step, change.next_send) = (out.now(), out.now());
+            (change.last_step, change.next_send, change.sealed) = (out.now(), out.now(), Some(out.now()));
+        }
+        // A holder that died since it was sealed is not among those that have answered lately.
+        if change.sealed.is_some_and(|sealed| out.is_due(sealed + out.timing.fill())) {
+            let lately = out.now() - out.timing.fill();
+            let is_there = |peer: &PeerId| overlay.probes.answer_since(*peer, lately).is_some();
+            let others = change.seen.iter().map(|one| one.peer).filter(is_there);
+            change.handover.lay_floors(others.chain([out.me()]).collect());
         }
         change.send(present, epochs, out);
         self.change = Some(change);
@@ -250,9 +262,14 @@ impl Upkeep {
 
 impl Progress {
     fn new(target: Epoch, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
+        let own = on_disk(jobs, keepers, out);
+        Self::with_own(target, keepers, own, out)
+    }
+
+    fn with_own(target: Epoch, keepers: &mut Keepers, own: JobSet<Mark>, out: &mut Outbox) -> Self {
         keepers.learn(&Epochs::with_pending(target.clone()), out);
-        let handover = Handover::new(target, keepers.epochs(), out.me(), on_disk(jobs), out.rng.random());
-        Self { handover, last_step: out.now(), next_send: out.now(), seen: BTreeSet::new() }
+        let handover = Handover::new(target, keepers.epochs(), out.me(), own, out.rng.random());
+        Self { handover, last_step: out.now(), sealed: None, next_send: out.now(), seen: BTreeSet::new() }
     }
 
     /// Asks the keepers that have answered a ping, wherever they are now, and whoever has taken their addresses.

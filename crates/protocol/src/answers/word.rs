@@ -3,6 +3,7 @@
 //! Every keeper probes all the others, and says in its answers whom it misses and for how long. Whoever proposes a
 //! change goes by what a quorum says. So a bad route drops nobody, and a new gateway need not begin to count again.
 
+use super::keepers::Keepers;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Age, Pong, Word};
@@ -42,21 +43,24 @@ impl Watch {
     pub fn word(
         &self,
         newcomers: &[PeerId],
-        epochs: &Epochs,
+        keepers: &Keepers,
         overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Word {
         let (probes, lately) = (&overlay.probes, out.now() - out.timing.silence());
         let miss = |peer| Some((peer, out.since(probes.missed_since(peer)?.max(self.cut_off_until))));
-        let missed =
-            watched(epochs).into_iter().filter_map(miss).filter(|&(_, age)| age >= out.timing.retry());
+        let missed = watched(keepers.epochs())
+            .into_iter()
+            .filter_map(miss)
+            .filter(|&(_, age)| age >= out.timing.retry());
         let missed = missed.map(|(peer, age)| (peer, Age::new(age, out))).collect();
         let (heard, mut unheard): (Vec<_>, Vec<_>) =
             newcomers.iter().partition(|&&peer| probes.answer_since(peer, lately).is_some());
         unheard.retain(|&peer| probes.unanswered_since(peer).is_none());
         overlay.probes.ask(unheard, out);
         let unable_for = Age::new(out.disk_trouble_since().map_or(Duration::ZERO, |at| out.since(at)), out);
-        Word { unable_for, lacks_only_room: out.disk_lacks_only_room(), missed, heard }
+        let (lacks_only_room, is_stranded) = (out.disk_lacks_only_room(), keepers.arrears.is_stranded(out));
+        Word { unable_for, lacks_only_room, is_stranded, missed, heard }
     }
 }
 
@@ -89,6 +93,12 @@ impl Words {
 
     pub fn quorum_hears(&self, peer: PeerId, epoch: &Epoch) -> bool {
         self.quorum_says(epoch, |word| word.is_none_or(|word| word.heard.contains(&peer)))
+    }
+
+    /// Whether some job may have no quorum, since too many keepers cannot reach its floor.
+    pub fn are_stranded(&self, epoch: &Epoch) -> bool {
+        self.0.values().flatten().any(|word| word.is_stranded)
+            && !self.quorum_says(epoch, |word| word.is_none_or(|word| !word.is_stranded))
     }
 
     /// This is a hint, so a keeper's later boot may speak for it, and so may whoever has its address.

@@ -120,11 +120,12 @@ impl Epoch {
         !self.is_quorum(|keeper| !among(keeper))
     }
 
-    /// Whether any majority of the other's keepers is a quorum of this one, whichever they are.
-    pub fn suits_any_majority_of(&self, other: &Self) -> bool {
+    /// Whether any `count` of the other's keepers are a quorum of this one, whichever they are.
+    pub fn is_content_with_any(&self, count: usize, other: &Self) -> bool {
         let mut all = other.keepers.clone();
         all.sort_by_cached_key(|one| self.weight(|keeper| keeper == one));
-        self.is_quorum(|keeper| all[..=all.len() / 2].contains(keeper))
+        all.truncate(count);
+        self.is_quorum(|keeper| all.contains(keeper))
     }
 
     /// How many of these keepers could be lost, whichever they are, and leave a quorum. `None` if they are none.
@@ -231,7 +232,9 @@ mod tests {
     #[test]
     fn a_small_site_can_fall_silent_and_leave_every_majority_a_quorum() {
         let shapes = [[5, 5, 1], [5, 5, 2], [5, 5, 3], [3, 3, 3], [1, 1, 1]];
-        let suits = shapes.map(|shape| without_site_c(shape).suits_any_majority_of(&first(shape)));
+        let suits = shapes.map(|shape| {
+            without_site_c(shape).is_content_with_any(first(shape).keepers.len() / 2 + 1, &first(shape))
+        });
         assert_eq!(suits, [true, true, false, false, false]);
     }
 

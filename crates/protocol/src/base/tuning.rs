@@ -138,6 +138,11 @@ in_beats! {
     survey_retry = 1 / 5;
     /// How long the other keepers are waited for before a quorum of restarted ones will do, whose disks may be old.
     patience = 5;
+    /// A handover waits this long for verdicts to be copied, and then hands over their marks. By then it has heard every
+    /// keeper that answers, and so passed over what was never acknowledged.
+    fill = 3 / 2;
+    /// A keeper that has reached none of its floors for this long is waiting for what nobody may have.
+    stranded = 10;
     /// How long `recover` may wait before it is answered `Unavailable`.
     recovery = 20;
     /// The first keepers are chosen once no peer has arrived for this long, so that they need not change at once.
@@ -336,6 +341,10 @@ pub const MOST_ASKERS: usize = 1024;
 pub const STAND_INS: usize = 3;
 /// A page of a survey ends with the bucket that takes it past this many marks.
 pub const PAGE_MARKS: usize = 1024;
+/// Floors in one survey, and so in one write.
+pub const SURVEY_FLOORS: usize = 8 * PAGE_MARKS;
+/// At one keeper. Forgotten jobs have them too.
+pub const MOST_FLOORS: usize = 10 * MOST_JOBS;
 /// Each rival proposer has one. The rest ask again.
 pub const MOST_WAITING_SURVEYS: usize = 64;
 /// Cancellations and deletions that wait for a canvass. Every event walks them, and the rest are heard again.

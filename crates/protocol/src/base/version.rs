@@ -17,6 +17,8 @@ pub const PREVIOUS_VERSION: Version = 9;
 pub const PROPOSALS: Version = 10;
 /// The first whose verdicts have a lower bound.
 pub const SHOWN_BOUNDS: Version = 10;
+/// The first in which a keeper may hold a mark without its verdict, or a verdict without its file.
+pub const FLOORS: Version = 10;
 /// The first that knows a round of tiles from another draft.
 pub const ROUNDS: Version = 10;
 /// The first in which a running job's ledgers can be asked for as they are stored.

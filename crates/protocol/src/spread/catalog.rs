@@ -119,8 +119,10 @@ impl Catalog {
         job.hints.ended_at.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = job.hints.ended_at else { return false };
         let is_trusted = takes_ends_on_trust(overlay);
-        let is_ready =
-            job.file.instance().is_some() || job.file.lacks_memory() || (is_trusted && job.file.is_held());
+        let is_ready = job.file.instance().is_some()
+            || job.file.lacks_memory()
+            || job.is_too_large()
+            || (is_trusted && job.file.is_held());
         if theirs.is_cheaper_than(mine) && !is_ready {
             if !is_trusted {
                 job.file.need_instance(out);

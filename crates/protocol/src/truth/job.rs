@@ -306,7 +306,7 @@ impl Job {
     pub fn merge(&mut self, other: &Verdict, out: &mut Outbox) -> bool {
         self.merge_else(
             other,
-            if self.file.lacks_memory() { Basis::SendersWord } else { Basis::Nothing },
+            if self.file.lacks_memory() || self.is_too_large() { Basis::SendersWord } else { Basis::Nothing },
             out,
         )
     }
@@ -561,6 +561,16 @@ impl Job {
     /// The same, but it takes a file that has not been read since the boot to be intact.
     pub fn on_disk(&self) -> Option<Mark> {
         self.disk.mark().filter(|mark| self.file.may_be_on_disk() || mark.is_forgotten())
+    }
+
+    /// The same, whatever has become of the file.
+    pub fn recorded(&self) -> Option<Mark> {
+        self.disk.mark()
+    }
+
+    /// Whether this peer lacks the file, and has no memory to fetch it.
+    pub fn is_too_large(&self) -> bool {
+        !self.file.is_held() && !self.fit.can_fetch(self.spec.file)
     }
 
     /// What is in memory now. Nobody relies on a leaf's ledgers.

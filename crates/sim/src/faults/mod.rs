@@ -98,6 +98,12 @@ pub(crate) enum Harm {
     FullDisk,
     /// So many reads and writes in a hundred fail.
     FailingDisk(u32),
+    /// No longer record fits.
+    NearlyFullDisk {
+        room: usize,
+    },
+    /// Each write takes up to this much longer.
+    SlowDisk(Duration),
     /// Writes neither end nor fail.
     HungDisk,
     /// What the victims send arrives, and nothing reaches them, as with a wrong `--advertise`.
@@ -121,7 +127,7 @@ impl Harm {
     /// Whether it can make any machine look absent, and not only its victims.
     fn is_confusing(self) -> bool {
         match self {
-            Self::Straggle { .. } | Self::Clock { .. } | Self::FailingDisk(_) => true,
+            Self::Straggle { .. } | Self::Clock { .. } | Self::FailingDisk(_) | Self::SlowDisk(_) => true,
             Self::Weather(weather) => weather.loss_percent > 5 || weather.delay_percent > 0,
             Self::Partition { cut, flapping, .. } => flapping.is_some() || !matches!(cut, Cut::AroundVictims),
             _ => false,

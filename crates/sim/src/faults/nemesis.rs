@@ -117,8 +117,8 @@ impl Nemesis {
         self.armed.clear();
         world.network.heal();
         for machine in 0..world.machines.len() {
-            world.machines[machine].disk.full_until = Time::ZERO;
-            world.machines[machine].disk.failing_percent = 0;
+            let disk = &mut world.machines[machine].disk;
+            (disk.full_until, disk.room, disk.failing_percent, disk.delay) = Default::default();
             world.machines[machine].sickness = None;
             world.unhang_disk(machine);
             world.restore_speed(machine);
@@ -179,6 +179,8 @@ impl Nemesis {
             Harm::Straggle { slowdown } => world.machines[victim].slowdown = slowdown,
             Harm::FullDisk => world.machines[victim].disk.full_until = until,
             Harm::FailingDisk(percent) => world.machines[victim].disk.failing_percent = percent,
+            Harm::NearlyFullDisk { room } => world.machines[victim].disk.room = Some(room),
+            Harm::SlowDisk(delay) => world.machines[victim].disk.delay = delay,
             Harm::HungDisk => world.machines[victim].disk.is_hung = true,
             Harm::Sick(_) if victim == self.contact => {}
             Harm::Sick(sickness) => world.machines[victim].sickness = Some(sickness),
@@ -203,6 +205,8 @@ impl Nemesis {
             Harm::Clock { .. } => world.upset_clock(victim, Duration::ZERO, 100),
             Harm::Weather(_) => world.network.weather = Weather::default(),
             Harm::FailingDisk(_) => world.machines[victim].disk.failing_percent = 0,
+            Harm::NearlyFullDisk { .. } => world.machines[victim].disk.room = None,
+            Harm::SlowDisk(_) => world.machines[victim].disk.delay = Duration::ZERO,
             Harm::HungDisk => world.unhang_disk(victim),
             Harm::FullDisk | Harm::Unreachable | Harm::Partition { .. } => {}
         }

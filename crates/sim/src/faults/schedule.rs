@@ -39,6 +39,8 @@ const KINDS: &[Kind] = &[
     |dice| (Harm::Pause, some(dice)),
     |dice| (Harm::Straggle { slowdown: dice.pick(&[3, 10, 40]) }, some(dice)),
     |dice| (Harm::FullDisk, some(dice)),
+    |dice| (Harm::NearlyFullDisk { room: dice.pick(&[100, 400, 4000]) }, many(dice)),
+    |dice| (Harm::SlowDisk(dice.millis(200.0, 4000.0)), many(dice)),
     |dice| (Harm::HungDisk, some(dice)),
     |dice| (Harm::Unreachable, some(dice)),
     |dice| {
@@ -239,6 +241,11 @@ pub(crate) fn sick_peers(machines: usize, calm_at: Time, dice: &mut Dice) -> Vec
 
 fn some(dice: &mut Dice) -> Victims {
     dice.pick(&[Victims::Target, Victims::Target, Victims::Target, Victims::TargetsSite, Victims::Share(30)])
+}
+
+/// For what disks that are alike may suffer together.
+fn many(dice: &mut Dice) -> Victims {
+    if dice.percent(40) { Victims::Share(dice.pick(&[60, 100])) } else { some(dice) }
 }
 
 fn weather(dice: &mut Dice) -> Weather {

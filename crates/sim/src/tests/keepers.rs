@@ -143,6 +143,16 @@ fn keepers_may_be_lost_one_by_one_until_two_sites_have_one_each() {
 }
 
 #[test]
+fn the_sites_may_die_off_side_by_side_until_each_has_one() {
+    let mut trial = Trial::begin(fleet(5));
+    for machine in (0..4).flat_map(|number| [number, 5 + number, 10 + number]) {
+        trial.fleet.wait(5.0);
+        trial.lose(&[machine]);
+    }
+    trial.is_soon_readable_everywhere();
+}
+
+#[test]
 fn a_short_absence_does_not_cost_the_fleet_its_bare_quorum() {
     for absent in [&[2][..], &[3, 4, 5]] {
         let mut trial = Trial::begin(fleet(3));
@@ -179,6 +189,7 @@ fn a_job_that_most_keepers_cannot_store_does_not_stop_them_from_changing() {
     let too_large = trial.fleet.submit(0, 1..2)[0];
     trial.fleet.wait(CALM);
     assert_eq!(trial.fleet.have_stored(&[0, 1, 2], Key::File(too_large)), 1);
+    assert!(trial.is_readable_at(0));
     (0..3).for_each(|machine| trial.fleet.world.crash(machine, Damage::None));
     (0..3).for_each(|machine| trial.fleet.world.boot(machine));
     trial.is_soon_readable_everywhere();

@@ -3,6 +3,7 @@
 mod bounds;
 mod catching_up;
 mod ending;
+mod handovers;
 mod health;
 mod keepers;
 mod leaves;

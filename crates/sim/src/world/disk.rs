@@ -39,6 +39,8 @@ pub(crate) struct Disk {
     pub unreadable_until: Time,
     /// Of its reads and writes. A write that fails may still have happened.
     pub failing_percent: u32,
+    /// Set if it is slow: the most that a write takes on top of the usual.
+    pub delay: Duration,
     /// A key, and the time before which no operation on it ends.
     pub stalled: Option<(Key, Time)>,
     /// No write ends meanwhile, nor anything that comes after one on its key.

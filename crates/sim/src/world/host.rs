@@ -235,7 +235,7 @@ impl World {
 
     fn use_disk(&mut self, index: usize, key: Key, operation: Operation) {
         let (now, machine) = (self.now(), &mut self.machines[index]);
-        let latency = self.dice.up_to(self.physics.disk_time) * machine.slowdown;
+        let latency = self.dice.up_to(self.physics.disk_time * machine.slowdown + machine.disk.delay);
         let done = machine.disk.begin(key, operation, now, latency);
         self.agenda.at(done, Happening::DiskDone { machine: index, life: machine.life, key });
         if machine.disk.operations_pending(key) > MOST_DISK_OPERATIONS {

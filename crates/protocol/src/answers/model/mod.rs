@@ -10,14 +10,17 @@
 
 mod properties;
 
+use super::floors::Floors;
 use super::handover::Handover;
 use super::poll::Poll;
 use super::surveys::page;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
+use crate::base::message::Flooring;
 use crate::base::message::Vote;
 use crate::base::verdict::Verdict;
+use crate::base::version::Since;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
 use search::Problem;
 use search::flaws::{self, Flaw};
@@ -41,6 +44,10 @@ struct Fleet {
     gives_up: bool,
     /// Whether a keeper may answer before it has stored the value.
     slow_disks: bool,
+    /// Whether a handover may hand over the mark in place of the solution.
+    lays_floors: bool,
+    /// The machines that store the solution without the file.
+    small: Vec<usize>,
     flaw: Option<Flaw>,
     solved: Verdict,
 }
@@ -55,8 +62,9 @@ enum Damage {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Machine {
     process: Process,
-    /// Both are on its disk.
+    /// All of these are on its disk.
     has_solution: bool,
+    floors: Floors,
     epochs: Arc<Epochs>,
 }
 
@@ -100,6 +108,9 @@ enum Action {
     GiveUpOnTheUnacknowledged {
         gateway: usize,
     },
+    LayFloors {
+        gateway: usize,
+    },
     /// A gateway's epochs reach another, or else the polling peer.
     Tell {
         gateway: usize,
@@ -130,6 +141,8 @@ impl Fleet {
             damages: Vec::new(),
             gives_up: true,
             slow_disks: false,
+            lays_floors: false,
+            small: Vec::new(),
             flaw: None,
             solved: Verdict::of(Synthetic::new(1, 0).first_solution().into()),
         }
@@ -156,6 +169,7 @@ impl Fleet {
         let machine = |(index, &site)| Machine {
             process: process(index, site),
             has_solution: false,
+            floors: Floors::default(),
             epochs: self.first_epochs(),
         };
         State {
@@ -207,6 +221,7 @@ impl Fleet {
                 false => actions.push(Action::Propose { gateway }),
             }
             actions.extend(self.slow_disks.then_some(Action::GiveUpOnTheUnacknowledged { gateway }));
+            actions.extend(self.lays_floors.then_some(Action::LayFloors { gateway }));
         }
     }
 
@@ -214,7 +229,7 @@ impl Fleet {
         flaws::plant(self.flaw);
         match action {
             Action::Ask { machine, stores } => {
-                state.store(machine, stores);
+                state.store(machine, stores, !self.small.contains(&machine));
                 self.vote(state, machine);
                 self.advance_poll(state);
             }
@@ -227,7 +242,7 @@ impl Fleet {
                 gateway.begin(target);
             }
             Action::Survey { gateway, machine, stores } => {
-                state.store(machine, stores);
+                state.store(machine, stores, !self.small.contains(&machine));
                 self.survey(&mut state.gateways[gateway], &mut state.machines[machine])?;
                 state.gateways[gateway].advance(self.gives_up, &state.machines);
             }
@@ -235,6 +250,11 @@ impl Fleet {
                 let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
                 handover.give_up_on_the_unacknowledged().then_some(())?;
                 state.gateways[gateway].advance(self.gives_up, &state.machines);
+            }
+            Action::LayFloors { gateway } => {
+                let handover = state.gateways[gateway].handover.as_mut().filter(|it| !it.is_sealing())?;
+                Arc::make_mut(handover)
+                    .lay_floors(state.machines.iter().map(|one| one.process.peer).collect());
             }
             Action::Tell { gateway, to } => {
                 let told = state.gateways[gateway].epochs.clone();
@@ -250,12 +270,13 @@ impl Fleet {
     }
 
     fn vote(&self, state: &mut State, machine: usize) {
-        let Machine { process, has_solution, epochs } = &state.machines[machine];
+        let Machine { process, has_solution, floors, epochs } = &state.machines[machine];
         let (poll, held) = (Arc::make_mut(&mut state.poll.0), self.verdict(*has_solution));
         let vote = Vote {
             job: JOB,
             round: poll.round(),
-            incarnation: Some(process.incarnation),
+            incarnation: (!floors.is_above(JOB, Some(held.mark()))).then_some(process.incarnation),
+            lacks_file: Since(self.small.contains(&machine).then_some(())),
             epochs: None,
             stored: Some(held.mark()),
             verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),
@@ -279,11 +300,17 @@ impl Fleet {
         let survey = handover.survey(machine.process.peer, &gateway.epochs)?;
         learn(&mut machine.epochs, &survey.epochs);
         let held: JobSet<_> = machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
-        let page = page(&held, &survey, machine.process, &machine.epochs);
+        if let Some(Flooring::Lay(marks)) = survey.flooring.0.as_ref().filter(|_| !machine.has_solution) {
+            marks.iter().for_each(|&(job, mark)| _ = machine.floors.raise(job, mark));
+        }
+        let page = page(&machine.floors.with(held), &survey, machine.process, &machine.epochs);
         page.epochs.iter().for_each(|epochs| learn(&mut gateway.epochs, epochs));
         handover.on_page(machine.process.peer, &page);
         // Unless disks are slow, a page that leaves something to ask again is as good as none.
-        (self.slow_disks || handover.survey(machine.process.peer, &gateway.epochs).is_none()).then_some(())
+        (self.slow_disks
+            || self.lays_floors
+            || handover.survey(machine.process.peer, &gateway.epochs).is_none())
+        .then_some(())
     }
 
     fn crash(&self, state: &mut State, machine: usize, damage: Damage) {
@@ -293,6 +320,7 @@ impl Fleet {
         machine.process.incarnation += 1;
         machine.process.identity.0 += if damage == Damage::Wiped { 100 } else { 0 };
         if damage != Damage::None {
+            machine.floors = Floors::default();
             (machine.has_solution, machine.epochs) = (false, self.first_epochs());
         }
     }
@@ -327,9 +355,12 @@ impl Gateway {
 }
 
 impl State {
-    fn store(&mut self, machine: usize, stores: bool) {
+    fn store(&mut self, machine: usize, stores: bool, has_file: bool) {
         self.machines[machine].has_solution |= stores;
-        if stores && self.shown.is_empty() && self.sites_synced.len() < 2 {
+        if stores {
+            self.machines[machine].floors.remove(JOB);
+        }
+        if stores && has_file && self.shown.is_empty() && self.sites_synced.len() < 2 {
             self.sites_synced.insert(self.machines[machine].process.peer.site);
         }
     }

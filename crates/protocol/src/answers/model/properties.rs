@@ -31,8 +31,8 @@ impl Model for Fleet {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(TWO_SITES, |_, state: &State| {
-                state.shown.is_empty() || state.sites_synced.len() >= 2
+            Property::always(TWO_SITES, |fleet: &Self, state: &State| {
+                state.shown.is_empty() || state.sites_synced.len() >= 2 || !fleet.sites.contains(&1)
             }),
             Property::always(NEVER_BACK, |_, state: &State| {
                 state.shown != [true, false] || state.old_disks > 0
@@ -75,8 +75,9 @@ impl Fleet {
     }
 
     fn finds(self, property: &'static str) {
+        let flaw = self.flaw;
         let checker = self.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
-        assert!(checker.discovery(property).is_some(), "not found: {property}");
+        assert!(checker.discovery(property).is_some(), "not found with {flaw:?}: {property}");
     }
 }
 
@@ -93,6 +94,22 @@ fn replaced() -> Fleet {
 /// Two gateways propose keepers that have nothing in common.
 fn rivals() -> Fleet {
     Fleet::new(&[0, 1, 0, 1], 2).with_proposals(&[&[2, 3], &[0, 1]])
+}
+
+/// One keeper hands over to a second, which may have only the mark when it hands over to a third.
+fn relay() -> Fleet {
+    Fleet { lays_floors: true, ..Fleet::new(&[0, 0, 0], 1) }.with_proposals(&[&[1], &[2]])
+}
+
+#[test]
+fn marks_may_be_handed_over_ahead_of_their_solutions() {
+    Fleet { lays_floors: true, ..replaced() }.allows_only(&[BOTH_ANSWERED]);
+    relay().allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn keepers_without_the_file_vote_and_two_sites_still_have_it() {
+    Fleet { small: vec![1, 3], ..Fleet::new(&[0, 0, 1, 1], 4) }.allows_only(&[BOTH_ANSWERED]);
 }
 
 #[test]
@@ -132,6 +149,8 @@ fn every_safeguard_is_needed() {
     without(Flaw::IgnoresPendingEpochs, replaced()).finds(NEVER_BACK);
     without(Flaw::SealsWithoutQuorum, replaced()).finds(NEVER_BACK);
     without(Flaw::InstallsEmpty, replaced()).finds(NEVER_BACK);
+    without(Flaw::VotesBelowFloor, relay()).finds(NEVER_BACK);
+    without(Flaw::CountsVotesWithoutFiles, Fleet { small: vec![1], ..three() }).finds(TWO_SITES);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::PAGE_MARKS;
 use crate::base::verdict::{Mark, Verdict};
-use crate::base::version::Since;
+use crate::base::version::{FLOORS, Since};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ pub struct Vote {
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file.
     pub stored: Option<Mark>,
+    /// Set if that is without the file, which is too large for the voter.
+    pub lacks_file: Since<FLOORS, ()>,
 }
 
 /// What peers say to each other about who the keepers are.
@@ -81,6 +83,8 @@ pub struct Word {
     pub unable_for: Age,
     /// That trouble is with some job's records, and it can still sync a change of keepers.
     pub lacks_only_room: bool,
+    /// It has floors that it cannot reach.
+    pub is_stranded: bool,
     /// The keepers that do not answer it, or cannot store.
     pub missed: Vec<(PeerId, Age)>,
     /// Those of the ping's newcomers that answer it.
@@ -116,6 +120,23 @@ pub struct Survey {
     pub digests: BTreeMap<u8, u64>,
     /// Verdicts of running jobs that the peer lacks, each with a holder. The catalog brings it all others.
     pub fetch: Vec<(JobId, Mark, PeerId)>,
+    pub flooring: Since<FLOORS, Flooring>,
+}
+
+impl Survey {
+    /// Whether it would hold up more urgent messages.
+    pub fn is_long(&self) -> bool {
+        matches!(&self.flooring.0, Some(Flooring::Lay(marks)) if marks.len() > PAGE_MARKS / 8)
+    }
+}
+
+/// What a peer is to sync along with a survey's epochs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Flooring {
+    /// It must not vote on these jobs until it has come this far.
+    Lay(Vec<(JobId, Mark)>),
+    /// An operator has given up on whatever no survivor holds with its file.
+    Lift,
 }
 
 /// Of a canvass. It is answered like a [`Survey`], but waits for no disk.
@@ -132,7 +153,15 @@ pub struct Question {
 impl Question {
     pub fn into_survey(self, epochs: Epochs) -> Survey {
         let Self { round, buckets, digests, .. } = self;
-        Survey { round, epochs, buckets, lists: true, digests, fetch: Vec::new() }
+        Survey {
+            round,
+            epochs,
+            buckets,
+            lists: true,
+            digests,
+            fetch: Vec::new(),
+            flooring: Default::default(),
+        }
     }
 }
 

@@ -142,6 +142,7 @@ impl Body {
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
             Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Canvassed(page) if page.is_long() => Lane::Bulk,
+            Self::Change(Change::Survey(survey)) if survey.is_long() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }
