@@ -107,6 +107,7 @@ Read these five first:
 | [maps](maps.md) | Where towns' names live, and which routes to propose |
 | [reading-gis-files](reading-gis-files.md) | Which libraries read roads, and what damaged files did to them |
 | [reading-sheets](reading-sheets.md) | A row or a number that is not sure fails the import |
+| [import-optima](import-optima.md) | Which drops a site gets, and how that moved the optima of real cities |
 | [reach-and-revenue](reach-and-revenue.md) | Sites that are served from afar, or only if they pay |
 | [what-if](what-if.md) | A variant is made from the instance alone |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |

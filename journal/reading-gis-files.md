@@ -23,7 +23,7 @@ It does not see SQLite's own heap.
 | A damaged length in a PBF reserved 40 MB | That much is asked for beforehand |
 | 100,000 bad rows took 87 MB, where 54 were asked for | A row pays for its finding |
 
-A Shapefile's `.prj` has no code, and does not say where an old datum lies. So it is looked up by name, and refused if that fails.
+A Shapefile's `.prj` has no code, and does not say where an old datum lies. So its datum is looked up by name in [EPSG's registry](bugs/datum-shift-left-out.md), and refused if that fails.
 
 ## Figures
 

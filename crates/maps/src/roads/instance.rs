@@ -179,7 +179,9 @@ fn report_drop_price(ground: &Ground, report: &mut Report) {
 fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
     let Rules { drops, reach, .. } = rules;
     let access = match reach {
-        Some(reach) => format!("Cable within {reach} m serves a site at no cost."),
+        Some(reach) => {
+            format!("Cable within {reach} m serves a site at no cost. Another site's drop does not.")
+        }
         None => format!(
             "A site has straight drops to up to {drops} roads, within {SPARE_METRES} m of its nearest."
         ),

@@ -154,9 +154,20 @@ fn only_a_bridge_or_a_tunnel_gets_no_drops() {
 
 #[test]
 fn a_plan_whose_street_passed_under_a_building_can_be_tapped() {
-    let passage = line(&[[990.0, 0.0], [1000.0, 0.0]], json!({"tunnel": "building_passage", "bridge": "no"}));
-    let roads = layer([line(&[[0.0, 0.0], [990.0, 0.0]], json!({})), passage]);
-    let town = Town { roads, sites: sites(STREET), ..Town::default() };
-    let existing = Some(town.plan().geopackage);
-    Town { existing, sites: sites(&[STREET[0], STREET[1], [500.0, 10.0]]), ..town }.plan().assert_costs(10.0);
+    for tags in [json!({"tunnel": "building_passage"}), json!({"bridge": "no"})] {
+        let roads =
+            layer([line(&[[0.0, 0.0], [990.0, 0.0]], json!({})), line(&[[990.0, 0.0], [1000.0, 0.0]], tags)]);
+        let town = Town { roads, sites: sites(STREET), ..Town::default() };
+        let existing = Some(town.plan().geopackage);
+        Town { existing, sites: sites(&[STREET[0], STREET[1], [500.0, 10.0]]), ..town }
+            .plan()
+            .assert_costs(10.0);
+    }
+}
+
+#[test]
+fn the_drop_of_a_site_serves_the_sites_within_its_reach() {
+    let sites = from_exchange(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
+    let plan = Town { roads: lines(&[STREET]), sites, rules: reach(50.0), ..Town::default() }.plan();
+    known::fails("a-neighbours-drop-serves-nobody", "is not 400", || plan.assert_costs(400.0));
 }

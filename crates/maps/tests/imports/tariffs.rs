@@ -119,3 +119,15 @@ fn a_variant_has_the_links_of_a_new_import_and_a_new_row_holds() {
     old.what_if(json!({"tariff": ["bridge:yes=2"]})).assert_costs(old.cost + 100.0);
     assert!(old.variant(json!({"tariff": ["crosses:river=9"]})).err().unwrap().contains("no such"));
 }
+
+#[test]
+fn the_budget_is_asked_at_every_row() {
+    let rows = (0..999).map(|row| format!("\n{row},{row}")).collect::<String>();
+    let (town, looks) = (street(json!({}), format!("class,price{rows}").leak()), std::cell::Cell::new(0));
+    let grant = |_| {
+        looks.update(|looks| looks + 1);
+        true
+    };
+    town.import(&Budget::new(&grant)).unwrap();
+    assert!(looks.get() > 999);
+}

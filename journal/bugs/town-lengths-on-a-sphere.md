@@ -1,0 +1,13 @@
+# Between towns, lengths were on a sphere
+
+Class 5. Fixed.
+
+**Seen.** A cable of 99,517 m was billed and priced as 100,076 m.
+
+**Cause.** Proposed routes and plans used the quick formula, and `compare` the ellipsoid.
+
+**Fix.** Whatever is priced or shown is measured on the ellipsoid.
+
+**Test.** `proposed_routes_are_measured_on_the_ellipsoid_and_keep_their_metres_at_any_price` in `crates/maps/tests/imports/towns.rs`.
+
+**Cost.** Optima of proposed routes move by up to 0.6%: Germany's from 31,011 km to 31,066.
