@@ -169,6 +169,9 @@ Four of those were looser in one respect. The next review read their mending, an
 | That test no longer expects a reach and its removal to cancel, where the reach took in a site that has no drop | Yes. It expected the site [to drop out of the cost](bugs/what-if-forbidding-a-road-saves-money.md) | Yes. The site's revenue must be forgone, or there must be no plan. Otherwise the costs are equal as before |
 | `damage_costs_only_the_records_that_it_touches` expects an empty record where a folder, a loop or a huge file stands | It expected them to be left out, which is how a lost record passed for one that never was | Stricter. The same damage and seeds |
 | `a_failed_write_leaves_the_old_value` uses the keepers' record | A job's record now gets a second try on a full disk, with the spare room, and the test's fault lasts for one | Yes. The same fault and expectations |
+| Old disks must be refused, where `old_disks_can_take_a_read_back_...` demanded that a read go back | Yes. It held a bug in place | Stricter |
+| Of `five_of_nine_answer_...`, the cases in which the two had restarted demand a refusal, and service once one more keeper is back | Yes. [No fleet can](bugs/old-disk-takes-a-read-back.md) answer there and never go back | Pauses are as before. After a restart the five must answer if the two have been back for 3 s, where it was 0 to 0.5 s |
+| In `sick_peers_that_lost_their_rosters_...` an operator founds the fleet | Its two wiped peers now wait for their seed | Yes. The check is the same |
 
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 

@@ -13,8 +13,7 @@ pub async fn follow(name: String, me: SocketAddr, events: mpsc::Sender<Event>) {
     let tell = async |addresses| drop(events.send(Event::Resolved { name: name.clone(), addresses }).await);
     // A name that never resolves still stands for a peer.
     tell(Vec::new()).await;
-    let mut pause = FIRST_PAUSE;
-    loop {
+    for pause in pauses() {
         match tokio::net::lookup_host(&name).await {
             Ok(addresses) => {
                 tell(addresses.filter(|address| address.is_ipv4() == me.is_ipv4()).collect()).await
@@ -23,6 +22,10 @@ pub async fn follow(name: String, me: SocketAddr, events: mpsc::Sender<Event>) {
             Err(_) => {}
         }
         tokio::time::sleep(pause).await;
-        pause = LONGEST_PAUSE.min(pause * 3 / 2);
     }
+}
+
+/// Between attempts to resolve a name, for ever.
+pub fn pauses() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(FIRST_PAUSE), |&pause| Some(LONGEST_PAUSE.min(pause * 3 / 2)))
 }

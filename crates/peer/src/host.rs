@@ -281,7 +281,7 @@ impl Host {
                 tracing::info!(
                     epoch,
                     ?restarted,
-                    unheard,
+                    unheard = unheard.len(),
                     "took over from the disks of keepers that had restarted"
                 )
             }

@@ -1,7 +1,7 @@
 //! Starts a peer's threads, and stops them on a signal.
 
 use crate::access::{Revocations, Sites};
-use crate::address::{advertised, resolve};
+use crate::address::{advertised, resolve, until_corrected};
 use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::chronicle::Chronicle;
@@ -74,7 +74,7 @@ pub struct Options {
 pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
-    /// The process must start again: the sites have changed. With the API's socket as its standard input, no client
+    /// The process must start again: its address was a wrong guess, or the sites have changed. With the API's socket as its standard input, no client
     /// is refused meanwhile.
     Restart {
         socket: OwnedFd,
@@ -98,6 +98,8 @@ pub fn run(mut options: Options) -> Result<Ending> {
     }
     let (worklog, deaths) = Worklog::open(&options.data).context("cannot start threads")?;
     let (socket, me) = listen(&options, site)?;
+    let (chosen, bound) = (options.advertise.clone(), socket.local_addr()?.ip());
+    let has_wrong_address = until_corrected(chosen, options.join.clone(), bound, me.address.ip());
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
     let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
@@ -191,10 +193,15 @@ pub fn run(mut options: Options) -> Result<Ending> {
         let _ = left.send(());
     })?;
 
+    let must_restart = async {
+        tokio::select! {
+            _ = revocations.until(|| revocations.have_sites_changed().then_some(())) => {}
+            () = has_wrong_address => {}
+        }
+    };
     let signals = Signals::default();
     let restart = async {
-        let socket =
-            server.serve(revocations.until(|| revocations.have_sites_changed().then_some(()))).await?;
+        let socket = server.serve(must_restart).await?;
         let to_save = revocations.clone();
         let saving = tokio::time::timeout(TIME_TO_SAVE, tokio::task::spawn_blocking(move || to_save.save()));
         let _ = tokio::join!(saving, tokio::time::sleep(TIME_TO_TELL));

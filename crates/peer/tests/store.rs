@@ -7,6 +7,7 @@ use rand_pcg::Pcg64;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 fn job(index: u8) -> Key {
     Key::Job(Digest([index; 16]))
@@ -147,4 +148,31 @@ fn a_forgotten_jobs_file_goes_from_what_an_earlier_build_set_aside() {
     [file, job(1), job(2)].iter().for_each(|key| fs::write(folder.join(key.to_string()), b"secret").unwrap());
     Store::open(directory.path(), "ours").unwrap().0.delete(file);
     assert_eq!(fs::read_dir(folder).unwrap().count(), 1);
+}
+
+#[test]
+fn a_copy_is_told_from_the_original_until_the_peer_has_taken_note() {
+    let restores = [
+        "rm -r data; cp -a backup data",
+        "rm -r data; cp -r backup data",
+        "rm -r data; cp -al backup data",
+        "cp backup/* data",
+        "cp -p --remove-destination backup/keepers data",
+    ];
+    for restore in restores {
+        let home = tempfile::tempdir().unwrap();
+        let data = home.path().join("data");
+        let run = |script: &str| {
+            // A file's times move in steps of some milliseconds.
+            let script = format!("sleep 0.05; {script}; sleep 0.05");
+            assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
+        };
+        Store::open(&data, "ours").unwrap().0.write(Key::Keepers, b"old").unwrap();
+        run("cp -a data backup; mv data moved; mv moved data; chmod -R g+r data");
+        assert!(!recovered(&data).contains_key(&Key::Copied));
+        run(restore);
+        assert!((0..2).all(|_| recovered(&data).contains_key(&Key::Copied)), "{restore}");
+        Store::open(&data, "ours").unwrap().0.delete(Key::Copied);
+        assert!(!recovered(&data).contains_key(&Key::Copied), "{restore}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Rewrites a record for another version, so that a disk follows its peer up and back.
 
 use crate::answers::KeepersRecord;
+use crate::base::message::Former;
 use crate::base::record::{seal_in, unseal};
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{Bytes, Identity, JobId, JobOptions, Key, PeerId, Site, Version};
@@ -13,9 +14,10 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
         Key::Roster => reseal::<Vec<(PeerId, Identity)>>,
         Key::Filled => reseal::<()>,
         Key::Keepers => KeepersRecord::convert,
+        Key::Identities => reseal::<(Identity, Vec<Former>)>,
         Key::Job(_) => reseal::<JobRecord>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
-        Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Pulse => return None,
+        Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Copied | Key::Pulse => return None,
     };
     (record.first() != Some(&to)).then(|| reseal(record, to))?
 }

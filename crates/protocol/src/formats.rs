@@ -6,7 +6,7 @@
 use crate::base::activity::Activity;
 use crate::base::epochs::Epochs;
 use crate::base::message::{
-    Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Marks, Scope, Sketch,
+    Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Former, Marks, Scope, Sketch,
 };
 use crate::base::record::seal_in;
 use crate::base::verdict::EndKind;
@@ -127,6 +127,7 @@ fn records_change_only_with_the_version() {
             EndKind,
             Vec<(PeerId, Identity)>,
             (Identity, Epochs),
+            (Identity, Vec<Former>),
             JobRecord,
             Checkpoint
         );

@@ -32,6 +32,7 @@ mod schedule;
 mod spread;
 mod truth;
 
+pub use answers::DiskPast;
 pub use base::activity::{Assignment, Death};
 pub use base::client::{
     Acknowledged, Census, Health, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request,

@@ -1,12 +1,12 @@
 //! The state machine: it routes each event to the part that it concerns, then lets every part do what is due.
 
-use crate::answers::Answers;
+use crate::answers::{Answers, DiskPast};
 use crate::base::message::{Body, Change, Digests, Envelope};
 use crate::base::outbox::Outbox;
-use crate::base::record::{is_intact, unseal};
+use crate::base::record::unseal;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::version::{self, VERSION};
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, Seeds};
 use crate::requests::{Context, Requests};
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
@@ -44,18 +44,17 @@ impl Peer {
     pub fn boot(config: Config, now: Time, records: Vec<(Key, Bytes)>) -> Self {
         let mut out = Outbox::new(config, now + CLOCK_OFFSET);
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
+        overlay.seeds = Seeds::new(&out.config().join);
         let mut is_filled = false;
-        let record = records.iter().find(|(key, _)| *key == Key::Keepers);
-        let damaged = records.iter().filter(|(_, bytes)| !is_intact(bytes)).filter_map(|(key, _)| key.job());
-        let answers = Answers::boot(record.map(|(_, bytes)| &bytes[..]), damaged.collect(), &mut out);
-        for (key, bytes) in records {
+        for (key, bytes) in &records {
             match key {
-                Key::Keepers => {}
-                Key::Roster => overlay.roster.remember(unseal(&bytes).unwrap_or_default(), &out),
+                Key::Roster => overlay.roster.remember(unseal(bytes).unwrap_or_default(), &out),
                 Key::Filled => is_filled = true,
-                _ => jobs.restore(key, &bytes, &mut out),
+                Key::Job(_) => jobs.restore(*key, bytes, &mut out),
+                _ => {}
             }
         }
+        let answers = Answers::boot(&records, &jobs, &mut out);
         if answers.has_fleet_grown(&out) {
             jobs.unsettle();
         }
@@ -106,7 +105,7 @@ impl Peer {
             }
             Event::Resolved { name, addresses } => {
                 addresses.iter().for_each(|&address| out.add_seed(address));
-                self.readiness.on_resolved(name, addresses);
+                overlay.seeds.on_resolved(name, addresses);
             }
             Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
             Event::Leave => schedule.leave(out),
@@ -240,9 +239,13 @@ impl Peer {
         self.answers.foundings(&self.jobs)
     }
 
-    /// Whether the peers with these identities are enough to answer for the jobs of these foundings.
-    pub fn would_suffice(&self, identities: &[Identity], foundings: &BTreeSet<Founding>) -> bool {
-        foundings.iter().all(|&founding| self.answers.would_suffice(identities, founding))
+    pub fn disk_past(&self) -> DiskPast {
+        self.answers.disk_past(&self.out)
+    }
+
+    /// Whether these peers are enough to answer for the jobs of these foundings, with no operator.
+    pub fn would_suffice(&self, peers: &[DiskPast], foundings: &BTreeSet<Founding>) -> bool {
+        foundings.iter().all(|&founding| self.answers.would_suffice(peers, founding, &self.jobs))
     }
 
     /// Whether this peer has lately heard from a second site, or in a fleet of one site from a quorum of any keepers.
@@ -398,7 +401,7 @@ impl Peer {
                 }
             }
             Body::IsDiskEmpty(asked) => readiness.on_is_disk_empty(from, asked, out),
-            Body::DiskIsEmpty(asked) => readiness.on_disk_is_empty(asked),
+            Body::DiskIsEmpty(asked) => overlay.seeds.on_empty(asked),
             Body::Summaries(summaries) => {
                 summaries
                     .into_iter()
@@ -461,7 +464,9 @@ impl Peer {
             Some(job) => {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
-            None if key == Key::Keepers => self.answers.on_written(result.is_ok(), &self.jobs, out),
+            None if matches!(key, Key::Keepers | Key::Identities) => {
+                self.answers.on_written(key, result.is_ok(), out)
+            }
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
             None if key == Key::Roster => self.overlay.roster.on_written(result.is_ok()),
             None => {}

@@ -140,12 +140,12 @@ impl Task {
         // Only keepers can vouch that there is no job, so a new fleet chooses them for these as for its first ticket.
         if matches!(self, Self::List(None) | Self::AreQuorum(_, None))
             && !at.answers.has_keepers()
-            && let unfounded @ Handled::NotYet(_) = ticket(deadline, at)
+            && let unfounded @ Handled::NotYet(_) = ticket(at)
         {
             return unfounded;
         }
         match self {
-            Self::Ticket => ticket(deadline, at),
+            Self::Ticket => ticket(at),
             &mut Self::Read { job, seen, accepts_two_sites } => {
                 let waiter = Waiter::new(id, seen, deadline);
                 at.read(job, if accepts_two_sites { waiter.without_quorum() } else { waiter })
@@ -212,8 +212,8 @@ impl Context<'_> {
     }
 }
 
-fn ticket(deadline: Time, Context { answers, overlay, out, .. }: &mut Context) -> Handled {
-    match answers.ticket(out.is_due(deadline - out.timing.ticket_margin()), overlay, out) {
+fn ticket(Context { answers, overlay, out, .. }: &mut Context) -> Handled {
+    match answers.ticket(overlay, out) {
         Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
         Err(refusal) => Handled::NotYet(refusal),
     }

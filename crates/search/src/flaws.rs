@@ -87,6 +87,10 @@ pub enum Flaw {
     ChangesUnasked,
     /// Rule 15: a peer cancels or forgets a job on another's word, without asking the keepers.
     ObeysUnasked,
+    /// Rule 9: a seal rests on the word of one restarted disk.
+    TrustsOneDisk,
+    /// Rule 9: a disk that is known to be a copy counts like any that has restarted.
+    TrustsCopies,
 }
 
 #[cfg(feature = "flaws")]

@@ -367,6 +367,7 @@ impl<'a> Run<'a> {
                 let call =
                     call.ok_or_else(|| (Promise::Contract, format!("request {id} was answered twice")))?;
                 self.checks.reply(call, reply, &self.clients.jobs, &self.world)?;
+                self.operator.hear(machine, reply);
                 self.clients.hear(call, reply, &self.world);
             }
             _ => {}

@@ -20,6 +20,9 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         return Ok(Exit::Done);
     }
     show::line(match recovery.was_needed {
+        true if recovery.keepers.as_ref().is_some_and(|keepers| keepers.epoch == 1) => {
+            "no peer that answers knows of any keepers, so they have founded a new fleet"
+        }
         true => "recovered: the missing keepers are fenced off",
         false => "nothing to recover: a quorum of the keepers answers",
     })?;

@@ -2,6 +2,7 @@
 //!
 //! The protocol checks whatever it reads back, so damage to one file costs that record and no other.
 
+mod copies;
 mod queue;
 mod reading;
 mod spare_room;
@@ -10,6 +11,7 @@ pub(crate) use queue::{MOST_THREADS, Operation, Queue};
 pub(crate) use reading::read_at_start;
 
 use anyhow::{Context, Result, bail};
+use copies::Provenance;
 use protocol::{Bytes, Key, Version, check_format};
 use rustix::fs::{FlockOperation, flock};
 use spare_room::SpareRoom;
@@ -69,7 +71,7 @@ impl Store {
         keys.sort_by_cached_key(|&key| {
             (store.file(key).metadata().and_then(|file| file.modified()).ok(), key)
         });
-        let records: Vec<_> = keys
+        let mut records: Vec<_> = keys
             .into_iter()
             .filter_map(|key| Some((key, Bytes::from(read_at_start(&store.file(key))?))))
             .collect();
@@ -78,7 +80,25 @@ impl Store {
                 "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
             );
         }
+        if store.note_if_copied(&names) {
+            records.push((Key::Copied, Bytes::default()));
+        }
         Ok((store, records))
+    }
+
+    /// A full disk must not keep its peer from searching, so what cannot be noted now is found again at the next start.
+    fn note_if_copied(&self, names: &[String]) -> bool {
+        let provenance = copies::provenance(&self.path, names);
+        let is_copy = provenance == Provenance::Copied;
+        if is_copy {
+            tracing::warn!(
+                "the data directory is a copy, and may be old: it counts only once it has caught up"
+            );
+        }
+        if provenance == Provenance::Unanchored || (is_copy && self.write(Key::Copied, &[]).is_ok()) {
+            let _ = copies::anchor(&self.path, names);
+        }
+        is_copy
     }
 
     /// Rewrites what is in another version, or the release after this one could not read it.

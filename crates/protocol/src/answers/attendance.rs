@@ -5,6 +5,7 @@
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::FLAT_SITE;
 use crate::overlay::{Answer, Overlay};
 use crate::{PeerId, Process, Time};
 use std::collections::BTreeSet;
@@ -24,6 +25,10 @@ impl Attendance {
         asked.insert(out.me());
         overlay.probes.ask(asked.iter().copied(), out);
         Self { started: out.now(), asked }
+    }
+
+    pub fn ask_too(&mut self, peers: impl Iterator<Item = PeerId>, overlay: &mut Overlay, out: &mut Outbox) {
+        overlay.probes.ask(peers.filter(|&peer| self.asked.insert(peer)), out);
     }
 
     pub fn started(&self) -> Time {
@@ -54,7 +59,7 @@ impl Attendance {
         self.answers(overlay).filter(|answer| answer.can_sync).map(|answer| answer.process).collect()
     }
 
-    fn answers(&self, overlay: &Overlay) -> impl Iterator<Item = Answer> {
+    pub fn answers(&self, overlay: &Overlay) -> impl Iterator<Item = Answer> {
         self.asked.iter().filter_map(|&peer| overlay.probes.answer_since(peer, self.started))
     }
 }
@@ -63,10 +68,10 @@ impl Attendance {
 pub fn candidates(per_site: usize, overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
     let detector = overlay.detector(out);
     let of_site = |site| {
-        let (usable, backbone) = (overlay.usable(site), overlay.backbone(site).len());
+        let usable = overlay.whole_site(site, out);
         // Far enough down the order that a few deaths do not make relays of them.
-        let (above, below) = usable.split_at(if backbone > 0 { usable.len() / 2 } else { 0 });
-        let (well, unwell): (Vec<_>, Vec<_>) =
+        let (above, below) = usable.split_at(if usable.len() > FLAT_SITE { usable.len() / 2 } else { 0 });
+        let (well, unwell): (Vec<PeerId>, Vec<PeerId>) =
             below.iter().chain(above).partition(|&&peer| detector.is_well(peer));
         well.into_iter().chain(unwell).take(per_site)
     };

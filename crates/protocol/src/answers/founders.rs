@@ -1,61 +1,136 @@
 //! Chooses a fleet's first keepers, among the peers that answer a ping.
 //!
-//! The roster will not do. It names a peer before its identity is on its disk, and a founder that lost its identity in
-//! a restart would be missed for good, though no disk was lost.
+//! A founding beside another is safe, but its jobs depend on its own few keepers until the two have met. So it waits
+//! until the founders can be taken for the fleet: none of them awaits a seed, they are most of the machines that this
+//! peer has met, and no more are coming.
+//!
+//! The roster alone will not do. It names a peer before its identity is on its disk, and a founder that lost its
+//! identity in a restart would be missed for good, though no disk was lost.
 
 use super::attendance::{Attendance, candidates};
-use crate::Process;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
+use crate::base::message::Pong;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
+use crate::{PeerId, Process, Time};
+use std::collections::BTreeMap;
+
+const IF_NEW: &str = "If the fleet is new and has no more machines, run `gridwise recover`";
+
+/// Why no fleet can be founded yet.
+#[derive(Clone, Debug, Default, thiserror::Error)]
+pub enum Hindrance {
+    #[default]
+    #[error("this peer is still joining the fleet")]
+    Joining,
+    #[error("a job must be stored at two sites, and no second site can be reached")]
+    OneSite,
+    #[error("too few sites have a peer that answers and can store a job. Are their disks full?")]
+    NoDisks,
+    #[error("the fleet has no keepers that this peer knows of, and it waits for `{0}` of --join. {IF_NEW}")]
+    Seed(String),
+    #[error(
+        "the fleet has no keepers that this peer knows of, and most of its machines are silent. {IF_NEW}"
+    )]
+    Minority,
+}
 
 #[derive(Default)]
 pub struct Founders {
     round: Option<Attendance>,
-    /// Whether the last round's answers made no epoch.
-    were_too_few: bool,
+    /// What each peer of this round has said that it waits for.
+    awaited_seeds: BTreeMap<PeerId, String>,
+    /// The most candidates that a round has had, and since when. Peers that join a full site change nothing.
+    most: Option<(usize, Time)>,
+    /// What the last round found.
+    hindrance: Hindrance,
 }
 
 impl Founders {
-    /// The first epoch, once this peer has stopped meeting new ones or it `is_urgent`. Otherwise why not yet.
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
+        match pong.awaited_seed.0.clone().filter(|_| self.round.is_some()) {
+            Some(seed) => self.awaited_seeds.insert(from, seed),
+            None => self.awaited_seeds.remove(&from),
+        };
+    }
+
+    /// The first epoch. If an operator has said that the fleet `is_new`, nobody who is silent is waited for.
     pub fn choose(
         &mut self,
-        is_urgent: bool,
+        is_new: bool,
         overlay: &mut Overlay,
         out: &mut Outbox,
-    ) -> Result<Epoch, &'static str> {
+    ) -> Result<Epoch, Hindrance> {
         // Left over from a client that has given up.
-        self.round.take_if(|round| out.since(round.started()) > out.timing.probe() + out.timing.retry());
-        let round = self
-            .round
-            .get_or_insert_with(|| Attendance::new(KEEPERS_PER_SITE, &Epochs::default(), overlay, out));
+        let longest = out.timing.probe() + out.timing.retry();
+        if self.round.as_ref().is_some_and(|round| out.since(round.started()) > longest) {
+            *self = Self { most: self.most, ..Self::default() };
+        }
+        let round = self.round.take();
+        let round =
+            round.unwrap_or_else(|| Attendance::new(KEEPERS_PER_SITE, &Epochs::default(), overlay, out));
         if round.is_over(overlay, out) {
-            let wanted = candidates(KEEPERS_PER_SITE, overlay, out);
-            let is_wanted = |one: &Process| wanted.contains(&one.peer);
-            let first = Epoch::first(round.present(overlay).into_iter().filter(is_wanted).collect());
-            let calm = if out.config().sites_in_use().all(|site| first.count_at(site) > 0) {
-                out.timing.founding_calm()
-            } else {
-                out.timing.founding_calm_with_site_missing()
-            };
-            self.were_too_few = !first.spans_enough_sites(out);
-            if !self.were_too_few && (is_urgent || out.is_due(overlay.roster.last_arrival + calm)) {
-                *self = Self::default();
-                return Ok(first);
-            } else if out.is_due(round.started() + out.timing.hurried_ping_gap()) {
-                self.round = None;
-                return self.choose(is_urgent, overlay, out);
+            match self.judge(&round, is_new, overlay, out) {
+                Ok(first) => {
+                    *self = Self::default();
+                    return Ok(first);
+                }
+                Err(hindrance) => self.hindrance = hindrance,
+            }
+            if out.is_due(round.started() + out.timing.hurried_ping_gap()) {
+                self.awaited_seeds.clear();
+                return self.choose(is_new, overlay, out);
             }
         }
+        self.round = Some(round);
         let sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty()).count();
-        Err(if sites < out.sites_to_store() {
-            "a job must be stored at two sites, and no second site can be reached"
-        } else if self.were_too_few {
-            "too few sites have a peer that answers and can store a job. Are their disks full?"
-        } else {
-            "this peer is still joining the fleet"
+        Err(match self.hindrance.clone() {
+            _ if sites < out.sites_to_store() => Hindrance::OneSite,
+            Hindrance::Seed(_) | Hindrance::Minority if is_new => Hindrance::Joining,
+            hindrance => hindrance,
         })
     }
+
+    fn judge(
+        &mut self,
+        round: &Attendance,
+        is_new: bool,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) -> Result<Epoch, Hindrance> {
+        let wanted = candidates(KEEPERS_PER_SITE, overlay, out);
+        let is_wanted = |one: &Process| wanted.contains(&one.peer);
+        let first = Epoch::first(round.present(overlay).into_iter().filter(is_wanted).collect());
+        self.most.take_if(|(most, _)| *most < wanted.len());
+        let (_, grew) = *self.most.get_or_insert((wanted.len(), out.now()));
+        let is_whole = first.keepers().len() == wanted.len()
+            && out.config().sites_in_use().all(|site| first.count_at(site) > 0);
+        let calm =
+            if is_whole { out.timing.founding_calm() } else { out.timing.founding_calm_with_absentees() };
+        let awaited = overlay.awaited_seed(out).or_else(|| self.awaited_seeds.values().next().cloned());
+        if let Some(seed) = awaited.filter(|_| !is_new) {
+            Err(Hindrance::Seed(seed))
+        } else if !first.spans_enough_sites(out) {
+            Err(Hindrance::NoDisks)
+        } else if !out.is_due(grew.min(overlay.roster.last_arrival) + calm) {
+            Err(Hindrance::Joining)
+        } else if !is_new && !are_most(round, overlay, out) {
+            Err(Hindrance::Minority)
+        } else {
+            Ok(first)
+        }
+    }
+}
+
+/// Whether those that are there would be a quorum, had all that were ever met been keepers.
+fn are_most(round: &Attendance, overlay: &Overlay, out: &Outbox) -> bool {
+    let share = |site| {
+        let (heard, known) = overlay.roster.heard_and_known(site, out.now() - out.timing.probe());
+        let answered = round.answers(overlay).filter(|answer| answer.process.peer.site == site).count();
+        let there = heard.max(answered) as f64 / known.min(KEEPERS_PER_SITE) as f64;
+        (known > 0).then_some(there.min(1.0) - 0.5)
+    };
+    out.config().sites_in_use().filter_map(share).sum::<f64>() > f64::EPSILON
 }

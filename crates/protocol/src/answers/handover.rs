@@ -7,6 +7,7 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
+use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet};
@@ -192,13 +193,13 @@ impl Handover {
     }
 
     /// Returns what it took on trust, once the target may be installed. `epochs` must take in what every page has
-    /// told. `is_given_up` names the keepers that are not worth waiting for.
-    pub fn advance(&mut self, epochs: &Epochs, is_given_up: impl Fn(&Process) -> bool) -> Option<&Trust> {
+    /// told.
+    pub fn advance(&mut self, epochs: &Epochs, disks: &Disks) -> Option<&Trust> {
         if !self.fits(epochs) {
             return None;
         }
         if self.is_sealing() {
-            self.trust = Some(self.seal(is_given_up)?);
+            self.trust = Some(self.seal(disks)?);
             let raised = self.wanted.differing_buckets(Buckets::MAX, &self.digests);
             self.digests = self.wanted.bucket_sums();
             self.done = std::mem::take(&mut self.alike);
@@ -226,45 +227,36 @@ impl Handover {
         })
     }
 
-    /// Whether a keeper that lacks a verdict might have had it before a restart.
-    pub fn trusts_disks(&self) -> bool {
-        self.trust.as_ref().is_some_and(|trust| !trust.restarted.is_empty())
-    }
-
     /// Stops waiting for verdicts that cannot have been acknowledged, since every earlier quorum has a keeper that
     /// lacks them. One job that the keepers cannot copy must not hold up all others. Returns whether there were any.
-    pub fn give_up_on_the_unacknowledged(&mut self) -> bool {
-        let Some(trust) = self.trust.as_mut().filter(|_| self.survivors.is_none()) else { return false };
+    pub fn give_up_on_the_unacknowledged(&mut self, disks: &Disks) -> bool {
+        if self.is_sealing() || self.is_recovery() {
+            return false;
+        }
         let mut any = false;
         for job in self.shortfalls.values().flat_map(|it| it.jobs.keys()).copied().collect::<BTreeSet<_>>() {
             let lackers = self.shortfalls.iter().filter(|(_, shortfall)| shortfall.jobs.contains_key(&job));
             let lackers: Vec<Process> = lackers.map(|(&one, _)| one).collect();
-            let lacks = |keeper: &Process| {
-                lackers.contains(keeper) || (trust.restarted.contains(keeper) && has_disk(&lackers, keeper))
-            };
             let most = self.shortfalls.values().filter_map(|it| *it.jobs.get(&job)?).reduce(Mark::join);
             if most != self.wanted.get(job)
-                && self.earlier.iter().all(|epoch| epoch.meets_every_quorum(lacks))
+                && self.earlier.iter().all(|epoch| disks.rule_out(epoch, &lackers, job))
             {
                 self.wanted.set(job, most);
-                trust.unheard.extend(trust.restarted.iter().filter(|keeper| !has_disk(&lackers, keeper)));
                 any = true;
             }
         }
         any
     }
 
-    fn seal(&self, is_given_up: impl Fn(&Process) -> bool) -> Option<Trust> {
+    fn seal(&self, disks: &Disks) -> Option<Trust> {
         if let Some(survivors) = &self.survivors {
             return survivors.iter().all(|survivor| self.is_done(survivor)).then(Trust::default);
         }
         let done: Vec<Process> = self.done.keys().copied().filter(|process| self.is_done(process)).collect();
         let mut trust = Trust::default();
         for epoch in self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper))) {
-            // One old disk can only mislead if the keepers that know better are not heard, so they are waited for.
-            let is_heard = |keeper: &Process| has_disk(&done, keeper);
-            let mut unheard = epoch.keepers().iter().filter(|keeper| !is_heard(keeper));
-            if !can_seal(epoch, &done) || !unheard.all(&is_given_up) {
+            let is_heard = |keeper: &Process| done.iter().any(|one| disks.has_disk_of(one, keeper));
+            if !disks.can_seal(epoch, &done, |job| self.wanted.get(job).is_some_and(Mark::is_unbeatable)) {
                 return None;
             }
             for &keeper in epoch.keepers().iter().filter(|keeper| !self.is_done(keeper)) {
@@ -279,26 +271,8 @@ impl Handover {
     }
 }
 
-/// Whether the disks of these peers hold all that the epoch acknowledged, and no other peers' could say the same.
-///
-/// A quorum does. So does exactly half, as when one site of two is wiped, if other peers now sit at all the other
-/// half's addresses: that half is not merely cut off.
-pub fn can_seal(epoch: &Epoch, present: &[Process]) -> bool {
-    let is_in_place = |keeper: &Process| {
-        present.iter().any(|one| (one.peer, one.identity) == (keeper.peer, keeper.identity))
-    };
-    epoch.is_quorum(|keeper| has_disk(present, keeper))
-        || is_planted(Flaw::SealsWithoutQuorum)
-        || (epoch.meets_every_quorum(is_in_place)
-            && epoch.keepers().iter().all(|keeper| is_in_place(keeper) || is_displaced(present, keeper)))
-}
-
 pub fn has_disk(present: &[Process], keeper: &Process) -> bool {
     present.iter().any(|one| one.identity == keeper.identity)
-}
-
-pub fn is_displaced(present: &[Process], keeper: &Process) -> bool {
-    present.iter().any(|one| one.peer == keeper.peer && one.identity != keeper.identity)
 }
 
 #[cfg(test)]

@@ -1,20 +1,22 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
 use super::arrears::Arrears;
+use super::identity::Identities;
 use super::margin::{self, margin};
 use super::record::KeepersRecord;
 use super::refusal;
+use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Body, Change};
+use crate::base::message::{Body, Change, Former};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
 use crate::base::version::VERSION;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
-    Effect, Founding, Health, Incarnation, JobId, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply,
-    Ticket, Time,
+    Bytes, Founding, Health, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply, Ticket,
+    Time,
 };
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -38,8 +40,8 @@ pub struct Keepers {
     strange: BTreeSet<Founding>,
     /// Whether any of the epochs names this peer.
     is_keeper: bool,
-    /// The jobs whose records were found damaged at the boot, until the new identity is on the disk.
-    damaged: Vec<JobId>,
+    identities: Identities,
+    pub disks: Disks,
     last_awake: Time,
     /// When it last went on after standing still.
     woke: Time,
@@ -52,20 +54,26 @@ struct Saved {
 }
 
 impl Keepers {
-    /// A disk that has lost a verdict is a lost disk, and must not speak for the keeper that it was.
-    pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
-        let record = record.and_then(KeepersRecord::unseal).filter(|record| record.epochs.is_valid(out));
-        let mut keepers = Self { last_awake: out.now(), is_news: true, damaged, ..Self::default() };
-        let identity = record.map(|KeepersRecord { identity, epochs, floors }| {
-            (keepers.epochs, keepers.arrears) = (epochs, Arrears::new(floors, out));
-            identity
-        });
-        keepers.digest = keepers.epochs.digest();
-        if let Some(identity) = identity.filter(|_| keepers.damaged.is_empty()) {
-            out.restore_identity(identity);
-            keepers.stored = Some(keepers.saved());
-        }
+    /// Also gives the peer its identity. `jobs` are those of the `records` that could be read.
+    pub fn boot(records: &[(Key, Bytes)], jobs: &Jobs, out: &mut Outbox) -> Self {
+        let record = records.iter().find(|(key, _)| *key == Key::Keepers);
+        let record = record.and_then(|(_, bytes)| KeepersRecord::unseal(bytes));
+        let (last, epochs, floors) = match record.filter(|record| record.epochs.is_valid(out)) {
+            Some(KeepersRecord { identity, epochs, floors }) => (Some(identity), epochs, floors),
+            None => Default::default(),
+        };
+        let arrears = Arrears::new(floors, out);
+        let identities = Identities::boot(last, &epochs, records, jobs, out);
+        let (digest, last_awake, disks) = (epochs.digest(), out.now(), Disks::new(&out.config().retired));
+        let mut keepers =
+            Self { epochs, digest, identities, disks, arrears, last_awake, is_news: true, ..Self::default() };
+        keepers.stored = (last == Some(out.identity())).then(|| keepers.saved());
         keepers
+    }
+
+    /// The keepers whose disk this peer has, under another identity.
+    pub fn formers(&self) -> Vec<Former> {
+        self.identities.named_in(&self.epochs)
     }
 
     pub fn epochs(&self) -> &Epochs {
@@ -163,20 +171,19 @@ impl Keepers {
         out.since(self.last_awake) > out.timing.pause()
     }
 
-    pub fn on_written(&mut self, synced: bool, jobs: &Jobs, out: &mut Outbox) {
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+        if key == Key::Identities {
+            return self.identities.on_written(synced, out);
+        }
         match self.writing.take() {
-            Some(saved) if synced => {
-                (self.stored, self.is_news) = (Some(saved), true);
-                // Or the next boot would give up this identity too. A job that is known again is written again.
-                let unknown = self.damaged.drain(..).filter(|&job| jobs.get(job).is_none());
-                unknown.for_each(|job| out.emit(Effect::Delete(Key::Job(job))));
-            }
+            Some(saved) if synced => (self.stored, self.is_news) = (Some(saved), true),
             _ => self.next_write = out.now() + out.timing.back_off(),
         }
     }
 
     /// Returns whether there is news for the registers.
-    pub fn advance(&mut self, is_surveyed: bool, overlay: &Overlay, out: &mut Outbox) -> bool {
+    pub fn advance(&mut self, is_surveyed: bool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> bool {
+        self.identities.advance(self.stored.is_some(), jobs, out);
         if self.has_stood_still(out) {
             self.woke = out.now();
         }

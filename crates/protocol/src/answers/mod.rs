@@ -9,7 +9,7 @@
 //! A `canvass` asks the keepers what they hold of many jobs at once. The `listing` of jobs rests on one, and so does
 //! every change, whether a client asks for it or another peer passes it on (`orders`).
 //!
-//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover` and `floors` alone. They read no clock, and `model` checks them.
+//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover`, `seal` and `floors` alone. They read no clock, and `model` checks them.
 
 mod arrears;
 mod attendance;
@@ -18,6 +18,7 @@ mod canvasses;
 mod floors;
 mod founders;
 mod handover;
+mod identity;
 mod keepers;
 mod listing;
 mod margin;
@@ -29,6 +30,7 @@ mod record;
 mod recovery;
 mod refusal;
 mod register;
+mod seal;
 mod succession;
 mod surveys;
 mod tombstones;
@@ -39,21 +41,24 @@ pub use canvasses::Share;
 pub use listing::{Listing, Pending};
 pub use record::KeepersRecord;
 pub use register::Waiter;
+pub use seal::DiskPast;
 
 use crate::base::message::{Buckets, Change, Keep, Page, Question, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Verdict;
+use crate::base::version::FORMERS;
 use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
-use crate::{Founding, Identity, JobId, KeepersView, Obstacle, PeerId, Process, Reply, RequestId, Ticket};
+use crate::{Bytes, Founding, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket};
 use canvass::Canvass;
 use canvasses::Canvasses;
-use founders::Founders;
+use founders::{Founders, Hindrance};
 use keepers::Keepers;
 use margin::Inquiries;
 use orders::Orders;
 use register::Register;
+use seal::Disks;
 use std::collections::{BTreeMap, BTreeSet};
 use surveys::Surveys;
 use tombstones::Tombstones;
@@ -73,11 +78,11 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// Also gives the peer its identity, which is a new one unless the disk has this record intact, and no job's is `damaged`.
-    pub fn boot(record: Option<&[u8]>, damaged: Vec<JobId>, out: &mut Outbox) -> Self {
+    /// Also gives the peer its identity. `jobs` are those of the `records` that could be read.
+    pub fn boot(records: &[(Key, Bytes)], jobs: &Jobs, out: &mut Outbox) -> Self {
         let (founders, upkeep, surveys, inquiries, registers) = Default::default();
         let (keepers, (canvasses, orders, tombstones)) =
-            (Keepers::boot(record, damaged, out), Default::default());
+            (Keepers::boot(records, jobs, out), Default::default());
         Self { keepers, founders, upkeep, surveys, inquiries, canvasses, orders, tombstones, registers }
     }
 
@@ -100,8 +105,8 @@ impl Answers {
         self.keepers.tell_if_different(from, theirs, out);
     }
 
-    pub fn on_written(&mut self, synced: bool, jobs: &Jobs, out: &mut Outbox) {
-        self.keepers.on_written(synced, jobs, out);
+    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
+        self.keepers.on_written(key, synced, out);
     }
 
     pub fn on_change(
@@ -120,6 +125,8 @@ impl Answers {
             }
             Change::Pong(pong) => {
                 overlay.on_pong(from, &pong, out);
+                self.keepers.disks.on_pong(from, &pong);
+                self.founders.on_pong(from, &pong);
                 self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
             }
             Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
@@ -211,15 +218,10 @@ impl Answers {
     }
 
     /// Or else why none can be had yet. A peer that knows of no keepers founds a fleet.
-    pub fn ticket(
-        &mut self,
-        is_urgent: bool,
-        overlay: &mut Overlay,
-        out: &mut Outbox,
-    ) -> Result<Ticket, Reply> {
+    pub fn ticket(&mut self, overlay: &mut Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
         if !self.has_keepers() {
-            let first = self.founders.choose(is_urgent, overlay, out);
-            self.keepers.found(first.map_err(|why| Reply::Unavailable(why.into()))?, out);
+            let first = self.founders.choose(false, overlay, out);
+            self.keepers.found(first.map_err(|why| Reply::Unavailable(why.to_string()))?, out);
         }
         self.keepers.ticket(overlay, out)
     }
@@ -236,6 +238,7 @@ impl Answers {
 
     /// An operator declares that the keepers which do not answer are gone for good.
     pub fn recover(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
+        self.founders = Founders::default();
         self.upkeep.recover(request, overlay, out);
     }
 
@@ -245,8 +248,12 @@ impl Answers {
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
-        self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
-        if self.keepers.advance(!self.surveys.is_empty(), overlay, out) {
+        if self.upkeep.operators.are_waiting() && self.keepers.foundings_with(jobs).is_empty() {
+            self.found_for_operators(overlay, out);
+        } else {
+            self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
+        }
+        if self.keepers.advance(!self.surveys.is_empty(), jobs, overlay, out) {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));
         }
         self.surveys.answer(&self.keepers, jobs, out);
@@ -263,6 +270,20 @@ impl Answers {
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
         self.orders.advance(&self.canvasses, out);
         self.canvasses.advance(&self.keepers, jobs, overlay, out);
+    }
+
+    /// Where there are no keepers to recover, an operator's word is that the fleet is new.
+    fn found_for_operators(&mut self, overlay: &mut Overlay, out: &mut Outbox) {
+        let operators = &mut self.upkeep.operators;
+        match self.founders.choose(true, overlay, out) {
+            Ok(first) => {
+                self.keepers.found(first, out);
+                let keepers = self.keepers.view(overlay, out);
+                operators.tell(&Reply::Recovered { was_needed: true, keepers }, out);
+            }
+            Err(Hindrance::Joining) => operators.expire(out),
+            Err(_) => operators.tell(&refusal::of_recovery(), out),
+        }
     }
 
     /// Does what is due about one job. Returns whether there is more to wait for.
@@ -310,7 +331,14 @@ impl Answers {
         self.keepers.foundings_with(jobs)
     }
 
-    pub fn would_suffice(&self, identities: &[Identity], founding: Founding) -> bool {
-        self.keepers.epochs().has_quorums(founding, |keeper| identities.contains(&keeper.identity))
+    pub fn disk_past(&self, out: &Outbox) -> DiskPast {
+        DiskPast(out.process(), if out.version() >= FORMERS { self.keepers.formers() } else { Vec::new() })
+    }
+
+    pub fn would_suffice(&self, all: &[DiskPast], founding: Founding, jobs: &Jobs) -> bool {
+        let mut disks = Disks::default();
+        all.iter().for_each(|DiskPast(process, formers)| disks.hear(*process, formers));
+        let present: Vec<Process> = all.iter().map(|one| one.0).collect();
+        disks.can_take_over(&self.keepers.epochs().chain(founding), &present, jobs)
     }
 }

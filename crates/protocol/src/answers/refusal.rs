@@ -39,6 +39,11 @@ pub fn of_read(progress: Progress, chain: &[&Epoch], overlay: &Overlay, out: &Ou
     }
 }
 
+pub fn of_recovery() -> Reply {
+    let why = "keepers must span two sites. Start a peer in another site first: an empty one will do";
+    Reply::Withheld(Obstacle::AwaitingSecondSite, why.into())
+}
+
 pub fn no_quorum(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> String {
     let detector = overlay.detector(out);
     let is_well = |keeper: &_| detector.health_of(keeper) == Health::Well;

@@ -46,9 +46,13 @@ pub fn plan(
     let (is_pending, is_present) = (epochs.is_pending(newest), |one: &Process| round.present.contains(one));
     let last = newest.clone().without_sites(&out.config().retired);
     let (seated, mut others, newcomers) = take_seats(&last, newest, round);
-    // Each pending epoch is one more that polls need a quorum of, so one that can be finished is.
+    // Each pending epoch is one more that polls need a quorum of, so one that can be finished is. More may fall due meanwhile.
     if is_pending && *newest.foundings() == foundings && newest.is_quorum(is_present) {
-        return Some(Succession { next: Some(newest.clone()), newcomers, due_in: None });
+        return Some(Succession {
+            next: Some(newest.clone()),
+            newcomers,
+            due_in: Some(out.timing.hurried_ping_gap()),
+        });
     }
     // What the others say is up to a beat old, so an answer in this round overrules it.
     let missed_for = |one: &Process| match round.able.contains(one) {
@@ -96,7 +100,8 @@ fn take_seats(last: &Epoch, newest: &Epoch, round: &Round) -> (Vec<Process>, Vec
     let keepers: Vec<Process> = last.weighty_keepers().copied().collect();
     let (mut seated, mut others, mut newcomers) = (Vec::new(), Vec::new(), Vec::new());
     for &one in &round.present {
-        let (has_moved, is_able) = (has_disk(&keepers, &one), round.able.contains(&one));
+        let has_moved = keepers.iter().any(|keeper| round.words.has_disk_of(&one, keeper));
+        let is_able = round.able.contains(&one);
         // A spare takes no weight from anybody who is well.
         let is_spare = !has_moved && count_at(&keepers, &one) == KEEPERS_PER_SITE;
         if keepers.iter().any(|keeper| keeper.peer == one.peer) {
@@ -108,7 +113,8 @@ fn take_seats(last: &Epoch, newest: &Epoch, round: &Round) -> (Vec<Process>, Vec
             newcomers.push(one.peer);
         }
     }
-    let is_absent = |old: &&Process| !has_disk(&seated, old) && seated.iter().all(|one| one.peer != old.peer);
+    let is_absent =
+        |old: &&Process| seated.iter().all(|one| one.peer != old.peer && !round.words.has_disk_of(one, old));
     let absent: Vec<Process> = keepers.iter().filter(is_absent).copied().collect();
     ([seated, absent].concat(), others, newcomers)
 }

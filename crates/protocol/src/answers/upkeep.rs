@@ -4,9 +4,10 @@
 //! should be, it proposes an epoch and hands over to it. None of the gateways leads, since rival proposals are safe.
 
 use super::attendance::Attendance;
-use super::handover::{Handover, can_seal, has_disk, is_displaced};
+use super::handover::Handover;
 use super::keepers::Keepers;
 use super::recovery::Operators;
+use super::refusal;
 use super::succession::{Round, Succession, choose, plan};
 use super::surveys::{on_disk, with_files};
 use super::word::{Watch, Words};
@@ -17,17 +18,17 @@ use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_FOUNDERS, SURVIVORS_PER_SITE};
 use crate::base::verdict::Mark;
-use crate::base::version::Since;
+use crate::base::version::{AWAITED_SEEDS, Since};
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
-use crate::{Founding, Note, Obstacle, PeerId, Process, Reply, RequestId, Time};
+use crate::{Founding, Note, PeerId, Process, Reply, RequestId, Time};
 use rand::Rng;
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Upkeep {
     watch: Watch,
-    operators: Operators,
+    pub operators: Operators,
     /// The round that is under way, and what has been said in it.
     attendance: Option<Attendance>,
     words: Words,
@@ -36,8 +37,6 @@ pub struct Upkeep {
     /// The peers that wait for a quorum to hear them, and since when they have been these.
     newcomers: (Vec<PeerId>, Time),
     change: Option<Progress>,
-    /// Since when only keepers that have restarted could make up a quorum.
-    short_since: Option<Time>,
 }
 
 struct Progress {
@@ -53,6 +52,12 @@ struct Progress {
 impl Upkeep {
     pub fn beat(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) {
         self.watch.beat(keepers.epochs(), overlay, out);
+        // A keeper's disk that has both another identity and another address would be looked for nowhere.
+        if !keepers.formers().is_empty() {
+            for gateway in Vec::from_iter(overlay.gateways()) {
+                self.on_ping(gateway, &Ping::default(), keepers, overlay, out);
+            }
+        }
     }
 
     pub fn on_ping(
@@ -64,12 +69,18 @@ impl Upkeep {
         out: &mut Outbox,
     ) {
         let Some(is_able) = keepers.is_able(out) else { return };
+        let awaited_seed =
+            keepers.epochs().all().next().is_none().then(|| overlay.awaited_seed(out)).flatten();
+        // The previous version would found a fleet with any peer that says it can store.
+        let is_able = is_able && (awaited_seed.is_none() || out.version() >= AWAITED_SEEDS);
+        let awaited_seed = Since(awaited_seed);
         let newcomers =
             ping.newcomers.0.as_deref().filter(|all| all.len() <= MOST_FOUNDERS).unwrap_or_default();
         let word = Since(Some(self.watch.word(newcomers, keepers, overlay, out)));
         let (Process { identity, incarnation, .. }, epochs) =
             (out.process(), keepers.unless_known(ping.epochs));
-        let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word };
+        let formers = Since(Some(keepers.formers()).filter(|formers| !formers.is_empty()));
+        let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word, formers, awaited_seed };
         out.send(from, Body::Change(Change::Pong(pong)));
     }
 
@@ -102,11 +113,12 @@ impl Upkeep {
     pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.operators.expire(out);
         overlay.probes.ping.epochs = keepers.digest();
-        let is_on_duty =
-            overlay.place() == 0 && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
+        // A gateway that gives up its place ends its handover, since the next may take a beat to come on duty.
+        let has_duty = overlay.place() == 0 || self.change.is_some();
+        let is_on_duty = has_duty && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
-            (self.short_since, self.newcomers, overlay.probes.ping.newcomers) = Default::default();
+            (self.newcomers, overlay.probes.ping.newcomers) = Default::default();
             return;
         }
         if self.take_attendance(keepers, overlay, out) {
@@ -128,7 +140,10 @@ impl Upkeep {
         if self.attendance.is_none() && out.is_due(due) {
             let candidates = if self.operators.are_waiting() { SURVIVORS_PER_SITE } else { KEEPERS_PER_SITE };
             overlay.probes.ping.newcomers = Since((!newcomers.is_empty()).then(|| newcomers.clone()));
-            self.attendance = Some(Attendance::new(candidates, keepers.epochs(), overlay, out));
+            let attendance =
+                self.attendance.insert(Attendance::new(candidates, keepers.epochs(), overlay, out));
+            let renamed = keepers.epochs().all().flat_map(|epoch| keepers.disks.renamed(epoch.keepers()));
+            attendance.ask_too(renamed, overlay, out);
             self.words = Words::default();
         }
         let is_over = |attendance: &mut Attendance| attendance.is_over(overlay, out);
@@ -147,14 +162,8 @@ impl Upkeep {
 
     fn decide(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let (epochs, present) = (keepers.epochs(), self.last_round.present.clone());
-        let is_in_reach = |founding: &Founding| {
-            let chain = epochs.chain(*founding);
-            !chain.is_empty() && chain.iter().all(|epoch| can_seal(epoch, &present))
-        };
+        let is_in_reach = |one: &Founding| keepers.disks.can_take_over(&epochs.chain(*one), &present, jobs);
         let in_reach: BTreeSet<Founding> = epochs.foundings().into_iter().filter(is_in_reach).collect();
-        let is_short =
-            in_reach.iter().any(|&one| !epochs.has_quorums(one, |keeper| present.contains(keeper)));
-        self.short_since = is_short.then(|| self.short_since.unwrap_or(out.now()));
         if self.is_recovering() {
             return;
         }
@@ -206,17 +215,16 @@ impl Upkeep {
             let change = Progress::with_own(next, keepers, with_files(jobs), out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });
         } else {
-            let why = "keepers must span two sites. Start a peer in another site first: an empty one will do";
-            self.operators.tell(&Reply::Withheld(Obstacle::AwaitingSecondSite, why.into()), out);
+            self.operators.tell(&refusal::of_recovery(), out);
         }
     }
 
     fn hand_over(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let Some(mut change) = self.change.take() else { return };
         // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
-        let mut is_stalled = out.since(change.last_step) > out.timing.patience() + out.timing.silence();
-        let may_give_up = is_stalled || (out.now() >= change.next_send && !change.handover.trusts_disks());
-        if may_give_up && change.handover.give_up_on_the_unacknowledged() {
+        let mut is_stalled = out.since(change.last_step) > out.timing.stalled_handover();
+        let may_give_up = is_stalled || out.now() >= change.next_send;
+        if may_give_up && change.handover.give_up_on_the_unacknowledged(&keepers.disks) {
             (change.last_step, is_stalled) = (out.now(), false);
         }
         let (epochs, present, target) =
@@ -228,14 +236,11 @@ impl Upkeep {
             }
             return;
         }
-        let has_waited = self.short_since.is_some_and(|since| out.is_due(since + out.timing.patience()));
         let was_sealing = change.handover.is_sealing();
-        let is_given_up =
-            |keeper: &Process| !has_disk(present, keeper) && (has_waited || is_displaced(present, keeper));
-        if let Some(trust) = change.handover.advance(epochs, is_given_up).cloned() {
+        if let Some(trust) = change.handover.advance(epochs, &keepers.disks).cloned() {
             let target = change.handover.target();
             if !trust.restarted.is_empty() {
-                let (restarted, unheard) = (Vec::from_iter(trust.restarted), trust.unheard.len());
+                let (restarted, unheard) = (Vec::from_iter(trust.restarted), Vec::from_iter(trust.unheard));
                 out.note(Note::TrustedDisks { epoch: target.number(), restarted, unheard });
             }
             keepers.learn(&Epochs::with_installed(target.clone()), out);
@@ -255,7 +260,7 @@ impl Upkeep {
             let others = change.seen.iter().map(|one| one.peer).filter(is_there);
             change.handover.lay_floors(others.chain([out.me()]).collect());
         }
-        change.send(present, epochs, out);
+        change.send(present, keepers, out);
         self.change = Some(change);
     }
 }
@@ -273,7 +278,7 @@ impl Progress {
     }
 
     /// Asks the keepers that have answered a ping, wherever they are now, and whoever has taken their addresses.
-    fn send(&mut self, present: &[Process], epochs: &Epochs, out: &mut Outbox) {
+    fn send(&mut self, present: &[Process], keepers: &Keepers, out: &mut Outbox) {
         if !out.is_due(self.next_send) {
             return;
         }
@@ -285,10 +290,10 @@ impl Progress {
         let seen = Vec::from_iter(self.seen.iter().copied());
         let subjects = self.handover.subjects(&seen);
         let is_subject = |one: &&Process| {
-            has_disk(&subjects, one) || subjects.iter().any(|keeper| keeper.peer == one.peer)
+            subjects.iter().any(|keeper| keeper.peer == one.peer || keepers.disks.has_disk_of(one, keeper))
         };
         for peer in BTreeSet::from_iter(seen.iter().filter(is_subject).map(|one| one.peer)) {
-            self.ask(peer, lists, epochs, out);
+            self.ask(peer, lists, keepers.epochs(), out);
         }
     }
 

@@ -4,6 +4,7 @@
 //! change goes by what a quorum says. So a bad route drops nobody, and a new gateway need not begin to count again.
 
 use super::keepers::Keepers;
+use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Age, Pong, Word};
@@ -70,12 +71,20 @@ fn watched(epochs: &Epochs) -> BTreeSet<PeerId> {
 
 /// What the peers have said in one round of probes. One that speaks version 9 says nothing, and is taken to agree with this peer.
 #[derive(Default)]
-pub struct Words(BTreeMap<Process, Option<Word>>);
+pub struct Words {
+    said: BTreeMap<Process, Option<Word>>,
+    disks: Disks,
+}
 
 impl Words {
     pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
         let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
-        self.0.insert(process, pong.word.0.clone());
+        self.said.insert(process, pong.word.0.clone());
+        self.disks.on_pong(from, pong);
+    }
+
+    pub fn has_disk_of(&self, one: &Process, keeper: &Process) -> bool {
+        self.disks.has_disk_of(one, keeper)
     }
 
     /// For how long a quorum has had no answer from this address that says it can store.
@@ -87,7 +96,7 @@ impl Words {
             }
             None => out.since(own),
         };
-        let ages = self.0.values().map(|word| age(word.as_ref()));
+        let ages = self.said.values().map(|word| age(word.as_ref()));
         ages.filter(|&least| self.quorum_says(epoch, |word| age(word) >= least)).max().unwrap_or_default()
     }
 
@@ -97,15 +106,15 @@ impl Words {
 
     /// Whether some job may have no quorum, since too many keepers cannot reach its floor.
     pub fn are_stranded(&self, epoch: &Epoch) -> bool {
-        self.0.values().flatten().any(|word| word.is_stranded)
+        self.said.values().flatten().any(|word| word.is_stranded)
             && !self.quorum_says(epoch, |word| word.is_none_or(|word| !word.is_stranded))
     }
 
     /// This is a hint, so a keeper's later boot may speak for it, and so may whoever has its address.
     fn quorum_says(&self, epoch: &Epoch, says: impl Fn(Option<&Word>) -> bool) -> bool {
         epoch.is_quorum(|keeper| {
-            let speaks_for = |one: &Process| one.peer == keeper.peer || one.identity == keeper.identity;
-            self.0.iter().any(|(one, word)| speaks_for(one) && says(word.as_ref()))
+            let speaks_for = |one: &Process| one.peer == keeper.peer || self.has_disk_of(one, keeper);
+            self.said.iter().any(|(one, word)| speaks_for(one) && says(word.as_ref()))
         })
     }
 }

@@ -119,8 +119,8 @@ pub enum Note {
     Ended { job: String, status: crate::Status },
     /// The peer learned of new keepers. Those of `silent` sites stay until their sites can replace them.
     Keepers { epoch: u64, recoveries: u32, keepers: Vec<PeerId>, silent: Vec<PeerId> },
-    /// The peer installed the epoch from the disks of keepers that had restarted, without hearing so many others.
-    TrustedDisks { epoch: u64, restarted: Vec<Process>, unheard: usize },
+    /// The peer installed the epoch from the disks of keepers that had restarted, without hearing those others.
+    TrustedDisks { epoch: u64, restarted: Vec<Process>, unheard: Vec<Process> },
     /// A solver's or a disk's error.
     Trouble { job: Option<String>, message: String },
 }

@@ -21,6 +21,10 @@ pub enum Key {
     Filled,
     /// This peer's identity, and the epochs of the keepers.
     Keepers,
+    /// That identity again, and those that the disk had before.
+    Identities,
+    /// The host makes this, empty, when it finds that the disk is a copy. The peer deletes it once it has taken note.
+    Copied,
     /// Written only to see that the disk works, and never read.
     Pulse,
     /// The spec and the register. Losing this or the file loses what was acknowledged.
@@ -36,7 +40,9 @@ pub enum Key {
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
-            Self::Roster | Self::Filled | Self::Keepers | Self::Pulse => None,
+            Self::Roster | Self::Filled | Self::Keepers | Self::Identities | Self::Copied | Self::Pulse => {
+                None
+            }
             Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) | Self::NextPlan(job) => {
                 Some(job)
             }
@@ -45,7 +51,10 @@ impl Key {
 
     /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
     pub fn is_read_at_boot(self) -> bool {
-        matches!(self, Self::Roster | Self::Filled | Self::Keepers | Self::Job(_))
+        matches!(
+            self,
+            Self::Roster | Self::Filled | Self::Keepers | Self::Identities | Self::Copied | Self::Job(_)
+        )
     }
 }
 
@@ -56,6 +65,8 @@ impl fmt::Display for Key {
             Self::Roster => write!(f, "roster"),
             Self::Filled => write!(f, "filled"),
             Self::Keepers => write!(f, "keepers"),
+            Self::Identities => write!(f, "identities"),
+            Self::Copied => write!(f, "copied"),
             Self::Pulse => write!(f, "pulse"),
             Self::Job(job) => write!(f, "{job}.job"),
             Self::File(job) => write!(f, "{job}.file"),
@@ -71,7 +82,7 @@ impl FromStr for Key {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let Some((job, kind)) = name.split_once('.') else {
-            return [Self::Roster, Self::Filled, Self::Keepers, Self::Pulse]
+            return [Self::Roster, Self::Filled, Self::Keepers, Self::Identities, Self::Copied, Self::Pulse]
                 .into_iter()
                 .find(|key| key.to_string() == name)
                 .ok_or(());

@@ -136,8 +136,8 @@ in_beats! {
     hurried_ping_gap = 1 / 4;
     /// The least wait before a survey is repeated: a round trip and a sync.
     survey_retry = 1 / 5;
-    /// How long the other keepers are waited for before a quorum of restarted ones will do, whose disks may be old.
-    patience = 5;
+    /// A handover that has come no further for this long begins again.
+    stalled_handover = 15 / 2;
     /// A handover waits this long for verdicts to be copied, and then hands over their marks. By then it has heard every
     /// keeper that answers, and so passed over what was never acknowledged.
     fill = 3 / 2;
@@ -145,12 +145,10 @@ in_beats! {
     stranded = 10;
     /// How long `recover` may wait before it is answered `Unavailable`.
     recovery = 20;
-    /// The first keepers are chosen once no peer has arrived for this long, so that they need not change at once.
-    founding_calm = 1 / 4;
-    /// The same, while a whole site has yet to be heard.
-    founding_calm_with_site_missing = 2;
-    /// A request for a ticket takes whatever keepers there are this long before its deadline.
-    ticket_margin = 1;
+    /// The first keepers are chosen once no peer has arrived for this long. A peer that is alone calls its seeds as often.
+    founding_calm = 1;
+    /// The same, while a site, a seed or a peer that has been met has yet to answer.
+    founding_calm_with_absentees = 2;
 
     // ---- schedule
 
@@ -335,6 +333,10 @@ pub const SITE_WEIGHT: usize = 600;
 pub const SILENT_SITE_WEIGHT: usize = 60;
 /// Only for a message that makes no sense. A fleet has one or two.
 pub const MOST_EPOCHS: usize = 256;
+/// A disk with more damaged records counts as lost, since its answer to a probe would have to list them.
+pub const MOST_LOST_JOBS: usize = 1024;
+/// A disk remembers this many former identities that no epoch known to it names. It may have missed one that does.
+pub const MOST_UNNAMED_FORMERS: usize = 4;
 /// Peers that wait for one job to be stored here. The rest ask again.
 pub const MOST_ASKERS: usize = 1024;
 /// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.

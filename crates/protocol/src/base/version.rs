@@ -25,6 +25,10 @@ pub const ROUNDS: Version = 10;
 pub const UNOPENED_COPIES: Version = 10;
 /// The first in which a canvass has messages of its own.
 pub const CANVASSES: Version = 10;
+/// The first in which a disk can speak for an identity that it has given up.
+pub const FORMERS: Version = 10;
+/// The first in which a peer can say that it doubts whether the fleet is new.
+pub const AWAITED_SEEDS: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -4,11 +4,11 @@
 //! choice that does not answer. Views may differ, and a peer that is left alone is its own gateway.
 
 use super::extent::Extent;
-use super::member::Sender;
+use super::member::{Sender, in_order_of_roles};
 use super::probes::Probes;
 use super::pulse::Pulse;
 use super::role::{Role, wanted_links};
-use super::{Detector, Roster};
+use super::{Detector, Roster, Seeds};
 use crate::base::message::{Attachment, Beat, Body, Digests, Pong};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
@@ -38,6 +38,7 @@ struct Link {
 pub struct Overlay {
     pub roster: Roster,
     pub probes: Probes,
+    pub seeds: Seeds,
     pulse: Pulse,
     /// Whether this peer has failed to load a running job.
     pub cannot_load: bool,
@@ -99,6 +100,18 @@ impl Overlay {
 
     pub fn usable(&self, site: Site) -> &[PeerId] {
         self.usable.get(usize::from(site)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The same, in full. A leaf goes by the front of another site, and has the rest from its relay.
+    pub fn whole_site(&self, site: Site, out: &Outbox) -> Vec<PeerId> {
+        let mut all = self.usable(site).to_vec();
+        if site != out.me().site && self.relay_heard.is_some() && all.len() == FRONT_ABROAD {
+            let detector = self.detector(out);
+            let rest =
+                self.roster.site(site).filter(|one| detector.is_alive(one) && !all.contains(&one.peer));
+            all.extend(Vec::from_iter(in_order_of_roles(rest).map(|member| member.peer)));
+        }
+        all
     }
 
     /// Of every site.

@@ -9,8 +9,10 @@ mod probes;
 mod pulse;
 mod role;
 mod roster;
+mod seeds;
 
 pub use detector::Detector;
 pub use links::{Audience, Overlay};
 pub use probes::Answer;
 pub use roster::Roster;
+pub use seeds::Seeds;

@@ -158,6 +158,12 @@ impl Roster {
         self.members.iter()
     }
 
+    /// How many machines the site is known to have had, and how many of them have been heard of since then.
+    pub fn heard_and_known(&self, site: Site, since: Time) -> (usize, usize) {
+        let known: BTreeSet<Identity> = self.site(site).map(Member::identity).collect();
+        (self.site(site).filter(|member| member.heard() >= since).count(), known.len())
+    }
+
     pub fn peer_of(&self, holder: Holder) -> Option<PeerId> {
         self.site(holder.site)
             .find(|member| Holder::new(holder.site, member.incarnation) == holder)

@@ -1,21 +1,26 @@
-//! Recognises the one limit of promise 4: disks that were rolled back or lost while no holder of the newer answer
-//! could be reached.
+//! Recognises the limits of promise 4, which no fleet can do without.
 //!
-//! A lost disk excuses nothing until an operator has given up on it, and then only what no live disk held. An old or
-//! torn one excuses nothing unless a change of keepers had to rely on that very disk.
+//! A lost disk excuses nothing until an operator has given up on it, and then only what no live disk held. Old disks
+//! excuse nothing unless a change of keepers relied on them, and then only if snapshots had rolled back two of them, or
+//! every keeper that went unheard had lost something too.
 
 use super::durability::held;
 use crate::clients::Job;
 use crate::world::{Damage, World};
 use protocol::inspect::Stored;
-use protocol::{Incarnation, JobId, Note, Time};
+use protocol::{Incarnation, JobId, Note, PeerId, Process, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct LostDisks {
     boots: BTreeMap<usize, Vec<Incarnation>>,
-    /// The boots whose writes may have been undone since.
+    /// The boots whose writes may have been lost since, and those among them that may have been undone.
+    harmed: BTreeSet<Incarnation>,
     undone: BTreeSet<Incarnation>,
+    /// Undone without a trace.
+    snapshots: BTreeSet<Incarnation>,
+    /// The peers that have been a fleet's only keeper.
+    sole_keepers: BTreeSet<PeerId>,
     losses: Vec<Loss>,
 }
 
@@ -42,18 +47,28 @@ impl LostDisks {
     }
 
     pub fn damaged(&mut self, machine: usize, damage: Damage) {
-        if matches!(damage, Damage::RolledBack | Damage::Torn) {
-            self.undone.extend(self.boots.get(&machine).into_iter().flatten());
-        }
+        let boots = || self.boots.get(&machine).into_iter().flatten();
+        self.harmed.extend(boots());
+        self.undone.extend(boots().filter(|_| matches!(damage, Damage::RolledBack | Damage::Restored)));
+        self.snapshots.extend(boots().filter(|_| damage == Damage::RolledBack));
     }
 
-    pub fn noted(&mut self, note: &Note, world: &World) {
-        if let Note::TrustedDisks { restarted, unheard, .. } = note {
-            let old = restarted.iter().filter(|keeper| self.undone.contains(&keeper.incarnation)).count();
-            // With every keeper heard, one old disk is outvoted, unless it is the only one.
-            if old >= if *unheard > 0 || world.physics.sites == 1 { 1 } else { 2 } {
-                self.losses.push(Loss::default());
+    pub fn noted(&mut self, note: &Note) {
+        match note {
+            Note::Keepers { keepers, .. } if keepers.len() == 1 => self.sole_keepers.extend(keepers),
+            Note::TrustedDisks { restarted, unheard, .. } => {
+                let count = |keepers: &[Process], boots: &BTreeSet<Incarnation>| {
+                    keepers.iter().filter(|keeper| boots.contains(&keeper.incarnation)).count()
+                };
+                let is_sole = restarted.iter().any(|keeper| self.sole_keepers.contains(&keeper.peer));
+                let may_have_no_holder = count(restarted, &self.undone) > 0
+                    && count(unheard, &self.harmed) == unheard.len()
+                    && (count(restarted, &self.harmed) + unheard.len() > 1 || is_sole);
+                if may_have_no_holder || count(restarted, &self.snapshots) > 1 {
+                    self.losses.push(Loss::default());
+                }
             }
+            _ => {}
         }
     }
 

@@ -33,7 +33,7 @@ struct Blow {
     /// Those, the ones that were well not long before, and the ones that have been since.
     fleet: BTreeSet<usize>,
     hit: BTreeSet<usize>,
-    /// Those that had a quorum before it. Another is owed nothing until it has been taken over.
+    /// Those that had a quorum before it.
     foundings: BTreeSet<Founding>,
 }
 
@@ -84,12 +84,11 @@ impl Majority {
             return Ok(());
         }
         let is_unchanged = |blow: &Blow| blow.hit.is_empty() && self.foundings.is_subset(&blow.foundings);
-        let has_quorum = self.blow.as_ref().is_some_and(is_unchanged) || self.have_quorum(None, world);
+        let has_quorum = self.blow.as_ref().is_some_and(is_unchanged) || self.have_quorum(world);
         if let Some(blow) =
             self.blow.take().filter(|blow| !blow.hit.is_empty() && blow.spared_a_majority(world))
         {
-            let holds = has_quorum || self.only_new_foundings_lack_one(&blow, world);
-            require(holds, QuorumKept, || blow.complaint("those that are well make no quorum"))?;
+            require(has_quorum, QuorumKept, || blow.complaint("those that are well make no quorum"))?;
             self.blows_outlived += 1;
         }
         let lately = self.last_well.iter().filter(|&(_, &time)| world.now() < time + WRITTEN_OFF);
@@ -105,22 +104,16 @@ impl Majority {
 
     /// An operator has had to step in.
     pub fn recovering(&mut self, world: &World) -> Checked {
-        let blow = self.blow.take();
-        let blow = blow
-            .filter(|blow| blow.spared_a_majority(world) && !self.only_new_foundings_lack_one(blow, world));
+        let blow = self.blow.take().filter(|blow| blow.spared_a_majority(world));
         blow.map_or(Ok(()), |blow| Err((QuorumKept, blow.complaint("an operator is needed"))))
     }
 
-    fn only_new_foundings_lack_one(&self, blow: &Blow, world: &World) -> bool {
-        !self.foundings.is_subset(&blow.foundings) && self.have_quorum(Some(&blow.foundings), world)
-    }
-
-    /// For `only` these foundings, or else for all that any ticket or peer has named.
-    fn have_quorum(&self, only: Option<&BTreeSet<Founding>>, world: &World) -> bool {
+    /// For all the foundings that any ticket or peer has named.
+    fn have_quorum(&self, world: &World) -> bool {
         let peers = || self.well.iter().filter_map(|&machine| world.peer(machine));
-        let disks: Vec<_> = peers().map(|peer| peer.identity()).collect();
+        let disks: Vec<_> = peers().map(|peer| peer.disk_past()).collect();
         let is_content = |peer: &Peer| {
-            let foundings = only.cloned().unwrap_or_else(|| &peer.foundings() | &self.foundings);
+            let foundings = &peer.foundings() | &self.foundings;
             peer.would_suffice(&disks, &foundings) && peer.keepers().is_some()
         };
         !disks.is_empty() && peers().all(is_content)

@@ -102,7 +102,7 @@ impl Checks {
             Sighting::Booted => self.reads.lost_disks.booted(machine, world),
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
             Sighting::Noted(note) => {
-                self.reads.lost_disks.noted(note, world);
+                self.reads.lost_disks.noted(note);
                 completion::note(note, jobs, world)?;
             }
             &Sighting::Searched { time, job, repeated, repeated_exactly: false } => {

@@ -26,9 +26,12 @@ type Kind = fn(&mut Dice) -> (Harm, Victims);
 const KINDS: &[Kind] = &[
     |dice| (Harm::Crash(Damage::None), some(dice)),
     |dice| (Harm::Crash(Damage::Wiped), some(dice)),
-    |dice| (Harm::Crash(Damage::RolledBack), some(dice)),
-    |dice| (Harm::Crash(Damage::Torn), some(dice)),
-    |dice| (Harm::Crash(dice.pick(&[Damage::None, Damage::None, Damage::RolledBack])), Victims::Share(100)),
+    |dice| (Harm::Crash(dice.pick(&[Damage::RolledBack, Damage::Restored])), some(dice)),
+    |dice| (Harm::Crash(dice.pick(&[Damage::Torn, Damage::Rotten])), some(dice)),
+    |dice| {
+        let damages = [Damage::None, Damage::RolledBack, Damage::Restored, Damage::Rotten];
+        (Harm::Crash(if dice.percent(50) { Damage::None } else { dice.pick(&damages) }), Victims::Share(100))
+    },
     |dice| {
         (
             Harm::Death,
@@ -93,7 +96,9 @@ pub(crate) fn keeper_trial(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
             Damage::Wiped,
             Damage::Wiped,
             Damage::RolledBack,
+            Damage::Restored,
             Damage::Torn,
+            Damage::Rotten,
             Damage::None,
         ])),
         lasts: dice.up_to(turn),

@@ -217,7 +217,7 @@ fn a_handover_outlasts_rounds_that_find_no_quorum() {
         (0..3).for_each(|machine| fleet.world.boot(machine));
         let mut load = 1..120;
         let outlives_site_b = |world: &World| {
-            let disks = [0, 1, 2, 6, 7, 8].map(|machine| world.peer(machine).unwrap().identity());
+            let disks = [0, 1, 2, 6, 7, 8].map(|machine| world.peer(machine).unwrap().disk_past());
             world.peer(8).is_some_and(|peer| peer.would_suffice(&disks, &peer.foundings()))
         };
         while !outlives_site_b(&fleet.world) {
@@ -228,22 +228,41 @@ fn a_handover_outlasts_rounds_that_find_no_quorum() {
     }
 }
 
+/// Two peers of one site are away, and come `back_for` so long before the third and a whole site are lost.
+fn return_into_a_loss(go: fn(&mut World, usize), seconds: f64, third: usize, back_for: f64) -> Trial {
+    let mut trial = Trial::begin(fleet(3));
+    let two = Vec::from_iter((0..3).filter(|&machine| machine != third));
+    two.iter().for_each(|&machine| go(&mut trial.fleet.world, machine));
+    trial.fleet.wait(seconds);
+    for &machine in &two {
+        trial.fleet.world.resume(machine);
+        trial.fleet.world.boot(machine);
+    }
+    trial.fleet.wait(back_for);
+    trial.fleet.kill([third, 6, 7, 8]);
+    trial
+}
+
 #[test]
 fn five_of_nine_answer_though_two_of_them_have_only_just_returned() {
-    let absences: [fn(&mut World, usize); 3] =
-        [World::ask_to_leave, World::pause, |world, machine| world.crash(machine, Damage::None)];
-    for (go, seconds) in absences.into_iter().flat_map(|go| [(go, 5.0), (go, 12.0)]) {
+    for seconds in [5.0, 12.0] {
         for (third, back_for) in [(0, 0.0), (1, 0.05), (2, 0.5)] {
-            let mut trial = Trial::begin(fleet(3));
-            let two = Vec::from_iter((0..3).filter(|&machine| machine != third));
-            two.iter().for_each(|&machine| go(&mut trial.fleet.world, machine));
-            trial.fleet.wait(seconds);
-            for &machine in &two {
-                trial.fleet.world.resume(machine);
-                trial.fleet.world.boot(machine);
-            }
-            trial.fleet.wait(back_for);
-            trial.lose(&[third, 6, 7, 8]);
+            return_into_a_loss(World::pause, seconds, third, back_for).is_soon_readable_everywhere();
+        }
+    }
+}
+
+/// One of them and the four that are lost make a quorum, and its disk may be an old one.
+#[test]
+fn if_those_two_have_restarted_the_five_wait_for_one_more_unless_they_were_keepers_again() {
+    let restarts: [fn(&mut World, usize); 2] =
+        [World::ask_to_leave, |world, machine| world.crash(machine, Damage::None)];
+    for (go, seconds) in restarts.into_iter().flat_map(|go| [(go, 5.0), (go, 12.0)]) {
+        return_into_a_loss(go, seconds, 2, 3.0).is_soon_readable_everywhere();
+        for (third, back_for) in [(0, 0.0), (1, 0.05)] {
+            let mut trial = return_into_a_loss(go, seconds, third, back_for);
+            assert!((0..6).all(|_| !trial.is_readable_at(3)));
+            trial.fleet.world.boot(6);
             trial.is_soon_readable_everywhere();
         }
     }
@@ -380,7 +399,7 @@ fn a_gateway_that_slept_through_a_round_brings_no_dead_keeper_back() {
         fleet.wait(20.0);
         fleet.world.resume(gateway);
         fleet.wait(6.0);
-        let disks = [3, 4, 5, gateway].map(|machine| fleet.world.peer(machine).unwrap().identity());
+        let disks = [3, 4, 5, gateway].map(|machine| fleet.world.peer(machine).unwrap().disk_past());
         assert!(
             fleet.world.peer(3).is_some_and(|peer| peer.would_suffice(&disks, &peer.foundings())),
             "phase {phase}"
@@ -479,9 +498,7 @@ fn damaged_disks_do_not_take_a_read_back_while_the_one_keeper_that_knows_better_
     }
 }
 
-/// The stated limit of promise 4. Disks that never had the job look just the same.
 #[test]
-fn old_disks_can_take_a_read_back_but_only_until_that_keeper_returns() {
-    let told = with_the_survivor_out_of_reach(|_| None, false);
-    assert_eq!(told, [Some(Status::Queued), Some(Status::Optimal)]);
+fn nor_do_old_disks() {
+    assert_eq!(with_the_survivor_out_of_reach(|_| None, false), [None, Some(Status::Optimal)]);
 }

@@ -3,6 +3,7 @@
 mod bounds;
 mod catching_up;
 mod ending;
+mod founding;
 mod handovers;
 mod health;
 mod keepers;
@@ -10,6 +11,7 @@ mod leaves;
 mod maps;
 mod membership;
 mod memory;
+mod old_disks;
 mod pace;
 mod priority;
 mod receipts;

@@ -115,6 +115,7 @@ fn sick_peers_that_lost_their_rosters_do_not_take_themselves_for_the_whole_fleet
         fleet.world.machines[1].join.push(2);
         (1..3).for_each(|machine| fleet.world.boot(machine));
         fleet.wait(5.0);
+        fleet.ask(1, protocol::Request::Recover);
         fleet.submit(1, 0..1);
         fleet.wait(60.0);
         assert_eq!(fleet.endings(1), []);

@@ -22,8 +22,12 @@ pub(crate) enum Damage {
     None,
     /// Records are cut short, end in zeros, or have a bit flipped.
     Torn,
-    /// An older image of the disk returns.
+    /// One or two records are torn so, or cannot be read at all.
+    Rotten,
+    /// An older image of the disk returns, as from a snapshot.
     RolledBack,
+    /// The same from a copy of the files, which the host can tell.
+    Restored,
     Wiped,
 }
 
@@ -139,6 +143,18 @@ impl Disk {
                         *bytes = tear(bytes, dice);
                     }
                 }
+            }
+            Damage::Rotten => {
+                for _ in 0..dice.within(1..=2) {
+                    let read_at_boot =
+                        self.image().filter(|(key, bytes)| key.is_read_at_boot() && !bytes.is_empty());
+                    let Some((key, bytes)) = dice.one_of(read_at_boot) else { return };
+                    self.set(key, Some(if dice.percent(25) { Bytes::default() } else { tear(&bytes, dice) }));
+                }
+            }
+            Damage::Restored => {
+                self.damage(Damage::RolledBack, dice);
+                self.set(Key::Copied, Some(Bytes::default()));
             }
             Damage::RolledBack => {
                 let kept = dice.within(0..=self.undo.len());

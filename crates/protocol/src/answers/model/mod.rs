@@ -6,19 +6,19 @@
 //! - A read that goes back involves two polls, one after the other. The first writes a solution. The second begins
 //!   at a peer that knows nothing, and is shown as soon as its read is over.
 //! - A poll or a handover changes nothing by hearing, so a slow answer is the same as a prompt one to a slow asker.
-//! - No time passes. Every keeper may be given up on at any moment.
+//! - No time passes, and every disk's past is known to all.
 
 mod properties;
 
 use super::floors::Floors;
 use super::handover::Handover;
 use super::poll::Poll;
+use super::seal::Disks;
 use super::surveys::page;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
-use crate::base::message::Flooring;
-use crate::base::message::Vote;
+use crate::base::message::{Flooring, Former, Vote};
 use crate::base::verdict::Verdict;
 use crate::base::version::Since;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
@@ -40,8 +40,8 @@ struct Fleet {
     /// How many crashes there may be, and what each may do to its disk.
     crashes: u8,
     damages: Vec<Damage>,
-    /// Whether a handover may go on without hearing every keeper, when it has to rely on restarted ones.
-    gives_up: bool,
+    /// The crashes come between the two reads, and the proposals after them. That leaves room for more machines.
+    is_staged: bool,
     /// Whether a keeper may answer before it has stored the value.
     slow_disks: bool,
     /// Whether a handover may hand over the mark in place of the solution.
@@ -56,7 +56,12 @@ struct Fleet {
 enum Damage {
     None,
     Wiped,
+    /// By a snapshot, which leaves no trace.
     RolledBack,
+    /// By copying files.
+    Restored,
+    /// The job's record is damaged.
+    Rotten,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -66,6 +71,7 @@ struct Machine {
     has_solution: bool,
     floors: Floors,
     epochs: Arc<Epochs>,
+    formers: Vec<Former>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -87,6 +93,9 @@ struct State {
     /// For the properties alone.
     sites_synced: BTreeSet<Site>,
     old_disks: u8,
+    snapshots: u8,
+    /// The machines that hold the solution, and have lost nothing since they stored it before it was shown.
+    holders: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -139,7 +148,7 @@ impl Fleet {
             proposals: Vec::new(),
             crashes: 0,
             damages: Vec::new(),
-            gives_up: true,
+            is_staged: false,
             slow_disks: false,
             lays_floors: false,
             small: Vec::new(),
@@ -171,6 +180,7 @@ impl Fleet {
             has_solution: false,
             floors: Floors::default(),
             epochs: self.first_epochs(),
+            formers: Vec::new(),
         };
         State {
             machines: self.sites.iter().enumerate().map(machine).collect(),
@@ -183,6 +193,8 @@ impl Fleet {
             crashes: 0,
             sites_synced: BTreeSet::new(),
             old_disks: 0,
+            snapshots: 0,
+            holders: BTreeSet::new(),
         }
     }
 
@@ -192,13 +204,15 @@ impl Fleet {
         }
         let (is_writing, polled) = (state.shown.is_empty(), state.poll.0.keepers());
         for (machine, Machine { process, .. }) in state.machines.iter().enumerate() {
-            if polled.contains(&process.peer) {
+            if polled.contains(&process.peer)
+                && (is_writing || !self.is_staged || state.crashes == self.crashes)
+            {
                 actions.push(Action::Ask { machine, stores: is_writing });
                 actions.extend(
                     (is_writing && self.slow_disks).then_some(Action::Ask { machine, stores: false }),
                 );
             }
-            if state.crashes < self.crashes {
+            if state.crashes < self.crashes && !(self.is_staged && is_writing) {
                 actions.extend(self.damages.iter().map(|&damage| Action::Crash { machine, damage }));
             }
             for (gateway, Gateway { handover, .. }) in state.gateways.iter().enumerate() {
@@ -218,6 +232,7 @@ impl Fleet {
             let others = (0..state.gateways.len()).filter(|&other| other != gateway).map(Some);
             match has_proposed {
                 true => actions.extend(others.chain([None]).map(|to| Action::Tell { gateway, to })),
+                false if self.is_staged && state.crashes < self.crashes => {}
                 false => actions.push(Action::Propose { gateway }),
             }
             actions.extend(self.slow_disks.then_some(Action::GiveUpOnTheUnacknowledged { gateway }));
@@ -244,12 +259,12 @@ impl Fleet {
             Action::Survey { gateway, machine, stores } => {
                 state.store(machine, stores, !self.small.contains(&machine));
                 self.survey(&mut state.gateways[gateway], &mut state.machines[machine])?;
-                state.gateways[gateway].advance(self.gives_up, &state.machines);
+                state.gateways[gateway].advance(&state.machines);
             }
             Action::GiveUpOnTheUnacknowledged { gateway } => {
                 let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
-                handover.give_up_on_the_unacknowledged().then_some(())?;
-                state.gateways[gateway].advance(self.gives_up, &state.machines);
+                handover.give_up_on_the_unacknowledged(&disks(&state.machines)).then_some(())?;
+                state.gateways[gateway].advance(&state.machines);
             }
             Action::LayFloors { gateway } => {
                 let handover = state.gateways[gateway].handover.as_mut().filter(|it| !it.is_sealing())?;
@@ -260,7 +275,7 @@ impl Fleet {
                 let told = state.gateways[gateway].epochs.clone();
                 learn(to.map_or(&mut state.poll.1, |to| &mut state.gateways[to].epochs), &told);
                 match to {
-                    Some(to) => state.gateways[to].advance(self.gives_up, &state.machines),
+                    Some(to) => state.gateways[to].advance(&state.machines),
                     None => self.advance_poll(state),
                 }
             }
@@ -270,7 +285,7 @@ impl Fleet {
     }
 
     fn vote(&self, state: &mut State, machine: usize) {
-        let Machine { process, has_solution, floors, epochs } = &state.machines[machine];
+        let Machine { process, has_solution, floors, epochs, .. } = &state.machines[machine];
         let (poll, held) = (Arc::make_mut(&mut state.poll.0), self.verdict(*has_solution));
         let vote = Vote {
             job: JOB,
@@ -315,15 +330,35 @@ impl Fleet {
 
     fn crash(&self, state: &mut State, machine: usize, damage: Damage) {
         state.crashes += 1;
-        state.old_disks += u8::from(damage == Damage::RolledBack);
-        let machine = &mut state.machines[machine];
-        machine.process.incarnation += 1;
-        machine.process.identity.0 += if damage == Damage::Wiped { 100 } else { 0 };
+        state.old_disks += u8::from(matches!(damage, Damage::RolledBack | Damage::Restored));
+        state.snapshots += u8::from(damage == Damage::RolledBack);
         if damage != Damage::None {
-            machine.floors = Floors::default();
-            (machine.has_solution, machine.epochs) = (false, self.first_epochs());
+            state.holders.remove(&machine);
+        }
+        let Machine { process, has_solution, floors, epochs, formers } = &mut state.machines[machine];
+        process.incarnation += 1;
+        *has_solution &= damage == Damage::None;
+        if matches!(damage, Damage::Wiped | Damage::RolledBack | Damage::Restored) {
+            (*epochs, *floors, *formers) = (self.first_epochs(), Floors::default(), Vec::new());
+        }
+        if matches!(damage, Damage::RolledBack | Damage::Restored) {
+            process.identity = Identity(machine as u64);
+        }
+        if matches!(damage, Damage::Restored | Damage::Rotten) {
+            let is_doubted = damage == Damage::Restored;
+            formers.push(Former { identity: process.identity, is_doubted, lost: BTreeSet::new() });
+            formers.iter_mut().for_each(|former| former.lost.extend((!is_doubted).then_some(JOB)));
+        }
+        if !matches!(damage, Damage::None | Damage::RolledBack) {
+            process.identity = Identity(machine as u64 + 100 * process.incarnation);
         }
     }
+}
+
+fn disks(machines: &[Machine]) -> Disks {
+    let mut disks = Disks::default();
+    machines.iter().for_each(|one| disks.hear(one.process, &one.formers));
+    disks
 }
 
 fn learn(known: &mut Arc<Epochs>, told: &Epochs) {
@@ -339,12 +374,10 @@ impl Gateway {
         self.handover = Some(Handover::new(target, &self.epochs, me, JobSet::default(), 0).into());
     }
 
-    fn advance(&mut self, gives_up: bool, machines: &[Machine]) {
+    fn advance(&mut self, machines: &[Machine]) {
         let Some(mut handover) = self.handover.take() else { return };
         let target = handover.target().clone();
-        let is_given_up =
-            |keeper: &Process| gives_up || machines.iter().all(|one| one.process.identity != keeper.identity);
-        if Arc::make_mut(&mut handover).advance(&self.epochs, is_given_up).is_some() {
+        if Arc::make_mut(&mut handover).advance(&self.epochs, &disks(machines)).is_some() {
             learn(&mut self.epochs, &Epochs::with_installed(target));
         } else if handover.fits(&self.epochs) {
             self.handover = Some(handover);
@@ -357,6 +390,7 @@ impl Gateway {
 impl State {
     fn store(&mut self, machine: usize, stores: bool, has_file: bool) {
         self.machines[machine].has_solution |= stores;
+        self.holders.extend((stores && self.shown.is_empty()).then_some(machine));
         if stores {
             self.machines[machine].floors.remove(JOB);
         }

@@ -5,10 +5,11 @@ use search::flaws::Flaw;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const TWO_SITES: &str = "what is acknowledged was synced at two sites";
-const NEVER_BACK: &str = "no read goes back while no disk is an old one";
+const NEVER_BACK: &str =
+    "no read goes back while a holder is left, unless snapshots have rolled two disks back";
 const BOTH_ANSWERED: &str = "new keepers can show what the old ones acknowledged";
 const ANSWERED_AFTER_BLACKOUT: &str = "all can crash, and a client still be answered";
-const OLD_DISK: &str = "a read goes back after an old disk";
+const OLD_DISK: &str = "a read goes back after old disks";
 
 const INTACT_OR_LOST: [Damage; 2] = [Damage::None, Damage::Wiped];
 
@@ -35,10 +36,10 @@ impl Model for Fleet {
                 state.shown.is_empty() || state.sites_synced.len() >= 2 || !fleet.sites.contains(&1)
             }),
             Property::always(NEVER_BACK, |_, state: &State| {
-                state.shown != [true, false] || state.old_disks > 0
+                state.shown != [true, false] || state.is_beyond_knowing()
             }),
             Property::sometimes(OLD_DISK, |_, state: &State| {
-                state.shown == [true, false] && state.old_disks > 0
+                state.shown == [true, false] && state.is_beyond_knowing()
             }),
             Property::sometimes(BOTH_ANSWERED, |_, state: &State| {
                 let has_installed =
@@ -49,6 +50,12 @@ impl Model for Fleet {
                 state.shown.len() == 2 && state.machines.iter().all(|machine| machine.process.incarnation > 0)
             }),
         ]
+    }
+}
+
+impl State {
+    fn is_beyond_knowing(&self) -> bool {
+        self.snapshots > 1 || (self.holders.is_empty() && self.old_disks > 0)
     }
 }
 
@@ -84,6 +91,11 @@ impl Fleet {
 /// Three keepers, whom a gateway would name again in their present boots.
 fn three() -> Fleet {
     Fleet::new(&[0, 1, 2], 3).with_proposals(&[&[0, 1, 2]])
+}
+
+/// A quorum of these has three, and so outlasts two old disks.
+fn four() -> Fleet {
+    Fleet { is_staged: true, ..Fleet::new(&[0, 0, 1, 1], 4) }.with_proposals(&[&[0, 2]])
 }
 
 /// Two of three keepers are replaced at once, so old and new quorums need not meet.
@@ -135,9 +147,23 @@ fn one_site_of_two_may_be_wiped() {
 }
 
 #[test]
-fn an_old_disk_misleads_only_if_the_keeper_that_knows_better_is_given_up_on() {
-    Fleet { gives_up: false, ..three() }.with_crashes(1, &[Damage::RolledBack]).allows_only(&[BOTH_ANSWERED]);
-    three().with_crashes(1, &[Damage::RolledBack]).finds(OLD_DISK);
+fn no_one_disk_takes_a_read_back_whatever_has_befallen_it() {
+    let damages = [Damage::RolledBack, Damage::Restored, Damage::Rotten];
+    three().with_crashes(1, &damages).allows_only(&[BOTH_ANSWERED]);
+    Fleet { slow_disks: true, is_staged: true, ..three() }
+        .with_crashes(1, &damages)
+        .allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn copies_mislead_only_once_no_holder_is_left() {
+    four().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED]);
+    three().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED, OLD_DISK]);
+}
+
+#[test]
+fn damaged_records_never_mislead() {
+    three().with_crashes(2, &[Damage::Rotten]).allows_only(&[BOTH_ANSWERED]);
 }
 
 #[test]
@@ -148,6 +174,8 @@ fn every_safeguard_is_needed() {
     without(Flaw::VotesAtBoot, three()).with_crashes(1, &[Damage::Wiped]).finds(NEVER_BACK);
     without(Flaw::IgnoresPendingEpochs, replaced()).finds(NEVER_BACK);
     without(Flaw::SealsWithoutQuorum, replaced()).finds(NEVER_BACK);
+    without(Flaw::TrustsOneDisk, three()).with_crashes(1, &[Damage::RolledBack]).finds(NEVER_BACK);
+    without(Flaw::TrustsCopies, four()).with_crashes(2, &[Damage::Restored]).finds(NEVER_BACK);
     without(Flaw::InstallsEmpty, replaced()).finds(NEVER_BACK);
     without(Flaw::VotesBelowFloor, relay()).finds(NEVER_BACK);
     without(Flaw::CountsVotesWithoutFiles, Fleet { small: vec![1], ..three() }).finds(TWO_SITES);

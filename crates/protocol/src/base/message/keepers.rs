@@ -7,7 +7,7 @@ use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::{FLOORS, Since};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Reads a copy of a job's register, and writes to it if `verdict` is set.
@@ -74,6 +74,20 @@ pub struct Pong {
     /// Set if the digests differ.
     pub epochs: Option<Epochs>,
     pub word: Since<10, Word>,
+    /// The keepers whose disk it has, under another identity.
+    pub formers: Since<10, Vec<Former>>,
+    /// It knows of no keepers, and they may be behind this entry of its `--join`.
+    pub awaited_seed: Since<10, String>,
+}
+
+/// An identity that a disk has given up, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Former {
+    pub identity: Identity,
+    /// Any of its records may be an old one.
+    pub is_doubted: bool,
+    /// The jobs whose records were damaged.
+    pub lost: BTreeSet<JobId>,
 }
 
 /// What a peer's own probes and writes have found.

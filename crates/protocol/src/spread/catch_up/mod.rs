@@ -6,7 +6,6 @@
 mod debts;
 mod passes;
 mod readiness;
-mod seeds;
 
 pub use debts::Debts;
 pub use passes::Passes;

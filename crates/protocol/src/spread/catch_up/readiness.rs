@@ -5,10 +5,9 @@
 //! - a neighbour that had caught up;
 //! - after a blackout, when none has: all of a gateway's neighbours, in two sites, if its disk or one of theirs was
 //!   filled before;
-//! - at a fleet's first start: all of a gateway's neighbours, in every site, if its [`Seeds`] are empty too.
+//! - at a fleet's first start: all of a gateway's neighbours, in every site, if its [`Seeds`](crate::overlay::Seeds) are empty too.
 
 use super::passes::Outcome;
-use super::seeds::Seeds;
 use crate::base::message::{Body, Completeness};
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
@@ -62,7 +61,6 @@ pub struct Readiness {
     record_at: Option<Time>,
     /// Whether some neighbour was, which rules out a first start.
     has_met_filled: bool,
-    seeds: Seeds,
 }
 
 enum Stage {
@@ -74,8 +72,8 @@ enum Stage {
 
 impl Readiness {
     pub fn new(is_filled: bool, out: &Outbox) -> Self {
-        let (stage, seeds) = (Stage::Comparing(BTreeMap::new()), Seeds::new(&out.config().join));
-        Self { stage, is_filled, record_at: (!is_filled).then_some(out.now()), has_met_filled: false, seeds }
+        let stage = Stage::Comparing(BTreeMap::new());
+        Self { stage, is_filled, record_at: (!is_filled).then_some(out.now()), has_met_filled: false }
     }
 
     pub fn is_comparing(&self) -> bool {
@@ -112,25 +110,18 @@ impl Readiness {
         outcomes.insert(from, outcome);
     }
 
-    pub fn on_resolved(&mut self, name: String, addresses: Vec<SocketAddr>) {
-        self.seeds.on_resolved(name, addresses);
-    }
-
     pub fn on_is_disk_empty(&self, from: PeerId, asked: SocketAddr, out: &mut Outbox) {
         if !self.is_filled {
             out.send(from, Body::DiskIsEmpty(asked));
         }
     }
 
-    pub fn on_disk_is_empty(&mut self, asked: SocketAddr) {
-        self.seeds.on_empty(asked);
-    }
-
     pub fn on_written(&mut self, synced: bool, out: &Outbox) {
         self.record_at = (!synced).then_some(out.now() + out.timing.back_off());
     }
 
-    pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+        overlay.seeds.are_moot = self.is_filled || self.has_met_filled;
         if let Stage::Comparing(outcomes) = &mut self.stage {
             outcomes.retain(|&peer, _| overlay.is_linked(peer));
             // The only filled disks may be far from the gateways.
@@ -144,7 +135,7 @@ impl Readiness {
                     let as_leaf = overlay.is_leaf();
                     self.stage = Stage::Saving { jobs: jobs.save_now(as_leaf, out), as_leaf };
                 }
-                Err(NotReady::SilentSeed(_)) if on_beat => self.seeds.ask(out),
+                Err(NotReady::SilentSeed(_)) if on_beat => overlay.seeds.ask(out),
                 Err(_) => {}
             },
             Stage::Saving { as_leaf: true, .. } if !overlay.is_leaf() => {
@@ -192,7 +183,7 @@ impl Readiness {
         } else if sites < out.config().sites_in_use().count() {
             Err(NotReady::SilentSite)
         } else {
-            self.seeds.in_doubt().map_or(Ok(()), |seed| Err(NotReady::SilentSeed(seed.into())))
+            overlay.seeds.in_doubt().map_or(Ok(()), |seed| Err(NotReady::SilentSeed(seed.into())))
         }
     }
 }

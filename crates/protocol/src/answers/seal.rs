@@ -1,0 +1,187 @@
+//! Whose word will do for an epoch's keepers, once too few of them have run throughout (rules 7 and 9).
+//!
+//! A disk that a snapshot has rolled back looks like one whose peer was merely down, however long one waits for the
+//! others. So a restarted disk is never believed alone, and one that is known to be a copy is not believed at all
+//! while a keeper that might know better is unheard.
+
+use crate::base::epoch::Epoch;
+use crate::base::message::{Former, Pong};
+use crate::truth::Jobs;
+use crate::{JobId, PeerId, Process, Site};
+use search::flaws::{Flaw, is_planted};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Disks {
+    /// Of the peers that have said that their disks had other identities. Any other speaks only for the one that it has.
+    pasts: BTreeMap<Process, Vec<Former>>,
+    /// An operator has said that these sites are gone for good.
+    retired: Vec<Site>,
+}
+
+/// A running peer and its disk's past, for an onlooker that asks whether some peers would make a quorum.
+pub struct DiskPast(pub(super) Process, pub(super) Vec<Former>);
+
+/// The best that there is of what one keeper held.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    None,
+    /// Its disk is lost, or the record in question.
+    Gone,
+    Doubted,
+    Restarted,
+    Steady,
+}
+
+impl Disks {
+    pub fn new(retired: &[Site]) -> Self {
+        Self { pasts: BTreeMap::new(), retired: retired.to_vec() }
+    }
+
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
+        let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
+        self.hear(process, pong.formers.0.as_deref().unwrap_or_default());
+    }
+
+    /// Where the disks of these keepers are that have another identity now.
+    pub fn renamed<'a>(&'a self, keepers: &'a [Process]) -> impl Iterator<Item = PeerId> {
+        let heirs =
+            self.pasts.keys().filter(|one| keepers.iter().any(|keeper| self.has_disk_of(one, keeper)));
+        heirs.map(|one| one.peer)
+    }
+
+    pub fn hear(&mut self, process: Process, formers: &[Former]) {
+        self.pasts.retain(|known, _| known.peer != process.peer);
+        if !formers.is_empty() {
+            self.pasts.insert(process, formers.to_vec());
+        }
+    }
+
+    /// Whether this peer has that keeper's disk, in whatever state.
+    pub fn has_disk_of(&self, one: &Process, keeper: &Process) -> bool {
+        one.identity == keeper.identity || self.formers(one).any(|former| former.identity == keeper.identity)
+    }
+
+    /// Whether these peers hold all that the epoch acknowledged, and no other peers could say the same. A damaged
+    /// record counts against its own job alone, and not at all if the job's verdict `is_final` elsewhere.
+    pub fn can_seal(&self, epoch: &Epoch, present: &[Process], is_final: impl Fn(JobId) -> bool) -> bool {
+        let lost = present.iter().flat_map(|one| self.formers(one)).flat_map(|former| &former.lost);
+        let lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_final(job)).collect();
+        let mut jobs = lost.into_iter().map(Some).chain([None]);
+        jobs.all(|job| self.outvote_any_disk(epoch, present, job) || self.are_all(epoch, present, job))
+            || is_planted(Flaw::SealsWithoutQuorum)
+    }
+
+    /// The same for each epoch of a chain, by the verdicts that this peer has.
+    pub fn can_take_over(&self, chain: &[&Epoch], present: &[Process], jobs: &Jobs) -> bool {
+        let is_final = |job| jobs.get(job).is_some_and(|job| job.verdict().mark().is_unbeatable());
+        !chain.is_empty() && chain.iter().all(|epoch| self.can_seal(epoch, present, is_final))
+    }
+
+    /// Whether the epoch cannot have acknowledged a verdict of the job that these peers lack.
+    pub fn rule_out(&self, epoch: &Epoch, lackers: &[Process], job: JobId) -> bool {
+        self.believed(epoch, lackers, Some(job)).is_some()
+    }
+
+    fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
+        self.believed(epoch, present, job)
+            .is_some_and(|sound| epoch.is_quorum(|keeper| sound.contains(keeper)))
+    }
+
+    /// The keepers here whose disks show no sign of harm, if each quorum has two of them, or one that has run throughout.
+    fn believed(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> Option<Vec<Process>> {
+        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, job);
+        let least = if is_planted(Flaw::TrustsCopies) { Evidence::Doubted } else { Evidence::Restarted };
+        let sound: Vec<Process> =
+            epoch.keepers().iter().copied().filter(|one| evidence(one) >= least).collect();
+        let restarted =
+            sound.iter().filter(|one| evidence(one) < Evidence::Steady && !is_planted(Flaw::TrustsOneDisk));
+        let suffice_without =
+            |old| epoch.meets_every_quorum(|keeper| Some(keeper) != old && sound.contains(keeper));
+        let suffice = restarted.map(Some).chain([None]).all(suffice_without);
+        suffice.then_some(sound)
+    }
+
+    /// No keeper is left that could know better, and no quorum is gone. Exactly half may be, as when one site of two
+    /// is wiped. The other half must then be where it was, or each might take the other for gone.
+    fn are_all(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
+        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, job);
+        let is_held = |keeper: &Process| evidence(keeper) > Evidence::Gone;
+        let is_in_place = |keeper: &Process| {
+            present.iter().any(|one| one.peer == keeper.peer && self.has_disk_of(one, keeper))
+        };
+        epoch.keepers().iter().all(|keeper| evidence(keeper) > Evidence::None)
+            && (epoch.is_quorum(is_held)
+                || epoch.meets_every_quorum(|keeper| is_held(keeper) && is_in_place(keeper)))
+    }
+
+    fn evidence(&self, keeper: &Process, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> Evidence {
+        // Keepers may swap addresses, so one that has another's says nothing of that one's disk.
+        let is_stranger = |one| !epoch.keepers().iter().any(|keeper| self.has_disk_of(one, keeper));
+        let evidence = |one| match self.formers(one).find(|former| former.identity == keeper.identity) {
+            _ if one == keeper => Evidence::Steady,
+            _ if one.identity == keeper.identity => Evidence::Restarted,
+            Some(former) if job.is_some_and(|job| former.lost.contains(&job)) => Evidence::Gone,
+            Some(former) if former.is_doubted => Evidence::Doubted,
+            Some(_) => Evidence::Restarted,
+            None if one.peer == keeper.peer && is_stranger(one) => Evidence::Gone,
+            None => Evidence::None,
+        };
+        let unheard = if self.retired.contains(&keeper.peer.site) { Evidence::Gone } else { Evidence::None };
+        present.iter().map(evidence).fold(unheard, Evidence::max)
+    }
+
+    fn formers(&self, one: &Process) -> impl Iterator<Item = &Former> {
+        self.pasts.get(one).into_iter().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Digest, Identity};
+
+    const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
+
+    /// A letter for each keeper: steady, restarted, copied, wiped, absent, or the number of a job that it has lost.
+    fn can_seal(sites: [&str; 3], is_final: bool) -> bool {
+        let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
+        let (mut disks, mut present) = (Disks::default(), Vec::new());
+        for (keeper, state) in epoch.keepers().iter().zip(sites.concat().chars()) {
+            let restarted = Process { incarnation: !keeper.incarnation, ..*keeper };
+            let renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
+            let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
+            if state == 'c' || state.is_numeric() {
+                disks.hear(renamed, &[Former { identity: keeper.identity, is_doubted: state == 'c', lost }]);
+            }
+            present.extend(match state {
+                '-' => None,
+                's' => Some(*keeper),
+                'r' => Some(restarted),
+                _ => Some(renamed),
+            });
+        }
+        disks.can_seal(&epoch, &present, |_| is_final)
+    }
+
+    #[test]
+    fn a_restarted_disk_is_not_believed_alone_nor_a_copy_while_a_keeper_is_unheard() {
+        for sites in [["s", "s", "-"], ["r", "r", "r"], ["r", "r", "w"], ["c", "c", "c"], ["r", "w", ""]] {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
+        for sites in [["rrr", "rrr", "---"], ["rr", "rr", "--"], ["sss", "ss-", "ccc"], ["rrr", "rrr", "cw-"]]
+        {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
+        for sites in [["r", "s", "-"], ["w", "w", "s"], ["sss", "ccc", "---"], ["sss", "sr-", "---"]] {
+            assert!(!can_seal(sites, false), "{sites:?}");
+        }
+    }
+
+    #[test]
+    fn a_damaged_record_counts_against_its_own_job_alone() {
+        assert!(can_seal(["0", "1", "r"], false) && can_seal(["0rr", "1rr", "rr-"], false));
+        assert!(!can_seal(["0", "0", "r"], false) && can_seal(["0", "0", "r"], true));
+        assert!(!can_seal(["0", "s", "-"], false));
+    }
+}

@@ -1,0 +1,109 @@
+//! Tests of when peers that know of no keepers take themselves for a new fleet.
+
+use super::keepers::{Trial, fleet};
+use super::stage::{Stage, job};
+use super::steady;
+use crate::dice::Dice;
+use crate::workload::Library;
+use crate::world::{Damage, World};
+use protocol::{Reply, Request, Site};
+use std::time::Duration;
+
+/// Three sites of machines that have yet to boot.
+fn unbooted(size: usize, join: impl Fn(usize) -> Vec<usize>) -> Stage {
+    let physics = steady(3, Duration::from_millis(200));
+    let mut world = World::new(physics, Library::new(vec![job(1 << 20, 0)]), Dice::new(1));
+    let ranked = (0..3 * size).map(|one| world.add_machine((one / size) as Site, 1, join(one))).collect();
+    Stage { world, ranked, log: Vec::new(), ticket: None }
+}
+
+fn refusal(fleet: &mut Stage, machine: usize) -> Option<String> {
+    match fleet.ask(machine, Request::Ticket) {
+        Reply::Unavailable(why) => Some(why),
+        Reply::Ticket(_) => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The number of keepers in the fleet that the machine founds, within two requests.
+fn founders(fleet: &mut Stage, machine: usize) -> usize {
+    assert_eq!(refusal(fleet, machine).and_then(|_| refusal(fleet, machine)), None);
+    fleet.world.peer(machine).unwrap().keepers().unwrap().keepers.len()
+}
+
+#[test]
+fn wiped_peers_that_are_cut_off_found_no_fleet_of_their_own() {
+    let everyone = Vec::from_iter(0..9);
+    for (wiped, join) in
+        [(&[0, 3][..], &[0, 3, 6][..]), (&[0, 3, 6], &[0, 1, 3, 4, 6, 7]), (&[0, 3, 6], &everyone)]
+    {
+        let mut fleet = Trial::begin(fleet(3)).fleet;
+        fleet.cut_off(wiped);
+        for &machine in wiped {
+            fleet.world.crash(machine, Damage::Wiped);
+            fleet.world.machines[machine].join = join.to_vec();
+            fleet.world.boot(machine);
+        }
+        assert!((0..10).all(|_| refusal(&mut fleet, 0).is_some()), "{wiped:?}");
+        assert!(refusal(&mut fleet, 3).unwrap().contains("of --join"));
+    }
+}
+
+#[test]
+fn an_empty_peer_of_a_grown_fleet_that_meets_nobody_takes_no_job() {
+    let mut fleet = Stage::new(1, 2, Duration::ZERO, Vec::new());
+    fleet.cut_off(&[1]);
+    fleet.world.crash(1, Damage::Wiped);
+    fleet.world.boot(1);
+    assert!((0..10).all(|_| refusal(&mut fleet, 1).is_some()));
+}
+
+#[test]
+fn a_minority_of_a_fleet_that_has_had_no_job_founds_none() {
+    let mut fleet = fleet(3);
+    fleet.cut_off(&[0, 3]);
+    assert!((0..10).all(|_| refusal(&mut fleet, 0).is_some()));
+    assert_eq!(founders(&mut fleet, 1), 7);
+}
+
+#[test]
+fn a_new_fleet_waits_for_the_seeds_of_every_founder() {
+    // Each joins the one before it, and its namesake in the site before. So the seeds of machine 5 are up early.
+    let mut fleet = unbooted(5, |one| vec![(one + 14) % 15, (one + 10) % 15]);
+    [0, 4, 5, 10].into_iter().for_each(|one| fleet.world.boot(one));
+    assert!(refusal(&mut fleet, 5).is_some());
+    (0..15).for_each(|machine| fleet.world.boot(machine));
+    assert_eq!(founders(&mut fleet, 5), 15);
+}
+
+#[test]
+fn a_new_fleet_passes_over_a_dead_seed_and_otherwise_waits_for_an_operator() {
+    for (dead, needs_operator) in [(&[1][..], false), (&[1, 3], false), (&[4, 5], true)] {
+        let mut fleet = unbooted(2, |_| Vec::from_iter(0..6));
+        (0..6).filter(|machine| !dead.contains(machine)).for_each(|machine| fleet.world.boot(machine));
+        if needs_operator {
+            fleet.wait(30.0);
+            assert!(refusal(&mut fleet, 0).unwrap().contains("gridwise recover"));
+            assert!(matches!(fleet.ask(0, Request::Recover), Reply::Recovered { was_needed: true, .. }));
+        }
+        assert_eq!(founders(&mut fleet, 0), 6 - dead.len());
+    }
+}
+
+#[test]
+fn a_peer_that_is_empty_and_alone_does_not_say_that_there_is_nothing_to_recover() {
+    let mut fleet = unbooted(1, |_| vec![0, 1, 2]);
+    fleet.world.boot(0);
+    assert!(matches!(fleet.ask(0, Request::Recover), Reply::Withheld(..)));
+}
+
+#[test]
+fn a_leaf_chooses_leaves_for_the_first_keepers() {
+    let mut fleet = fleet(20);
+    let leaf = fleet.ranked[19];
+    assert_eq!(founders(&mut fleet, leaf), 15);
+    let backbone =
+        fleet.ranked.chunks(20).flat_map(|site| &site[..6]).map(|&one| fleet.world.machines[one].id);
+    let keepers = fleet.world.peer(leaf).unwrap().keepers().unwrap().keepers;
+    assert!(backbone.into_iter().all(|peer| keepers.iter().all(|keeper| keeper.peer != peer)));
+}

@@ -1,0 +1,120 @@
+//! Tests of how far a keeper's disk is believed after a restart.
+
+use super::keepers::{Trial, fleet};
+use super::stage::{Stage, job};
+use crate::world::Damage;
+use protocol::{Bytes, JobId, Key, Reply, Request, Status};
+use std::time::Duration;
+
+fn status(fleet: &mut Stage, machine: usize, job: JobId) -> Option<Status> {
+    match fleet.ask(machine, Request::Status { job, seen: None }) {
+        Reply::Job(view) => Some(view.status),
+        _ => None,
+    }
+}
+
+fn flip_a_bit(fleet: &mut Stage, machine: usize, key: Key) {
+    let disk = &mut fleet.world.machines[machine].disk;
+    let mut record = disk.get(key).unwrap().to_vec();
+    record[5] ^= 1;
+    disk.set(key, Some(record.into()));
+}
+
+fn black_out(trial: &mut Trial, meanwhile: impl FnOnce(&mut Stage), dark: &[usize]) {
+    assert!(trial.is_readable_at(0));
+    let fleet = &mut trial.fleet;
+    let all = 0..fleet.world.machines.len();
+    all.clone().for_each(|machine| fleet.world.crash(machine, Damage::None));
+    meanwhile(fleet);
+    all.filter(|machine| !dark.contains(machine)).for_each(|machine| fleet.world.boot(machine));
+}
+
+/// The first two sites acknowledge a cancel. The first then loses it by `harm`, and meets only the third.
+fn a_cancel_is_not_taken_back(size: usize, harm: impl Fn(&mut Stage, usize, JobId, Vec<(Key, Bytes)>)) {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(size));
+    let [a, b, c] = [0, 1, 2].map(|site| Vec::from_iter(site * size..(site + 1) * size));
+    fleet.cut_off(&c);
+    let backups = Vec::from_iter(a.iter().map(|&one| fleet.world.machines[one].disk.image().collect()));
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.cut_off(&b);
+    for (machine, backup) in a.into_iter().zip(backups) {
+        fleet.world.crash(machine, Damage::None);
+        harm(&mut fleet, machine, job, backup);
+        fleet.world.boot(machine);
+    }
+    for _ in 0..10 {
+        assert_eq!([0, c[0]].map(|machine| status(&mut fleet, machine, job)), [None; 2]);
+    }
+    fleet.world.network.heal();
+    fleet.wait(10.0);
+    assert_eq!(status(&mut fleet, 0, job), Some(Status::Cancelled));
+}
+
+fn roll_back(fleet: &mut Stage, machine: usize, _: JobId, backup: Vec<(Key, Bytes)>) {
+    fleet.world.crash(machine, Damage::Wiped);
+    backup.into_iter().for_each(|(key, bytes)| _ = fleet.world.machines[machine].disk.set(key, Some(bytes)));
+}
+
+fn mark_as_copy(fleet: &mut Stage, machine: usize) {
+    fleet.world.machines[machine].disk.set(Key::Copied, Some(Bytes::default()));
+}
+
+#[test]
+fn one_snapshot_takes_no_answer_back() {
+    a_cancel_is_not_taken_back(1, roll_back);
+}
+
+#[test]
+fn a_site_that_was_restored_from_copies_takes_no_answer_back() {
+    a_cancel_is_not_taken_back(3, |fleet, machine, job, backup| {
+        roll_back(fleet, machine, job, backup);
+        mark_as_copy(fleet, machine);
+    });
+}
+
+#[test]
+fn records_that_cannot_be_read_take_no_answer_back() {
+    a_cancel_is_not_taken_back(3, |fleet, machine, job, _| {
+        fleet.world.machines[machine].disk.set(Key::Job(job), Some(Bytes::default()));
+    });
+}
+
+#[test]
+fn a_blackout_that_leaves_a_site_dark_needs_no_operator() {
+    for size in [2, 3, 7] {
+        let mut trial = Trial::begin(fleet(size));
+        black_out(&mut trial, |_| {}, &Vec::from_iter(2 * size..3 * size));
+        trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn a_fleet_whose_disks_were_all_copied_to_new_machines_needs_no_operator() {
+    for size in [1, 3, 20] {
+        let mut trial = Trial::begin(fleet(size));
+        let all = trial.fleet.ranked.clone();
+        let copy = |fleet: &mut Stage| {
+            all.iter().for_each(|&machine| mark_as_copy(fleet, machine));
+            fleet.world.relocate(&all, false);
+        };
+        black_out(&mut trial, copy, &[]);
+        trial.is_soon_readable_everywhere();
+        assert_eq!(trial.fleet.have_stored(&all, Key::Copied), 0);
+    }
+}
+
+#[test]
+fn a_damaged_record_on_each_disk_stops_no_job() {
+    let subjects = (0..4).map(|_| job(1 << 20, 0)).collect();
+    let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
+    let others = trial.fleet.submit(0, 1..4);
+    trial.fleet.wait(4.0);
+    let jobs = others.iter().map(|&job| Key::Job(job)).collect();
+    for keys in [jobs, vec![Key::Keepers, Key::Keepers, Key::Identities]] {
+        let damage = |fleet: &mut Stage| (0..3).for_each(|machine| flip_a_bit(fleet, machine, keys[machine]));
+        black_out(&mut trial, damage, &[]);
+        trial.is_soon_readable_everywhere();
+        assert!(others.iter().all(|&job| status(&mut trial.fleet, 0, job) == Some(Status::Running)));
+        trial.fleet.wait(4.0);
+    }
+}
