@@ -152,8 +152,7 @@ impl Gossip {
                 .and_then(|loser| overlay.roster.peer_of(loser));
             claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
             // What the loser is told is in no hurry, and names the winner, so two peers never answer each other without end.
-            let is_told = |&loser: &PeerId| (gossip.hurry || loser == from) && loser != out.me();
-            if let Some(loser) = loser.filter(is_told).filter(|_| !overlay.is_leaf()) {
+            if let Some(loser) = loser.filter(|&loser| loser != out.me() && !overlay.is_leaf()) {
                 tell_all(loser, job, overlay, out);
             }
         }
