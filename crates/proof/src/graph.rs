@@ -6,12 +6,15 @@ use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 
 /// So many are read as quickly as it can be seen whether another vertex has fewer.
 const FEW_LINKS: usize = 8;
+/// The most links that there is room for, for each edge and vertex. Growing alone leaves up to eight an edge.
+const ROOM_PER_ITEM: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
     /// Where each vertex's links are. A vertex that outgrows its room moves to the end.
     spans: Vec<Span>,
     links: Vec<(Vertex, Cost)>,
+    edge_count: usize,
     /// For each link, the slot of the same edge among its far end's links. So no edge is sought at a hub.
     twins: Vec<u32>,
     /// Scratch space for [`Graph::extract`].
@@ -208,6 +211,13 @@ impl Graph {
     }
 
     fn attach(&mut self, [a, b]: Ends, cost: Cost) {
+        let is_full = |end: Vertex| self.spans[end as usize].length == self.spans[end as usize].room;
+        if (is_full(a) || is_full(b))
+            && self.links.len() > ROOM_PER_ITEM * (self.edge_count + self.spans.len())
+        {
+            self.compact();
+        }
+        self.edge_count += 1;
         let slots = [a, b].map(|end| self.spans[end as usize].length);
         for (from, to, twin) in [(a, b, slots[1]), (b, a, slots[0])] {
             let span = &mut self.spans[from as usize];
@@ -224,7 +234,19 @@ impl Graph {
         }
     }
 
+    /// Frees the room that vertices have left behind. Each link keeps its slot.
+    fn compact(&mut self) {
+        let (links, twins) = (std::mem::take(&mut self.links), std::mem::take(&mut self.twins));
+        for span in &mut self.spans {
+            let old = span.start..span.start + span.length as usize;
+            (span.start, span.room) = (self.links.len(), span.length);
+            self.links.extend_from_slice(&links[old.clone()]);
+            self.twins.extend_from_slice(&twins[old]);
+        }
+    }
+
     fn detach(&mut self, vertex: Vertex, slot: u32) -> (Vertex, Cost) {
+        self.edge_count -= 1;
         let (link, twin) = (self.links[self.place(vertex, slot)], self.twins[self.place(vertex, slot)]);
         for (end, slot) in [(vertex, slot), (link.0, twin)] {
             self.spans[end as usize].length -= 1;
@@ -249,4 +271,16 @@ impl Graph {
         }
         0
     }
+}
+
+#[test]
+fn a_hub_that_moves_from_vertex_to_vertex_leaves_no_more_room_behind_than_the_graph_takes() {
+    let mut graph = Graph::new(1000, (500..1000).map(|leaf| ([0, leaf], leaf.into())), []);
+    for hub in 1..500 {
+        for (leaf, cost) in graph.isolate(hub - 1) {
+            graph.offer([hub, leaf], cost).unwrap();
+        }
+    }
+    assert!(graph.links.len() < 30_000, "{}", graph.links.len());
+    assert!((500..1000).all(|leaf| graph.remove([leaf, 499]) == Ok(leaf.into())));
 }

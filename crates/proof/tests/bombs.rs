@@ -2,7 +2,7 @@
 
 use gridwise_proof::Graph;
 use gridwise_proof::format::{
-    Argument, Case, Cases, Claim, Dual, Ground, Literal, Method, Move, Record, Region, Run, Step, Walk,
+    Argument, Case, Cases, Claim, Dual, Ground, Literal, Method, Move, Record, Region, Run, Step, Table, Walk,
 };
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
@@ -188,5 +188,24 @@ fn whatever_is_written_can_be_read() {
             assert!(frame::decode(&frame::encode(&record).unwrap()[4..]).unwrap() == record);
         }
         Vec::new()
+    });
+}
+
+/// If each bound looked at all the rows of the last table, this would take hours.
+#[test]
+fn many_bounds_after_a_tall_table() {
+    let _alone = ALONE.lock();
+    let rows = 1 << 19;
+    let table =
+        Table { sinks: vec![0], vertices: (0..rows).collect(), unit: 1, potentials: vec![1; rows as usize] };
+    let tall = Move::Bound(Arc::new(Dual { scale: 1, table, ..Dual::default() }));
+    let record = Record::Fragment { piece: 0, moves: [vec![tall], vec![bound(); 100_000]].concat() };
+    assert!(frame::decode(&frame::encode(&record).unwrap()[4..]).unwrap() == record);
+}
+
+#[test]
+fn a_pass_over_a_large_graph_takes_more_bytes_than_one_over_a_small() {
+    known::fails("checking-takes-length-times-size", "no fragment refutes", || {
+        assert_refused("passes", 8, || forged(&surveys(50), 1000));
     });
 }

@@ -550,6 +550,10 @@ pub(crate) const SITE_LEAST_TOLL: u64 = 4;
 /// With fewer sites than this share of the terminals, the graph is as good as plain.
 pub(crate) const HUB_MOST_TERMINALS_PER_SITE: usize = 64;
 
+/// Pruning looks again at each branch that seems not to pay, which on a long road may be at every joint. It keeps the
+/// rest once that has come to so many passes over the graph.
+pub(crate) const PRUNING_MOST_PASSES: usize = 256;
+
 /// Each step by which an ascent makes a hanging hub's places dearer is so many times the last.
 pub(crate) const HANGING_STEP_GROWTH: u64 = 4;
 

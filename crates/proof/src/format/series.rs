@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use std::io::{ErrorKind, Result};
 use std::iter::repeat;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// So many numbers take about as much memory as an item of any other list.
@@ -37,10 +38,10 @@ fn write(moves: &[Move]) -> Result<Vec<u8>> {
         match next {
             Move::Bound(dual) => {
                 write_count(bits, past, dual.table.potentials.len())?;
-                for (&potential, guess) in dual.table.potentials.iter().zip(guesses(&past.dual, dual)) {
+                for (&potential, guess) in dual.table.potentials.iter().zip(past.last.guesses(dual)) {
                     past.potentials.write(bits, difference(potential.into(), guess))?;
                 }
-                past.remember(dual);
+                past.last.remember(dual);
             }
             Move::Multipliers(given) => {
                 let (mut rows, mut last) = (given.rows.clone(), 0);
@@ -65,10 +66,10 @@ fn read(moves: &mut [Move], bytes: &[u8]) -> Result<()> {
         match next {
             Move::Bound(dual) => {
                 let count = read_count(bits, past)?;
-                let guesses = guesses(&past.dual, dual).take(count);
+                let guesses = past.last.guesses(dual).take(count);
                 let potentials = guesses.map(|guess| Ok(sum(past.potentials.read(bits)?, guess) as u32));
                 Arc::make_mut(dual).table.potentials = potentials.collect::<Result<_>>()?;
-                past.remember(dual);
+                past.last.remember(dual);
             }
             Move::Multipliers(given) => {
                 let mut row = 0u32;
@@ -101,8 +102,7 @@ fn read_count(bits: &mut impl BitRead, past: &mut Past) -> Result<usize> {
 
 #[derive(Default)]
 struct Past {
-    /// The last one with a table.
-    dual: Arc<Dual>,
+    last: LastTable,
     /// The last of each row.
     multipliers: FxHashMap<u32, u64>,
     counts: Code,
@@ -111,25 +111,34 @@ struct Past {
     amounts: Code,
 }
 
-impl Past {
-    fn remember(&mut self, dual: &Arc<Dual>) {
-        if !dual.table.potentials.is_empty() {
-            self.dual = dual.clone();
-        }
-    }
+#[derive(Default)]
+struct LastTable {
+    dual: Arc<Dual>,
+    /// Where each vertex's potentials are. It is made once, since any number of small duals may follow.
+    rows: FxHashMap<Vertex, Range<usize>>,
 }
 
-/// For each potential of the dual, that of the same vertex and column in the last, at the new scale. Then zeros.
-fn guesses<'a>(last: &'a Dual, dual: &Dual) -> impl Iterator<Item = u64> + use<'a> {
-    let width = dual.table.sinks.len();
-    let last_rows = last.table.potentials.chunks_exact(last.table.sinks.len().max(1));
-    let last_rows: FxHashMap<&Vertex, &[u32]> = last.table.vertices.iter().zip(last_rows).collect();
-    let rows = dual.table.vertices.iter().map(|vertex| last_rows.get(vertex).copied().unwrap_or_default());
-    let fineness = |dual: &Dual| dual.table.unit.leading_zeros() as i32 - dual.scale.leading_zeros() as i32;
-    let shift = (32 + fineness(last) - fineness(dual)).clamp(0, 63);
-    let padded = move |row: &'a [u32]| row.iter().copied().chain(repeat(0)).take(width);
-    let known = rows.collect::<Vec<_>>().into_iter().flat_map(padded);
-    known.map(move |potential| u64::from(potential) << 32 >> shift).chain(repeat(0))
+impl LastTable {
+    fn remember(&mut self, dual: &Arc<Dual>) {
+        let (table, width) = (&dual.table, dual.table.sinks.len().max(1));
+        if !table.potentials.is_empty() {
+            let rows = (0..table.potentials.len() / width).map(|row| row * width..(row + 1) * width);
+            *self = Self { dual: dual.clone(), rows: table.vertices.iter().copied().zip(rows).collect() };
+        }
+    }
+
+    /// For each potential of the dual, that of the same vertex and column in the last, at the new scale. Then zeros.
+    fn guesses<'a>(&'a self, dual: &Dual) -> impl Iterator<Item = u64> + use<'a> {
+        let (last, width) = (&*self.dual, dual.table.sinks.len());
+        let row = |vertex| &last.table.potentials[self.rows.get(vertex).cloned().unwrap_or_default()];
+        let rows = dual.table.vertices.iter().map(row);
+        let fineness =
+            |dual: &Dual| dual.table.unit.leading_zeros() as i32 - dual.scale.leading_zeros() as i32;
+        let shift = (32 + fineness(last) - fineness(dual)).clamp(0, 63);
+        let padded = move |row: &'a [u32]| row.iter().copied().chain(repeat(0)).take(width);
+        let known = rows.collect::<Vec<_>>().into_iter().flat_map(padded);
+        known.map(move |potential| u64::from(potential) << 32 >> shift).chain(repeat(0))
+    }
 }
 
 /// Small either way is small.

@@ -408,6 +408,19 @@ mod tests {
     use crate::heuristic::shortest_paths;
     use rand::{Rng, SeedableRng};
 
+    #[test]
+    fn a_stopped_ascent_does_not_look_for_what_each_group_encloses() {
+        let (road, groups) = (5_000, 5_000..5_500);
+        let lines = (1..road).map(|to| Edge { ends: [to - 1, to], cost: 1 });
+        let drops = |group| [1, 4_000].map(|at| Edge { ends: [group, at + group % 900], cost: 1 << 20 });
+        let edges = lines.chain(groups.clone().flat_map(drops)).collect();
+        let graph = Graph::new(5_500, edges, groups.clone().chain([0]).collect())
+            .with_roles(groups.map(|group| (group, crate::graph::Role::Group)));
+        let [stopped, whole] =
+            [true, false].map(|is_stopped| dual_ascent(&graph, 0, &|| is_stopped).unwrap().work);
+        assert!(10 * stopped < whole, "{stopped} of {whole}");
+    }
+
     /// Between two terminals one long turn raises every cut, and the bound is their distance.
     #[test]
     fn a_turn_that_goes_over_to_the_heap_is_still_exact() {

@@ -103,3 +103,14 @@ fn stops_do_not_change_it() {
         assert_eq!(listing.union(&|_| true), complete(&graph).union(&|_| true));
     }
 }
+
+#[test]
+fn a_listing_that_may_not_go_on_spreads_no_second_set() {
+    let (graph, asked) = (streets(0, 11), std::cell::Cell::new(0));
+    let mut listing = Listing::new(&graph, &[]).unwrap();
+    let before = listing.work();
+    assert!(!listing.grow(f64::MAX, &|_| asked.replace(asked.get() + 1) == u32::MAX));
+    let stopped = listing.work() - before;
+    assert!(listing.grow(f64::MAX, &|_| true));
+    assert!(asked.get() == 1 && 3 * stopped < listing.work() - before, "{stopped}");
+}

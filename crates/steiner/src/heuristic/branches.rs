@@ -6,6 +6,7 @@
 use super::{Tree, shortest_paths};
 use crate::graph::{Graph, Neighbour, Vertex};
 use crate::hub::Hub;
+use crate::tuning::PRUNING_MOST_PASSES;
 use search::Cost;
 
 /// More than any branch costs.
@@ -64,11 +65,15 @@ struct Trunk<'a> {
     joints: Vec<Joint>,
     /// Where each vertex is among them, while it is in the tree.
     places: Vec<Option<u32>>,
+    /// The joints and links that pruning has looked at.
+    work: usize,
 }
 
 struct Joint {
     vertex: Vertex,
     parent: usize,
+    /// A further ancestor, so that any is a logarithm's steps away (Myers 1983), and how many levels up it is.
+    jump: (usize, usize),
     /// Of its edge to that.
     cost: Cost,
     /// Where its branch ends.
@@ -92,13 +97,17 @@ impl<'a> Trunk<'a> {
                     _ => stack.push((next.vertex, place, next.cost)),
                 }
             }
-            joints.push(Joint { vertex, parent, cost, end: place + 1, leaves });
+            let jump = joints.get(parent).map_or((0, 0), |&Joint { jump: (first, levels), .. }| {
+                let (second, more) = joints[first].jump;
+                if levels == more { (second, levels + more + 1) } else { (parent, 1) }
+            });
+            joints.push(Joint { vertex, parent, jump, cost, end: place + 1, leaves });
         }
         for place in (1..joints.len()).rev() {
             let Joint { parent, end, .. } = joints[place];
             joints[parent].end = joints[parent].end.max(end);
         }
-        Self { graph, joints, places }
+        Self { graph, joints, places, work: 0 }
     }
 
     /// The costs at which a leaf could hang from the trunk, and where.
@@ -118,15 +127,21 @@ impl<'a> Trunk<'a> {
                 let (mut top, mut paid) = (place, i128::from(cost));
                 for (cost, other) in offers.drain(..) {
                     credits[top] += i128::from(cost) - std::mem::replace(&mut paid, cost.into());
-                    top *= usize::from(other > 0);
-                    while !(top..self.joints[top].end).contains(&other) {
-                        top = self.joints[top].parent;
-                    }
+                    top = self.climb(top, other).last().unwrap_or(top);
                 }
                 credits[top] += PRICELESS;
             }
         }
         credits
+    }
+
+    /// Up from `start` to the first joint whose branch holds `other`.
+    fn climb(&self, start: usize, other: usize) -> impl Iterator<Item = usize> {
+        let holds = move |top: usize| (top..self.joints[top].end).contains(&other);
+        std::iter::successors(Some(start), move |&top| {
+            let Joint { parent, jump: (jump, _), .. } = self.joints[top];
+            (!holds(top)).then(|| if holds(jump) { parent } else { jump })
+        })
     }
 
     fn pruned(mut self) -> Option<Tree> {
@@ -135,7 +150,8 @@ impl<'a> Trunk<'a> {
             worth[place] -= i128::from(self.joints[place].cost);
             // The credits do not know what has been dropped since.
             if worth[place] < 0 {
-                worth[place] = self.drop_unless_it_pays(place).max(0);
+                let may_look = self.work < PRUNING_MOST_PASSES * self.graph.edges().len();
+                worth[place] = if may_look { self.drop_unless_it_pays(place).max(0) } else { 0 };
             }
             worth[self.joints[place].parent] += worth[place].min(PRICELESS);
         }
@@ -147,11 +163,13 @@ impl<'a> Trunk<'a> {
         let branch = top..self.joints[top].end;
         let (mut worth, mut members, mut moves, mut place) = (0, Vec::new(), Vec::new(), top);
         while let Some(joint) = self.joints[..branch.end].get(place) {
+            self.work += 1;
             if self.places[joint.vertex as usize].is_none() {
                 place = joint.end;
                 continue;
             }
             for &(leaf, cost) in &joint.leaves {
+                self.work += self.graph.neighbours(leaf).len();
                 let offers = self.offers(leaf).filter(|(_, other)| !branch.contains(other));
                 let Some((offer, other)) = offers.min() else { return PRICELESS };
                 worth += i128::from(offer) - i128::from(cost);
@@ -205,6 +223,17 @@ impl<'a> Trunk<'a> {
 mod tests {
     use super::*;
     use crate::graph::{Edge, Role};
+
+    #[test]
+    fn no_climb_up_a_long_road_takes_many_steps() {
+        let road = (0..10_000).map(|from| Edge { ends: [from, from + 1], cost: 1 }).collect();
+        let graph = Graph::new(10_001, road, vec![0, 10_000]);
+        let trunk = Trunk::new(&graph, 0, &Tree::new(&graph, (0..10_000).collect()));
+        for other in 0..10_000 {
+            let steps = Vec::from_iter(trunk.climb(9_999, other));
+            assert!(steps.len() < 50 && steps.last() == Some(&other), "{steps:?}");
+        }
+    }
 
     #[test]
     fn a_branch_goes_if_its_group_can_hang_elsewhere_for_less() {

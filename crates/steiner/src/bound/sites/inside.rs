@@ -42,6 +42,8 @@ impl<'a> Insides<'a> {
                     .for_each(|vertex| self.sides[vertex as usize] = Some((site, Side::Outside)));
             }
         }
+        // What has escaped was listed here too.
+        inside.shrink_to_fit();
         inside
     }
 
