@@ -13,3 +13,5 @@ Class 5. Fixed.
 **Cost.** None that could be measured.
 
 **Tried.** The messages pointed at the search, reduced costs and arguments. What found it was printing the arcs that the checker left negative: all led out of one relay.
+
+After the fix, the same fuzzing found nothing on fresh seeds.

@@ -16,8 +16,10 @@ use std::collections::BinaryHeap;
 pub(crate) fn recognise(graph: &Graph) -> (Vec<(Vertex, Role)>, Vec<Leaf>) {
     let mut roles = vec![Role::Terminal; graph.vertex_count()];
     let least = SITE_LEAST_TOLL.saturating_mul(usual_cost(graph));
-    mark_prizes(graph, least, &mut roles);
-    let leaves = leaves(graph, |at| graph.toll(at) > least && !roles[at as usize].is_hub());
+    // Once for each vertex, since any number of parallel edges may lead to it.
+    let tolls = Vec::from_iter((0..graph.vertex_count() as Vertex).map(|vertex| graph.toll(vertex)));
+    mark_prizes(graph, &tolls, least, &mut roles);
+    let leaves = leaves(graph, &tolls, |at| tolls[at as usize] > least && !roles[at as usize].is_hub());
     for leaf in &leaves {
         let role = &mut roles[leaf.terminal as usize];
         *role = if *role == Role::Relay { Role::Prize } else { Role::Group };
@@ -33,16 +35,18 @@ pub(crate) fn at_most_one_of(graph: &Graph, terminal: Vertex, links: &[Neighbour
 }
 
 /// The hub is next to many terminals, all of whose edges cost more than `least`.
-fn mark_prizes(graph: &Graph, least: Cost, roles: &mut [Role]) -> Option<()> {
+fn mark_prizes(graph: &Graph, tolls: &[Cost], least: Cost, roles: &mut [Role]) -> Option<()> {
     let terminals_at = |at| graph.neighbours(at).iter().filter(|link| graph.is_terminal(link.vertex));
-    let hub =
-        *graph.terminals().iter().max_by_key(|&&at| (terminals_at(at).count(), Reverse(graph.toll(at))))?;
+    let hub = *graph
+        .terminals()
+        .iter()
+        .max_by_key(|&&at| (terminals_at(at).count(), Reverse(tolls[at as usize])))?;
     let are_enough = |sites| Hub::are_enough(sites, graph.terminals().len()).then_some(());
     are_enough(terminals_at(hub).count())?;
-    let (own_toll, hangs) = (graph.toll(hub), graph.toll(hub) > least);
+    let (own_toll, hangs) = (tolls[hub as usize], tolls[hub as usize] > least);
     let is_site = |link: &&Neighbour| {
         // An anchor, which would rather pay for the hub's hanging than be forgone, has no prize.
-        let toll = graph.toll(link.vertex);
+        let toll = tolls[link.vertex as usize];
         toll > least && !(hangs && link.cost - toll >= own_toll / 2)
     };
     are_enough(terminals_at(hub).filter(is_site).count())?;
@@ -52,13 +56,13 @@ fn mark_prizes(graph: &Graph, least: Cost, roles: &mut [Role]) -> Option<()> {
 }
 
 /// Where tolls are high, the ways through one vertex settle all. Only the others need searches of their own.
-fn leaves(graph: &Graph, may_be: impl Fn(Vertex) -> bool) -> Vec<Leaf> {
+fn leaves(graph: &Graph, tolls: &[Cost], may_be: impl Fn(Vertex) -> bool) -> Vec<Leaf> {
     let mut candidates = graph.terminals().to_vec();
     candidates.retain(|&at| may_be(at) && graph.neighbours(at).len() > 1);
-    let dearest = candidates.iter().max_by_key(|&&terminal| graph.toll(terminal));
+    let dearest = candidates.iter().max_by_key(|&&terminal| tolls[terminal as usize]);
     // A hub is a toll away from all else, unless it is a root.
     let nearest =
-        dearest.and_then(|&at| graph.neighbours(at).iter().min_by_key(|link| graph.toll(link.vertex)));
+        dearest.and_then(|&at| graph.neighbours(at).iter().min_by_key(|link| tolls[link.vertex as usize]));
     let Some(&Neighbour { vertex: centre, cost: limit, .. }) = nearest else { return Vec::new() };
     let mut search = Search::new(graph);
     search.sweep(centre, limit);
