@@ -6,7 +6,7 @@ Class 4. Fixed.
 
 **Cause.** To find the hub, each of a terminal's links led to a scan of all the links of its other end.
 
-**Fix.** Each vertex's toll is worked out once (`steiner/src/format/disguise.rs`). That search had moved into the reading of the file, which `solve` does not wait for beyond its limit. So the run ended on time, with no tree, and the fault looked mended.
+**Fix.** Each vertex's toll is worked out once (`steiner/src/format/disguise.rs`), and so is whether a site relays (`heuristic/branches.rs`). That search had moved into the reading of the file, which `solve` does not wait for beyond its limit. So the run ended on time, with no tree, and the fault looked mended.
 
 **Test.** `very_many_parallel_edges_between_two_terminals` in `steiner/tests/leaves.rs`.
 

@@ -17,8 +17,11 @@ pub fn grow(graph: &Graph, hub: Hub, length: impl Fn(Vertex, &Neighbour) -> Cost
     // Where tolls are low, a site may pass on what the hub sends it.
     let relays =
         |site| graph.neighbours(site).iter().any(|next| next.vertex != hub.vertex && length(site, next) == 0);
+    // Once for each site, since any number of parallel edges may lead to it.
+    let vertices = 0..graph.vertex_count() as Vertex;
+    let is_put_off = Vec::from_iter(vertices.map(|vertex| hub.is_site(vertex) && !relays(vertex)));
     let all = shortest_paths::paths(graph, hub.vertex, |tail, next| {
-        if tail == hub.vertex && hub.is_site(next.vertex) && !relays(next.vertex) {
+        if tail == hub.vertex && is_put_off[next.vertex as usize] {
             Cost::MAX / 4
         } else {
             length(tail, next)
