@@ -29,7 +29,7 @@ impl Drops<'_> {
     pub fn all(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
         let (mut feet, mut most) = (self.own(at, is_wanted)?, self.rules.longest_drop);
         for role in [Role::Road, Role::Existing] {
-            if let Some(shortest) = self.shortest_within(at, role, most, is_wanted)? {
+            if let Some(shortest) = self.shortest(at, role, most, is_wanted)? {
                 most = most.min(shortest.metres + SPARE_METRES);
                 feet.extend(self.nearest(at, role, most, self.rules.drops, is_wanted)?);
             }
@@ -47,12 +47,8 @@ impl Drops<'_> {
         Ok(feet)
     }
 
-    pub fn shortest(self, at: Position, role: Role, is_wanted: Wanted) -> Result<Option<Foot>, Crowded> {
-        self.shortest_within(at, role, self.rules.longest_drop, is_wanted)
-    }
-
     /// Looks ever further, since most of what is sought is near.
-    fn shortest_within(
+    pub fn shortest(
         self,
         at: Position,
         role: Role,

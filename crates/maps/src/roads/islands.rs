@@ -109,15 +109,17 @@ fn all_homes(
 
 fn homes(at: Position, drops: Drops, is_wanted: Wanted) -> Result<Homes, Crowded> {
     let streets = drops.streets;
-    let nearest = |role| match (drops.shortest(at, role, is_wanted)?, drops.rules.reach) {
+    let nearest = |role, most| match (drops.shortest(at, role, most, is_wanted)?, drops.rules.reach) {
         (None, Some(reach)) if streets.has(role) => {
             let is_it = |piece: &Piece| streets.ways[piece.way].role == role && is_wanted(piece);
             Ok(streets.feet(at, reach, is_it)?.first().copied())
         }
         (foot, _) => Ok::<_, Crowded>(foot),
     };
-    let road = nearest(Role::Road)?;
-    let all = road.into_iter().chain(nearest(Role::Existing)?).chain(drops.own(at, is_wanted)?);
+    let longest = drops.rules.longest_drop;
+    let road = nearest(Role::Road, longest)?;
+    let cable = nearest(Role::Existing, road.map_or(longest, |road| road.metres.min(longest)))?;
+    let all = road.into_iter().chain(cable).chain(drops.own(at, is_wanted)?);
     let any = all.min_by(|one, other| one.metres.total_cmp(&other.metres));
     Ok([road, any].map(|foot| Some(streets.pieces[foot?.spot.piece].part)))
 }
