@@ -216,3 +216,4 @@ By a reviewer who wrote none of those changes.
 | Keepers that are lost one by one get 15 s, not 4, once six machines are left and the margin is 0 | Yes, by the same conflict | **No**, and it cannot be. It goes by the fleet's own margin, which other tests hold to the truth |
 | The store hands back a folder, a loop or a huge file as a damaged record, where it left it out | The behaviour changed | Yes |
 | The test of a failed write uses the keepers' record, not a job's | Yes. A job's record now gets a second try, in the spare room | Yes |
+| The audit tests of `access.rs` pass over the new `begun` lines | The behaviour changed | Yes. They expect the same outcomes, and a new test reads those lines |

@@ -1,9 +1,11 @@
 """The Python client, as pip installed it, against the real binary."""
 
+import contextlib
 import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +15,7 @@ from fractions import Fraction
 import networkx as nx
 import pytest
 from conftest import eventually
+from conftest import gridwise as run
 
 import gridwise
 
@@ -197,6 +200,39 @@ def test_a_wrong_token_and_a_dead_fleet_raise(lab, tmp_path):
         gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(forged, lab.apis))
     with pytest.raises(gridwise.Unavailable, match="127.0.0.1:1"):
         gridwise.solve(nx.path_graph(2), [0, 1], on=gridwise.Fleet(lab.client, "127.0.0.1:1", patience=0))
+
+
+@pytest.mark.parametrize("source", ["a peer", "a peer, for an older file", "its file", "an older file"])
+def test_a_revoked_machine_is_shown_no_token(source, tmp_path, monkeypatch):
+    keys, apis, graph = ["--keys", tmp_path], {}, nx.path_graph(2)
+    run("init", tmp_path, "--sites=a")
+    run("user", "add", "ann", "--role=planner", *keys, "-o", tmp_path / "ann.toml")
+    with contextlib.ExitStack() as peers:
+        # Each is alone, so the stolen one never hears of it.
+        for name in ("honest", "stolen"):
+            run("machine", "add", name, *keys, "-o", tmp_path / name)
+            command = [os.environ["GRIDWISE_BINARY"], "peer", "--fleet", tmp_path / name, "--site=a"]
+            command += ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--data", tmp_path / f"{name}.data"]
+            peer = subprocess.Popen([*command, "--log-format=json", "--threads=1"], stderr=subprocess.PIPE)
+            peers.callback(peers.enter_context(peer).kill)
+            apis[name] = json.loads(peer.stderr.readline())["api"]
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "operator"))
+        run("machine", "revoke", "stolen", *keys, "--peer", apis["honest"])
+        run("user", "add", "bob", "--role=planner", *keys, "-o", tmp_path / "bob.toml")
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "planner"))
+        client = tmp_path / ("ann.toml" if "peer" in source else "bob.toml")
+        if "older" in source:
+            client.write_text(client.read_text().replace("verifier =", "a =").replace("revocations =", "b ="))
+        if "peer" in source:
+            gridwise.solve(graph, [0, 1], on=gridwise.Fleet(client, apis["honest"], patience=60))
+        with pytest.raises(gridwise.GridwiseError, match="that machine is revoked"):
+            gridwise.solve(graph, [0, 1], on=gridwise.Fleet(client, apis["stolen"]))
+        # What the authority has not signed turns nobody away.
+        signed = re.findall("revoked-machine[^\"]*", (tmp_path / "fleet.toml").read_text())
+        (tmp_path / "operator/gridwise").mkdir(parents=True, exist_ok=True)
+        (tmp_path / "operator/gridwise/revoked-machines").write_text("\n".join(signed).replace("stolen", "honest"))
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "operator"))
+        gridwise.solve(graph, [0, 1], on=gridwise.Fleet(client, apis["honest"], patience=60))
 
 
 def test_a_peer_that_has_a_new_token_already_is_passed_over(lab, tmp_path):

@@ -1,3 +1,184 @@
 # Bugs
 
-One page a bug: how it showed, its cause, its fix and its test.
+One page a bug: how it showed, its cause, its fix, its test and what the fix cost. `scripts/index-bugs` writes this index.
+
+## Class 1: A wrong answer, or input that is misread
+
+| Bug | State |
+|---|---|
+| [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
+| [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
+| [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
+| [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
+| [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
+| [A default in `--config` beat the command line](config-beats-the-command-line.md) | Fixed |
+| [Two costs over different sites were compared, "and that is proved"](costs-over-other-sites-compared.md) | Fixed |
+| [`--crs` moved an ordinary GeoJSON to the equator](crs-flag-moves-wgs84-geojson.md) | Fixed |
+| [`1,200` without quotes was read as 1, if a blank made room for it](csv-row-with-a-surplus-blank.md) | Fixed |
+| [A stray quote took a site, and a sheet that was cut short was read as whole](csv-short-row-loses-a-site.md) | Fixed |
+| [The end of a road that an area had cut got no drop, half of the time](cut-end-of-a-road-gets-no-drop.md) | Fixed |
+| [An export with one flipped bit was restored as another problem](damaged-export-restores-another-problem.md) | Fixed |
+| [The date line split a map](date-line-splits-the-map.md) | Fixed |
+| [Some coordinate systems were hundreds of metres off, and one in seven was refused](datum-shift-left-out.md) | Fixed |
+| [Roads across a river hid the one that a site could reach](dense-far-bank-hides-the-road.md) | Fixed |
+| [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
+| [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
+| [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |
+| [Existing cable could not be linked where it crossed a road, or ran beside one](existing-cable-crossing-a-road.md) | Fixed |
+| [Between towns, a loose existing cable kept the routes from their towns](existing-cable-unjoins-the-routes.md) | Fixed |
+| [The LP started from an invalid cut, and proved a wrong optimum](false-cut-gives-a-wrong-optimum.md) | Fixed |
+| [Features, attributes and names of layers were passed over without a word](features-dropped-unsaid.md) | Fixed |
+| [A file that was cut short was solved without its groups](file-cut-at-a-section-is-solved.md) | Fixed |
+| [A drop was laid across a railway that the tariffs forbade](forbidden-crossing-is-laid.md) | Fixed |
+| [A GeoPackage's generated column was left out without a word](geopackage-computed-column-dropped.md) | Fixed |
+| [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
+| [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
+| [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
+| [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
+| [A wrong merge could show a false bound, or stop a job at its gap](open-bounds-had-no-receipts.md) | Fixed |
+| [In an extract, a bridge was joined to the road beneath it](osm-bridge-joined-by-position.md) | Fixed |
+| [Ways of an extract were left out with no finding, and deleted ones were used](osm-features-dropped-unsaid.md) | Fixed |
+| [Where two parts of an area to avoid overlapped, cable was laid](overlapping-areas-cancel.md) | Fixed |
+| [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
+| [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
+| [Python reported a negative optimal cost for weights of int32](python-cost-overflows.md) | Fixed |
+| [In a study of a multigraph, a change to one parallel edge hit all, or the wrong one](python-study-ignores-edge-keys.md) | Fixed |
+| [A road with a `layer`, or a `bridge` of "none", got no drops](road-on-a-layer-gets-no-drops.md) | Fixed |
+| [A road passed between two areas to avoid, and through a narrow one](road-passes-between-areas.md) | Fixed |
+| [`check` passed a tree of 1,000 as `optimal_rounded` where the optimum is 2](rounded-parallel-edge.md) | Fixed |
+| [A drawn route that named one of its towns cost half](route-with-one-town-costs-half.md) | Fixed |
+| [A Shapefile that was edited in place was read with a road's old course](shapefile-edit-not-seen.md) | Fixed |
+| [A Shapefile's numbers lost digits](shapefile-float-has-seven-digits.md) | Fixed |
+| [A Shapefile's names were read as Windows-1252 without a word](shapefile-names-garbled.md) | Fixed |
+| [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
+| [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
+| [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
+| [A variant rewrote dear edges that nobody had asked it to touch](what-if-clamps-dear-edges.md) | Fixed |
+| [Forbidding a road "cost less, and that is proved"](what-if-forbidding-a-road-saves-money.md) | Fixed |
+| [An exchange that a variant put on an island did not have the island's roads](what-if-lacks-the-islands.md) | Fixed |
+| [Moving a site took away its revenue, or its being an exchange](what-if-move-resets-terms.md) | Fixed |
+| [A new tariff for one class also repriced every road that had none](what-if-reprices-unlisted-roads.md) | Fixed |
+| [A variant's new tariff lost to the old rows](what-if-tariff-has-no-effect.md) | Fixed |
+| [Repricing a route also priced the cable that was built there](what-if-tariff-prices-existing-cable.md) | Fixed |
+| [An answer to an older version of a file was taken for its optimum](what-if-trusts-a-stale-start.md) | Fixed |
+| [A formula that no spreadsheet had worked out was read as 0](xlsx-formula-read-as-zero.md) | Fixed |
+| [A merged cell counted only for its first row](xlsx-merged-cells-read-as-blank.md) | Fixed |
+
+## Class 2: Something saved is lost, or goes back
+
+| Bug | State |
+|---|---|
+| [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Open |
+| [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
+| [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
+| [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
+| [A fleet refused to restore its own export](export-cannot-be-restored.md) | Fixed |
+| [On a full disk, writing a plan destroyed the old plan of that name](failed-write-destroys-the-old-plan.md) | Fixed |
+| [Peers whose disks took no writes deleted what their records still needed](failing-disks-delete-the-progress.md) | Fixed |
+| [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
+| [A fresh `solve` that had done next to nothing deleted a better saved run](idle-run-deletes-saved-run.md) | Fixed |
+| [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
+| [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
+| [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
+| [A plan that was written over an open GeoPackage was read as the old plan](old-log-corrupts-the-new-plan.md) | Fixed |
+| [One peer's bad route moved the keepers' weight, and a well majority then needed an operator](one-flaky-machine-takes-the-quorum-along.md) | Fixed |
+| [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
+| [A search that only one peer had the memory for lived on that peer alone](ready-peers-lack-the-progress.md) | Fixed |
+| [A peer that lacked a whole search passed `/readyz`](ready-straight-after-a-cut.md) | Fixed |
+| [`/readyz` let an operator take the quorum down, one peer at a time](ready-while-keepers-are-gone.md) | Fixed |
+| [A peer with a damaged copy of a job's file passed `/readyz`](ready-without-the-file.md) | Fixed |
+| [Keys from before a site was added made the peers throw their identities away](rekey-from-a-backup-drops-the-keepers.md) | Fixed |
+| [Resuming with a gap that was met dropped the saved search, and spoilt the certificate](resuming-within-the-gap-drops-the-search.md) | Fixed |
+| [Revoking one machine of three brought back a cancelled job and a deleted one](revoking-a-machine-undoes-acknowledged-ends.md) | Fixed |
+| [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
+| [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
+| [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
+| [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
+
+## Class 3: A security hole
+
+| Bug | State |
+|---|---|
+| [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
+| [The fleet told Prometheus to scrape a revoked machine, and so to send it a token](prometheus-is-sent-to-a-revoked-machine.md) | Fixed |
+| [`init --rekey` issued a working admin's file to a revoked user](rekey-brings-back-a-revoked-user.md) | Fixed |
+| [A stranger who replayed an old revocation made `revoke` fail](replayed-revocation-blocks-new-ones.md) | Fixed |
+| [`revoke` from a backup succeeded, and missed a token that a fast clock had issued](revoke-misses-a-token-from-a-fast-clock.md) | Fixed |
+| [A revoked machine deleted proved jobs from the whole fleet, through any peer that had missed its revocation](revoked-machine-deletes-a-job.md) | Fixed |
+| [A revoked user cancelled, deleted and submitted jobs, at peers that had missed the revocation](revoked-user-changes-a-job.md) | Fixed |
+| [`user revoke shared` succeeded, and a shared token that had been changed went on working](revoking-shared-misses-a-changed-token.md) | Fixed |
+| [`revoke --unlisted` counted a peer of 0.2, which went on obeying the user](unlisted-revoke-succeeds-at-peers-that-ignore-it.md) | Fixed |
+
+## Class 4: A crash, a hang, or memory without bound
+
+| Bug | State |
+|---|---|
+| [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
+| [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
+| [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
+| [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
+| [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
+| [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
+| [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
+| [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
+| [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
+| [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
+| [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
+| [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
+| [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
+| [Wide sheets of tariffs held a peer's threads for minutes](wide-tariffs-block-every-import.md) | Fixed |
+
+## Class 5: Any other broken promise, or a fault of a test
+
+| Bug | State |
+|---|---|
+| [With a reach, one site's new drop does not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Open |
+| [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
+| [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
+| [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |
+| [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
+| [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
+| [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
+| [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
+| [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
+| [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
+| [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
+| [Forgetting the middle job of a resumed line took the name from the last](forgetting-a-resumed-job-breaks-its-name.md) | Fixed |
+| [A peer that was down while a job was forgotten showed its tree, and handed out its file](forgotten-job-is-served-again.md) | Fixed |
+| [A dead collector's job kept a copy of a forgotten job's file](forgotten-job-leaves-a-copy.md) | Fixed |
+| [A forgotten job's file stayed in a folder of records that had been set aside](forgotten-job-stays-in-set-aside.md) | Fixed |
+| [A forgotten job's plan was still served](forgotten-job-still-served.md) | Fixed |
+| [A formula after a semicolon in a name was not defused](formula-after-a-semicolon.md) | Fixed |
+| [Commands exited with 101 if standard error could not be written](full-log-changes-the-exit-code.md) | Fixed |
+| [A fleet stopped a job at a wider gap than was asked for](gap-is-rounded-up.md) | Fixed |
+| [After `site add`, an answer that only one site held was labelled `by_quorum`](grown-fleet-says-by-quorum.md) | Fixed |
+| [A key command that failed half way could not be repeated](interrupted-key-command-cannot-be-repeated.md) | Fixed |
+| [`user add --json` printed plain text](json-flag-prints-text.md) | Fixed |
+| [A job was deleted, and no log said by whom](killed-peer-leaves-a-change-out-of-the-audit-log.md) | Fixed |
+| [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
+| [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
+| [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
+| [The page showed one job's figures under another's name](page-keeps-the-last-comparison.md) | Fixed |
+| [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |
+| [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
+| [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
+| [With a reach, an exchange's drop and a link served nobody](reach-ignores-drops-and-links.md) | Fixed |
+| [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
+| [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
+| [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
+| [Changes after a forced route missed its towns, or freed the route](revenue-factor-skips-forced-towns.md) | Fixed |
+| [`check` and `--round auto` refused a file that `--round 3` had solved](rounded-answer-fails-own-certificate.md) | Fixed |
+| [`check` called a fleet's own rounded answer wrong](rounded-certificate-rejected.md) | Fixed |
+| [With prizes, rounded bounds were much further apart than promised](rounded-prizes-exceed-the-stated-gap.md) | Fixed |
+| [A rounded answer cost more than its start](rounding-worsens-the-start.md) | Fixed |
+| [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
+| [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
+| [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
+| [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
+| [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
+| [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
+| [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
+| [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
+| [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
+| [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |

@@ -49,9 +49,8 @@ impl Serial {
         Self(u64::from_be_bytes(std::array::from_fn(|index| hash[index])))
     }
 
-    /// Since 0.3 the authority numbers what it signs by its clock, in milliseconds since 1970. Hashes and the random
-    /// serials of 0.2 are far larger.
-    pub fn time(self) -> Option<u64> {
+    /// Since 0.3 the authority numbers what it signs in order. Hashes and the random serials of 0.2 are far larger.
+    pub fn number(self) -> Option<u64> {
         (self.0 < 1 << 43).then_some(self.0)
     }
 
@@ -89,8 +88,8 @@ impl TryFrom<String> for Serial {
     }
 }
 
-/// How far a revocation has come. Two sites have it at least, if the fleet has two.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// How far a revocation has come. A quorum of the keepers has it at least.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Revoked {
     pub name: String,
     pub serial: String,
@@ -98,4 +97,20 @@ pub struct Revoked {
     pub peers: usize,
     /// Peers that are dead, cut off or revoked. They learn of it before any other news.
     pub missing: Vec<String>,
+    /// Live peers of 0.2, which refuse only the credentials that were named one by one. Null if such a peer replies.
+    #[serde(default)]
+    pub outdated: Option<Vec<String>>,
+    /// The other revocations of that name, which an authority from a backup may lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<String>,
+}
+
+/// A header of every reply, once a machine is revoked. It changes with [`RevokedMachines`].
+pub const REVOKED_MACHINES: &str = "gridwise-revoked-machines";
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RevokedMachines {
+    pub verifier: crate::Verifier,
+    /// As the authority signed them.
+    pub revocations: Vec<String>,
 }

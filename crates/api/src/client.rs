@@ -9,15 +9,17 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How late a peer may be before the next is asked as well.
@@ -31,12 +33,16 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
 const SLOWEST_BATCH_BYTES_PER_SECOND: f64 = 1_000_000.0;
 /// During a long call a peer is asked this often whether it is there, since a power cut closes no connection.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// So many peers are asked which machines are revoked, for so long at most, before any is shown the token.
+const WITNESSES: usize = 5;
+const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(500);
 const CHUNK_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub struct Client {
     peers: Arc<[String]>,
     connections: Arc<Connections>,
+    has_asked_around: Arc<OnceCell<()>>,
     /// The peer that answered last.
     favourite: Arc<AtomicUsize>,
     patience: Duration,
@@ -44,11 +50,16 @@ pub struct Client {
 }
 
 impl Client {
-    /// `peers` are `--api` addresses, as `HOST:PORT`.
-    pub fn new(credential: &Credential, peers: Vec<String>) -> Result<Self, CredentialError> {
+    /// `peers` are `--api` addresses, as `HOST:PORT`. The file `notes` keeps the revoked machines that it learns of.
+    pub fn new(
+        credential: &Credential,
+        peers: Vec<String>,
+        notes: Option<PathBuf>,
+    ) -> Result<Self, CredentialError> {
         Ok(Self {
             peers: peers.into(),
-            connections: Arc::new(Connections::new(credential)?),
+            connections: Arc::new(Connections::new(credential, notes)?),
+            has_asked_around: Arc::default(),
             favourite: Arc::default(),
             patience: Duration::from_secs(10),
             batch_time: Duration::ZERO,
@@ -147,6 +158,7 @@ impl Client {
         Self {
             peers,
             connections: self.connections.clone(),
+            has_asked_around: self.has_asked_around.clone(),
             favourite: Arc::default(),
             patience: Duration::ZERO,
             batch_time: Duration::ZERO,
@@ -183,8 +195,22 @@ impl Client {
             .await
     }
 
-    /// Returns once every peer that answers has stored it.
-    pub async fn revoke(&self, revocation: &str) -> Result<Revoked, Error> {
+    /// Takes signed lines about one name. Returns once every peer that answers has stored them.
+    pub async fn revoke(&self, lines: &[String]) -> Result<Revoked, Error> {
+        let mut outcome = self.send_revocation(&lines.join("\n")).await;
+        // A peer of 0.2 takes one at a time. The latest matter most.
+        if outcome
+            .as_ref()
+            .is_err_and(|error| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::BadInput))
+        {
+            for line in lines.iter().rev() {
+                outcome = Ok(self.send_revocation(line).await?);
+            }
+        }
+        outcome
+    }
+
+    async fn send_revocation(&self, revocation: &str) -> Result<Revoked, Error> {
         // A large fleet takes seconds, and a second peer would only ask everyone again.
         let (body, expected) = (revocation.to_owned().into(), Duration::from_secs(10));
         self.json(Call { body, expected, ..call(Method::POST, "/v1/revocations".into()) }).await
@@ -195,7 +221,17 @@ impl Client {
             .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))
     }
 
+    /// A revoked machine will not say that it is.
+    async fn ask_around(&self) {
+        if self.peers.len() > 1 {
+            let witnesses = self.peers.iter().step_by(self.peers.len().div_ceil(WITNESSES));
+            let asks = witnesses.map(|peer| self.connections.fetch_revoked_machines(peer));
+            let _ = timeout(WAIT_FOR_WITNESSES, join_all(asks)).await;
+        }
+    }
+
     async fn fail_over(&self, call: &Call) -> Result<Bytes, Error> {
+        self.has_asked_around.get_or_init(|| self.ask_around()).await;
         let started = Instant::now();
         loop {
             match self.round(call).await {

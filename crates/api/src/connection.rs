@@ -1,21 +1,29 @@
 //! One request to one peer, over TLS connections that are kept for the next.
 
-use crate::{Credential, CredentialError, Error, ErrorKind, SERVER_NAME, Serial};
+use crate::distrust::Distrust;
+use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HOST, HeaderValue};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 /// Well under the time after which a peer closes an idle connection.
 const KEEP_IDLE: Duration = Duration::from_secs(5);
+
+/// For a list of revoked machines.
+const MOST_LIST_BYTES: usize = 16 << 20;
+const WAIT_FOR_LIST: Duration = Duration::from_secs(2);
 
 pub struct Call {
     pub method: Method,
@@ -30,24 +38,28 @@ pub struct Call {
 pub struct Connections {
     tls: TlsConnector,
     authorization: HeaderValue,
-    distrusted: Vec<Serial>,
-    idle: Mutex<Vec<Idle>>,
+    distrust: Mutex<Distrust>,
+    /// The lists of revoked machines that have been fetched, as each peer announced them.
+    fetched: Mutex<HashSet<(String, HeaderValue)>>,
+    idle: Mutex<Vec<(Instant, Connection)>>,
 }
 
-struct Idle {
+struct Connection {
     peer: String,
-    since: Instant,
+    /// `None` for a company's certificate.
+    machine: Option<Subject>,
     sender: SendRequest<Full<Bytes>>,
 }
 
 impl Connections {
-    pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
+    pub fn new(credential: &Credential, notes: Option<PathBuf>) -> Result<Self, CredentialError> {
         let damaged = |part: &str| CredentialError(format!("the client credential's {part} is damaged"));
         let tls = trusting(&credential.authority).ok_or_else(|| damaged("authority"))?;
         let mut authorization =
             HeaderValue::try_from(format!("Bearer {}", credential.token)).map_err(|_| damaged("token"))?;
         authorization.set_sensitive(true);
-        Ok(Self { tls, authorization, distrusted: credential.distrusted.clone(), idle: Mutex::default() })
+        let distrust = Distrust::new(credential, notes).into();
+        Ok(Self { tls, authorization, distrust, fetched: Mutex::default(), idle: Mutex::default() })
     }
 
     pub async fn send(&self, peer: &str, call: &Call) -> Result<Bytes, Error> {
@@ -59,31 +71,59 @@ impl Connections {
         let request = request.body(Full::new(call.body.clone()));
         let request = request.map_err(|error| ErrorKind::BadInput.because(error))?;
 
-        let mut sender = match self.take_idle(peer) {
-            Some(sender) => sender,
-            None => self.connect(peer).await?,
-        };
-        let (head, body) = sender.send_request(request).await.map_err(unreachable)?.into_parts();
+        let mut connection = self.open(peer).await?;
+        let (head, body) = connection.sender.send_request(request).await.map_err(unreachable)?.into_parts();
         let body = body.collect().await.map_err(unreachable)?.to_bytes();
-        self.idle().push(Idle { peer: peer.to_owned(), since: Instant::now(), sender });
+        self.keep(connection);
+        if let Some(list) = head.headers.get(REVOKED_MACHINES).map(|list| (peer.to_owned(), list.clone()))
+            && !lock(&self.fetched).contains(&list)
+        {
+            self.fetch_revoked_machines(peer).await;
+        }
         if head.status.is_success() {
             return Ok(body);
         }
         Err(serde_json::from_slice(&body).unwrap_or_else(|_| unreachable(head.status)))
     }
 
-    fn idle(&self) -> MutexGuard<'_, Vec<Idle>> {
-        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    /// It shows no token.
+    pub async fn fetch_revoked_machines(&self, peer: &str) {
+        let fetch = async {
+            let request =
+                Request::get("/v1/revocations").header(HOST, SERVER_NAME).body(Full::default()).ok()?;
+            let mut connection = self.open(peer).await.ok()?;
+            let (head, body) = connection.sender.send_request(request).await.ok()?.into_parts();
+            let body = Limited::new(body, MOST_LIST_BYTES).collect().await.ok()?.to_bytes();
+            self.keep(connection);
+            lock(&self.distrust).learn(&serde_json::from_slice(&body).ok()?);
+            Some(lock(&self.fetched).insert((peer.to_owned(), head.headers.get(REVOKED_MACHINES)?.clone())))
+        };
+        let _ = timeout(WAIT_FOR_LIST, fetch).await;
     }
 
-    fn take_idle(&self, peer: &str) -> Option<SendRequest<Full<Bytes>>> {
-        let mut idle = self.idle();
-        idle.retain(|idle| idle.since.elapsed() < KEEP_IDLE && !idle.sender.is_closed());
-        let index = idle.iter().position(|idle| idle.peer == peer && idle.sender.is_ready())?;
-        Some(idle.swap_remove(index).sender)
+    fn keep(&self, connection: Connection) {
+        lock(&self.idle).push((Instant::now(), connection));
     }
 
-    async fn connect(&self, peer: &str) -> Result<SendRequest<Full<Bytes>>, Error> {
+    fn take_idle(&self, peer: &str) -> Option<Connection> {
+        let mut idle = lock(&self.idle);
+        idle.retain(|(since, one)| since.elapsed() < KEEP_IDLE && !one.sender.is_closed());
+        let index = idle.iter().position(|(_, one)| one.peer == peer && one.sender.is_ready())?;
+        Some(idle.swap_remove(index).1)
+    }
+
+    async fn open(&self, peer: &str) -> Result<Connection, Error> {
+        let connection = match self.take_idle(peer) {
+            Some(connection) => connection,
+            None => self.connect(peer).await?,
+        };
+        if connection.machine.as_ref().is_some_and(|machine| lock(&self.distrust).covers(machine)) {
+            return Err(ErrorKind::Unauthorized.because("that machine is revoked"));
+        }
+        Ok(connection)
+    }
+
+    async fn connect(&self, peer: &str) -> Result<Connection, Error> {
         let socket = TcpStream::connect(peer).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(unreachable)?;
         let name = ServerName::try_from(SERVER_NAME).map_err(unreachable)?;
@@ -95,15 +135,15 @@ impl Connections {
                 _ => unreachable(error),
             }
         })?;
-        let serial =
-            stream.get_ref().1.peer_certificates().and_then(|chain| Serial::of_certificate(chain.first()?));
-        if serial.is_some_and(|serial| self.distrusted.contains(&serial)) {
-            return Err(ErrorKind::Unauthorized.because("that machine is revoked"));
-        }
+        let machine = stream.get_ref().1.peer_certificates().and_then(|chain| Subject::of(chain.first()?));
         let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(unreachable)?;
         tokio::spawn(connection);
-        Ok(sender)
+        Ok(Connection { peer: peer.to_owned(), machine, sender })
     }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// For every TLS and QUIC connection of a fleet.

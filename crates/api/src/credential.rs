@@ -1,6 +1,6 @@
 //! `client.toml`: what a planner needs to use a fleet, and no more.
 
-use crate::Serial;
+use crate::{Serial, Verifier};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
@@ -15,7 +15,12 @@ pub struct Credential {
     pub token: String,
     /// The certificates, in PEM, that peers' API certificates are checked against.
     pub authority: String,
-    /// Machines that are revoked, and so are never shown the token.
+    /// Checks revocations. Older files lack it.
+    pub verifier: Option<Verifier>,
+    /// Of machines, which are never shown the token.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revocations: Vec<String>,
+    /// The same, as older clients know them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub distrusted: Vec<Serial>,
 }

@@ -8,12 +8,14 @@ mod client;
 mod connection;
 mod credential;
 mod decimal;
+mod distrust;
 mod error;
 mod export;
 mod fleet;
 mod request;
+mod revocation;
 
-pub use access::{Revoked, Role, Serial};
+pub use access::{REVOKED_MACHINES, Revoked, RevokedMachines, Role, Serial};
 pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded, Start, Status, TimeLeft};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
@@ -27,3 +29,4 @@ pub use request::{
     Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, QuorumParameters, ReadParameters,
     RestoreParameters, ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
 };
+pub use revocation::{Ended, Holder, Kind, Subject, Verifier};

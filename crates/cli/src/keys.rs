@@ -1,16 +1,16 @@
 //! What `user`, `machine` and `site` share: the directory of `init`, lists and revocations.
 
 use crate::exit::Exit;
-use crate::remote::{address, warn_if_exposed};
+use crate::remote::{address, revoked_machines, warn_if_exposed};
 use crate::show;
 use anyhow::{Context, Result, ensure};
-use api::{Client, Credential, Revoked};
+use api::{Client, Credential, ErrorKind, Revoked};
 use peer::access::{Authority, Issued, Kind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// Enough to look for them.
-const MISSING_SHOWN: usize = 8;
+const PEERS_SHOWN: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Keys {
@@ -116,17 +116,36 @@ impl Revoke {
             "there is no {} called `{name}`. If it was added after this authority.toml was backed up, use --unlisted",
             kind.word()
         );
-        fleet.revoke(&keys, kind, &name)?;
+        fleet.revoke(&keys, kind, &name, !unlisted)?;
         Ok(Exit::Done)
     }
 }
 
 impl Audience {
-    pub fn revoke(&self, keys: &Keys, kind: Kind, name: &str) -> Result<()> {
+    /// `is_all_listed` is false if the name may have credentials that the authority has no record of.
+    pub fn revoke(&self, keys: &Keys, kind: Kind, name: &str, mut is_all_listed: bool) -> Result<()> {
         self.require_peers()?;
-        let revocations = keys.change(|authority| authority.revoke(kind, name))?;
-        let revoked =
-            self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
+        let revoked = loop {
+            let revocations = keys.change(|authority| authority.revoke(kind, name))?;
+            let mut revoked =
+                self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
+            // A lost copy of the authority may have issued a credential after a revocation that this one lacked.
+            if !keys.change(|authority| authority.learn(&std::mem::take(&mut revoked.others)))? {
+                break revoked;
+            }
+            is_all_listed = false;
+        };
+        if revoked.outdated.as_ref().is_none_or(|peers| !peers.is_empty()) {
+            let peers = revoked.outdated.as_deref().map_or("the one that was asked".into(), some);
+            let fault =
+                format!("peers of 0.2 ({peers}) refuse only the credentials that this authority.toml lists");
+            if !is_all_listed {
+                let fault =
+                    format!("{fault}, and {name} may have others: upgrade or stop them, and repeat this");
+                return Err(ErrorKind::Refused.because(fault).into());
+            }
+            eprintln!("warning: {fault}");
+        }
         self.report(&revoked, "revoked")
     }
 
@@ -139,17 +158,15 @@ impl Audience {
         Ok(())
     }
 
-    /// Says how far the last one has come.
     pub fn tell(&self, keys: &Keys, statements: &[String]) -> Result<Revoked> {
-        let mut credential = keys.read()?.credential(String::new());
+        let mut credential = keys.read()?.credential(String::new())?;
         let other = self.client.as_deref().map(Credential::read).transpose()?;
         credential.authority.extend(other.map(|other| other.authority));
-        let client = Client::new(&credential, self.peer.clone())?;
+        let client = Client::new(&credential, self.peer.clone(), revoked_machines())?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let last =
-            statements.iter().try_fold(None, |_, line| runtime.block_on(client.revoke(line)).map(Some));
+        let revoked = runtime.block_on(client.revoke(statements));
         runtime.shutdown_background();
-        last?.context("there is nothing to tell")
+        Ok(revoked?)
     }
 
     pub fn report(&self, revoked: &Revoked, what: &str) -> Result<()> {
@@ -158,9 +175,13 @@ impl Audience {
         }
         show::line(format!("{}: {what}, and stored by {} peers", revoked.name, revoked.peers))?;
         if let count @ 1.. = revoked.missing.len() {
-            let some = revoked.missing[..count.min(MISSING_SHOWN)].join(", ");
+            let some = some(&revoked.missing);
             show::line(format!("{count} did not answer, and learn of it when they return: {some}"))?;
         }
         Ok(())
     }
+}
+
+fn some(peers: &[String]) -> String {
+    peers[..peers.len().min(PEERS_SHOWN)].join(", ")
 }

@@ -48,7 +48,7 @@ pub struct Session {
 
 impl Remote {
     pub fn session<T>(&self, body: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
-        let client = Client::new(&Credential::read(&self.client)?, self.peer.clone())?;
+        let client = Client::new(&Credential::read(&self.client)?, self.peer.clone(), revoked_machines())?;
         warn_if_exposed(&self.client);
         let session = Session {
             client: client.patience(self.patience.unwrap_or(PATIENCE)),
@@ -67,6 +67,11 @@ impl Remote {
     pub fn report(&self, answer: &Answer) -> std::io::Result<()> {
         if self.json { show::json(answer) } else { show::answer(&Answer { edges: None, ..answer.clone() }) }
     }
+}
+
+/// Where the revoked machines that a command has heard of are kept for the next.
+pub fn revoked_machines() -> Option<PathBuf> {
+    Some(crate::output::user_directory("XDG_STATE_HOME", ".local/state")?.join("revoked-machines"))
 }
 
 impl Session {

@@ -2,6 +2,7 @@
 
 use crate::autopsy::Worklog;
 use crate::background::Background;
+use crate::callers::Callers;
 use crate::chronicle::Chronicle;
 use crate::library::Library;
 use crate::loader::JobSettings;
@@ -13,9 +14,9 @@ use crate::workers::Workers;
 use api::Serial;
 use protocol::{
     Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, PeerId, Reply, Report,
-    Request, RequestId, Stats, Time,
+    Request, Stats, Time,
 };
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -115,12 +116,6 @@ pub struct Host {
 }
 
 /// The requests that the protocol has yet to answer.
-#[derive(Default)]
-pub struct Callers {
-    last: RequestId,
-    waiting: HashMap<RequestId, (Option<Serial>, oneshot::Sender<Reply>)>,
-}
-
 impl Host {
     /// Returns once the peer has left.
     pub async fn run(mut self, mut events: mpsc::Receiver<Event>, mut questions: mpsc::Receiver<Question>) {
@@ -178,9 +173,9 @@ impl Host {
     fn answer(&mut self, question: Question) {
         match question {
             Question::Request(request, credential, caller) => {
-                self.callers.last += 1;
-                self.callers.waiting.insert(self.callers.last, (credential, caller));
-                self.handle(Event::Request(self.callers.last, request));
+                if let Some(id) = self.callers.admit(&request, credential, caller) {
+                    self.handle(Event::Request(id, request));
+                }
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
@@ -235,10 +230,9 @@ impl Host {
                 self.desk.discard(job);
             }
             Effect::Send { to, lane, message } => self.network.send(to, lane, message),
-            Effect::Reply(id, reply) => drop(self.callers.waiting.remove(&id)?.1.send(reply)),
+            Effect::Reply(id, reply) => self.callers.reply(id, reply),
             Effect::Authorize(id) => {
-                let revoked =
-                    self.callers.waiting.get(&id)?.0.and_then(|it| self.network.revocations.holder(it));
+                let revoked = self.callers.credential(id)?.and_then(|it| self.network.revocations.holder(it));
                 return Some(Event::Authorized(id, revoked.is_none()));
             }
             Effect::Start(id, task) => self.workers.start(id, task),

@@ -9,6 +9,7 @@ mod address;
 pub mod answer;
 mod autopsy;
 mod background;
+mod callers;
 mod chronicle;
 mod contacts;
 mod host;

@@ -46,6 +46,9 @@ pub struct OwnWord {
     /// That of its credential, unless it has the shared one.
     pub name: Option<String>,
     pub release: Option<String>,
+    /// The serial and the number of its credential.
+    #[serde(default)]
+    pub credential: Option<(u64, u64)>,
 }
 
 /// The latest wins, unless it is from the future.

@@ -6,20 +6,25 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use std::cell::Cell;
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tokio::sync::Semaphore;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 pub const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
 /// Lines beyond this many are dropped while the disk is stalled.
 const MOST_UNWRITTEN: usize = 8192;
+/// A disk that hangs takes no more threads than this.
+const SYNCS_AT_ONCE: usize = 32;
 
 /// Written by a thread of its own: an append can block for seconds while the disk is busy syncing.
 pub struct Trace {
     lines: NonBlocking,
+    file: Arc<File>,
+    syncs: Arc<Semaphore>,
     _flushes_on_drop: WorkerGuard,
 }
 
@@ -42,19 +47,38 @@ struct Stamped<T> {
 impl Trace {
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(path);
+        let file = Arc::new(file.with_context(|| path.display().to_string())?);
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MOST_UNWRITTEN).thread_name("trace");
-        let (lines, guard) = builder.finish(file.with_context(|| path.display().to_string())?);
-        Ok(Self { lines, _flushes_on_drop: guard })
+        let (lines, guard) = builder.finish(file.clone());
+        Ok(Self { lines, file, syncs: Semaphore::new(SYNCS_AT_ONCE).into(), _flushes_on_drop: guard })
     }
 
     /// Written at once, so that a kill loses almost nothing. A trace that cannot be written must not stop the peer.
     pub fn record(&self, entry: impl Serialize) {
-        let t = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        if let Ok(mut line) = serde_json::to_vec(&Stamped { t, entry }) {
-            line.push(b'\n');
-            let _ = self.lines.clone().write_all(&line);
-        }
+        let _ = line(entry).and_then(|line| self.lines.clone().write_all(&line));
     }
+
+    /// The line is written even if the caller stops waiting.
+    pub async fn record_and_sync(&self, entry: impl Serialize) -> io::Result<()> {
+        let (line, file) = (line(entry)?, self.file.clone());
+        let Ok(turn) = self.syncs.clone().try_acquire_owned() else {
+            return self.lines.clone().write_all(&line).and(Err(io::ErrorKind::ResourceBusy.into()));
+        };
+        let write = move || {
+            let _turn = turn;
+            (&*file).write_all(&line)?;
+            // A pipe or a terminal cannot be synced.
+            if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
+        };
+        tokio::task::spawn_blocking(write).await?
+    }
+}
+
+fn line(entry: impl Serialize) -> io::Result<Vec<u8>> {
+    let t = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let mut line = serde_json::to_vec(&Stamped { t, entry })?;
+    line.push(b'\n');
+    Ok(line)
 }
 
 /// Traces the nodes of one search, and what they cost the thread that runs it.

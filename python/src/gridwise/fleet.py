@@ -7,6 +7,7 @@ import os
 import socket
 import ssl
 import sys
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from urllib.parse import quote, urlencode
 from . import durable
 from .answer import PROVED_STATUSES, Answer, Progress, Watcher, parse_answer, parse_progress
 from .certificate import Certificate
+from .distrust import Distrust
 from .errors import GridwiseError, Unavailable
 
 if sys.version_info >= (3, 11):
@@ -32,6 +34,11 @@ GIVE_UP_SECONDS = 5
 BETWEEN_ROUNDS_SECONDS = 0.2
 SLOWEST_BYTES_PER_SECOND = 100_000
 PART_BYTES = 1 << 20
+# So many peers are asked which machines are revoked, for so long at most, before any is shown the token.
+WITNESSES = 5
+WITNESS_SECONDS = 0.5
+MOST_LIST_BYTES = 16 << 20
+REVOKED_MACHINES = "gridwise-revoked-machines"
 
 
 class _WrongToken(Exception):
@@ -76,6 +83,10 @@ class Fleet:
         self._tls.load_verify_locations(cadata=credential["authority"])
         self._peers = [_address(peer) for peer in (peers.split(",") if isinstance(peers, str) else peers)]
         self._favourite = 0
+        self._distrust = Distrust(credential)
+        self._has_asked_around = len(self._peers) < 2
+        # What each peer announced when its list of revoked machines was fetched.
+        self._fetched: dict[tuple[str, int], str | None] = {}
         self._patience = 10 if patience is None else patience
         self._patience_while_waiting = 600 if patience is None else patience
 
@@ -162,6 +173,7 @@ class Fleet:
 
     def _ask(self, method: str, target: str, patience: float, seconds: float = 0, body: bytes = b"") -> bytes:
         """`seconds` is how long a healthy peer may take."""
+        self._ask_around()
         deadline = time.monotonic() + patience
         while True:
             try:
@@ -184,14 +196,44 @@ class Fleet:
                 return reply
         raise (GridwiseError if refusals == len(failures) else Unavailable)("; ".join(failures))
 
+    def _ask_around(self) -> None:
+        """A revoked machine will not say that it is."""
+        if self._has_asked_around:
+            return
+        witnesses, fetch = self._peers[:: -(-len(self._peers) // WITNESSES)], self._fetch_revoked_machines
+        asks = [threading.Thread(target=fetch, args=[peer], daemon=True) for peer in witnesses]
+        deadline = time.monotonic() + WITNESS_SECONDS
+        for ask in asks:
+            ask.start()
+        for ask in asks:
+            ask.join(deadline - time.monotonic())
+        self._has_asked_around = True
+
+    def _fetch_revoked_machines(self, peer: tuple[str, int]) -> None:
+        failures = contextlib.suppress(*PEER_FAILURES, ValueError, KeyError, TypeError)
+        with failures, contextlib.closing(self._connect(peer, 0)) as connection:
+            connection.request("GET", "/v1/revocations")
+            response = connection.getresponse()
+            self._distrust.learn(json.loads(response.read(MOST_LIST_BYTES)))
+            self._fetched[peer] = response.getheader(REVOKED_MACHINES)
+
+    def _connect(self, peer: tuple[str, int], seconds: float) -> http.client.HTTPConnection:
+        connection = http.client.HTTPConnection(SERVER_NAME)
+        plain = socket.create_connection(peer, GIVE_UP_SECONDS)
+        connection.sock = secure = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
+        if self._distrust.covers(secure):
+            connection.close()
+            raise _WrongToken("that machine is revoked")
+        secure.settimeout(seconds + GIVE_UP_SECONDS)
+        return connection
+
     def _send(self, peer: tuple[str, int], method: str, target: str, seconds: float, body: bytes) -> bytes:
-        with contextlib.closing(http.client.HTTPConnection(SERVER_NAME)) as connection:
-            plain = socket.create_connection(peer, GIVE_UP_SECONDS)
-            connection.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
-            connection.sock.settimeout(seconds + GIVE_UP_SECONDS)
+        with contextlib.closing(self._connect(peer, seconds)) as connection:
             connection.request(method, target, body, self._headers)
             response = connection.getresponse()
             reply = response.read()
+        if response.getheader(REVOKED_MACHINES) != self._fetched.get(peer):
+            self._fetch_revoked_machines(peer)
         if response.status == http.HTTPStatus.OK:
             return reply
         raise ERRORS.get(response.status, GridwiseError)(json.loads(reply)["message"])

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
                 fleet
                     .require_peers()
                     .with_context(|| format!("{name} has a token, which this would revoke"))?;
-                fleet.revoke(&keys, Kind::User, &name)?;
+                fleet.revoke(&keys, Kind::User, &name, true)?;
             }
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires = expires.map(|time| (now + time).as_secs());

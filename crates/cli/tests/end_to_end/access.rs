@@ -45,7 +45,8 @@ fn audit(fleet: &Fleet, peer: usize) -> Vec<Value> {
         .desk
         .read(&format!("audit-{peer}"))
         .lines()
-        .filter_map(|line| serde_json::from_str(line).ok())
+        .filter_map(|line| serde_json::from_str::<Value>(line).ok())
+        .filter(|line| line["note"] != "begun")
         .collect()
 }
 
@@ -122,6 +123,23 @@ fn only_its_owner_or_an_admin_changes_a_priority_and_the_log_says_to_what() {
         let lines = lines.map(|line| format!("{} {} {}", line["user"], line["priority"], line["status"]));
         lines.map(|line| line.replace('"', "")).eq(["ann 2 200", "bob -8 403", "ada -1 200"])
     });
+}
+
+#[test]
+fn a_change_is_logged_before_it_is_made_under_its_plain_id_and_so_is_a_malformed_request() {
+    let mut fleet = fleet("a", &[("eve", "admin")]);
+    let job = submit(&fleet, "eve", ENDLESS);
+    for (header, status) in [("Content-Length: x", 400), (["A: b"; 200].join("\r\n").as_str(), 431)] {
+        assert_eq!(reply(request(&fleet.api(0), "GET /v1/jobs", header, b"")).0, status);
+        eventually("it is logged", || audit(&fleet, 0).iter().any(|line| line["status"] == status));
+    }
+    fleet.ask(&format!("cancel {job}")).exits(0);
+    let spelled: String = job.bytes().map(|letter| format!("%{letter:02x}")).collect();
+    assert_eq!(fleet.http_as("eve", 0, &format!("DELETE /v1/jobs/{spelled}"), b"").0, 200);
+    fleet.kill(0);
+    let begun =
+        |line: Value| line["change"] == "forget" && line["user"] == "eve" && line["job"] == job.as_str();
+    assert!(fleet.desk.read("audit-0").lines().flat_map(serde_json::from_str).any(begun));
 }
 
 #[test]

@@ -3,13 +3,20 @@
 use super::certificates::{self, Name, Pem};
 use super::fleet_file::check_fleet;
 use super::key_folder::KeyFolder;
-use super::statement::{Holder, Kind, Signer, Statement, User, check_name};
+use super::revocations::OF_A_MACHINE;
+use super::statement::{Signer, Statement, User, check_name};
 use super::{FleetFile, SHARED, Sites, files};
 use anyhow::{Context, Result, ensure};
-use api::{Credential, Role, Serial};
+use api::{Credential, Ended, Holder, Kind, Role, Serial};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
+
+/// A name that was never revoked gets numbers below any date since 2004, and so below every revocation.
+const FIRST_NUMBERS: std::ops::Range<u64> = 1..1 << 40;
+/// A revocation passes its name's last number by this much. That clears what a lost copy of the authority has issued
+/// since, and two copies hardly draw the same.
+const LEAP: std::ops::Range<u64> = 1 << 10..1 << 16;
 
 /// Not `Debug`, so that it cannot be logged.
 #[derive(Serialize, Deserialize)]
@@ -22,7 +29,7 @@ pub struct Authority {
     signing_seed: String,
     key: String,
     pub(super) certificate: String,
-    /// The last serial, so that they grow even if the clock goes back.
+    /// The last site's serial, so that they grow even if the clock goes back.
     #[serde(default)]
     clock: u64,
     /// Signed lines: revocations, and changes of the sites.
@@ -41,12 +48,30 @@ pub struct Issued {
     pub site: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
+    /// That of a machine's certificate. Older files lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    number: Option<u64>,
     pub revoked: bool,
 }
 
 impl Issued {
     fn to(holder: Holder) -> Self {
-        Self { holder, role: None, expires: None, site: None, hosts: Vec::new(), revoked: false }
+        Self {
+            holder,
+            role: None,
+            expires: None,
+            site: None,
+            hosts: Vec::new(),
+            number: None,
+            revoked: false,
+        }
+    }
+
+    fn number(&self) -> Option<u64> {
+        match self.holder.kind {
+            Kind::User => Some(self.holder.serial.number().unwrap_or(0)),
+            Kind::Machine => self.number,
+        }
     }
 
     pub fn is_valid(&self) -> bool {
@@ -86,7 +111,7 @@ impl Authority {
         names: &[Name],
     ) -> Result<(Self, FleetFile, Credential)> {
         let mut authority = Self::new(id, sites, names)?;
-        let client = authority.issue_shared_token();
+        let client = authority.issue_shared_token()?;
         let fleet = authority.issue_shared_machine(names, Some(&client))?;
         Ok((authority, fleet, client))
     }
@@ -130,9 +155,7 @@ impl Authority {
             directory.display()
         );
         shared.client_token.as_ref().inspect(|token| authority.set_shared_token(token));
-        for statement in shared.revocations.iter().filter_map(|line| shared.verifier.statement(line)) {
-            authority.record(&statement)?;
-        }
+        authority.learn(&shared.revocations)?;
         Ok(authority)
     }
 
@@ -182,9 +205,9 @@ impl Authority {
     /// `expires` is in seconds since 1970.
     pub fn add_user(&mut self, name: &str, role: Role, expires: Option<u64>) -> Result<Credential> {
         check_new_name(name)?;
-        let user = User { name: name.to_owned(), role, serial: self.next_serial(), expires };
+        let user = User { name: name.to_owned(), role, serial: self.next_number(Kind::User, name), expires };
         self.issued.push(Issued { role: Some(role), expires, ..Issued::to(user.holder()) });
-        Ok(self.credential(self.signer()?.token(&user)))
+        self.credential(self.signer()?.token(&user))
     }
 
     /// `hosts` are what browsers may call it. Only a fleet of one site need not be told the `site`.
@@ -207,10 +230,12 @@ impl Authority {
         site: Option<&str>,
         hosts: Vec<String>,
     ) -> Result<FleetFile> {
-        let (issued, all_hosts) =
-            (self.next_serial(), [&hosts[..], &[certificates::peer_name(&self.sites)]].concat());
+        let (number, all_hosts) = (
+            self.next_number(Kind::Machine, name),
+            [&hosts[..], &[certificates::peer_name(&self.sites)]].concat(),
+        );
         let Pem { certificate, key } =
-            certificates::new_machine(&self.id, &self.key, name, site, issued, all_hosts)?;
+            certificates::new_machine(&self.id, &self.key, name, site, number, all_hosts)?;
         let file = FleetFile {
             id: self.id.clone(),
             sites: self.sites.clone(),
@@ -228,6 +253,7 @@ impl Authority {
         self.issued.push(Issued {
             site: site.map(str::to_owned),
             hosts,
+            number: Some(number.0),
             ..Issued::to(file.subject()?.holder)
         });
         Ok(file)
@@ -247,7 +273,7 @@ impl Authority {
         })
     }
 
-    pub(super) fn issue_shared_token(&mut self) -> Credential {
+    pub(super) fn issue_shared_token(&mut self) -> Result<Credential> {
         let token = random_secret();
         self.set_shared_token(&token);
         self.credential(token)
@@ -263,15 +289,31 @@ impl Authority {
     }
 
     /// With this token, and trusting no machine that has been revoked.
-    pub fn credential(&self, token: String) -> Credential {
+    pub fn credential(&self, token: String) -> Result<Credential> {
         let machines = self.revoked().filter(|holder| holder.kind == Kind::Machine);
-        let distrusted = machines.map(|holder| holder.serial).collect();
-        Credential { token, authority: self.certificate.clone(), distrusted }
+        Ok(Credential {
+            token,
+            authority: self.certificate.clone(),
+            verifier: Some(self.signer()?.verifier().0),
+            revocations: self.lines()?.into_iter().filter(|line| line.starts_with(OF_A_MACHINE)).collect(),
+            distrusted: machines.map(|holder| holder.serial).collect(),
+        })
     }
 
-    fn next_serial(&mut self) -> Serial {
-        self.clock = (crate::since_1970().as_millis() as u64).max(self.clock.saturating_add(1));
-        Serial(self.clock)
+    /// It says which revocation the credential follows, and nothing of when it was issued.
+    fn next_number(&self, kind: Kind, name: &str) -> Serial {
+        let ended = self.ended();
+        let least = ended.last(kind, name).map_or_else(|| rand::random_range(FIRST_NUMBERS), |last| last + 1);
+        self.unused(least, &ended)
+    }
+
+    fn unused(&self, mut number: u64, ended: &Ended) -> Serial {
+        while ended.named(Serial(number)).is_some()
+            || self.issued.iter().any(|one| one.number() == Some(number))
+        {
+            number += 1;
+        }
+        Serial(number)
     }
 
     fn signer(&self) -> Result<Signer> {
@@ -281,14 +323,17 @@ impl Authority {
 
 /// What it declares.
 impl Authority {
-    /// The last revocation ends all that was issued in that name until now, even what this file has no record of.
-    /// Those before it name each credential that it knows, which is all that a peer of 0.2 can go by.
+    /// The first revocation ends all that was issued in that name, even what this file has no record of, unless that
+    /// follows a revocation which this file has yet to [learn](Self::learn). The others name each credential that it
+    /// knows, oldest first, which is all that a peer of 0.2 can go by.
     pub fn revoke(&mut self, kind: Kind, name: &str) -> Result<Vec<String>> {
         check_name(name)?;
-        let mut holders: Vec<_> = self.issued_to(kind, name).map(|one| one.holder.clone()).collect();
-        if (kind, name) != (Kind::User, SHARED) {
-            holders.push(Holder { kind, name: name.into(), serial: self.next_serial() });
-        }
+        let ended = self.ended();
+        let last = self.issued_to(kind, name).filter_map(Issued::number).chain(ended.last(kind, name)).max();
+        // Never below the date, by which earlier builds numbered their credentials.
+        let least = (last.unwrap_or(0) + rand::random_range(LEAP)).max(now()).max(FIRST_NUMBERS.end);
+        let mut holders = vec![Holder { kind, name: name.into(), serial: self.unused(least, &ended) }];
+        holders.extend(self.issued_to(kind, name).map(|one| one.holder.clone()));
         holders.into_iter().map(|holder| self.record(&Statement::Revoked(holder))).collect()
     }
 
@@ -302,7 +347,7 @@ impl Authority {
             return Ok(());
         }
         check_fleet(&self.id, &[self.sites()?.names, vec![name.into()]].concat())?;
-        let added = Statement::SiteAdded(name.into(), self.next_serial());
+        let added = Statement::SiteAdded(name.into(), Serial(now().max(self.clock + 1)));
         self.record(&added).map(drop)
     }
 
@@ -320,15 +365,42 @@ impl Authority {
 
     /// Returns it signed.
     pub fn record(&mut self, statement: &Statement) -> Result<String> {
-        if let Statement::Revoked(Holder { serial, .. }) | Statement::SiteAdded(_, serial) = statement {
-            self.clock = self.clock.max(serial.time().unwrap_or(0));
-        }
-        if let Statement::Revoked(holder) = statement {
-            self.issued.iter_mut().for_each(|one| one.revoked |= one.holder == *holder);
-        }
         let line = self.signer()?.statement(statement);
-        self.statements.insert(line.clone());
+        let is_new = self.statements.insert(line.clone());
+        match statement {
+            Statement::Revoked(holder) => {
+                let mut ended = Ended::default();
+                ended.add(holder);
+                for one in &mut self.issued {
+                    // Without its number, a machine is known to come only before what is new.
+                    let number = one.number().unwrap_or(if is_new { 0 } else { u64::MAX });
+                    one.revoked |= ended.covers(&one.holder, number);
+                }
+            }
+            Statement::SiteAdded(_, serial) => self.clock = self.clock.max(serial.number().unwrap_or(0)),
+            Statement::SiteRetired(_) => {}
+        }
         Ok(line)
+    }
+
+    /// Takes in lines that a copy of this authority has signed. Returns whether any was new.
+    pub fn learn(&mut self, lines: &[String]) -> Result<bool> {
+        let (verifier, known) = (self.signer()?.verifier(), self.lines()?.len());
+        for statement in lines.iter().filter_map(|line| verifier.statement(line)) {
+            self.record(&statement)?;
+        }
+        Ok(self.lines()?.len() > known)
+    }
+
+    fn ended(&self) -> Ended {
+        let mut ended = Ended::default();
+        for line in &self.statements {
+            if let Some(Statement::Revoked(holder)) = api::Verifier::parts(line).and_then(Statement::of_parts)
+            {
+                ended.add(&holder);
+            }
+        }
+        ended
     }
 
     pub(super) fn statements(&self) -> Result<Vec<Statement>> {
@@ -346,6 +418,11 @@ impl Authority {
     fn revoked(&self) -> impl Iterator<Item = &Holder> {
         self.issued.iter().filter(|issued| issued.revoked).map(|issued| &issued.holder)
     }
+}
+
+/// In milliseconds since 1970.
+fn now() -> u64 {
+    crate::since_1970().as_millis() as u64
 }
 
 fn random_secret() -> String {

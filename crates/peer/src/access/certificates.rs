@@ -1,8 +1,7 @@
 //! X.509: an authority that can vouch for few names, and the certificates of its machines.
 
-use super::statement::{Holder, Kind};
 use anyhow::{Result, bail};
-use api::Serial;
+use api::{Serial, Subject};
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
@@ -15,8 +14,6 @@ use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 /// Every machine's certificate holds these.
 const OWN_NAMES: [&str; 4] = [api::SERVER_NAME, "localhost", "127.0.0.1", "::1"];
-
-const MACHINE: &str = "Gridwise machine ";
 
 /// Something that an authority may vouch for.
 #[derive(Clone, Debug)]
@@ -91,43 +88,18 @@ pub fn new_machine(
     authority_key: &str,
     name: &str,
     site: Option<&str>,
-    issued: Serial,
+    number: Serial,
     mut hosts: Vec<String>,
 ) -> Result<Pem> {
     hosts.extend(OWN_NAMES.map(str::to_owned));
     let (mut parameters, key) = (CertificateParams::new(hosts)?, new_key()?);
-    parameters.distinguished_name.push(DnType::CommonName, format!("{MACHINE}{name}"));
-    parameters.serial_number = Some(issued.0.into());
+    parameters.distinguished_name.push(DnType::CommonName, format!("{}{name}", Subject::PREFIX));
+    parameters.serial_number = Some(number.0.into());
     site.into_iter().for_each(|site| parameters.distinguished_name.push(DnType::LocalityName, site));
     parameters.use_authority_key_identifier_extension = true;
     parameters.extended_key_usages = uses();
     let issuer = Issuer::new(authority(fleet), KeyPair::from_pem(authority_key)?);
     Ok(Pem { certificate: parameters.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
-}
-
-/// What a machine's certificate says of it.
-pub struct Subject {
-    pub holder: Holder,
-    /// The only one that it may be in. The shared certificate names none, and nor do those from before 0.3.
-    pub site: Option<String>,
-    /// 0 if that was before 0.3.
-    pub issued: u64,
-}
-
-impl Subject {
-    pub fn of(der: &CertificateDer) -> Option<Self> {
-        let (_, certificate) = X509Certificate::from_der(der).ok()?;
-        let name = certificate.subject().iter_common_name().next()?.as_str().ok()?.strip_prefix(MACHINE)?;
-        let site = certificate.subject().iter_locality().next().and_then(|site| site.as_str().ok());
-        Some(Self {
-            holder: Holder { kind: Kind::Machine, name: name.into(), serial: Serial::of_certificate(der)? },
-            site: site.map(str::to_owned),
-            issued: u64::try_from(&certificate.serial)
-                .ok()
-                .and_then(|number| Serial(number).time())
-                .unwrap_or(0),
-        })
-    }
 }
 
 /// The `names` that this authority was made with.

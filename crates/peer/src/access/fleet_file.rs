@@ -1,10 +1,10 @@
 //! A peer's `--fleet`: the `fleet.toml` that all share, or one machine's own. Neither can issue anything.
 
-use super::certificates::{Subject, peer_name};
+use super::certificates::peer_name;
 use super::statement::{User, Verifier};
 use super::{SHARED, files};
 use anyhow::{Context, Result, bail, ensure};
-use api::{Role, Serial};
+use api::{Role, Serial, Subject};
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -117,7 +117,7 @@ impl FleetFile {
         Ok(self.subject()?.holder.serial)
     }
 
-    pub(super) fn subject(&self) -> Result<Subject> {
+    pub(crate) fn subject(&self) -> Result<Subject> {
         Subject::of(&self.identity()?.0).context("its certificate is damaged")
     }
 

@@ -13,13 +13,14 @@ mod revocations;
 mod sites;
 mod statement;
 
+pub use api::{Holder, Kind};
 pub use authority::{Authority, Issued};
 pub use certificates::Name;
 pub use fleet_file::FleetFile;
 pub use rekey::{Rekeyed, rekey};
 pub use revocations::{Fingerprint, Revocations};
 pub use sites::Sites;
-pub use statement::{Holder, Kind, Statement, User, check_name};
+pub use statement::{Statement, User, check_name};
 
 /// What the machine of `fleet.toml` and the user of `client.toml` are called.
 pub const SHARED: &str = "shared";

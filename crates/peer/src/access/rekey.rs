@@ -44,7 +44,7 @@ pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
 
     // Everything is issued before anything is written, so an error changes nothing.
     let latest = |kind, name| old.issued_to(kind, name).filter(|one| one.is_valid()).last();
-    let client = latest(Kind::User, SHARED).map(|_| new.issue_shared_token());
+    let client = latest(Kind::User, SHARED).map(|_| new.issue_shared_token()).transpose()?;
     let fleet = latest(Kind::Machine, SHARED).map(|_| new.issue_shared_machine(&names, client.as_ref()));
     let mut machines = Vec::from_iter(fleet.transpose()?.map(|fleet| (PathBuf::from("fleet.toml"), fleet)));
     let mut users = Vec::from_iter(client.map(|client| (PathBuf::from("client.toml"), client)));

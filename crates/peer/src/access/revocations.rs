@@ -2,11 +2,10 @@
 //!
 //! Changes of the sites are in the same set, since no news may overtake those either.
 
-use super::certificates::Subject;
-use super::statement::{Holder, Kind, Statement, User, Verifier};
+use super::statement::{Statement, User, Verifier};
 use super::{FleetFile, Sites, files};
 use crate::lock;
-use api::Serial;
+use api::{Ended, Holder, Kind, RevokedMachines, Serial, Subject};
 use rustls::pki_types::CertificateDer;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -16,6 +15,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 const FILE: &str = "revocations";
+pub(super) const OF_A_MACHINE: &str = "revoked-machine.";
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
 /// Forgetting that a set is held costs only a question.
 const MOST_SUBSETS: usize = 1024;
@@ -37,10 +37,8 @@ pub struct Revocations {
 #[derive(Default)]
 struct Held {
     lines: BTreeSet<String>,
-    holders: HashMap<Serial, Holder>,
-    /// For each name, the time up to which all that was issued in it is revoked.
-    ended: HashMap<(Kind, String), u64>,
-    /// The credentials that were shown here and are not revoked, and when each was issued.
+    ended: Ended,
+    /// The credentials that were shown here, with their numbers.
     met: HashMap<Serial, (Holder, u64)>,
     site_changes: Vec<Statement>,
     sites: Sites,
@@ -52,20 +50,21 @@ struct Held {
 
 impl Held {
     fn add(&mut self, statement: &Statement) {
-        let Statement::Revoked(holder) = statement else { return self.site_changes.push(statement.clone()) };
-        self.holders.insert(holder.serial, holder.clone());
-        if let Some(time) = holder.serial.time() {
-            let ended = self.ended.entry((holder.kind, holder.name.clone())).or_default();
-            *ended = time.max(*ended);
+        match statement {
+            Statement::Revoked(holder) => self.ended.add(holder),
+            _ => self.site_changes.push(statement.clone()),
         }
     }
 
-    fn revoke_by_name(&mut self) {
-        let Self { ended, met, holders, .. } = self;
-        let is_ended = |_: &_, (holder, issued): &mut (Holder, u64)| {
-            ended.get(&(holder.kind, holder.name.clone())).is_some_and(|ended| *issued <= *ended)
-        };
-        holders.extend(met.extract_if(is_ended).map(|(serial, (holder, _))| (serial, holder)));
+    fn revoked(&self, serial: Serial) -> Option<&Holder> {
+        match self.met.get(&serial) {
+            Some((holder, number)) => self.ended.covers(holder, *number).then_some(holder),
+            None => self.ended.named(serial),
+        }
+    }
+
+    fn lines_from<'a>(&'a self, start: &'a str) -> impl Iterator<Item = &'a String> {
+        self.lines.range(start.to_owned()..).take_while(move |line| line.starts_with(start))
     }
 }
 
@@ -81,36 +80,55 @@ impl Revocations {
         *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
         revocations.merge(&fleet.revocations.join("\n"));
         revocations.sites = revocations.held.borrow().sites.clone();
-        fleet.subject().into_iter().for_each(|own| revocations.meet(own.holder, own.issued));
+        fleet.subject().into_iter().for_each(|own| revocations.meet(own.holder, own.number));
         Arc::new(revocations)
     }
 
-    /// A revocation may give only a name and a time. So a serial says whether it is revoked once it has been met.
+    /// A revocation may give only a name and a number. So a serial says whether it is revoked once it has been met.
     pub fn meet_user(&self, user: &User) {
-        // The shared token may be changed by hand, and is then a new one.
-        if user.name != super::SHARED {
-            self.meet(user.holder(), user.serial.time().unwrap_or(0));
-        }
+        self.meet(user.holder(), user.serial.number().unwrap_or(0));
     }
 
     pub fn meet_machine(&self, certificate: &CertificateDer) -> Option<Serial> {
-        let Subject { holder, issued, .. } = Subject::of(certificate)?;
+        let Subject { holder, number, .. } = Subject::of(certificate)?;
         let serial = holder.serial;
-        self.meet(holder, issued);
+        self.meet(holder, number);
         Some(serial)
     }
 
-    fn meet(&self, holder: Holder, issued: u64) {
+    fn meet(&self, holder: Holder, number: u64) {
         self.held.send_if_modified(|held| {
-            if held.met.insert(holder.serial, (holder, issued)).is_none() {
-                held.revoke_by_name();
-            }
+            held.met.insert(holder.serial, (holder, number));
             false
         });
     }
 
     pub fn holder(&self, serial: Serial) -> Option<Holder> {
-        self.held.borrow().holders.get(&serial).cloned()
+        self.held.borrow().revoked(serial).cloned()
+    }
+
+    pub fn covers(&self, holder: &Holder, number: u64) -> bool {
+        self.held.borrow().ended.covers(holder, number)
+    }
+
+    pub fn holds(&self, line: &str) -> bool {
+        self.held.borrow().lines.contains(line)
+    }
+
+    pub fn of_name(&self, kind: Kind, name: &str) -> Vec<String> {
+        let start = format!("revoked-{}.{name}.", kind.word());
+        // A name may have dots, and so begin another.
+        let is_own = |line: &&String| line[start.len()..].matches('.').count() == 1;
+        self.held.borrow().lines_from(&start).filter(is_own).cloned().collect()
+    }
+
+    pub fn of_machines(&self) -> RevokedMachines {
+        let revocations = self.held.borrow().lines_from(OF_A_MACHINE).cloned().collect();
+        RevokedMachines { verifier: self.verifier.0.clone(), revocations }
+    }
+
+    pub fn count_of_machines(&self) -> usize {
+        self.held.borrow().lines_from(OF_A_MACHINE).count()
     }
 
     pub fn count(&self) -> usize {
@@ -180,14 +198,12 @@ impl Revocations {
     fn merge(&self, text: &str) -> Vec<Statement> {
         let (mut offered, mut new): (BTreeSet<&str>, Vec<_>) = (text.lines().collect(), Vec::new());
         offered.retain(|&line| {
-            let is_held = self.held.borrow().lines.contains(line);
-            is_held || self.verify(line).map(|statement| new.push((line, statement))).is_some()
+            self.holds(line) || self.verify(line).map(|statement| new.push((line, statement))).is_some()
         });
         let machines = offered.iter().filter(|line| Statement::concerns_peers(line)).count();
         self.held.send_if_modified(|held| {
             new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
             new.iter().for_each(|(_, statement)| held.add(statement));
-            held.revoke_by_name();
             held.sites = Sites::new(&self.first_sites, held.site_changes.clone());
             if held.subsets.len() >= MOST_SUBSETS {
                 held.subsets.clear();
@@ -209,7 +225,7 @@ impl Revocations {
 
     /// Returns once that credential is revoked.
     pub async fn until_revoked(&self, serial: Serial) {
-        let _ = self.held.subscribe().wait_for(|held| held.holders.contains_key(&serial)).await;
+        let _ = self.held.subscribe().wait_for(|held| held.revoked(serial).is_some()).await;
     }
 
     /// Blocks until all that are held are synced.

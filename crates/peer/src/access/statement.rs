@@ -4,10 +4,10 @@
 //! Only a token's `WHAT` begins with a role, so no other line can pass for one.
 
 use anyhow::{Result, ensure};
-use api::{Role, Serial};
+use api::{Holder, Kind, Role, Serial};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -29,35 +29,11 @@ pub struct User {
 /// What every peer must come to hold.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Statement {
-    /// If its serial [is a time](Serial::time), it also ends all that were issued in that name before.
+    /// [`api::Ended`] says what it ends.
     Revoked(Holder),
     /// The serial is a time, and gives the site its place in the list.
     SiteAdded(String, Serial),
     SiteRetired(String),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    User,
-    Machine,
-}
-
-/// Whom one credential was issued to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    pub kind: Kind,
-    pub name: String,
-    pub serial: Serial,
-}
-
-impl Kind {
-    pub fn word(self) -> &'static str {
-        match self {
-            Self::User => "user",
-            Self::Machine => "machine",
-        }
-    }
 }
 
 impl User {
@@ -80,6 +56,16 @@ impl Statement {
             Self::SiteAdded(name, serial) => ("added-site".into(), name, *serial),
             Self::SiteRetired(name) => ("retired-site".into(), name, Serial(0)),
         }
+    }
+
+    pub(super) fn of_parts((what, name, serial): (&str, String, Serial)) -> Option<Self> {
+        Some(match what {
+            "revoked-user" => Self::Revoked(Holder { kind: Kind::User, name, serial }),
+            "revoked-machine" => Self::Revoked(Holder { kind: Kind::Machine, name, serial }),
+            "added-site" => Self::SiteAdded(name, serial),
+            "retired-site" => Self::SiteRetired(name),
+            _ => return None,
+        })
     }
 
     /// Whether a peer that lacks this line may admit a machine that others do not, or count the sites differently.
@@ -119,7 +105,7 @@ impl Signer {
     }
 
     pub fn verifier(&self) -> Verifier {
-        Verifier(hex::encode(self.0.public_key()))
+        Verifier(api::Verifier(hex::encode(self.0.public_key())))
     }
 
     pub fn token(&self, user: &User) -> String {
@@ -138,13 +124,14 @@ impl Signer {
     }
 }
 
-/// The signer's public key, in hexadecimal.
+/// The signer's public key.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Verifier(String);
+#[serde(transparent)]
+pub struct Verifier(pub api::Verifier);
 
 impl Verifier {
     pub fn user(&self, token: &str) -> Option<User> {
-        let (what, name, serial) = self.open(token)?;
+        let (what, name, serial) = self.0.open(token)?;
         let (role, expires) = match what.split_once(UNTIL) {
             Some((role, expires)) => (role, Some(expires.parse().ok()?)),
             None => (what, None),
@@ -153,23 +140,7 @@ impl Verifier {
     }
 
     pub fn statement(&self, line: &str) -> Option<Statement> {
-        let (what, name, serial) = self.open(line)?;
-        Some(match what {
-            "revoked-user" => Statement::Revoked(Holder { kind: Kind::User, name, serial }),
-            "revoked-machine" => Statement::Revoked(Holder { kind: Kind::Machine, name, serial }),
-            "added-site" => Statement::SiteAdded(name, serial),
-            "retired-site" => Statement::SiteRetired(name),
-            _ => return None,
-        })
-    }
-
-    fn open<'a>(&self, line: &'a str) -> Option<(&'a str, String, Serial)> {
-        let (statement, signature) = line.rsplit_once('.')?;
-        let key = UnparsedPublicKey::new(&ED25519, hex::decode(&self.0).ok()?);
-        key.verify(statement.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
-        let (what, rest) = statement.split_once('.')?;
-        let (name, serial) = rest.rsplit_once('.')?;
-        Some((what, name.to_owned(), serial.parse().ok()?))
+        self.0.open(line).and_then(Statement::of_parts)
     }
 }
 

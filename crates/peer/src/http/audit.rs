@@ -5,10 +5,10 @@ use super::gate::Caller;
 use crate::access::{Statement, User};
 use crate::lock;
 use crate::trace::Trace;
-use axum::Extension;
-use axum::extract::{MatchedPath, Request};
+use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::middleware::Next;
 use axum::response::Response;
+use axum::{Extension, RequestExt};
 use serde::Serialize;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -20,6 +20,8 @@ use std::time::Duration;
 const REFUSALS_OF_ONE: u64 = 20;
 const REFUSALS_OF_STRANGERS: u64 = 100;
 const PERIOD: Duration = Duration::from_secs(1);
+/// A change waits so long for its line to be synced. The log has it in any case, and a bad disk must not stop a revocation.
+const WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 const MOST_TEXT_BYTES: usize = 200;
 
 pub struct Audit {
@@ -37,24 +39,39 @@ struct Refusals {
 #[derive(Serialize)]
 #[serde(tag = "note", rename_all = "snake_case")]
 enum Line<'a> {
+    /// A change that is about to be made, in case the peer dies before it can say how that went.
+    Begun {
+        action: &'static str,
+        change: &'a str,
+        #[serde(flatten)]
+        facts: Facts<'a>,
+    },
     Request {
         action: &'a str,
-        user: Option<&'a str>,
-        serial: Option<String>,
-        from: SocketAddr,
-        path: &'a str,
-        job: Option<&'a str>,
-        revoked: Option<&'a str>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        priority: Option<i8>,
-        /// Null if the client hung up first, which undoes nothing.
-        status: Option<u16>,
-        reason: Option<&'a str>,
+        #[serde(flatten)]
+        facts: Facts<'a>,
     },
     Unlisted {
         of: &'a str,
         refusals: u64,
     },
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Facts<'a> {
+    user: Option<&'a str>,
+    serial: Option<api::Serial>,
+    from: SocketAddr,
+    path: &'a str,
+    job: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    machine: Option<&'a str>,
+    revoked: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priority: Option<i8>,
+    /// Null if the client hung up first, which undoes nothing.
+    status: Option<u16>,
+    reason: Option<&'a str>,
 }
 
 /// One request. It is written when it is dropped, so that a client cannot escape the log by hanging up.
@@ -66,6 +83,7 @@ pub struct Entry {
     from: SocketAddr,
     user: OnceLock<User>,
     job: OnceLock<String>,
+    machine: OnceLock<String>,
     revoked: OnceLock<String>,
     priority: OnceLock<i8>,
     is_under_way: AtomicBool,
@@ -94,19 +112,18 @@ pub async fn record(
     next: Next,
 ) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-    let entry = Arc::new(Entry {
-        audit: state.audit.clone(),
-        change: change(request.method().as_str(), route),
-        method: brief(request.method().as_str()),
-        path: brief(request.uri().path()),
-        from: caller.address,
-        user: OnceLock::new(),
-        job: OnceLock::new(),
-        revoked: OnceLock::new(),
-        priority: OnceLock::new(),
-        is_under_way: false.into(),
-        reply: OnceLock::new(),
-    });
+    let (method, path) = (request.method().as_str(), request.uri().path());
+    let entry = Arc::new(Entry::new(&state.audit, caller.address, change(method, route), method, path));
+    // As the handler reads them: a path can spell one in many ways.
+    for (key, value) in request.extract_parts::<RawPathParams>().await.iter().flatten() {
+        let _ = match key {
+            "job" => entry
+                .job
+                .set(value.parse().map_or_else(|_| brief(value), |job: protocol::JobId| job.to_string())),
+            "name" if entry.change.is_some() => entry.machine.set(brief(value)),
+            _ => Ok(()),
+        };
+    }
     request.extensions_mut().insert(entry.clone());
     let response = next.run(request).await;
     let reason = response.extensions().get::<api::Error>().map(|error| brief(&error.message));
@@ -114,11 +131,61 @@ pub async fn record(
     response
 }
 
+/// For a request that the HTTP library has refused by itself.
+pub fn record_malformed(audit: &Arc<Audit>, from: SocketAddr, error: &hyper::Error) {
+    let reason = error.to_string();
+    let status = match error.is_parse_too_large() {
+        true if reason.contains("URI") => 414,
+        true => 431,
+        false => 400,
+    };
+    let _ = Entry::new(audit, from, None, "malformed", "").reply.set((status, Some(reason)));
+}
+
 fn brief(text: &str) -> String {
     text[..text.floor_char_boundary(MOST_TEXT_BYTES)].to_owned()
 }
 
 impl Entry {
+    fn new(
+        audit: &Arc<Audit>,
+        from: SocketAddr,
+        change: Option<&'static str>,
+        method: &str,
+        path: &str,
+    ) -> Self {
+        Self {
+            audit: audit.clone(),
+            change,
+            method: brief(method),
+            path: brief(path),
+            from,
+            user: OnceLock::new(),
+            job: OnceLock::new(),
+            machine: OnceLock::new(),
+            revoked: OnceLock::new(),
+            priority: OnceLock::new(),
+            is_under_way: false.into(),
+            reply: OnceLock::new(),
+        }
+    }
+
+    fn facts(&self) -> Facts<'_> {
+        let (user, reply) = (self.user.get(), self.reply.get());
+        Facts {
+            user: user.map(|user| user.name.as_str()),
+            serial: user.map(|user| user.serial),
+            from: self.from,
+            path: &self.path,
+            job: self.job.get().map(String::as_str),
+            machine: self.machine.get().map(String::as_str),
+            revoked: self.revoked.get().map(String::as_str),
+            priority: self.priority.get().copied(),
+            status: reply.map(|(status, _)| *status),
+            reason: reply.and_then(|(_, reason)| reason.as_deref()),
+        }
+    }
+
     pub fn set_user(&self, user: &User) {
         let _ = self.user.set(user.clone());
     }
@@ -132,8 +199,17 @@ impl Entry {
     }
 
     /// Just before the change is made.
-    pub fn begin(&self) {
+    pub async fn begin(&self) {
         self.is_under_way.store(true, Ordering::Relaxed);
+        let (change, facts) = (self.change.unwrap_or(&self.method), self.facts());
+        let Facts { user, from, job, machine, revoked, priority, .. } = facts;
+        tracing::info!(change, user, %from, job, machine, revoked, priority, "audit: begun");
+        let Some(file) = &self.audit.file else { return };
+        let synced = file.record_and_sync(Line::Begun { action: "begin", change, facts });
+        let outcome = tokio::time::timeout(WAIT_FOR_DISK, synced).await;
+        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
+            tracing::error!(%error, change, user, %from, job, machine, revoked, "audit: the file may lack this change");
+        }
     }
 
     /// The job that the request makes.
@@ -144,40 +220,23 @@ impl Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let (user, from, revoked) = (self.user.get(), self.from, self.revoked.get().map(String::as_str));
-        let (status, reason) =
-            self.reply.get().map_or((None, None), |(code, why)| (Some(*code), why.as_deref()));
+        let facts = self.facts();
+        let Facts { user, from, path, job, machine, revoked, priority, status, reason, .. } = facts;
         let is_refusal = status.is_some_and(|status| (400..500).contains(&status));
         // Once a change is under way no reply undoes it, so it is listed whatever the reply.
         let is_under_way = self.is_under_way.load(Ordering::Relaxed);
-        if !is_under_way && !((is_refusal || self.change.is_some()) && self.audit.has_room_for(user, from)) {
+        if !is_under_way
+            && !((is_refusal || self.change.is_some()) && self.audit.has_room_for(self.user.get(), from))
+        {
             return;
         }
-        let (action, path) = (self.change.unwrap_or(&self.method), self.path.as_str());
-        let job = self
-            .job
-            .get()
-            .map(String::as_str)
-            .or(path.strip_prefix("/v1/jobs/").and_then(|rest| rest.split('/').next()));
-        let (serial, user) = (user.map(|user| user.serial.to_string()), user.map(|user| user.name.as_str()));
-        let priority = self.priority.get().copied();
+        let action = self.change.unwrap_or(&self.method);
         if is_refusal && !is_under_way {
             tracing::warn!(action, user, %from, path, job, status, reason, "audit: refused");
         } else {
-            tracing::info!(action, user, %from, job, machine = path.strip_prefix("/v1/peers/"), revoked, priority, status, reason, "audit");
+            tracing::info!(action, user, %from, job, machine, revoked, priority, status, reason, "audit");
         }
-        self.audit.write(Line::Request {
-            action,
-            user,
-            serial,
-            from,
-            path,
-            job,
-            revoked,
-            priority,
-            status,
-            reason,
-        });
+        self.audit.write(Line::Request { action, facts });
     }
 }
 

@@ -3,8 +3,9 @@
 use super::answer::{owner, view};
 use super::audit::Entry;
 use super::news::require_news;
+use super::places::Tenant;
 use super::{Outcome, Refusal, Shared, State, unsent};
-use crate::access::{SHARED, User};
+use crate::access::{Revocations, SHARED, User};
 use crate::lock;
 use api::{ErrorKind, Role, Serial};
 use axum::Extension;
@@ -30,7 +31,9 @@ pub struct Caller {
     pub address: SocketAddr,
     /// It uses TLS, or comes from this machine.
     pub is_private: AtomicBool,
-    pub has_shown_token: AtomicBool,
+    /// Whose token it showed last.
+    user: Mutex<Option<User>>,
+    is_operator: AtomicBool,
     /// The credentials whose replies it may still be carrying.
     pub served: Mutex<HashSet<Serial>>,
 }
@@ -38,7 +41,29 @@ pub struct Caller {
 impl Caller {
     pub fn at(address: SocketAddr) -> Arc<Self> {
         let is_private = address.ip().to_canonical().is_loopback().into();
-        Arc::new(Self { address, is_private, has_shown_token: false.into(), served: Mutex::default() })
+        Arc::new(Self {
+            address,
+            is_private,
+            user: Mutex::default(),
+            is_operator: false.into(),
+            served: Mutex::default(),
+        })
+    }
+
+    pub fn set_operator(&self) {
+        self.is_operator.store(true, Ordering::Relaxed);
+    }
+
+    pub fn tenant(&self, revocations: &Revocations) -> Tenant {
+        match &*lock(&self.user) {
+            _ if self.is_operator.load(Ordering::Relaxed) => Tenant::Operator,
+            Some(user)
+                if user.time_left() != Some(Duration::ZERO) && revocations.holder(user.serial).is_none() =>
+            {
+                Tenant::User(user.name.clone())
+            }
+            _ => Tenant::Stranger(self.address.ip()),
+        }
     }
 }
 
@@ -84,10 +109,11 @@ pub async fn require_token(
         .ok_or_else(|| ErrorKind::Unauthorized.because("the client token is missing or wrong"))?;
     entry.set_user(&user);
     state.revocations.meet_user(&user);
-    require_valid(&state, &user).inspect_err(|_| caller.has_shown_token.store(false, Ordering::Relaxed))?;
-    caller.has_shown_token.store(true, Ordering::Relaxed);
+    *lock(&caller.user) = Some(user.clone());
+    require_valid(&state, &user)?;
     let least = least_role(request.method(), route.as_str());
     if user.role < least {
+        lock(&caller.served).insert(user.serial);
         let fault = format!("this takes the role {least}, and {} has the role {}", user.name, user.role);
         return Err(ErrorKind::Forbidden.because(fault).into());
     }

@@ -291,7 +291,7 @@ pub struct Targets {
     labels: BTreeMap<&'static str, String>,
 }
 
-/// Every peer's API, for Prometheus's `http_sd_configs`. A dead one is listed until it is removed
+/// Every peer's API, for Prometheus's `http_sd_configs`. A dead one is listed until it is removed or revoked
 #[utoipa::path(get, path = "/v1/targets", responses((status = 200, body = Vec<Targets>), (status = "default", body = api::Error)))]
 pub async fn targets(state: Shared) -> Outcome<Json<Vec<Targets>>> {
     let machines = peers::listed(&state).await?;

@@ -14,12 +14,15 @@ mod news;
 mod operations;
 mod page;
 mod peers;
+mod places;
 mod revoke;
+mod rounds;
 mod server;
 mod submit;
 mod ticket;
 mod tls;
 mod unsent;
+mod uploads;
 mod watch;
 mod what_if;
 
@@ -59,11 +62,12 @@ pub struct State {
     sites: Sites,
     fleet: FleetFile,
     revocations: Arc<Revocations>,
-    revoking: tokio::sync::Mutex<()>,
+    rounds: rounds::Rounds,
     touch: tokio::sync::watch::Receiver<Touch>,
     news: News,
     machines: Arc<Machines>,
     unsent: unsent::Unsent,
+    uploads: uploads::Uploads,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
     network: Arc<Network>,
@@ -121,11 +125,12 @@ impl State {
             fleet,
             revocations: network.revocations.clone(),
             requests: metrics::Requests::default(),
-            revoking: Default::default(),
+            rounds: rounds::Rounds::default(),
             touch,
             news,
             machines: Arc::new(machines),
             unsent: unsent::Unsent::default(),
+            uploads: uploads::Uploads::default(),
             audit: audit::Audit::new(audit),
             network,
             questions,
@@ -216,7 +221,7 @@ fn router(state: Arc<State>) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(operations::health))
         .routes(routes!(operations::readiness))
-        .routes(routes!(revoke::revoke))
+        .routes(routes!(revoke::revoke, revoke::machines))
         .merge(closed)
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -229,6 +234,7 @@ fn router(state: Arc<State>) -> Router {
         .method_not_allowed_fallback(async || {
             Refusal(ErrorKind::NotFound.because("the route has no such method"))
         })
+        .layer(middleware::map_response_with_state(state.clone(), revoke::announce))
         .layer(middleware::from_fn(gate::require_privacy))
         .layer(middleware::from_fn_with_state(state.clone(), audit::record))
         .layer(middleware::from_fn_with_state(state.clone(), metrics::count))

@@ -14,13 +14,17 @@ pub async fn fleet(state: Shared) -> Outcome<Json<Fleet>> {
     let (members, keepers) = state.members().await?;
     let mut sites: Vec<_> =
         state.sites.names.iter().map(|name| Site { name: name.clone(), peers: Vec::new() }).collect();
+    let machines = state.machines.all();
     for member in members {
         if let Some(site) = sites.get_mut(usize::from(member.peer.site)) {
             let address = member.peer.address.to_string();
+            let is_revoked =
+                super::peers::may_be_revoked(&state, machines.get(&member.identity), member.alive);
+            let api_port = member.api_port.filter(|_| !is_revoked);
             site.peers.push(Member {
                 identity: format!("{:?}", member.identity),
                 address,
-                api: member.api_port.map(|port| SocketAddr::new(member.peer.address.ip(), port).to_string()),
+                api: api_port.map(|port| SocketAddr::new(member.peer.address.ip(), port).to_string()),
                 alive: member.alive,
                 threads: member.threads,
                 busy: member.busy,
@@ -47,7 +51,7 @@ pub fn describe(view: KeepersView) -> Keepers {
 /// Declare that the keepers which do not answer are gone for good. It changes nothing while a quorum answers
 #[utoipa::path(post, path = "/v1/recover", responses((status = 200, body = Recovery), (status = "default", body = api::Error)))]
 pub async fn recover(state: Shared, Extension(entry): Extension<Arc<Entry>>) -> Outcome<Json<Recovery>> {
-    entry.begin();
+    entry.begin().await;
     tracing::warn!("an operator declares the missing keepers gone");
     match state.ask(Request::Recover).await? {
         Reply::Recovered { was_needed, keepers } => {

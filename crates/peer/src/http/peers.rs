@@ -2,11 +2,11 @@
 
 use super::audit::Entry as AuditEntry;
 use super::{Outcome, Shared, State, bad_input};
-use crate::access::SHARED;
+use crate::access::{Holder, Kind, SHARED};
 use crate::host::Question;
 use crate::machines::{Entries, Entry, Machines, OwnWord};
 use crate::network::Topic;
-use api::{ErrorKind, Health, Machine, MachineList};
+use api::{ErrorKind, Health, Machine, MachineList, Serial};
 use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
 use axum::{Extension, Json};
@@ -50,7 +50,7 @@ pub async fn remove_peer(
     } else if named.is_empty() {
         return Err(bad_input(format!("no machine is called `{name}`")));
     }
-    audit.begin();
+    audit.begin().await;
     named
         .values_mut()
         .for_each(|entry| _ = entry.standing.removed.get_or_insert(crate::since_1970().as_secs()));
@@ -84,12 +84,13 @@ fn describe(state: &State, identity: Identity, entry: &Entry, member: Option<&Me
     let (identity, seen) = (format!("{identity:?}"), entry.sighting);
     let peer = member.map_or(seen.peer, |member| member.peer);
     let since_seen = crate::since_1970().as_secs().saturating_sub(seen.at);
+    let api_port = seen.api_port.filter(|_| !may_be_revoked(state, Some(entry), member.is_some()));
     Machine {
         name: entry.name().map_or(identity.clone(), str::to_owned),
         identity,
         site: state.sites.names.get(usize::from(peer.site)).cloned().unwrap_or_default(),
         address: peer.address.to_string(),
-        api: seen.api_port.map(|port| SocketAddr::new(peer.address.ip(), port).to_string()),
+        api: api_port.map(|port| SocketAddr::new(peer.address.ip(), port).to_string()),
         version: entry.standing.own_word.release.clone(),
         protocol: seen.protocol,
         health: match member.map(|member| member.health) {
@@ -102,10 +103,23 @@ fn describe(state: &State, identity: Identity, entry: &Entry, member: Option<&Me
     }
 }
 
+/// Its API is then left out of every list, since Prometheus and the page would take their tokens there.
+pub fn may_be_revoked(state: &State, entry: Option<&Entry>, is_alive: bool) -> bool {
+    let Some((entry, (serial, number))) =
+        entry.and_then(|entry| Some((entry, entry.standing.own_word.credential?)))
+    else {
+        // It has not said which credential it has. No revoked machine stays alive.
+        return !is_alive && state.revocations.count_of_machines() > 0;
+    };
+    let name = entry.name().unwrap_or(SHARED).to_owned();
+    state.revocations.covers(&Holder { kind: Kind::Machine, name, serial: Serial(serial) }, number)
+}
+
 async fn look(state: &State) -> Outcome<Vec<MemberView>> {
     let members = state.members().await?.0;
     let name = Some(state.fleet.machine.clone()).filter(|name| name != SHARED);
-    let own_word = OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()) };
+    let credential = state.fleet.subject().ok().map(|own| (own.holder.serial.0, own.number));
+    let own_word = OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()), credential };
     state.machines.observe(&members, state.me, &own_word, crate::since_1970().as_secs());
     Ok(members)
 }
@@ -117,7 +131,8 @@ pub async fn keep_machines(state: Arc<State>) {
         .network
         .answer_with(Topic::Machines, move |question| answer(&machines, question).unwrap_or_default());
     tokio::spawn(keep_saved(state.clone()));
-    while look(&state).await.is_ok() {
+    loop {
+        let _ = look(&state).await;
         let neighbours = state.question(Question::Neighbours).await.unwrap_or_default();
         if let Some(address) = neighbours.choose(&mut rand::rng()).map(|peer| peer.address) {
             let state = state.clone();
@@ -151,8 +166,10 @@ fn answer(machines: &Machines, question: &[u8]) -> Option<Vec<u8>> {
 /// Whenever the list changes, or a machine dies or returns.
 async fn keep_saved(state: Arc<State>) {
     let mut saved = None;
-    while let Ok((members, _)) = state.members().await {
-        let now = Some((state.machines.digest(), members.iter().filter(|member| member.alive).count()));
+    loop {
+        let alive =
+            state.members().await.ok().map(|(all, _)| all.iter().filter(|member| member.alive).count());
+        let now = Some((state.machines.digest(), alive));
         if now == saved {
             sleep(BETWEEN_LOOKS).await;
         } else {

@@ -1,93 +1,87 @@
-//! Taking a revocation from the operator, and seeing it onto the fleet's disks.
+//! Taking a revocation from the operator, and telling clients which machines are revoked.
 
 use super::audit::Entry;
-use super::{Outcome, Refusal, Shared, State, bad_input};
+use super::gate::Caller;
+use super::{Outcome, Shared, State, bad_input};
 use crate::access::Statement;
-use api::{ErrorKind, Revoked};
+use api::{ErrorKind, REVOKED_MACHINES, Revoked, RevokedMachines};
 use axum::body::{Body, to_bytes};
+use axum::response::Response;
 use axum::{Extension, Json};
-use futures_util::{StreamExt, stream};
-use protocol::{Reply, Request};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// Strangers can send this much, and take this long over it.
-const MOST_BYTES: usize = 512;
+const MOST_BYTES: usize = 16 << 10;
 const PATIENCE: Duration = Duration::from_secs(5);
-const PEERS_AT_ONCE: usize = 256;
 
-/// Revoke a credential, or retire a site. The body is signed by the fleet's authority, so no token is needed
+/// The machines that are revoked. A client asks before it shows a token, so none is needed
+#[utoipa::path(get, path = "/v1/revocations", security(()), responses((status = 200, body = RevokedMachines)))]
+pub async fn machines(state: Shared) -> Json<RevokedMachines> {
+    Json(state.revocations.of_machines())
+}
+
+/// So that a client knows when to ask again.
+pub async fn announce(state: Shared, mut response: Response) -> Response {
+    if let count @ 1.. = state.revocations.count_of_machines() {
+        response.headers_mut().insert(REVOKED_MACHINES, count.into());
+    }
+    response
+}
+
+/// Revoke a name's credentials, or retire a site. Each line is signed by the fleet's authority, so no token is needed
 #[utoipa::path(
     post, path = "/v1/revocations", security(()), request_body(content = String, content_type = "text/plain"),
     responses((status = 200, body = Revoked), (status = "default", body = api::Error)),
 )]
 pub async fn revoke(
     state: Shared,
+    Extension(caller): Extension<Arc<Caller>>,
     Extension(entry): Extension<Arc<Entry>>,
     body: Body,
 ) -> Outcome<Json<Revoked>> {
     let body = timeout(PATIENCE, to_bytes(body, MOST_BYTES)).await;
     let body = body.map_err(|_| ErrorKind::TooSlow.because("the upload is too slow"))?.map_err(bad_input)?;
-    let line = String::from_utf8_lossy(&body);
-    let line = line.trim();
-    let statement = state.revocations.verify(line);
-    let statement = statement
-        .ok_or_else(|| ErrorKind::Forbidden.because("this fleet's authority has not signed that"))?;
-    entry.set_revoked(&statement);
-    let (name, serial) = match statement {
-        Statement::Revoked(holder) => {
-            if state.revocations.holder(holder.serial).is_none() {
-                entry.begin();
-            }
-            (holder.name, holder.serial.to_string())
+    let text = String::from_utf8_lossy(&body);
+    let verify = |line| {
+        let statement = state.revocations.verify(line);
+        statement.ok_or_else(|| ErrorKind::Forbidden.because("this fleet's authority has not signed that"))
+    };
+    let first = verify(text.split_whitespace().next().unwrap_or_default())?;
+    let lines: BTreeSet<_> = text.split_whitespace().collect();
+    let new = Vec::from_iter(lines.iter().copied().filter(|line| !state.revocations.holds(line)));
+    // One line of the audit log must be able to say what was revoked.
+    for line in &new {
+        match (&first, verify(line)?) {
+            (Statement::Revoked(one), Statement::Revoked(other))
+                if (one.kind, &one.name) == (other.kind, &other.name) => {}
+            (first, other) if *first == other => {}
+            _ => return Err(bad_input("a request revokes one name, or retires one site")),
         }
+    }
+    entry.set_revoked(&first);
+    let (kind, name, serial) = match first {
+        Statement::Revoked(holder) => (Some(holder.kind), holder.name, holder.serial.to_string()),
         Statement::SiteRetired(site) => {
             require_lost(&state, &site).await?;
-            entry.begin();
-            (site, String::new())
+            (None, site, String::new())
         }
         Statement::SiteAdded(..) => {
             return Err(bad_input("a fleet learns of a new site from its first peer"));
         }
     };
-    state.revocations.learn(line);
-    let revocations = state.revocations.clone();
-    let is_saved = matches!(tokio::task::spawn_blocking(move || revocations.save()).await, Ok(Ok(())));
-    if state.fleet.serial().is_ok_and(|own| state.revocations.holder(own).is_some()) {
-        return Err(ErrorKind::Unavailable.because("this machine is revoked: ask another").into());
+    if !new.is_empty() {
+        caller.set_operator();
+        entry.begin().await;
+        state.revocations.learn(&new.join("\n"));
     }
-    if state.revocations.have_sites_changed() {
-        return Err(ErrorKind::Unavailable
-            .because("the peers are starting again, with the new sites")
-            .into());
-    }
-
-    // It is spreading already. This is only to be able to say how far, so one at a time will do.
-    let _turn = state.revoking.lock().await;
-    let members = state.members().await?.0;
-    let asks = stream::iter(members).map(|member| {
-        let (state, peer) = (&state, member.peer);
-        async move {
-            let has_stored = match peer == state.me {
-                true => is_saved,
-                false => member.alive && state.network.hand_over(peer.address, line).await,
-            };
-            (peer, has_stored)
-        }
-    });
-    let outcomes: Vec<_> = asks.buffer_unordered(PEERS_AT_ONCE).collect().await;
-    let (stored, missing): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(|&(_, has_stored)| has_stored);
-    // Every change asks a quorum too, and so meets it.
-    let reply = state.ask(Request::AreQuorum(stored.iter().map(|&(peer, _)| peer).collect())).await?;
-    if !matches!(reply, Reply::Quorum) {
-        let Refusal(error) = reply.into();
-        let message =
-            format!("the revocation holds here, but no quorum has stored it: repeat it ({})", error.message);
-        return Err(api::Error { message, ..error }.into());
-    }
-    let missing = missing.iter().map(|(peer, _)| peer.address.to_string()).collect();
-    Ok(Json(Revoked { name, serial, peers: stored.len(), missing }))
+    let revoked = state.rounds.join(lines.iter().map(|&line| line.to_owned()).collect()).await?;
+    // The round has brought a quorum's.
+    let mut others = kind.map(|kind| state.revocations.of_name(kind, &name)).unwrap_or_default();
+    others.retain(|line| !lines.contains(line.as_str()));
+    Ok(Json(Revoked { name, serial, others, ..revoked }))
 }
 
 /// A site may be retired only by a fleet that works without it, since that then holds all that was acknowledged.

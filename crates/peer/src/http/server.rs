@@ -1,8 +1,9 @@
 //! The API's port: TLS or plain HTTP, with limits that a stranger cannot use up.
 
+use super::audit::{Audit, record_malformed};
 use super::gate::Caller;
 use super::tls::acceptor;
-use super::{State, router};
+use super::{State, places, rounds, router};
 use crate::access::Revocations;
 use crate::{Options, lock};
 use anyhow::{Context, Result};
@@ -45,6 +46,7 @@ pub struct Server {
     connections: Gauge,
     most_connections: usize,
     revocations: Arc<Revocations>,
+    audit: Arc<Audit>,
 }
 
 /// Counts a connection for as long as its task lives.
@@ -63,10 +65,12 @@ impl Server {
         let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
         let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
         tokio::spawn(state.audit.clone().keep_counting());
+        tokio::spawn(rounds::serve(state.clone()));
         let affordable = state.memory.limit() / MEMORY_FRACTION / CONNECTION_BYTES;
         let most_connections = affordable.clamp(1, MOST_CONNECTIONS) as usize;
         let (connections, revocations) = (state.requests.connections.clone(), state.revocations.clone());
-        Ok(Self { listener, tls, connections, most_connections, revocations, router: router(state) })
+        let audit = state.audit.clone();
+        Ok(Self { listener, tls, connections, most_connections, revocations, audit, router: router(state) })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -89,10 +93,8 @@ impl Server {
             };
             open.retain(|(_, task)| !task.is_finished());
             if open.len() >= self.most_connections {
-                // The oldest stranger makes room, or else the oldest client, who will retry.
-                let stranger =
-                    open.iter().position(|(caller, _)| !caller.has_shown_token.load(Ordering::Relaxed));
-                let (_, evicted) = open.remove(stranger.unwrap_or(0));
+                let tenants = Vec::from_iter(open.iter().map(|(caller, _)| caller.tenant(&self.revocations)));
+                let (_, evicted) = open.remove(places::to_vacate(&tenants));
                 evicted.abort();
                 let _ = evicted.await;
             }
@@ -101,12 +103,15 @@ impl Server {
             let counted = Counted(self.connections.clone());
             let greeting = greet(socket, self.tls.clone(), self.router.clone(), caller.clone());
             let revoked = until_revoked(self.revocations.clone(), caller.clone());
+            let audit = self.audit.clone();
             let task = tokio::spawn(async move {
                 let _counted = counted;
                 tokio::select! {
                     biased;
                     () = revoked => {}
-                    _ = greeting => {}
+                    fault = greeting => {
+                        fault.filter(hyper::Error::is_parse).inspect(|fault| record_malformed(&audit, from, fault));
+                    }
                 }
             });
             open.push((caller, task));
@@ -136,7 +141,13 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(1024)
 }
 
-async fn greet(socket: TcpStream, tls: TlsAcceptor, router: Router, caller: Arc<Caller>) -> Option<()> {
+/// Returns what the HTTP library hung up for.
+async fn greet(
+    socket: TcpStream,
+    tls: TlsAcceptor,
+    router: Router,
+    caller: Arc<Caller>,
+) -> Option<hyper::Error> {
     socket.set_nodelay(true).ok()?;
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD));
@@ -154,13 +165,13 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     caller: Arc<Caller>,
-) -> Option<()> {
+) -> Option<hyper::Error> {
     let service = TowerToHyperService::new(Extension(caller).layer(router));
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10);
     // Or it would copy a reply, which would then no longer count as unsent.
     http.writev(true);
-    http.serve_connection(TokioIo::new(stream), service).await.ok()
+    http.serve_connection(TokioIo::new(stream), service).await.err()
 }
 
 #[cfg(test)]

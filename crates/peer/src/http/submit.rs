@@ -18,10 +18,11 @@ use axum::{Extension, Json};
 use http_body_util::BodyExt;
 use protocol::{BlobId, Bytes, JobOptions, Needs, Request, Spec, Status, Ticket};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
-/// An upload may stall for this long, and must keep up this rate on average.
+/// An upload may stall for this long, and must keep up this rate. Being ahead of it earns no more than that.
 const STALL: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
 const MOST_PRIORITY: i8 = 8;
@@ -61,7 +62,7 @@ pub async fn submit(
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
     let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
-    let (options, file) = draft.finish(&ticket, &entry);
+    let (options, file) = draft.finish(&ticket, &entry).await;
     let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(&state, &view, Edges::Always).await
@@ -129,6 +130,7 @@ impl Draft {
         };
         let outcome = state.offload(check).await;
         if matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable) {
+            state.uploads.make_room(&state.memory);
             let file = held.clone();
             let bytes = state.offload(move || bytes_to_read(&file)).await?;
             refuse_if_hopeless(state, bytes).await?;
@@ -137,10 +139,10 @@ impl Draft {
     }
 
     /// From here on the job may come to exist, so the audit log is told.
-    pub fn finish(self, ticket: &Ticket, entry: &Entry) -> (JobOptions, Bytes) {
+    pub async fn finish(self, ticket: &Ticket, entry: &Entry) -> (JobOptions, Bytes) {
         let options = JobOptions { settings: self.settings.encode(), ..self.options };
         entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: self.blob }.id());
-        entry.begin();
+        entry.begin().await;
         (options, self.file)
     }
 }
@@ -161,7 +163,7 @@ pub async fn resume(
     require_owner(&state, &user, job).await?;
     let mut view = answer::view(&state, Request::Status { job, seen: None }).await?;
     if matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed) {
-        entry.begin();
+        entry.begin().await;
         view = answer::view(&state, Request::Resume { job, time_limit, gap_ppm }).await?;
         tracing::info!(job = %view.job, resumes = %job, "job acknowledged");
     }
@@ -204,21 +206,31 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> 
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
         return Err(Upload::too_large().into());
     }
-    let started = Instant::now();
+    let (mut deadline, upload) = (Instant::now() + STALL, state.uploads.begin());
     let (mut bytes, mut room) = (Vec::new(), state.memory.take(0)?);
     loop {
-        let earned = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_SECOND);
-        let frame = timeout_at(Instant::now().min(started + earned) + STALL, body.frame()).await;
+        let frame = tokio::select! {
+            frame = timeout_at(deadline, body.frame()) => frame,
+            () = upload.must_end.notified() => {
+                let fault = "this user's uploads hold more than their share of the memory, which another needs";
+                return Err(ErrorKind::Unavailable.because(fault).into());
+            }
+        };
         let Some(frame) = frame.map_err(|_| ErrorKind::TooSlow.because("the upload is too slow"))? else {
             return Ok((bytes, room));
         };
-        bytes.extend_from_slice(&frame.map_err(bad_input)?.into_data().unwrap_or_default());
+        let piece = frame.map_err(bad_input)?.into_data().unwrap_or_default();
+        let earned = Duration::from_secs_f64(piece.len() as f64 / LEAST_BYTES_PER_SECOND);
+        deadline = (deadline + earned).min(Instant::now() + STALL);
+        bytes.extend_from_slice(&piece);
+        upload.bytes.store(bytes.len() as u64, Ordering::Relaxed);
         if bytes.len() > MAX_FILE_BYTES {
             return Err(Upload::too_large().into());
         }
         // The bytes are held already. The room is for their copy.
         let copy = (bytes.len() as u64).next_multiple_of(MIB / 4);
         if let Err(error) = room.grow_to(copy) {
+            state.uploads.make_room(&state.memory);
             room.empty();
             refuse_if_hopeless(state, copy).await?;
             return Err(error.into());

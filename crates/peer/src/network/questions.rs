@@ -18,10 +18,12 @@ pub enum Topic {
     Proofs,
     /// All that the other holds.
     Revocations,
-    /// One to store.
+    /// Some to store.
     Revoke,
     /// The list of machines.
     Machines,
+    /// Whether it heeds the revocation of a whole name. A peer of 0.2 does not answer.
+    EndsNames,
 }
 
 impl Topic {

@@ -1,0 +1,54 @@
+//! The uploads under way, and each credential's share of the memory that they hold.
+//!
+//! A user may go over the share, so that a large file or a batch can use an idle peer. But once another user finds no
+//! room, what is over it gives way.
+
+use super::gate::CREDENTIAL;
+use crate::lock;
+use crate::memory::Memory;
+use api::Serial;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+use tokio::sync::Notify;
+
+/// Of the peer's limit. An upload takes twice its size: its bytes, and the room for their copy.
+const FRACTION: u64 = 8;
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Uploads(Mutex<Vec<Weak<Incoming>>>);
+
+#[derive(Default)]
+pub struct Incoming {
+    credential: Option<Serial>,
+    pub bytes: AtomicU64,
+    pub must_end: Notify,
+}
+
+impl Uploads {
+    /// For the user whose request is being handled. It counts until it is dropped.
+    pub fn begin(&self) -> Arc<Incoming> {
+        let upload =
+            Arc::new(Incoming { credential: CREDENTIAL.try_with(|&own| own).ok(), ..Incoming::default() });
+        let mut all = lock(&self.0);
+        all.retain(|upload| upload.strong_count() > 0);
+        all.push(Arc::downgrade(&upload));
+        upload
+    }
+
+    /// For the same, who has just found no room and will try again.
+    pub fn make_room(&self, memory: &Memory) {
+        let (own, share) = (CREDENTIAL.try_with(|&own| own).ok(), memory.limit() / FRACTION);
+        let (mut held, mut over) = (HashMap::<_, u64>::new(), Vec::new());
+        for upload in lock(&self.0).iter().filter_map(Weak::upgrade) {
+            let bytes = held.entry(upload.credential).or_default();
+            *bytes += upload.bytes.load(Ordering::Relaxed);
+            over.extend((*bytes > share).then_some(upload));
+        }
+        // Or two large uploads would end each other for ever.
+        if over.iter().all(|upload| upload.credential != own) {
+            over.iter().for_each(|upload| upload.must_end.notify_one());
+        }
+    }
+}
