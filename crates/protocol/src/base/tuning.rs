@@ -53,6 +53,8 @@ in_beats! {
     back_off = 1;
     /// A disk on which no write has ended for this long is stuck. No client would wait any longer for it.
     stuck_disk = 3;
+    /// Nor for one on which a few bytes take this long, twice running. A request and `slow_disks` leave little more.
+    slow_disk = 5;
 
     // ---- overlay
 

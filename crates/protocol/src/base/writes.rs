@@ -2,8 +2,10 @@
 
 use crate::{Key, Time, Timing, WriteId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const STUCK: &str = "writes to the disk do not end";
+const SLOW: &str = "writes to the disk take longer than any client waits";
 
 #[derive(Default)]
 pub struct Writes {
@@ -19,6 +21,8 @@ pub struct Writes {
     /// What is wrong, and since when.
     trouble: Option<(String, Time)>,
     is_stuck: bool,
+    /// How long the last two writes of the peer's own records took. Those are small, and wait for no other.
+    own_times: [Duration; 2],
 }
 
 impl Writes {
@@ -32,6 +36,9 @@ impl Writes {
     pub fn end(&mut self, id: WriteId, result: Result<(), String>, now: Time) -> Option<Key> {
         let (key, began) = self.pending.remove(&id)?;
         (self.error, self.last_ended) = (result.err(), now);
+        if key.job().is_none() {
+            self.own_times = [self.own_times[1], now - began];
+        }
         if let Some(error) = &self.error {
             self.refused.insert(key, now);
             self.trouble = Some((error.clone(), self.trouble_since().unwrap_or(began)));
@@ -41,7 +48,7 @@ impl Writes {
         Some(key)
     }
 
-    /// A disk is stuck if no write ends at all, or if one never does.
+    /// A disk is stuck if no write ends at all, or if one never does. Writes that overlap keep ending however slow it is.
     pub fn watch(&mut self, now: Time, timing: &Timing) {
         let stuck_since = self.pending.values().next().and_then(|&(_, began)| {
             let last_sign = began.max(self.last_ended);
@@ -53,7 +60,9 @@ impl Writes {
             self.refused.retain(|key, last| now < *last + timing.silence() || tried_again.contains(key));
         }
         if self.error.is_none() && self.refused.is_empty() {
-            self.trouble = stuck_since.map(|since| (STUCK.into(), self.trouble_since().unwrap_or(since)));
+            let is_slow = self.own_times.iter().all(|&time| time > timing.slow_disk());
+            let trouble = stuck_since.map(|since| (STUCK, since)).or(is_slow.then_some((SLOW, now)));
+            self.trouble = trouble.map(|(what, since)| (what.into(), self.trouble_since().unwrap_or(since)));
         }
     }
 
@@ -76,5 +85,27 @@ impl Writes {
     /// Whether the trouble is only with jobs' records.
     pub fn lacks_only_room(&self) -> bool {
         !self.is_stuck && !self.refused.is_empty() && self.refused.keys().all(|key| key.job().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Digest;
+
+    /// After a minute in which a write begins every second, and each takes so long.
+    fn trouble(seconds: u64) -> Option<String> {
+        let (mut writes, at) = (Writes::default(), Duration::from_secs);
+        for now in 1..60 {
+            writes.begin(if now % 10 == 0 { Key::Pulse } else { Key::Job(Digest([now as u8; 16])) }, at(now));
+            writes.end(now.saturating_sub(seconds), Ok(()), at(now));
+            writes.watch(at(now), &Timing::default());
+        }
+        writes.trouble().map(String::from)
+    }
+
+    #[test]
+    fn writes_that_overlap_do_not_hide_a_disk_that_is_too_slow() {
+        assert_eq!([4, 6].map(trouble), [None, Some(SLOW.into())]);
     }
 }

@@ -20,7 +20,8 @@ impl Pulse {
             || !out.is_synced()
             || beats == 0
             || beats.wrapping_add(out.me().rank()).is_multiple_of(IDLE_PULSE_EVERY);
-        if is_wanted && out.since(out.last_write()) > out.timing.retry() && !out.is_writing(Key::Pulse) {
+        let is_in_doubt = out.since(out.last_write()) > out.timing.retry() || out.disk_trouble().is_some();
+        if is_wanted && is_in_doubt && !out.is_writing(Key::Pulse) {
             out.write(Key::Pulse, seal(&()));
         }
     }
