@@ -41,10 +41,8 @@ The short ones [refused a majority that had just returned](bugs/majority-returns
 
 ## What is still not a majority of machines
 
-Sites weigh the same, so in sites of 3, 3 and 1 the first three and one more are most machines and no quorum. "A majority that spans two sites, or all but one site" would be a
-quorum system without that flaw. But a peer of the previous version would count the same epoch differently, so it takes two releases.
-
-And a blow that takes 8 of the 15 keepers stops 900 machines. No fallback on the other 892 is safe, since they cannot tell that from a partition with the keepers behind it.
+Sites weigh the same, so in sites of 3, 3 and 1 [four machines of seven may be no quorum](bugs/uneven-sites-outweigh-a-majority.md).
+And [a blow that takes 8 of the 15 keepers](bugs/a-blow-takes-most-keepers.md) stops 900 machines.
 
 ## The check
 

@@ -30,7 +30,7 @@ impl Watch {
                 .unanswered_since(keeper.peer)
                 .is_some_and(|at| out.since(at) >= out.timing.silence())
         };
-        if epochs.installed().next_back().is_some_and(|epoch| epoch.meets_every_quorum(is_silent)) {
+        if epochs.installed().all(|epoch| epoch.meets_every_quorum(is_silent)) {
             self.cut_off_until = out.now();
         }
         let keepers = watched(epochs);

@@ -41,7 +41,7 @@ impl Stage {
     }
 
     /// What `from` sends to `to` is lost.
-    fn cut_one_way(&mut self, from: &[usize], to: &[usize]) {
+    pub fn cut_one_way(&mut self, from: &[usize], to: &[usize]) {
         let side = |machine| {
             (from.contains(&machine) || to.contains(&machine)).then(|| to.contains(&machine).into())
         };

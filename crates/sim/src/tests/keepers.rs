@@ -42,7 +42,9 @@ impl Trial {
         let began = self.fleet.world.now();
         for machine in self.fleet.world.live().collect::<Vec<_>>() {
             while !self.is_readable_at(machine) {
-                assert!(self.fleet.world.now() < began + Duration::from_secs(15), "not at machine {machine}");
+                let keepers = self.fleet.world.peer(machine).and_then(|peer| peer.keepers());
+                let is_early = self.fleet.world.now() < began + Duration::from_secs(15);
+                assert!(is_early, "not at machine {machine}: {keepers:?}");
             }
         }
         let took = self.fleet.world.now() - began;
@@ -150,6 +152,15 @@ fn the_sites_may_die_off_side_by_side_until_each_has_one() {
         trial.lose(&[machine]);
     }
     trial.is_soon_readable_everywhere();
+}
+
+#[test]
+fn most_of_a_large_fleet_answers_after_a_blow_that_takes_most_of_its_keepers() {
+    known::fails("a-blow-takes-most-keepers", "not at machine", || {
+        let mut trial = Trial::begin(fleet(7));
+        trial.lose(&trial.fleet.world.keepers()[..8]);
+        trial.is_soon_readable_everywhere();
+    });
 }
 
 #[test]

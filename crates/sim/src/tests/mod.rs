@@ -8,6 +8,7 @@ mod handovers;
 mod health;
 mod keepers;
 mod leaves;
+mod majorities;
 mod maps;
 mod membership;
 mod memory;
