@@ -13,3 +13,5 @@ Class 2. Fixed.
 **Cost.** `/readyz` now also fails for a beat or two when a neighbour that is no leaf arrives, and while a large file or plan takes over 5 s to come.
 
 **Tried.** Counts of nodes alone cannot say that two searches are level, since two peers may count one finished subtree differently for ever. So a peer that is still short after a beat asks for the neighbour's ledgers, and merging those pays the debt.
+
+At first only a neighbour's beat began a comparison. But a link that its other end has given up lasts for as long as any message comes, and brings no beats, so such a debt was never looked at again. That is the likely cause of one real peer's staying unready for a minute under load. A peer now compares with a silent neighbour unprompted (`a_link_that_the_other_end_has_given_up_does_not_keep_a_peer_from_being_ready`).

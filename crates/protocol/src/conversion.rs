@@ -16,6 +16,7 @@ pub fn convert(key: Key, record: &[u8], to: Version) -> Option<Bytes> {
         Key::Keepers => KeepersRecord::convert,
         Key::Identities => reseal::<(Identity, Vec<Former>)>,
         Key::Job(_) => reseal::<JobRecord>,
+        Key::Age(_) => reseal::<std::time::Duration>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
         Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Copied | Key::Pulse => return None,
     };

@@ -301,6 +301,10 @@ impl Peer {
         }
         overlay.roster.save(out);
         out.retry_reads();
+        self.debts
+            .silent_creditors(overlay, out)
+            .into_iter()
+            .for_each(|peer| self.passes.begin(peer, true, out));
     }
 
     /// Lets every layer do what is due. A handler only records what has happened, so what follows from it is decided

@@ -102,3 +102,28 @@ fn a_full_log_does_not_change_the_exit_code() {
         assert_eq!(desk.command(words).stderr(full).output().unwrap().status.code(), Some(code), "{words}");
     }
 }
+
+#[test]
+fn a_peer_that_cannot_write_a_certificate_sends_its_client_elsewhere() {
+    let fleet = Fleet::of("a");
+    fleet.desk.write("job.gr", PATH_OF_THREE);
+    let answer = fleet.ask("submit job.gr --certify --wait").exits(0).answer();
+    let proofs = fleet.desk.path("data-0/proofs");
+    eventually("a file stands in the folder's place", || {
+        _ = fs::remove_dir_all(&proofs);
+        fs::write(&proofs, "").is_ok()
+    });
+    let line = format!("POST /v1/jobs/{}/certificate", answer["job"].as_str().unwrap());
+    eventually("it says so", || fleet.http(0, &line, b"").0 == 503);
+}
+
+#[test]
+fn a_small_peer_that_has_not_met_the_fleet_does_not_refuse_a_file_for_good() {
+    let mut fleet = Fleet::stopped("ab");
+    fleet.spawn(0, &format!("{} --memory 64M", fleet.peer_command(0)));
+    for lines in [2_000_000, 4_000_000] {
+        let file = ENDLESS.to_owned() + &"\n".repeat(lines);
+        let (status, why) = fleet.http(0, "POST /v1/jobs", file.as_bytes());
+        assert!(status == 503 && why.contains("memory"), "{status} {why}");
+    }
+}

@@ -49,18 +49,25 @@ impl FleetFile {
     }
 
     pub(super) fn checked(self) -> Result<Self> {
+        self.checked_at(UnixTime::now())
+    }
+
+    fn checked_at(self, now: UnixTime) -> Result<Self> {
         check_fleet(&self.id, &self.sites)?;
         let secrets = [&self.secret].into_iter().chain(&self.client_token);
         ensure!(secrets.into_iter().all(|secret| secret.len() >= 32), "a secret is too short");
         let verifier =
             WebPkiServerVerifier::builder_with_provider(self.roots()?, api::cryptography()).build()?;
         let name = self.peer_name().try_into()?;
-        match verifier.verify_server_cert(&self.identity()?.0, &[], &name, &[], UnixTime::now()) {
+        match verifier.verify_server_cert(&self.identity()?.0, &[], &name, &[], now) {
             Ok(_) => Ok(self),
             Err(error) if format!("{error:?}").contains("NameConstraintViolation") => {
                 bail!(
                     "the authority cannot vouch for those hosts: it has only the --names of `gridwise init`"
                 )
+            }
+            Err(error) if format!("{error:?}").contains("NotValidYet") => {
+                Err(api::ErrorKind::Unavailable.because("this machine's clock is not set yet").into())
             }
             Err(_) => bail!("its certificate is not of this authority and these sites"),
         }
@@ -137,4 +144,11 @@ pub(super) fn check_fleet(id: &str, sites: &[String]) -> Result<()> {
     }
     ensure!(is_name(id), "the id is damaged");
     Ok(())
+}
+
+#[test]
+fn a_clock_that_is_not_set_is_no_wrong_setting() {
+    let (_, fleet, _) = super::Authority::generate(None, vec!["a".into()], &[]).unwrap();
+    let error = fleet.checked_at(UnixTime::since_unix_epoch(Default::default())).err().unwrap();
+    assert_eq!(error.downcast_ref::<api::Error>().map(|error| error.kind), Some(api::ErrorKind::Unavailable));
 }

@@ -20,7 +20,7 @@ const CHUNK_BYTES: u64 = super::unsent::SMALL_BYTES;
 )]
 pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Collection>> {
     if let Some(progress) = state.desk.progress(job) {
-        return Ok(Json(progress.map_err(|failure| ErrorKind::Refused.because(failure))?));
+        return Ok(Json(progress?));
     }
     state.desk.start(order(&state, job).await?).map_err(|error| ErrorKind::Unavailable.because(error))?;
     if state.is_forgotten(job).await? {

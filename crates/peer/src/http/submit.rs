@@ -89,6 +89,9 @@ impl Draft {
         let (largest, held) = (largest_peer(state).await?, file.clone());
         let is_held_back =
             state.members().await?.0.iter().any(|peer| peer.alive && peer.version < protocol::VERSION);
+        // A peer that has yet to meet the fleet may have a larger one to come.
+        let too_large =
+            if has_met_the_fleet(state).await? { ErrorKind::TooLarge } else { ErrorKind::Unavailable };
         let check = move || {
             if file.len() > protocol::MAX_BLOB_BYTES {
                 return Err(Upload::too_large());
@@ -96,7 +99,7 @@ impl Draft {
             let bytes = bytes_to_read(&file)?;
             let to_read = mebibytes(bytes);
             if to_read > largest {
-                return Err(ErrorKind::TooLarge.because(format!(
+                return Err(too_large.because(format!(
                     "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
                 )));
             }
@@ -238,6 +241,13 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> 
     }
 }
 
+async fn has_met_the_fleet(state: &State) -> Outcome<bool> {
+    let members = state.members().await?.0;
+    let is_met = |(site, _): &(_, &str)| members.iter().any(|it| it.peer.site == *site && it.memory > 0);
+    let sites = &state.revocations.sites;
+    Ok(sites.in_use().filter(is_met).count() >= sites.in_use().count().min(2))
+}
+
 /// In MiB for jobs.
 async fn largest_peer(state: &State) -> Outcome<u32> {
     let peers = state.members().await?.0.into_iter().map(|member| member.memory);
@@ -250,7 +260,12 @@ async fn refuse_if_hopeless(state: &State, bytes: u64) -> Outcome<()> {
     let (wanted, all) = (mebibytes(bytes), state.memory.for_jobs());
     let may_be = wanted > all / 3 && largest_peer(state).await? == all && state.health().await?.is_idle;
     let is_alone = || state.memory.has_one_user();
-    if may_be && is_alone() && state.library.room(bytes).is_err() && is_alone() {
+    if may_be
+        && has_met_the_fleet(state).await?
+        && is_alone()
+        && state.library.room(bytes).is_err()
+        && is_alone()
+    {
         let fault = format!(
             "the file takes {wanted} MiB of memory beside its upload, and --memory leaves the largest peer {all} MiB for jobs"
         );

@@ -4,7 +4,9 @@ use super::collect::{Collector, Order, Tally};
 use super::shelf::Shelf;
 use crate::lock;
 use crate::network::Network;
+use api::ErrorKind;
 use protocol::{JobId, PeerId};
+use search::ArchiveError;
 use search::{Archive, Failure, WORKER_STACK_BYTES, catching};
 use std::collections::HashMap;
 use std::fs::File;
@@ -30,7 +32,7 @@ pub struct Desk {
 #[derive(Default)]
 struct Commission {
     tally: Tally,
-    outcome: OnceLock<Result<Arc<Certificate>, Failure>>,
+    outcome: OnceLock<Result<Arc<Certificate>, api::Error>>,
 }
 
 pub struct Certificate {
@@ -56,7 +58,7 @@ impl Desk {
     }
 
     /// How the job's certificate stands, if it was asked for. A failure is told once, and can then be retried.
-    pub fn progress(&self, job: JobId) -> Option<Result<api::Collection, Failure>> {
+    pub fn progress(&self, job: JobId) -> Option<Result<api::Collection, api::Error>> {
         let commission = self.commission(job)?;
         Some(match commission.outcome.get() {
             None => Ok(commission.tally.stage()),
@@ -83,7 +85,9 @@ impl Desk {
         let thread = std::thread::Builder::new().name("certify".into()).stack_size(WORKER_STACK_BYTES);
         thread.spawn(move || {
             crate::workers::be_nice();
-            shared.outcome.get_or_init(|| catching(|| desk.make(&order, &shared.tally))?.map(Arc::new));
+            shared.outcome.get_or_init(|| {
+                catching(|| desk.make(&order, &shared.tally)).map_err(refused)?.map(Arc::new)
+            });
             drop((order, shared));
             desk.expire(job);
         })?;
@@ -118,19 +122,30 @@ impl Desk {
         Some(commission.clone())
     }
 
-    fn make(&self, order: &Order, tally: &Tally) -> Result<Certificate, Failure> {
+    fn make(&self, order: &Order, tally: &Tally) -> Result<Certificate, api::Error> {
         let _turn = lock(&self.turn);
-        let unwritable = |error: io::Error| Failure(format!("the proof could not be written: {error}"));
+        // Another peer may have a better disk.
+        let unwritable =
+            |error: io::Error| ErrorKind::Unavailable.because(ArchiveError::Unwritable(error.to_string()));
         let Self { me, shelf, network, threads, .. } = self;
         let (fragments, archive) = shelf.draft().map_err(unwritable)?;
         let collector =
             Collector { me: *me, shelf, network, threads: *threads, order, archive: &archive, tally };
-        let Some(preamble) = collector.collect()? else {
-            let trouble = archive.trouble().map(|trouble| trouble.to_string()).unwrap_or_default();
-            return Err(Failure(format!("{trouble}. The answer stands, and was verified as it was found")));
+        let Some(preamble) = collector.collect().map_err(refused)? else {
+            let trouble = archive.trouble();
+            let is_disks = matches!(trouble, Some(ArchiveError::Unwritable(_)));
+            let trouble = trouble.map(|trouble| trouble.to_string()).unwrap_or_default();
+            let kind = if is_disks { ErrorKind::Unavailable } else { ErrorKind::Refused };
+            return Err(
+                kind.because(format!("{trouble}. The answer stands, and was verified as it was found"))
+            );
         };
         Certificate::new(preamble, fragments, &archive).map_err(unwritable)
     }
+}
+
+fn refused(failure: Failure) -> api::Error {
+    ErrorKind::Refused.because(failure)
 }
 
 impl Certificate {

@@ -35,6 +35,8 @@ pub enum Key {
     Ledgers(JobId),
     /// A new plan, until the ledgers name it and it has replaced the old one.
     NextPlan(JobId),
+    /// How long a job with a time limit has run. It may have no checkpoint to say so.
+    Age(JobId),
 }
 
 impl Key {
@@ -43,9 +45,12 @@ impl Key {
             Self::Roster | Self::Filled | Self::Keepers | Self::Identities | Self::Copied | Self::Pulse => {
                 None
             }
-            Self::Job(job) | Self::File(job) | Self::Plan(job) | Self::Ledgers(job) | Self::NextPlan(job) => {
-                Some(job)
-            }
+            Self::Job(job)
+            | Self::File(job)
+            | Self::Plan(job)
+            | Self::Ledgers(job)
+            | Self::NextPlan(job)
+            | Self::Age(job) => Some(job),
         }
     }
 
@@ -72,6 +77,7 @@ impl fmt::Display for Key {
             Self::File(job) => write!(f, "{job}.file"),
             Self::Plan(job) => write!(f, "{job}.plan"),
             Self::Ledgers(job) => write!(f, "{job}.ledgers"),
+            Self::Age(job) => write!(f, "{job}.age"),
             Self::NextPlan(job) => write!(f, "{job}.next-plan"),
         }
     }
@@ -93,6 +99,7 @@ impl FromStr for Key {
             "file" => Ok(Self::File(job)),
             "plan" => Ok(Self::Plan(job)),
             "ledgers" => Ok(Self::Ledgers(job)),
+            "age" => Ok(Self::Age(job)),
             "next-plan" => Ok(Self::NextPlan(job)),
             _ => Err(()),
         }

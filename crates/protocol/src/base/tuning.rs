@@ -284,6 +284,8 @@ pub const MOST_SAVED_RESULTS: usize = 8 << 20;
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
 /// Files that are read back side by side after a boot. The host has threads to spare beside them, for votes.
 pub const MOST_FILES_CHECKED: usize = 16;
+/// A job's age is stored this often within its time limit, so a blackout lengthens that by no more than such a part.
+pub const AGES_PER_LIMIT: u32 = 20;
 
 // ---- spread
 

@@ -9,6 +9,7 @@ use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
+use crate::base::tuning::AGES_PER_LIMIT;
 use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::Since;
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
@@ -69,6 +70,10 @@ type RecordVersion = (Mark, bool, Option<PriorityChange>);
 pub struct Disk {
     file: Slot<()>,
     record: Slot<RecordVersion>,
+    /// In steps of the time limit.
+    age: Slot<u128>,
+    /// From the boot until the disk has said what age it holds.
+    pub(super) awaits_age: bool,
     pub(super) progress: Checkpoints,
     /// How many checkpoints of the running job have been begun, and how many are synced.
     begun: u64,
@@ -86,6 +91,7 @@ pub struct Disk {
 /// What this boot has deleted. Deletions are not synced, so each boot repeats them.
 #[derive(Default)]
 struct Deleted {
+    age: bool,
     file: bool,
     proof: bool,
 }
@@ -157,6 +163,7 @@ impl Disk {
     pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
         match key {
             Key::Job(_) => self.record.written(synced, out),
+            Key::Age(_) => self.age.written(synced, out),
             Key::File(_) => self.file.written(synced, out),
             _ => self.progress.on_written(synced, out),
         }
@@ -204,6 +211,15 @@ impl Disk {
         let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
+        }
+        if let Some(limit) = spec.options.time_limit {
+            let steps = elapsed.as_millis()
+                / (limit / AGES_PER_LIMIT).max(out.timing.checkpoint()).as_millis().max(1);
+            if mark.end.is_none() && steps > 0 && !is_leaf && !self.awaits_age {
+                self.age.keep(steps, Key::Age(job), || seal(&elapsed), out);
+            } else if mark.end.is_some() && !unsaved && !std::mem::replace(&mut self.deleted.age, true) {
+                out.emit(Effect::Delete(Key::Age(job)));
+            }
         }
         self.note_synced(kept);
         if mark.end.is_none() {

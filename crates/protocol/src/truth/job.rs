@@ -496,6 +496,10 @@ impl Job {
         if job.is_running() {
             job.plans.awaits_disk = true;
             job.disk.progress.read(job.id, out);
+            job.disk.awaits_age = job.spec.options.time_limit.is_some();
+            if job.disk.awaits_age {
+                out.read(Key::Age(job.id));
+            }
         } else {
             job.plans.end();
             job.hints.on_end();
@@ -653,6 +657,9 @@ impl Job {
                 self.disk.on_file_lost();
                 self.has_lost = true;
             }
+        } else if let (Key::Age(_), Ok(bytes)) = (key, &read) {
+            self.disk.awaits_age = false;
+            self.was_submitted_ago(bytes.as_deref().and_then(unseal).unwrap_or_default(), out);
         } else if let Ok(bytes) = read {
             let (had_any, needs_no_room) = (self.disk.progress.stored().is_some(), !self.is_running());
             let has_room =

@@ -4,8 +4,10 @@ use super::stage::{Stage, job};
 use crate::dice::Dice;
 use crate::setup::options;
 use crate::workload::Subject;
-use crate::world::Damage;
-use protocol::{BlobId, JobId, JobOptions, Key, Mib, Needs, NotReady, Reply, Request, Site, Status};
+use crate::world::{Damage, Sighting};
+use protocol::{
+    BlobId, Event, JobId, JobOptions, Key, Mib, Needs, NotReady, Reply, Request, Site, Status, inspect,
+};
 use search::synthetic::Synthetic;
 use std::time::Duration;
 
@@ -163,4 +165,34 @@ fn a_plan_that_no_second_peer_can_hold_is_named() {
     fleet.wait(15.0);
     assert_eq!(fleet.world.peer(1).unwrap().readiness(), Err(NotReady::NoRoom(job)));
     assert_eq!(fleet.world.peer(0).unwrap().readiness(), Ok(()));
+}
+
+#[test]
+fn a_link_that_the_other_end_has_given_up_does_not_keep_a_peer_from_being_ready() {
+    let mut fleet = start(1, 5, None, vec![endless(0)]);
+    fleet.submit(0, 0..1);
+    fleet.wait(10.0);
+    // Two relays, which have no link. One gets what the other sent to its gateway.
+    let [gateway, _, stray, relay, _] = fleet.ranked[..] else { unreachable!() };
+    let sent = |kind: &str| {
+        fleet.log.iter().rev().find_map(|(_, from, seen)| match seen {
+            Sighting::Sent { to, message }
+                if (*from, *to) == (stray, gateway) && inspect::message(message).starts_with(kind) =>
+            {
+                Some(message.clone())
+            }
+            _ => None,
+        })
+    };
+    let [beat, gossip] = ["Beat", "Gossip"].map(|kind| sent(kind).unwrap());
+    fleet.cut_off(&[stray]);
+    fleet.world.tell(relay, Event::Received(beat));
+    fleet.wait(0.2);
+    fleet.world.network.heal();
+    for _ in 0..12 {
+        fleet.world.tell(relay, Event::Received(gossip.clone()));
+        fleet.wait(1.0);
+    }
+    assert!(fleet.world.peer(relay).unwrap().neighbours().contains(&fleet.world.machines[stray].id));
+    assert_eq!(fleet.world.peer(relay).unwrap().readiness(), Ok(()));
 }

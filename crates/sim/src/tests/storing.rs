@@ -1,8 +1,9 @@
 //! Tests that what was saved stays saved, when disks fail or the power goes at the worst moment (rule 11).
 
 use super::stage::{Stage, job};
-use crate::world::Sighting;
-use protocol::{JobId, Key, NotReady, Reply, Request, Status, Time};
+use crate::setup::options;
+use crate::world::{Damage, Sighting};
+use protocol::{JobId, JobOptions, Key, NotReady, Reply, Request, Status, Time};
 use std::time::Duration;
 
 const NODE: Duration = Duration::from_millis(100);
@@ -142,4 +143,36 @@ fn a_forgotten_jobs_progress_stays_until_its_successor_has_stored_it() {
     assert!(fleet.nodes_at(0, resumed.job) >= saved);
     fleet.wait(20.0);
     assert_eq!(fleet.have_stored(&fleet.ranked, Key::Ledgers(job)), 0);
+}
+
+#[test]
+fn a_blackout_does_not_start_a_time_limit_again() {
+    let mut subject = job(1, 0);
+    subject.slow_presolve(10_000, 10_000);
+    let mut fleet = Stage::new(3, 1, NODE, vec![subject]);
+    let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
+    let options = JobOptions { time_limit: Some(Duration::from_secs(100)), ..options(0) };
+    let file = fleet.world.library.subjects[0].file.clone();
+    let Reply::Job(view) = fleet.ask(0, Request::Submit { ticket, options, file }) else { panic!("no job") };
+    fleet.wait(80.0);
+    assert_eq!(fleet.have_stored(&fleet.ranked, Key::Ledgers(view.job)), 0);
+    fleet.blackout();
+    fleet.wait(30.0);
+    assert_eq!(fleet.status_at(0, view.job), Some(Status::TimeLimit));
+    assert_eq!(fleet.have_stored(&fleet.ranked, Key::Age(view.job)), 0);
+}
+
+#[test]
+fn a_job_outlives_all_peers_but_any_one() {
+    known::fails("one-survivor-may-lack-a-new-job", "the survivor lacks it", || {
+        let mut fleet = Stage::new(3, 1, NODE, vec![job(1801, 100)]);
+        fleet.cut_off(&[2]);
+        let job = fleet.submit(0, 0..1)[0];
+        fleet.wait(3.0);
+        assert_eq!(fleet.status_at(0, job), Some(Status::Running));
+        (0..2).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+        fleet.world.network.heal();
+        fleet.wait(10.0);
+        assert!(fleet.have_stored(&[2], Key::File(job)) == 1, "the survivor lacks it");
+    });
 }

@@ -60,6 +60,16 @@ impl Debts {
         account.owed.is_some() || account.paid_up_to.is_none_or(is_stale)
     }
 
+    /// The neighbours to compare with unprompted. A link that its other end has given up lasts while any message comes.
+    pub fn silent_creditors(&mut self, overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
+        let is_due = |&peer: &PeerId| {
+            let account = self.accounts.entry(peer).or_default();
+            out.since(account.heard) > out.timing.silence()
+                && (account.owed.is_some() || account.paid_up_to.is_none())
+        };
+        overlay.links().filter(is_due).collect()
+    }
+
     pub fn on_outcome(&mut self, from: PeerId, mut outcome: Outcome, jobs: &Jobs, out: &mut Outbox) {
         let Some(account) = self.accounts.get_mut(&from) else { return };
         let needs_searches =
