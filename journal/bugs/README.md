@@ -80,6 +80,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
 | [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
 | [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
+| [One disk from a backup voted, and a cancelled job ran again](old-disk-takes-a-read-back.md) | Fixed |
 | [A plan that was written over an open GeoPackage was read as the old plan](old-log-corrupts-the-new-plan.md) | Fixed |
 | [One peer's bad route moved the keepers' weight, and a well majority then needed an operator](one-flaky-machine-takes-the-quorum-along.md) | Fixed |
 | [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
@@ -90,15 +91,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Keys from before a site was added made the peers throw their identities away](rekey-from-a-backup-drops-the-keepers.md) | Fixed |
 | [Resuming with a gap that was met dropped the saved search, and spoilt the certificate](resuming-within-the-gap-drops-the-search.md) | Fixed |
 | [Revoking one machine of three brought back a cancelled job and a deleted one](revoking-a-machine-undoes-acknowledged-ends.md) | Fixed |
+| [A few peers founded a fleet by themselves, and its jobs died with two of them](rival-founding-strands-a-job.md) | Fixed |
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
+| [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
 
 ## Class 3: A security hole
 
 | Bug | State |
 |---|---|
+| [`revoke` from a backup misses a credential that follows a revocation which nobody has seen](a-token-follows-an-unseen-revocation.md) | Open |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
 | [The fleet told Prometheus to scrape a revoked machine, and so to send it a token](prometheus-is-sent-to-a-revoked-machine.md) | Fixed |
 | [`init --rekey` issued a working admin's file to a revoked user](rekey-brings-back-a-revoked-user.md) | Fixed |
@@ -113,15 +117,24 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
+| [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
+| [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
+| [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
+| [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
+| [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
+| [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
+| [Pruning a deep tree took a minute, and no stop reached it](pruning-ignores-the-stop.md) | Fixed |
+| [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
@@ -133,6 +146,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [With a reach, one site's new drop does not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Open |
+| [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Open |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
@@ -151,6 +165,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forgotten job's plan was still served](forgotten-job-still-served.md) | Fixed |
 | [A formula after a semicolon in a name was not defused](formula-after-a-semicolon.md) | Fixed |
 | [Commands exited with 101 if standard error could not be written](full-log-changes-the-exit-code.md) | Fixed |
+| [A fleet's job ignored its gap for the whole of presolve](gap-ignored-at-the-root.md) | Fixed |
 | [A fleet stopped a job at a wider gap than was asked for](gap-is-rounded-up.md) | Fixed |
 | [After `site add`, an answer that only one site held was labelled `by_quorum`](grown-fleet-says-by-quorum.md) | Fixed |
 | [A key command that failed half way could not be repeated](interrupted-key-command-cannot-be-repeated.md) | Fixed |
@@ -158,6 +173,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job was deleted, and no log said by whom](killed-peer-leaves-a-change-out-of-the-audit-log.md) | Fixed |
 | [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
+| [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page showed one job's figures under another's name](page-keeps-the-last-comparison.md) | Fixed |
 | [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |

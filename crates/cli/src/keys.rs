@@ -8,9 +8,11 @@ use api::{Client, Credential, ErrorKind, Revoked};
 use peer::access::{Authority, Issued, Kind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use tokio::time::timeout;
 
 /// Enough to look for them.
 const PEERS_SHOWN: usize = 8;
+const WAIT_FOR_REFUSAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Keys {
@@ -159,14 +161,29 @@ impl Audience {
     }
 
     pub fn tell(&self, keys: &Keys, statements: &[String]) -> Result<Revoked> {
-        let mut credential = keys.read()?.credential(String::new())?;
+        let credential = keys.read()?.credential(String::new())?;
+        Ok(self.ask(credential, async |client| client.revoke(statements).await)??)
+    }
+
+    /// Whether a peer says at once that it is revoked. A fleet that is down must not stop a user from being added.
+    pub fn refuses(&self, credential: &Credential) -> bool {
+        let ask =
+            async |client: Client| timeout(WAIT_FOR_REFUSAL, client.patience(Duration::ZERO).fleet()).await;
+        let is_revoked = |error: &api::Error| {
+            error.message.contains("credential of") && error.message.contains("is revoked")
+        };
+        self.has_peers()
+            && matches!(self.ask(credential.clone(), ask), Ok(Ok(Err(error))) if is_revoked(&error))
+    }
+
+    fn ask<T>(&self, mut credential: Credential, ask: impl AsyncFnOnce(Client) -> T) -> Result<T> {
         let other = self.client.as_deref().map(Credential::read).transpose()?;
         credential.authority.extend(other.map(|other| other.authority));
         let client = Client::new(&credential, self.peer.clone(), revoked_machines())?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let revoked = runtime.block_on(client.revoke(statements));
+        let outcome = runtime.block_on(ask(client));
         runtime.shutdown_background();
-        Ok(revoked?)
+        Ok(outcome)
     }
 
     pub fn report(&self, revoked: &Revoked, what: &str) -> Result<()> {

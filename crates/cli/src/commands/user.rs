@@ -67,10 +67,14 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             }
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires = expires.map(|time| (now + time).as_secs());
-            Authority::write_credential(
-                &keys.change(|authority| authority.add_user(&name, role, expires))?,
-                &output,
-            )?;
+            let issue = || keys.change(|authority| authority.add_user(&name, role, expires));
+            let mut credential = issue()?;
+            // A backup may lack the name's last revocation. Revoking it again brings that.
+            if fleet.refuses(&credential) {
+                fleet.revoke(&keys, Kind::User, &name, true)?;
+                credential = issue()?;
+            }
+            Authority::write_credential(&credential, &output)?;
             let file = output.to_string_lossy();
             match fleet.json {
                 true => show::json(&serde_json::json!({"name": name, "role": role, "file": file})),

@@ -1,6 +1,7 @@
 //! `revoke` does all that it says, and clients then keep their tokens from the machine.
 
 use crate::harness::{Fleet, Ran, eventually, reply, request};
+use peer::access::{Authority, Holder, Kind, Statement};
 use rustix::process::Signal;
 use std::fs;
 
@@ -44,6 +45,32 @@ fn a_backup_revokes_what_a_fast_clock_issued_and_the_name_can_be_used_again() {
     tell(&fleet, "user revoke bob --unlisted").exits(0);
     run(&fleet, "user add ann --role reader -o new.toml").exits(0);
     assert_eq!(["ann-4", "bob", "new"].map(|user| status(&fleet, user)), [401, 401, 200]);
+}
+
+#[test]
+fn a_backup_that_is_given_peers_can_add_a_name_whose_revocation_it_lacks() {
+    let fleet = Fleet::of("a");
+    let restore = back_up(&fleet, &BOTH);
+    run(&fleet, "user add ann --role admin -o old.toml").exits(0);
+    tell(&fleet, "user revoke ann").exits(0);
+    restore(&fleet);
+    tell(&fleet, "user add ann --role reader -o new.toml").exits(0);
+    assert_eq!(["old", "new"].map(|user| status(&fleet, user)), [401, 200]);
+}
+
+#[test]
+fn a_backup_revokes_a_token_that_follows_a_revocation_which_nobody_has_seen() {
+    known::fails("a-token-follows-an-unseen-revocation", "the token is still taken", || {
+        let fleet = Fleet::of("a");
+        let restore = back_up(&fleet, &BOTH);
+        // As if `revoke` had failed, on a machine whose clock says 2096.
+        let holder = Holder { kind: Kind::User, name: "ann".into(), serial: api::Serial(4_000_000_000_000) };
+        Authority::change(&fleet.desk.path("."), |lost| lost.record(&Statement::Revoked(holder))).unwrap();
+        run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
+        restore(&fleet);
+        tell(&fleet, "user revoke ann --unlisted").exits(0);
+        assert_eq!(status(&fleet, "ann"), 401, "the token is still taken");
+    });
 }
 
 #[test]
