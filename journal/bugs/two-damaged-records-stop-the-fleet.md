@@ -10,7 +10,7 @@ The other way round, a record that could not be read at all was taken for a job 
 **Cause.** A disk was trusted wholly or not at all. A bad checksum cost it its identity, and so its word on every job. Any other reason why a record did not load cost it nothing.
 
 **Fix.** A job's record that does not load, for whatever reason, counts against that job alone. The disk takes a new identity, and notes the old one with the jobs that it has lost (`answers/identity.rs`).
-A seal must hold for each of those jobs without that disk, unless another has the job's final answer (`answers/seal.rs`). The note is a second copy of the identity too, so a disk whose record
+A seal must hold for each of those jobs without that disk, unless another has the job's final answer (`answers/seal.rs`). Either of the two records is enough to keep it given up. The note is a second copy of the identity too, so a disk whose record
 of the keepers is damaged counts like a copy, and not as lost. Only a record that is surely torn is ever deleted.
 
 If the records of one unproved job are damaged on a whole quorum, what was acknowledged may be gone. The fleet then still waits for an operator.

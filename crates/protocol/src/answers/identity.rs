@@ -38,11 +38,12 @@ impl Identities {
         let damaged =
             || records.iter().filter(|(key, _)| key.job().is_some_and(|job| jobs.get(job).is_none()));
         let lost: BTreeSet<JobId> = damaged().filter_map(|(key, _)| key.job()).collect();
-        if let Some(identity) = last.filter(|_| !is_copy && lost.is_empty()) {
+        let (noted, mut formers) = stored.clone().map_or((None, Vec::new()), |(one, all)| (Some(one), all));
+        // The last boot may have given it up, and then have written the damaged record again.
+        let is_given_up = |identity: &Identity| formers.iter().any(|former| former.identity == *identity);
+        if let Some(identity) = last.filter(|last| !is_copy && lost.is_empty() && !is_given_up(last)) {
             out.restore_identity(identity);
         }
-
-        let (noted, mut formers) = stored.clone().map_or((None, Vec::new()), |(one, all)| (Some(one), all));
         // Without its record of the keepers, a disk has forgotten the proposals that it vouched for.
         for (identity, is_doubted) in [(noted, noted != last), (last, false)] {
             let is_new = |identity: &Identity| formers.iter().all(|former| former.identity != *identity);

@@ -205,6 +205,7 @@ fn catching_up_costs_what_is_missing() {
         assert!(site.iter().all(|&machine| holds_answers(&fleet, machine, &jobs)));
         fleet.wait(10.0);
         let (crossed, most) = (crossed(&fleet), if lost == FINISHED { 2 * disk } else { 55 * FINISHED });
+        println!("{crossed:?} against {most}");
         assert!(
             crossed.values().sum::<usize>() <= most,
             "{crossed:?} for {lost} jobs, with a disk of {disk}"

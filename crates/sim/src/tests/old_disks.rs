@@ -118,3 +118,18 @@ fn a_damaged_record_on_each_disk_stops_no_job() {
         trial.fleet.wait(4.0);
     }
 }
+
+#[test]
+fn an_identity_stays_given_up_if_the_power_goes_before_the_next_is_in_use() {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));
+    let identity = |fleet: &Stage| fleet.world.peer(0).unwrap().identity();
+    let (before, keepers) = (identity(&fleet), fleet.world.machines[0].disk.get(Key::Keepers).cloned());
+    fleet.world.crash(0, Damage::None);
+    flip_a_bit(&mut fleet, 0, Key::Job(job));
+    fleet.world.boot(0);
+    fleet.wait(3.0);
+    fleet.world.crash(0, Damage::None);
+    fleet.world.machines[0].disk.set(Key::Keepers, keepers);
+    fleet.world.boot(0);
+    assert_ne!(identity(&fleet), before);
+}

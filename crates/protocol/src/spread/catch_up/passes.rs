@@ -14,6 +14,7 @@ use crate::spread::catalog::{Catalog, lacks};
 use crate::truth::{Jobs, Search};
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
+use search::mix;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a neighbour had during one whole pass.
@@ -147,7 +148,10 @@ impl Passes {
         let pass = self.under_way.get_mut(&from)?;
         pass.asked.take_if(|(asked, _)| *asked == round)?;
         let span = pass.spans.pop()?;
-        pass.spans.extend(span.parts(parts).rev().chain(more.map(|job| span.from(job))));
+        // Passes run side by side. If each has an order of its own, it finds much mended by the others.
+        let mut parts = Vec::from_iter(span.parts(parts));
+        parts.sort_by_key(|part| mix(part.first.short() ^ mix(from.rank()) ^ out.me().rank()));
+        pass.spans.extend(parts.into_iter().chain(more.map(|job| span.from(job))));
         let (began, has_searches) = (pass.began, pass.has_searches);
         let outcome = pass.so_far.get_or_insert_with(|| {
             let (lacking, too_large) = Default::default();
