@@ -26,4 +26,4 @@ that have most of their seeds. Such a fleet never answers for the old one's jobs
 
 **Cost.** A job that is sent as the fleet starts waits up to a second longer, or two with a dead seed. The first two sites of three take no job while `--join` names the third, unless an operator says so. A pong has a new field.
 
-**Tried.** Waiting for all of `--join` without exception is simpler, but a new fleet with one dead name in its list works today, and must go on working.
+**Tried.** At first a peer that said it cannot store said so to an operator too, and `recover` could found nothing in a mixed fleet. Fresh seeds found that. Waiting for all of `--join` without exception is simpler, but a new fleet with one dead name in its list works today, and must go on working.

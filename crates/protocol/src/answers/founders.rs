@@ -113,7 +113,8 @@ impl Founders {
         if let Some(seed) = awaited.filter(|_| !is_new) {
             Err(Hindrance::Seed(seed))
         } else if !first.spans_enough_sites(out) {
-            Err(Hindrance::NoDisks)
+            // The first answers may be to pings from before the operator spoke.
+            Err(if is_new && !out.is_due(grew + calm) { Hindrance::Joining } else { Hindrance::NoDisks })
         } else if !out.is_due(grew.min(overlay.roster.last_arrival) + calm) {
             Err(Hindrance::Joining)
         } else if !is_new && !are_most(round, overlay, out) {

@@ -11,6 +11,7 @@ use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change, Former};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
+use crate::base::version::FORMERS;
 use crate::base::version::VERSION;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
@@ -71,9 +72,9 @@ impl Keepers {
         keepers
     }
 
-    /// The keepers whose disk this peer has, under another identity.
-    pub fn formers(&self) -> Vec<Former> {
-        self.identities.named_in(&self.epochs)
+    /// The keepers whose disk this peer has, under another identity. What it cannot tell others, it does not tell itself.
+    pub fn formers(&self, out: &Outbox) -> Vec<Former> {
+        if out.version() >= FORMERS { self.identities.named_in(&self.epochs) } else { Vec::new() }
     }
 
     pub fn epochs(&self) -> &Epochs {

@@ -46,7 +46,6 @@ pub use seal::DiskPast;
 use crate::base::message::{Buckets, Change, Keep, Page, Question, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Verdict;
-use crate::base::version::FORMERS;
 use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
@@ -248,7 +247,9 @@ impl Answers {
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
-        if self.upkeep.operators.are_waiting() && self.keepers.foundings_with(jobs).is_empty() {
+        let is_new = self.upkeep.operators.are_waiting() && self.keepers.foundings_with(jobs).is_empty();
+        overlay.probes.ping.has_quorum = is_new;
+        if is_new {
             self.found_for_operators(overlay, out);
         } else {
             self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
@@ -332,7 +333,7 @@ impl Answers {
     }
 
     pub fn disk_past(&self, out: &Outbox) -> DiskPast {
-        DiskPast(out.process(), if out.version() >= FORMERS { self.keepers.formers() } else { Vec::new() })
+        DiskPast(out.process(), self.keepers.formers(out))
     }
 
     pub fn would_suffice(&self, all: &[DiskPast], founding: Founding, jobs: &Jobs) -> bool {

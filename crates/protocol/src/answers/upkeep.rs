@@ -53,7 +53,7 @@ impl Upkeep {
     pub fn beat(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) {
         self.watch.beat(keepers.epochs(), overlay, out);
         // A keeper's disk that has both another identity and another address would be looked for nowhere.
-        if !keepers.formers().is_empty() {
+        if !keepers.formers(out).is_empty() {
             for gateway in Vec::from_iter(overlay.gateways()) {
                 self.on_ping(gateway, &Ping::default(), keepers, overlay, out);
             }
@@ -72,14 +72,15 @@ impl Upkeep {
         let awaited_seed =
             keepers.epochs().all().next().is_none().then(|| overlay.awaited_seed(out)).flatten();
         // The previous version would found a fleet with any peer that says it can store.
-        let is_able = is_able && (awaited_seed.is_none() || out.version() >= AWAITED_SEEDS);
+        let is_able =
+            is_able && (awaited_seed.is_none() || ping.has_quorum || out.version() >= AWAITED_SEEDS);
         let awaited_seed = Since(awaited_seed);
         let newcomers =
             ping.newcomers.0.as_deref().filter(|all| all.len() <= MOST_FOUNDERS).unwrap_or_default();
         let word = Since(Some(self.watch.word(newcomers, keepers, overlay, out)));
         let (Process { identity, incarnation, .. }, epochs) =
             (out.process(), keepers.unless_known(ping.epochs));
-        let formers = Since(Some(keepers.formers()).filter(|formers| !formers.is_empty()));
+        let formers = Since(Some(keepers.formers(out)).filter(|formers| !formers.is_empty()));
         let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word, formers, awaited_seed };
         out.send(from, Body::Change(Change::Pong(pong)));
     }

@@ -57,7 +57,7 @@ pub enum Change {
 pub struct Ping {
     /// The digest of the sender's epochs.
     pub epochs: u64,
-    /// Never set. Version 9 leaves changes to a leader that sets it.
+    /// Set by a gateway of version 9 that could make a change, and by a peer with no keepers that has an operator's word.
     pub has_quorum: bool,
     /// Peers that the sender would make keepers, if a quorum heard them.
     pub newcomers: Since<10, Vec<PeerId>>,
