@@ -172,6 +172,7 @@ Four of those were looser in one respect. The next review read their mending, an
 | Old disks must be refused, where `old_disks_can_take_a_read_back_...` demanded that a read go back | Yes. It held a bug in place | Stricter |
 | Of `five_of_nine_answer_...`, the cases in which the two had restarted demand a refusal, and service once one more keeper is back | Yes. [No fleet can](bugs/old-disk-takes-a-read-back.md) answer there and never go back | Pauses are as before. After a restart the five must answer if the two have been back for 3 s, where it was 0 to 0.5 s |
 | In `sick_peers_that_lost_their_rosters_...` an operator founds the fleet | Its two wiped peers now wait for their seed | Yes. The check is the same |
+| `a_verdict_that_outlives_every_copy_of_its_file_...` cuts the power only once the keeper that is to remember has stored the verdict | Yes. On one draw in five the other two were the quorum, so the test destroyed every copy | Yes, and it is no longer expected to fail |
 
 No scenario that existed at cc5add4 has another timeout, workload or fault, and `long-cut` has only gained checks.
 

@@ -8,7 +8,7 @@ Some seconds later a1 and c1 showed the job as `running`, by a quorum. A whole s
 **Cause.** Only a keeper's own boot may vote, but a seal took the word of restarted disks once the other keepers had been silent for 5 s.
 That was a timeout standing in for a quorum.
 
-**Fix.** The timer is gone, and `answers/seal.rs` has one rule that reads no clock. A seal holds in two cases.
+**Fix.** `answers/seal.rs` has one rule, which reads no clock. A seal holds in two cases.
 
 - Every quorum of the old epoch has, among those heard, a keeper that has run throughout, or two restarted disks that show no sign of harm. So no one disk decides.
 - Every keeper is heard, or an empty disk has its place. Then nobody is left who could know better.
@@ -25,8 +25,8 @@ And if every holder of an answer is rolled back, nobody can know.
 (`TrustsOneDisk`, `TrustsCopies`). The simulator's seeds restore copies as well as snapshots, and no longer excuse a read that one disk takes back.
 
 **Cost.** A bare majority that includes a keeper which has only just restarted now waits for one more keeper, or for `gridwise recover`. That is so for two sites of one machine after a blackout, and for five of nine
-if four die within a second or two of a restart among the five. Searches go on meanwhile. A blackout that leaves a site of two or more dark is answered 5 s sooner than before.
+if four die within a second or two of a restart among the five. Searches go on meanwhile.
 A pong has a new field, and a disk two new small files. While the fleet speaks the previous version a copy counts as an empty disk, and a gateway of 0.2 still seals by the old rule.
 
-**Tried.** Only on paper. Waiting for every keeper's disk is simpler, but needs an operator after each blackout with a dead machine. A counter that the other keepers remember catches only backups from before the cut.
+**Tried.** At first the 5 s went altogether. The rule was then kept, but two snapshots misled a fleet whose holder booted a second late. So the wait is back, beside the rule and not in its place. The rest was tried only on paper. Waiting for every keeper's disk is simpler, but needs an operator after each blackout with a dead machine. A counter that the other keepers remember catches only backups from before the cut.
 Giving a copy a new identity and nothing else needs no new field, but then moving a whole fleet's directories needs `recover`.

@@ -229,14 +229,17 @@ impl Handover {
 
     /// Stops waiting for verdicts that cannot have been acknowledged, since every earlier quorum has a keeper that
     /// lacks them. One job that the keepers cannot copy must not hold up all others. Returns whether there were any.
-    pub fn give_up_on_the_unacknowledged(&mut self, disks: &Disks) -> bool {
+    pub fn give_up_on_the_unacknowledged(&mut self, is_last_resort: bool, disks: &Disks) -> bool {
         if self.is_sealing() || self.is_recovery() {
             return false;
         }
         let mut any = false;
         for job in self.shortfalls.values().flat_map(|it| it.jobs.keys()).copied().collect::<BTreeSet<_>>() {
             let lackers = self.shortfalls.iter().filter(|(_, shortfall)| shortfall.jobs.contains_key(&job));
-            let lackers: Vec<Process> = lackers.map(|(&one, _)| one).collect();
+            // A floor keeps what two old disks would rule out.
+            let has_run_throughout = |one| self.earlier.iter().any(|epoch| epoch.keepers().contains(one));
+            let lackers = lackers.map(|(one, _)| one).filter(|one| is_last_resort || has_run_throughout(one));
+            let lackers: Vec<Process> = lackers.copied().collect();
             let most = self.shortfalls.values().filter_map(|it| *it.jobs.get(&job)?).reduce(Mark::join);
             if most != self.wanted.get(job)
                 && self.earlier.iter().all(|epoch| disks.rule_out(epoch, &lackers, job))
@@ -248,11 +251,22 @@ impl Handover {
         any
     }
 
+    /// Whether a seal would now rest on restarted disks, while some keeper that might know better is unheard.
+    pub fn would_pass_over(&self, disks: &Disks) -> bool {
+        let done = self.heard();
+        let mut short = self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper)));
+        self.is_sealing() && !self.is_recovery() && short.any(|epoch| !disks.leave_none_unheard(epoch, &done))
+    }
+
+    fn heard(&self) -> Vec<Process> {
+        self.done.keys().copied().filter(|process| self.is_done(process)).collect()
+    }
+
     fn seal(&self, disks: &Disks) -> Option<Trust> {
         if let Some(survivors) = &self.survivors {
             return survivors.iter().all(|survivor| self.is_done(survivor)).then(Trust::default);
         }
-        let done: Vec<Process> = self.done.keys().copied().filter(|process| self.is_done(process)).collect();
+        let done = self.heard();
         let mut trust = Trust::default();
         for epoch in self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper))) {
             let is_heard = |keeper: &Process| done.iter().any(|one| disks.has_disk_of(one, keeper));

@@ -247,9 +247,9 @@ impl Answers {
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
-        let is_new = self.upkeep.operators.are_waiting() && self.keepers.foundings_with(jobs).is_empty();
-        overlay.probes.ping.has_quorum = is_new;
-        if is_new {
+        let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
+        overlay.probes.ping.has_quorum = has_word;
+        if has_word && self.keepers.foundings_with(jobs).is_empty() {
             self.found_for_operators(overlay, out);
         } else {
             self.upkeep.advance(&mut self.keepers, jobs, overlay, out);

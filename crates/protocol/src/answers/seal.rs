@@ -83,6 +83,10 @@ impl Disks {
         self.believed(epoch, lackers, Some(job)).is_some()
     }
 
+    pub fn leave_none_unheard(&self, epoch: &Epoch, present: &[Process]) -> bool {
+        epoch.keepers().iter().all(|keeper| self.evidence(keeper, epoch, present, None) > Evidence::None)
+    }
+
     fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
         self.believed(epoch, present, job)
             .is_some_and(|sound| epoch.is_quorum(|keeper| sound.contains(keeper)))
@@ -110,7 +114,7 @@ impl Disks {
         let is_in_place = |keeper: &Process| {
             present.iter().any(|one| one.peer == keeper.peer && self.has_disk_of(one, keeper))
         };
-        epoch.keepers().iter().all(|keeper| evidence(keeper) > Evidence::None)
+        self.leave_none_unheard(epoch, present)
             && (epoch.is_quorum(is_held)
                 || epoch.meets_every_quorum(|keeper| is_held(keeper) && is_in_place(keeper)))
     }

@@ -37,6 +37,8 @@ pub struct Upkeep {
     /// The peers that wait for a quorum to hear them, and since when they have been these.
     newcomers: (Vec<PeerId>, Time),
     change: Option<Progress>,
+    /// It runs on when one attempt gives way to another.
+    sealing_since: Option<Time>,
 }
 
 struct Progress {
@@ -221,11 +223,13 @@ impl Upkeep {
     }
 
     fn hand_over(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let sealing_since = self.sealing_since.take();
         let Some(mut change) = self.change.take() else { return };
+        self.sealing_since = change.handover.is_sealing().then(|| sealing_since.unwrap_or(out.now()));
         // It may be waiting for a verdict whose only holder has died. The next attempt keeps what was copied.
         let mut is_stalled = out.since(change.last_step) > out.timing.stalled_handover();
         let may_give_up = is_stalled || out.now() >= change.next_send;
-        if may_give_up && change.handover.give_up_on_the_unacknowledged(&keepers.disks) {
+        if may_give_up && change.handover.give_up_on_the_unacknowledged(is_stalled, &keepers.disks) {
             (change.last_step, is_stalled) = (out.now(), false);
         }
         let (epochs, present, target) =
@@ -238,7 +242,10 @@ impl Upkeep {
             return;
         }
         let was_sealing = change.handover.is_sealing();
-        if let Some(trust) = change.handover.advance(epochs, &keepers.disks).cloned() {
+        // No wait makes a seal sound. But whoever is heard meanwhile outvotes any number of snapshots.
+        let is_early = change.handover.would_pass_over(&keepers.disks)
+            && self.sealing_since.is_some_and(|since| !out.is_due(since + out.timing.stragglers()));
+        if !is_early && let Some(trust) = change.handover.advance(epochs, &keepers.disks).cloned() {
             let target = change.handover.target();
             if !trust.restarted.is_empty() {
                 let (restarted, unheard) = (Vec::from_iter(trust.restarted), Vec::from_iter(trust.unheard));

@@ -138,6 +138,8 @@ in_beats! {
     hurried_ping_gap = 1 / 4;
     /// The least wait before a survey is repeated: a round trip and a sync.
     survey_retry = 1 / 5;
+    /// A seal that rests on restarted disks waits this long for the other keepers, which may boot a little later.
+    stragglers = 5;
     /// A handover that has come no further for this long begins again.
     stalled_handover = 15 / 2;
     /// A handover waits this long for verdicts to be copied, and then hands over their marks. By then it has heard every

@@ -3,7 +3,7 @@
 use super::stage::{Stage, job};
 use crate::setup::options;
 use crate::world::{Damage, Partition};
-use protocol::{JobId, Key, Reply, Request, Site, Status, Time};
+use protocol::{JobId, Key, Reply, Request, Site, Status, Time, inspect};
 use search::Cost;
 use std::time::Duration;
 
@@ -346,14 +346,6 @@ fn a_ticket_from_any_peer_outlives_a_blackout_that_comes_before_the_founding_is_
 
 #[test]
 fn a_verdict_that_outlives_every_copy_of_its_file_is_shown_when_the_file_returns() {
-    known::may_fail(
-        "a-retry-outruns-the-keeper-that-remembers",
-        "(Queued, None) after",
-        retry_without_any_file,
-    );
-}
-
-fn retry_without_any_file() {
     for (nodes, status) in [(1, Status::Optimal), (1 << 20, Status::Running)] {
         let fleet = Stage::new(1, 3, Duration::from_millis(200), vec![job(nodes, 0)]);
         let Trial { mut fleet, job, .. } = Trial::begin(fleet);
@@ -363,6 +355,11 @@ fn retry_without_any_file() {
         };
         let before = shown(fleet.ask(1, Request::Status { job, seen: None }));
         assert!(before.0 == status && before.1.is_some(), "{before:?}");
+        // The quorum may have been the other two, and then nobody would be left to remember.
+        let stored = |fleet: &Stage| inspect::job_record(fleet.world.machines[1].disk.get(Key::Job(job))?);
+        while stored(&fleet).is_none_or(|stored| Some(stored.cost) > before.1) {
+            fleet.step();
+        }
         (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
         for machine in 0..3 {
             let lost = [Key::File(job), Key::Plan(job), Key::Ledgers(job)];

@@ -80,6 +80,22 @@ fn records_that_cannot_be_read_take_no_answer_back() {
 }
 
 #[test]
+fn nor_do_two_snapshots_if_the_holder_is_only_a_little_late() {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(3));
+    let backups = [0, 1, 3, 4].map(|one| (one, fleet.world.machines[one].disk.image().collect()));
+    fleet.cut_off(&[2, 6, 7, 8]);
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    (0..9).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    backups.into_iter().for_each(|(machine, backup)| roll_back(&mut fleet, machine, job, backup));
+    fleet.world.network.heal();
+    (0..9).filter(|&machine| machine != 5).for_each(|machine| fleet.world.boot(machine));
+    assert_eq!(status(&mut fleet, 0, job), None);
+    fleet.world.boot(5);
+    fleet.wait(10.0);
+    assert_eq!(status(&mut fleet, 0, job), Some(Status::Cancelled));
+}
+
+#[test]
 fn a_blackout_that_leaves_a_site_dark_needs_no_operator() {
     for size in [2, 3, 7] {
         let mut trial = Trial::begin(fleet(size));

@@ -263,7 +263,7 @@ impl Fleet {
             }
             Action::GiveUpOnTheUnacknowledged { gateway } => {
                 let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
-                handover.give_up_on_the_unacknowledged(&disks(&state.machines)).then_some(())?;
+                handover.give_up_on_the_unacknowledged(true, &disks(&state.machines)).then_some(())?;
                 state.gateways[gateway].advance(&state.machines);
             }
             Action::LayFloors { gateway } => {
