@@ -31,7 +31,7 @@ Towns and sites had two readers, which is how `--towns` came to ignore `revenue`
 | The coordinates have commas | Yes, for a decimal comma |
 | Cells are parted by commas | Only for a decimal point. LibreOffice parts them so in any language, and puts `"1,200"` in quotes |
 
-The last two are not taken for a revenue, which hardly ever has three decimals. Anything else is refused with both readings, and `--decimal-mark` settles it. A number that an `.xlsx` or a layer holds as a number is never in doubt.
+Neither of the last two is enough for a revenue, which hardly ever has three decimals. Refusing every `50.004` went too far, since 0.2 read it rightly. It is read where commas part the cells, the coordinates have points, and no number of the column is like `1.200`, whose last zero is of no use in a fraction. What still passes is a German LibreOffice sheet with pasted coordinates, whose revenues have points between thousands and are never round. Anything else is refused with both readings, and `--decimal-mark` settles it. A number that an `.xlsx` or a layer holds as a number is never in doubt.
 
 ## The same fault elsewhere
 

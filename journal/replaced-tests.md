@@ -218,3 +218,4 @@ By a reviewer who wrote none of those changes.
 | The store hands back a folder, a loop or a huge file as a damaged record, where it left it out | The behaviour changed | Yes |
 | The test of a failed write uses the keepers' record, not a job's | Yes. A job's record now gets a second try, in the spare room | Yes |
 | The audit tests of `access.rs` pass over the new `begun` lines | The behaviour changed | Yes. They expect the same outcomes, and a new test reads those lines |
+| The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off | The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused |

@@ -15,7 +15,7 @@ Each of the 5,459 codes that PROJ 9 can place was tried at the middle of its reg
 | Before | 4,484 | 17 | 76 | 882 |
 | Now | 5,439 | 2 | 1 | 17 |
 
-The one is EPSG:4805, whose datum has rival shifts. As Esri's text, EPSG:9311 is 6 km off, since that text does not say that it is on a sphere.
+The one was EPSG:4805, which was [mended later](two-systems-were-still-misplaced.md).
 
 **Test.** `projected_coordinates_land_within_a_few_metres` and `a_datum_that_nothing_places_is_refused` in `crates/maps/tests/imports/formats.rs`.
 

@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `a_row_prices_what_it_names` and `a_row_that_prices_nothing_is_reported_and_a_sheet_that_cannot_be_meant_is_refused` and `existing_cable_is_priced_by_the_rows_that_name_it` in `crates/maps/tests/imports/tariffs.rs`.
 
-**Cost.** `other` is a word like any, in a sheet that has a row `*`. A column of remarks under an unknown heading still turns its rows off, with a warning: it cannot be told from an attribute that this map lacks.
+**Cost.** `other` is a word like any, in a sheet that has a row `*`. A column of remarks under an unknown heading has [its own page](a-remark-turns-a-tariff-off.md).

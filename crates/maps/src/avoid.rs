@@ -1,9 +1,9 @@
 //! Areas where nothing new may be laid.
 
-use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::gis::{Dataset, Purpose, Reader, Region};
+use crate::gis::{Dataset, Format, Purpose, Reader, Region};
 use crate::join::{Crowded, Index, TOUCH_METRES};
+use crate::{Budget, ImportError};
 use geo::indexed::IntervalTreeMultiPolygon;
 use geo::{Area, BoundingRect, Contains, LineLocatePoint, LineString, Polygon};
 
@@ -27,6 +27,8 @@ pub struct Areas {
 
 struct Ring {
     area: usize,
+    part: usize,
+    size: f64,
     /// 1 or -1.
     turn: i32,
     middle: Position,
@@ -37,13 +39,38 @@ impl Areas {
     pub fn read(dataset: Option<&Dataset>, reader: Reader, region: &Region) -> Result<Self, ImportError> {
         let areas =
             dataset.map_or(Ok(Vec::new()), |dataset| reader.read_near(dataset, Purpose::Areas, region))?;
-        Self::new(areas.into_iter().map(|(geometry, _)| geometry.parts).collect())
+        let areas = Self::new(areas.into_iter().map(|(geometry, _)| geometry.parts).collect())?;
+        match dataset.and_then(|dataset| Format::of(dataset.file.bytes)) {
+            Some(Format::Shapefile | Format::Zip) => areas.with_holes_turned(reader.budget),
+            _ => Ok(areas),
+        }
+    }
+
+    /// Only its turn tells a Shapefile's hole from an outline, and some programs get that wrong. A ring that lies wholly in what
+    /// the larger ones of its area cover can only be a hole, and a GIS shows it as one.
+    fn with_holes_turned(mut self, budget: &Budget) -> Result<Self, ImportError> {
+        let mut wrong = Vec::new();
+        for own in self.rings.iter().filter(|own| self.all[own.area].len() > 1) {
+            let is_larger = |other: &Ring| other.area == own.area && other.size > own.size;
+            let mut is_covered = true;
+            for &at in &self.all[own.area][own.part] {
+                budget.go_on()?;
+                let around = self.around(at)?.filter(|other| is_larger(other));
+                is_covered = around.map(|other| other.turn).sum::<i32>().signum() == own.turn;
+                if !is_covered {
+                    break;
+                }
+            }
+            wrong.extend(is_covered.then_some((own.area, own.part)));
+        }
+        wrong.iter().for_each(|&(area, part)| self.all[area][part].reverse());
+        if wrong.is_empty() { Ok(self) } else { Self::new(self.all) }
     }
 
     pub fn new(all: Vec<Rings>) -> Result<Self, ImportError> {
         let (mut rings, mut boxes, mut borders) = (Vec::new(), Vec::new(), Vec::new());
         for (area, parts) in all.iter().cloned().enumerate() {
-            for ring in parts {
+            for (part, ring) in parts.into_iter().enumerate() {
                 let unbroken = earth::unbroken(&ring);
                 let (jumps, ring) = (unbroken != ring, Polygon::new(LineString::from(unbroken), Vec::new()));
                 let Some(bounds) = ring.bounding_rect().filter(|_| ring.exterior().0.len() > 3) else {
@@ -56,18 +83,23 @@ impl Areas {
                 boxes.push(([bounds.min().into(), bounds.max().into()], rings.len()));
                 borders.extend(ring.exterior().lines().map(|side| [side.start.into(), side.end.into()]));
                 let (turn, middle) = (ring.signed_area().signum() as i32, bounds.center().into());
-                rings.push(Ring { area, turn, middle, inside: IntervalTreeMultiPolygon::new(&ring.into()) });
+                let (size, inside) = (ring.unsigned_area(), IntervalTreeMultiPolygon::new(&ring.into()));
+                rings.push(Ring { area, part, size, turn, middle, inside });
             }
         }
         let borders = Index::new(borders.into_iter().map(|side| (side, side))).for_wide_searches();
         Ok(Self { all, rings, boxes: Index::new(boxes.into_iter()), borders })
     }
 
-    fn holds(&self, position: Position) -> Result<bool, Crowded> {
+    fn around(&self, position: Position) -> Result<impl Iterator<Item = &Ring>, Crowded> {
         let near = self.boxes.within([position; 2])?.into_iter().map(|ring| &self.rings[ring]);
-        let holds =
-            |ring: &&Ring| ring.inside.contains(&geo::Coord::from(earth::beside(ring.middle, position)));
-        let mut turns: Vec<_> = near.filter(holds).map(|ring| (ring.area, ring.turn)).collect();
+        Ok(near.filter(move |ring| {
+            ring.inside.contains(&geo::Coord::from(earth::beside(ring.middle, position)))
+        }))
+    }
+
+    fn holds(&self, position: Position) -> Result<bool, Crowded> {
+        let mut turns: Vec<_> = self.around(position)?.map(|ring| (ring.area, ring.turn)).collect();
         turns.sort_unstable();
         Ok(turns
             .chunk_by(|one, other| one.0 == other.0)

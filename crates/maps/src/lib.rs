@@ -34,7 +34,7 @@ impl Import<'_> {
         let is_for_roads =
             self.tariffs.is_some() || self.barriers.is_some() || self.rules != Rules::default();
         let is_for_proposals = self.junctions || self.price_per_km.is_some();
-        match (&self.roads, &self.sites, &self.towns) {
+        let imported = match (&self.roads, &self.sites, &self.towns) {
             (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
                 self.along_roads(roads, sites, budget)
             }
@@ -44,6 +44,8 @@ impl Import<'_> {
             _ => Err(ImportError(
                 "give either `roads` and `sites` or `towns`, with only their own options".into(),
             )),
-        }
+        };
+        let doubt = self.hints.crs.as_ref().map_or(Ok(()), gis::Crs::check_takers);
+        imported.and_then(|imported| doubt.map(|()| imported))
     }
 }

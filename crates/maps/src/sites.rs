@@ -4,7 +4,7 @@ use crate::Budget;
 use crate::draft::Demand;
 use crate::earth::{self, Position};
 use crate::error::{ImportError, quote};
-use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape};
+use crate::gis::{Attributes, Dataset, Fields, Format, Geometry, Purpose, Shape, Taker};
 use crate::table::columns::{Column, ID, LATITUDE, LONGITUDE, NAME, REVENUE, SERVE, SOURCE, X, Y};
 use crate::table::{Hints, Numbers, Row, Table, yes_or_no};
 use api::Decimal;
@@ -110,6 +110,9 @@ impl<'a> Sites<'a> {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
         table.require(if table.has(X) && !table.has(LATITUDE) { &[X, Y] } else { &[LATITUDE, LONGITUDE] })?;
+        if let Some(given) = hints.crs.as_ref().filter(|_| !table.is_layer) {
+            given.offer_to(if table.has(LATITUDE) { Taker::Sheet } else { Taker::Needy });
+        }
         let letters: usize = table.headings.iter().map(String::len).sum();
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);

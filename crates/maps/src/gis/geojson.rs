@@ -1,6 +1,6 @@
 //! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
 
-use super::{BYTE_ORDER_MARK, Crs, Fault, Feature, Fields, Found, Geometry, Shape, Source};
+use super::{BYTE_ORDER_MARK, Fault, Feature, Fields, Found, Geometry, Shape, Source, Taker};
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -54,11 +54,16 @@ pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fau
     let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
     found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;
     let (is_stated, is_plan) = (object.crs.is_some(), object.geographic.is_some());
-    found.set_crs(object.crs.as_ref().map(|crs| crs.properties.name.parse()))?;
+    if let Some(stated) = &object.crs {
+        found.set_crs(Some(stated.properties.name.parse()))?;
+    }
     add_features(bytes, object, found)?;
     // By RFC 7946 it is in WGS 84. The system that was given is then meant for another file, if it cannot be this one's.
-    if !is_stated && (is_plan || found.crs.as_ref().is_some_and(Crs::is_projected)) && found.fits_degrees() {
-        found.crs = None;
+    if let Some(given) = found.reader.crs.filter(|_| !is_stated)
+        && !((is_plan || given.is_projected()) && found.fits_degrees())
+    {
+        given.offer_to(Taker::GeoJson);
+        found.crs = Some(given.clone());
     }
     Ok(())
 }

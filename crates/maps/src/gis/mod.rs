@@ -13,6 +13,7 @@ pub mod write;
 
 pub use attributes::{Attributes, Fields, is_same_word};
 pub use crs::Crs;
+pub(crate) use crs::Taker;
 pub(crate) use osm::{RAILS, WATERS};
 pub(crate) use region::Region;
 
@@ -286,7 +287,7 @@ impl Found<'_> {
         self.crs = match (stated, self.reader.crs) {
             (Some(Ok(stated)), _) => Some(stated),
             (Some(Err(fault)), None) => Err(format!("{fault}; name its system with --crs"))?,
-            (_, given) => given.cloned(),
+            (_, given) => given.inspect(|given| given.offer_to(Taker::Needy)).cloned(),
         };
         Ok(())
     }

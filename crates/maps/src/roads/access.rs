@@ -59,10 +59,10 @@ pub fn find(
         }
     };
     let beyond = match exchanges[..] {
-        [] => islands::beyond(&nets, sites, drops, budget)?,
-        _ => vec![None; sites.len()],
+        [] => islands::others(&nets, sites, drops, budget)?,
+        _ => vec![Net::new(); sites.len()],
     };
-    streets.keep(&nets.iter().flatten().chain(beyond.iter().flatten()).copied().collect(), report);
+    streets.keep(&nets.iter().chain(&beyond).flatten().copied().collect(), report);
     let (mut found, mut of_exchanges) = (Vec::new(), feet.into_iter());
     for (site, beyond) in sites.iter().zip(beyond) {
         budget.go_on()?;
@@ -71,7 +71,7 @@ pub fn find(
             // Cable starts at an exchange, and must really get there.
             Some(_) if site.is_source => taps.feet.extend(of_exchanges.next().into_iter().flatten()),
             Some(at) => {
-                let own = beyond.map(|part| Net::from([part]));
+                let own = Vec::from_iter(beyond.into_iter().map(|part| Net::from([part])));
                 nets.iter()
                     .chain(&own)
                     .try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules }))?

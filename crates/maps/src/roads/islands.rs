@@ -66,9 +66,58 @@ pub fn of_one_tree(sites: &[Position], drops: Drops, budget: &Budget) -> Result<
     Ok(parts.into_iter().map(|part| Net::from([part])).collect())
 }
 
-/// With no exchange, a variant's one tree need not lie on the `nets` that an import would choose, since it has cut some sites
-/// off from those and they still count. For each site, the part that it may then be served from too.
-pub fn beyond(
+/// With no exchange, the one tree need not lie on the `nets`. For each site, the other parts that it may be served from.
+pub fn others(nets: &[Net], sites: &[Site], drops: Drops, budget: &Budget) -> Result<Vec<Net>, ImportError> {
+    let beyond = beyond(nets, sites, drops, budget)?;
+    let mut all = shared(nets, sites, beyond.iter().any(Option::is_some), drops, budget)?;
+    all.iter_mut().zip(beyond).for_each(|(own, part)| own.extend(part));
+    Ok(all)
+}
+
+/// The parts that several sites of the problem can get to, though another is nearer to each. These are loose existing cable,
+/// and roads too if a variant `has_cut` sites off from the nets.
+fn shared(
+    nets: &[Net],
+    sites: &[Site],
+    has_cut: bool,
+    drops: Drops,
+    budget: &Budget,
+) -> Result<Vec<Net>, ImportError> {
+    let (streets, mut all) = (drops.streets, vec![Net::new(); sites.len()]);
+    let is_chosen = |piece: &Piece| nets.iter().any(|net| net.contains(&piece.part));
+    let is_loose =
+        |piece: &Piece| (has_cut || streets.ways[piece.way].role != Role::Road) && !is_chosen(piece);
+    if !streets.pieces.iter().any(is_loose) {
+        return Ok(all);
+    }
+    // What every site that must be served can get to, and how many sites can get to each part.
+    let (mut common, mut counts) = (None::<Net>, BTreeMap::<usize, usize>::new());
+    for (site, own) in sites.iter().zip(&mut all) {
+        budget.go_on()?;
+        let Some(at) = site.at.filter(|_| !site.is_unwanted) else { continue };
+        if !site.stays && homes(at, drops, &is_chosen)?[1].is_none() {
+            continue;
+        }
+        let mut feet = drops.all(at, &|_| true)?;
+        if let Some(reach) = drops.rules.reach {
+            feet.extend(streets.feet(at, reach, is_loose)?);
+        }
+        let pieces = feet.iter().map(|foot| &streets.pieces[foot.spot.piece]);
+        *own = pieces.filter(|piece| is_loose(piece)).map(|piece| piece.part).collect();
+        own.iter().for_each(|&part| *counts.entry(part).or_default() += 1);
+        if site.revenue.is_none() {
+            common = Some(common.map_or_else(|| own.clone(), |common| &common & own));
+        }
+    }
+    let is_of_use =
+        |part: &usize| counts[part] > 1 && common.as_ref().is_none_or(|common| common.contains(part));
+    all.iter_mut().for_each(|own| own.retain(is_of_use));
+    Ok(all)
+}
+
+/// A variant may have cut some sites off from the `nets` that an import would choose, and they still count. For each site, the
+/// part that it may then be served from too.
+fn beyond(
     nets: &[Net],
     sites: &[Site],
     drops: Drops,

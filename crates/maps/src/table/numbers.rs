@@ -78,13 +78,28 @@ pub struct Numbers {
 
 impl Table<'_> {
     pub fn numbers(&self, column: Column) -> Numbers {
-        // Points in coordinates show nothing, since they are pasted from elsewhere. Commas come from the user's settings.
-        let mut places =
-            self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
-        let usual =
-            places.any(|cell| cell.text.contains(',')).then_some(DecimalMark::Comma).or(self.usual_mark);
-        // A price or a length may well have three decimals. A revenue hardly has.
-        let usual = usual.filter(|_| column != REVENUE);
+        // Points in coordinates show little, since they are pasted from elsewhere. Commas come from the user's settings.
+        let places_have = |mark: DecimalMark| {
+            let mut places =
+                self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
+            places.any(|cell| cell.text.contains(mark.letter()))
+        };
+        let usual = places_have(DecimalMark::Comma).then_some(DecimalMark::Comma).or(self.usual_mark);
+        // A price or a length may well have three decimals. A revenue hardly has, so all else must speak for the point: commas
+        // between the cells, points in the coordinates, and no `1.200`, whose last zero is of no use in a fraction.
+        let is_round = |row| {
+            let cell = self.cell(row, column);
+            DecimalMark::shown_by(&cell).is_none()
+                && cell.text.contains('.')
+                && cell.text.trim_matches(CURRENCIES).trim().ends_with('0')
+        };
+        let is_sure = |&mark: &DecimalMark| {
+            mark == DecimalMark::Point
+                && !self.is_layer
+                && places_have(mark)
+                && !self.rows.iter().any(is_round)
+        };
+        let usual = usual.filter(|mark| column != REVENUE || is_sure(mark));
         let mut numbers = Numbers {
             is_used: [false; 2],
             has_thousands: [false; 2],

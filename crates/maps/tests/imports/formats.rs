@@ -27,6 +27,7 @@ fn projected_coordinates_land_within_a_few_metres() {
     ];
     let greek = greek.iter().fold(ed_50.to_owned(), |text, (old, new)| text.replace(old, new));
     let etrf = r#"GEOGCS["ETRF97",DATUM["European_Terrestrial_Reference_Frame_1997",SPHEROID["GRS_1980",6378137.0,298.257222101]],PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]"#;
+    let atlas = r#"PROJCS["NAD27_US_National_Atlas_Equal_Area",GEOGCS["GCS_North_American_1927",DATUM["D_North_American_1927",SPHEROID["Clarke_1866",6378206.4,294.978698213898]],PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]],PROJECTION["Lambert_Azimuthal_Equal_Area"],PARAMETER["latitude_of_center",45.0],PARAMETER["longitude_of_center",-100.0],PARAMETER["false_easting",0.0],PARAMETER["false_northing",0.0],UNIT["Meter",1.0]]"#;
     for (system, projected, expected) in [
         ("EPSG:32719", [282855.808, 6684625.755], [-71.25, -29.95]),
         ("EPSG:2056", [2757870.359, 1223096.059], [9.52, 47.14]),
@@ -41,6 +42,12 @@ fn projected_coordinates_land_within_a_few_metres() {
         ("EPSG:4807", [0.017437552, 54.285188068], [2.3522, 48.8566]),
         ("EPSG:26714", [620935.9, 3348858.4], [-97.7431, 30.2672]),
         ("EPSG:9377", [4881143.1, 2078651.3], [-74.0721, 4.711]),
+        // Its meridian is not quite Ferro's outside Austria.
+        ("EPSG:4805", [38.128200922, 44.799938319], [20.46, 44.8]),
+        ("EPSG:4805", [34.037870260, 48.200499761], [16.37, 48.2]),
+        // These are drawn on a sphere.
+        (atlas, [1021794.016, -267236.600], [-87.6, 41.9]),
+        ("EPSG:2163", [1021792.479, -267235.249], [-87.6, 41.9]),
         (&greek, [475920.265, 4203764.699], [23.7275, 37.9838]),
         (etrf, [8.6638, 50.1071], [8.6638, 50.1071]),
         (ed_50, [512554.376, 6206304.545], [9.2, 56.0]),

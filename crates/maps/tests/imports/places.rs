@@ -1,5 +1,6 @@
 //! Areas to avoid, and layers that lie elsewhere than they were taken to.
 
+use crate::files::zipped;
 use crate::town::{Town, area, dataset, degrees, feature, layer, lines, sites};
 use gridwise_maps::{Budget, Hints, Import};
 use serde_json::{Value, json};
@@ -73,4 +74,50 @@ fn roads_that_are_cut_at_the_date_line_are_joined() {
     Town { roads, sites: "lat,lon\n0,179.99\n0,-179.99".into(), ..Town::default() }
         .plan()
         .assert_costs(2226.39);
+}
+
+#[test]
+fn degrees_on_an_old_datum_are_not_taken_for_a_file_that_they_may_not_be_meant_for() {
+    let given =
+        |system: &str, town| Town { hints: Hints { crs: system.parse().ok(), ..Hints::default() }, ..town };
+    let sheet = |head: &str| Town { sites: format!("{head}\n9,48").into(), ..block([]) };
+    let named = |bytes: Vec<u8>| {
+        let mut layer: Value = serde_json::from_slice(&bytes).unwrap();
+        layer["crs"] = json!({"type": "name", "properties": {"name": "EPSG:4326"}});
+        layer.to_string().into_bytes()
+    };
+    let with_names = |town: Town| Town { roads: named(town.roads), avoid: None, ..town };
+    assert!(given("EPSG:4314", sheet("x,y")).fault().contains("may or may not be for a GeoJSON"));
+    assert!(given("EPSG:4314", with_names(sheet("lon,lat"))).fault().contains("is for no file"));
+    for town in [given("EPSG:4314", with_names(sheet("x,y"))), given("EPSG:4258", sheet("x,y"))] {
+        town.import(&Budget::unlimited()).unwrap();
+    }
+    given("EPSG:4314", block([])).plan().assert_costs(DIRECT - 0.1);
+}
+
+/// A Shapefile of one area with these rings, each turned as it is given.
+fn shapefile_of(rings: &[Value]) -> Vec<u8> {
+    let count = rings.len() as u32;
+    let counts = [count, 5 * count].into_iter().chain((0..count).map(|ring| 5 * ring));
+    let numbers = serde_json::from_value::<Vec<Vec<Vec<f64>>>>(rings.into()).unwrap().concat().concat();
+    let record: Vec<u8> = (5u32.to_le_bytes().into_iter().chain([0; 32]))
+        .chain(counts.flat_map(u32::to_le_bytes))
+        .chain(numbers.into_iter().flat_map(f64::to_le_bytes))
+        .collect();
+    let head = [1, record.len() as u32 / 2].map(u32::to_be_bytes).concat();
+    let mut table = [0; 34];
+    (table[0], table[4], table[8], table[10], table[32]) = (3, 1, 33, 1, b'\r');
+    zipped(&[("a.shp", &[vec![0; 100], head, record].concat()), ("a.dbf", &table)])
+}
+
+#[test]
+fn a_shapefiles_hole_is_open_whichever_way_it_turns() {
+    let plan = |rings: &[Value]| Town { avoid: Some(shapefile_of(rings)), ..block([]) }.plan();
+    let outline = ring([-200.0, -200.0], [1200.0, 200.0]);
+    for hole in [ring([-100.0, -100.0], [1100.0, 100.0]), ring([1100.0, -100.0], [-100.0, 100.0])] {
+        plan(&[outline.clone(), hole]).assert_costs(DIRECT);
+    }
+    let part = ring([400.0, -100.0], [600.0, 50.0]);
+    plan(&[part.clone(), ring([400.0, -50.0], [600.0, 100.0])]).assert_costs(ROUND);
+    plan(&[part.clone(), part]).assert_costs(ROUND);
 }

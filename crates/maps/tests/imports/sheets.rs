@@ -158,3 +158,17 @@ fn whatever_is_left_out_rounded_or_unread_is_counted() {
         assert!(remarks.contains(words), "{remarks}");
     }
 }
+
+#[test]
+fn a_revenue_has_three_decimals_where_the_whole_sheet_speaks_for_the_point() {
+    let sheet = "lat,lon,revenue\n48.0001,9.0001,\n48.0001,9.001,50.004\n";
+    assert_eq!(column(&town(sheet), "revenue"), json!([null, 50]));
+    for unsure in [
+        sheet.replace(',', ";"),
+        format!("{sheet}48.0001,9.001,1.200\n"),
+        format!("{sheet}48.0001,9.001,\"2,5\"\n"),
+        format!("{sheet}\"48,0001\",9.001,\n"),
+    ] {
+        assert_refused(town(unsure), "row 3, column `revenue`");
+    }
+}

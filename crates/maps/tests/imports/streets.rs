@@ -1,6 +1,6 @@
 //! What is joined, priced, avoided and reported.
 
-use crate::town::{Town, area, layer, line, point, sites};
+use crate::town::{Town, area, layer, line, lines, point, sites};
 use gridwise_maps::{Budget, Rules};
 use serde_json::{Value, json};
 
@@ -217,4 +217,41 @@ fn a_plan_that_may_lie_anywhere_needs_no_edges_inside_the_circles() {
         town.import(&Budget::unlimited()).unwrap().file.matches("\nE ").count()
     };
     assert_eq!(edges(json!(500)), edges(json!(null)));
+}
+
+#[test]
+fn with_no_exchange_the_plan_may_lie_on_loose_cable_though_a_road_is_nearer() {
+    let town = Town {
+        roads: lines(&[&[[0.0, 0.0], [1000.0, 0.0]]]),
+        sites: sites(&[[0.0, 30.0], [1000.0, 30.0]]),
+        existing: Some(lines(&[&[[0.0, 70.0], [1000.0, 70.0]]])),
+        ..Town::default()
+    };
+    let plan = town.plan();
+    plan.assert_costs(80.0);
+    plan.what_if(json!({"reach": 50})).assert_costs(0.0);
+    // It is of no use if one site cannot get to it.
+    Town { sites: sites(&[[0.0, 30.0], [1000.0, 30.0], [500.0, -990.0]]), ..town }
+        .plan()
+        .assert_costs(2050.0);
+}
+
+#[test]
+fn sites_that_a_variant_cuts_off_keep_all_their_roads() {
+    let road = |polyline: &[[f64; 2]], class| line(polyline, json!({"class": class}));
+    let roads = layer([
+        road(&[[0.0, 0.0], [1000.0, 0.0]], "street"),
+        road(&[[1000.0, 0.0], [3000.0, 0.0]], "causeway"),
+        road(&[[1000.0, 0.0], [1000.0, 60.0], [3000.0, 60.0]], "causeway"),
+        road(&[[3000.0, 0.0], [4000.0, 0.0]], "street"),
+        road(&[[3000.0, 60.0], [4000.0, 60.0]], "track"),
+    ]);
+    for revenue in [json!(null), json!(5000)] {
+        let poor = [0.0, 100.0, 200.0].map(|east| point([east, 10.0], json!({"revenue": 100})));
+        let rich = [3000.0, 4000.0].map(|east| point([east, 20.0], json!({"revenue": revenue})));
+        let (sites, tariffs) = (layer(poor.into_iter().chain(rich)), Some("class,price\ntrack,0.1\n*,1"));
+        let old = Town { roads: roads.clone(), sites, tariffs, ..Town::default() }.plan();
+        old.assert_costs(480.0);
+        old.what_if(json!({"tariff": ["causeway=never"]})).assert_costs(480.0);
+    }
 }

@@ -36,7 +36,7 @@ fn a_row_that_prices_nothing_is_reported_and_a_sheet_that_cannot_be_meant_is_ref
     let town = |tariffs| street(json!({"class": "main"}), tariffs);
     assert_eq!(town("class,price\nmian,5\n*,1").plan().found("unused_tariff").len(), 1);
     let warnings =
-        town("class,Bemerkung,price\nmain,neu,5\n*,,1").import(&Budget::unlimited()).unwrap().warnings;
+        town("class,Bemerkung,price\nmain,neu,5\nmain,,1").import(&Budget::unlimited()).unwrap().warnings;
     assert!(warnings[0].contains("No road has the attribute `bemerkung`"));
     assert!(town("class,price,price_2025\nmain,5,6\n*,1,2").fault().contains("`price_2025`"));
     assert!(town("class,price,cost\nmain,5,6").fault().contains("a second price"));
@@ -130,4 +130,27 @@ fn the_budget_is_asked_at_every_row() {
     };
     town.import(&Budget::new(&grant)).unwrap();
     assert!(looks.get() > 999);
+}
+
+#[test]
+fn no_row_is_turned_off_by_what_may_be_a_remark() {
+    let town = |tariffs| street(json!({"class": "main"}), tariffs);
+    for tariffs in [
+        "class,Bemerkung,price\nmain,neu,5\n*,,1",
+        "class,price,why\ndrop,5,by hand\nmain,1,",
+        "class,price,why\n*,5,all others\nside,1,\nmain,1,",
+        "class,price,why\nmain,never,listed\n*,1,",
+    ] {
+        assert!(town(tariffs).fault().contains("row 2: no road has the attribute"), "{tariffs}");
+    }
+    for tariffs in [
+        "class,zone,price\nmain,old town,5\nmain,,1\n*,,1",
+        "class,zone,price\n*,old town,5\n*,,1",
+        "class,zone,price\nside,old town,5\n*,,1",
+        "class,surface,price\nmain,sett,5\n*,,1",
+        "class,owner,price\nexisting,them,5\n*,,1",
+        "kind,price\nexisting,5\ndrop,1\n*,1",
+    ] {
+        town(tariffs).plan().assert_costs(120.0);
+    }
 }

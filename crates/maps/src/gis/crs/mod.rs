@@ -3,15 +3,19 @@
 
 mod datum;
 mod definition;
+mod takers;
+
+pub use takers::Taker;
 
 use crate::earth::Position;
 use crate::error::quote;
 use datum::{MODERN_RADIUS, Shifts};
-use definition::{Definition, Projection, unshifted};
+use definition::{Definition, Projection, shifted, unshifted};
 use proj_core::Transform;
 use proj4rs::Proj;
 use std::str::FromStr;
 use std::sync::Arc;
+use takers::Takers;
 
 /// What EPSG's registry takes, once it is opened.
 pub const REGISTRY_BYTES: usize = 16 << 20;
@@ -25,6 +29,7 @@ struct Steps {
     shifts: Shifts,
     /// All the way, where none of the shifts holds.
     whole: Option<Step>,
+    takers: Takers,
 }
 
 enum Step {
@@ -51,6 +56,7 @@ impl FromStr for Crs {
                 let (own, is_placed) =
                     (step(&unshifted(&string))?, text.starts_with('+') || says_where(&string));
                 let is_placed = is_placed || (shifts.is_empty() && own.is_modern());
+                let string = if text.starts_with('+') { string } else { shifted(&string) };
                 (own, step(&string).ok().filter(|_| is_placed && !string.contains("NAD27")))
             }
             Projection::Code(code) => {
@@ -63,7 +69,7 @@ impl FromStr for Crs {
                 "has a datum whose place is not known, and may be hundreds of metres off; a PROJ string with +towgs84 can say it",
             ));
         }
-        Ok(Self(Arc::new(Steps { own, shifts, whole })))
+        Ok(Self(Arc::new(Steps { own, shifts, whole, takers: Takers::default() })))
     }
 }
 
@@ -92,7 +98,11 @@ impl Step {
     fn is_modern(&self) -> bool {
         match self {
             Self::None => true,
-            Self::Proj(ends, _) => ends[0].ellipse_parameters().0 == MODERN_RADIUS,
+            // A sphere lies nowhere. Longitudes and latitudes are put on it as they are.
+            Self::Proj(ends, _) => {
+                let (major, minor) = ends[0].ellipse_parameters();
+                major == MODERN_RADIUS || major == minor
+            }
             Self::Registry(transform) => {
                 transform.source_crs().datum().ellipsoid().semi_major_axis() == MODERN_RADIUS
             }

@@ -34,7 +34,7 @@ pub type Key = BTreeSet<(String, String)>;
 /// The column that may say `drop` or `existing`, in a sheet that has none for the class.
 pub type Kinds<'a> = Option<&'a str>;
 
-fn is_class(name: &str) -> bool {
+pub fn is_class(name: &str) -> bool {
     CLASS.contains(&name)
 }
 
@@ -107,7 +107,7 @@ impl Tariff {
     }
 }
 
-fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool {
+pub fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool {
     (is_class(name) || kinds == Some(name)) && value.eq_ignore_ascii_case(class)
 }
 

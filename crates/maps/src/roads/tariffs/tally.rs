@@ -1,7 +1,7 @@
 //! What each row has priced, and what it has lost to another. All that is said of a sheet comes from these counts.
 
-use super::row::{Line, Tariff, is_implied};
-use super::{DROP, EXISTING, Tariffs};
+use super::row::{Key, Line, Tariff, is_class, is_implied, says};
+use super::{CLASS, DROP, EXISTING, Tariffs};
 use crate::error::quote;
 use crate::roads::barriers::{self, Barrier};
 use crate::roads::report::{Kind, Report};
@@ -9,6 +9,23 @@ use crate::table::yes_or_no;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 const MOST_EXAMPLES: usize = 3;
+/// No column of remarks is called so.
+const OF_ROADS: &[&str] = &[
+    "access",
+    "ford",
+    "lanes",
+    "layer",
+    "lit",
+    "maxspeed",
+    "oneway",
+    "service",
+    "sidewalk",
+    "smoothness",
+    "surface",
+    "toll",
+    "tracktype",
+    "width",
+];
 
 /// Rows are told by their places among the tariffs.
 #[derive(Clone, Default)]
@@ -19,6 +36,8 @@ pub struct Tally {
     lost: BTreeMap<usize, BTreeSet<usize>>,
     /// The attributes that some road or cable has, in lower case.
     attributes: HashSet<String>,
+    /// And the classes that some line has.
+    classes: HashSet<String>,
 }
 
 impl Tally {
@@ -26,6 +45,14 @@ impl Tally {
     pub fn count(&mut self, line: Line, rows: &[usize]) {
         if let Line::Road(_, fields) | Line::Existing(fields) = line {
             self.attributes.extend(fields.iter().map(|(name, _)| name.trim().to_lowercase()));
+        }
+        match line {
+            Line::Road(class, fields) => {
+                let others = CLASS.chunks(1).filter_map(|name| fields.text(name));
+                self.classes.extend(others.chain([class.into()]).map(|class| class.to_lowercase()));
+            }
+            Line::Existing(_) => _ = self.classes.insert(EXISTING.into()),
+            Line::Drop(_) => {}
         }
         let Some((&first, others)) = rows.split_first() else { return };
         *self.priced.entry(first).or_default() += 1;
@@ -70,9 +97,41 @@ impl Tariffs {
             if tally.priced.is_empty() {
                 return Err(format!("{words} fit none, and no other row does"));
             }
+            self.refuse_remarks(&columns)?;
             warnings.push(format!("{words} price nothing. A column of remarks is called `comment`."));
         }
         Ok(warnings)
+    }
+
+    /// A column that no road has may hold remarks, and its rows would then be off by mistake. It is surely a condition where it
+    /// is all that sets a row apart from another, and it does not matter in a row for a class that is not here.
+    fn refuse_remarks(&self, absent: &BTreeSet<&str>) -> Result<(), String> {
+        let (tally, kinds) = (self.tally.borrow(), self.kinds.as_deref());
+        let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
+        let is_doubtful = |own: &(String, String)| {
+            absent.contains(&*own.0) && !OF_ROADS.contains(&&*own.0) && !is_kind(own)
+        };
+        let mut alike = BTreeMap::<Key, Vec<&Tariff>>::new();
+        for row in &self.rows {
+            alike
+                .entry(row.key().into_iter().filter(|own| !is_doubtful(own)).collect())
+                .or_default()
+                .push(row);
+        }
+        let is_here = |own: &(String, String)| {
+            !(is_class(&own.0) || is_kind(own)) || own.1 == DROP || tally.classes.contains(&own.1)
+        };
+        let lone = alike.iter().filter(|(rest, rows)| rows.len() == 1 && rest.iter().all(is_here));
+        let doubt =
+            |row: &Tariff| Some((row.row, row.conditions.iter().find(|own| is_doubtful(own))?.0.clone()));
+        match lone.filter_map(|(_, rows)| doubt(rows[0])).min() {
+            Some((row, column)) => Err(format!(
+                "row {row}: no road has the attribute {}. If that column holds remarks, call it `comment`. If not, add the same \
+                 row with that cell empty, for the roads without it",
+                quote(&column)
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Of two rows of one rank the first holds, which is easily overlooked. It is taken as meant only where the first
