@@ -21,7 +21,7 @@ fn fleet_of(sizes: [u64; 3]) -> Fleet {
     fleet
 }
 
-fn peak_mib(fleet: &Fleet, peer: usize) -> u64 {
+pub fn peak_mib(fleet: &Fleet, peer: usize) -> u64 {
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", fleet.pid(peer).as_raw_nonzero())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("the peer has died");

@@ -56,7 +56,15 @@ pub async fn submit(
     settings.without.dedup();
 
     let (body, mut room) = receive(&state, body).await?;
-    let pack = move || Ok(if is_packed { body.into() } else { Upload::new(&body)?.0[..].into() });
+    let pack = move || {
+        if is_packed {
+            return Ok(body.into());
+        }
+        // There is room for two copies at a time.
+        let upload = Upload::new(&body)?;
+        drop(body);
+        Ok(upload.0[..].into())
+    };
     let file = state.offload(pack).await?;
     room.empty();
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;

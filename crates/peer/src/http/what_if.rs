@@ -13,6 +13,9 @@ use protocol::Request;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+/// The shortest string of a list takes four bytes in JSON, and 80 in a vector that has just doubled.
+const PARSED_GROWTH: u64 = 20;
+
 #[derive(Serialize, ToSchema)]
 pub struct VariantReply {
     #[serde(flatten)]
@@ -35,8 +38,10 @@ pub struct Inherited {
     responses((status = 200, body = VariantReply), (status = "default", body = api::Error)),
 )]
 pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Json<VariantReply>> {
-    let (body, _room) = submit::receive(&state, body).await?;
-    let change: Change = serde_json::from_slice(&body).map_err(bad_input)?;
+    let (body, mut room) = submit::receive(&state, body).await?;
+    room.grow_to(body.len() as u64 * PARSED_GROWTH)?;
+    let parse = move |_: &_| serde_json::from_slice(&body).map_err(|error| bad_input(error).0);
+    let change: Change = while_wanted(&state, parse).await?;
     let view = view(&state, Request::Status { job, seen: None }).await?;
     let Json(answer) = describe(&state, &view, Edges::Always).await?;
     let (packed, settings) = (packed_file(&state, job).await?, settings(&view.options)?);

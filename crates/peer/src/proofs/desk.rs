@@ -8,16 +8,20 @@ use api::ErrorKind;
 use protocol::{JobId, PeerId};
 use search::ArchiveError;
 use search::{Archive, Failure, WORKER_STACK_BYTES, catching};
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 /// A certificate that nobody has asked for in this long is deleted. The fragments stay on their shelves.
 const KEEP_FOR: Duration = Duration::from_secs(600);
+
+/// Each holds an open file and a thread. The one that was asked for longest ago makes way.
+const MOST_KEPT: usize = 64;
 
 pub struct Desk {
     me: PeerId,
@@ -26,6 +30,7 @@ pub struct Desk {
     threads: usize,
     commissions: Mutex<HashMap<JobId, (Arc<Commission>, Instant)>>,
     turn: Mutex<()>,
+    has_made_way: Condvar,
     pub has_discarded: Notify,
 }
 
@@ -53,6 +58,7 @@ impl Desk {
             threads,
             commissions: Mutex::default(),
             turn: Mutex::default(),
+            has_made_way: Condvar::new(),
             has_discarded: Notify::new(),
         })
     }
@@ -108,10 +114,22 @@ impl Desk {
 
     /// Returns once the job's certificate has gone.
     fn expire(&self, job: JobId) {
-        while lock(&self.commissions).contains_key(&job) {
-            std::thread::sleep(KEEP_FOR / 10);
-            lock(&self.commissions)
-                .retain(|_, (kept, used)| kept.outcome.get().is_none() || used.elapsed() < KEEP_FOR);
+        let mut commissions = lock(&self.commissions);
+        while commissions.contains_key(&job) {
+            let made = commissions.values().filter(|(kept, _)| kept.outcome.get().is_some());
+            let mut ages = Vec::from_iter(made.map(|&(_, used)| Reverse(used)));
+            ages.sort_unstable();
+            let is_stale = |used: Instant| {
+                used.elapsed() > KEEP_FOR || ages.get(MOST_KEPT).is_some_and(|last| used <= last.0)
+            };
+            let before = commissions.len();
+            commissions.retain(|_, (kept, used)| kept.outcome.get().is_none() || !is_stale(*used));
+            if commissions.len() < before {
+                self.has_made_way.notify_all();
+            } else {
+                let woken = self.has_made_way.wait_timeout(commissions, KEEP_FOR / 10);
+                commissions = woken.unwrap_or_else(PoisonError::into_inner).0;
+            }
         }
     }
 

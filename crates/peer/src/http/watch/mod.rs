@@ -14,14 +14,14 @@ use api::{Answer, Decimal, Edges, Fleet, TimeLeft};
 use axum::Json;
 use protocol::{JobId, JobOptions, Request};
 use serde::Serialize;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use utoipa::ToSchema;
 
 #[derive(Default)]
 pub struct Watch {
     readings: Mutex<readings::Readings>,
     timelines: Mutex<timeline::Timelines>,
-    plans: tokio::sync::Mutex<plan::Recent>,
+    plans: Arc<tokio::sync::Mutex<plan::Recent>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -60,20 +60,23 @@ pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
     readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
     let mut jobs = Vec::new();
     for (job, options) in listed {
-        jobs.push(watched(&state, job, options).await?);
+        jobs.push(watched(&state, job, options).await);
     }
     let obstacle = operations::readiness(state.clone()).await.err().map(|refusal| refusal.0.message);
     Ok(Json(Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs }))
 }
 
-async fn watched(state: &Shared, job: JobId, options: JobOptions) -> Outcome<WatchedJob> {
+async fn watched(state: &Shared, job: JobId, options: JobOptions) -> WatchedJob {
     let (view, doubt) = lock(&state.watch.readings).latest(job);
-    let answer = match view {
-        Some(view) => Some(describe(state, &view, Edges::Never).await?.0),
-        None => None,
+    let (answer, doubt) = match view {
+        Some(view) => match describe(state, &view, Edges::Never).await {
+            Ok(Json(answer)) => (Some(answer), doubt),
+            Err(refusal) => (None, Some(refusal.0.message)),
+        },
+        None => (None, doubt),
     };
     let time_left = answer.as_ref().filter(|_| doubt.is_none()).and_then(|answer| answer.time_left);
-    Ok(WatchedJob { job: job.to_string(), name: options.name, answer, doubt, time_left })
+    WatchedJob { job: job.to_string(), name: options.name, answer, doubt, time_left }
 }
 
 /// A watched job's cost and lower bound over time, since this peer last started

@@ -14,7 +14,7 @@ use maps::plan::{Comparison, Drawing, Figures};
 use protocol::{JobId, JobView, Status};
 use search::Cost;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use utoipa::{IntoParams, ToSchema};
 
 /// The newest is always kept.
@@ -135,31 +135,44 @@ pub async fn variants(
     Parameters(VariantsParameters { jobs }): Parameters<VariantsParameters>,
 ) -> Outcome<Json<Variants>> {
     let mut plans: Vec<Figures> = Vec::new();
-    for job in jobs.split(',') {
-        let figures = written(&state, job.parse().map_err(bad_input)?, Format::Figures).await?;
+    let mut named = HashSet::new();
+    for job in jobs.split(',').map(str::parse::<JobId>) {
+        let job = job.map_err(bad_input)?;
+        if !named.insert(job) {
+            continue;
+        }
+        let figures = written(&state, job, Format::Figures).await?;
         plans.push(serde_json::from_slice(&figures).map_err(bad_input)?);
     }
-    let (table, mut csv) = (Figures::table(&plans), Vec::new());
-    let plot = write::csv(&table, &mut csv).and_then(|()| Figures::plot(&plans));
-    let plot = plot.map_err(|error| ErrorKind::Unavailable.because(error))?;
-    let table = table.rows.into_iter().map(|row| row.fields).collect();
-    Ok(Json(Variants { table, csv: String::from_utf8_lossy(&csv).into(), plot }))
+    while_wanted(&state, move |_| {
+        let (table, mut csv) = (Figures::table(&plans), Vec::new());
+        let plot = write::csv(&table, &mut csv).and_then(|()| Figures::plot(&plans));
+        let plot = plot.map_err(|error| ErrorKind::Unavailable.because(error))?;
+        let table = table.rows.into_iter().map(|row| row.fields).collect();
+        Ok(Json(Variants { table, csv: String::from_utf8_lossy(&csv).into(), plot }))
+    })
+    .await
 }
 
 async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
-    let mut recent = state.watch.plans.lock().await;
+    let mut recent = state.watch.plans.clone().lock_owned().await;
     let view = readings::require(state, job).await?;
     let (key, version) = ((job, format), (view.status, view.best.as_ref().map(|best| best.cost)));
     if let Some((.., plan)) = recent.iter().find(|kept| (kept.0, kept.1) == (key, version)) {
         return Ok(plan.clone());
     }
-    let plan = write(state, &view, format).await?;
-    recent.retain(|kept| kept.0 != key);
-    recent.push_front((key, version, plan.clone()));
-    // Small ones stay when large ones go: a table of variants needs one for each job.
-    let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32);
-    recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
-    Ok(plan)
+    // Writing cannot be stopped. So it keeps the lock when its client hangs up, and never takes a second thread.
+    let state = state.clone();
+    let written = tokio::spawn(async move {
+        let plan = write(&state, &view, format).await?;
+        recent.retain(|kept| kept.0 != key);
+        recent.push_front((key, version, plan.clone()));
+        // Small ones stay when large ones go: a table of variants needs one for each job.
+        let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32);
+        recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
+        Ok(plan)
+    });
+    written.await.map_err(|error| ErrorKind::Unavailable.because(error))?
 }
 
 async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> {

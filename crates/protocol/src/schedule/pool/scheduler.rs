@@ -170,7 +170,10 @@ impl Pool {
 
     /// A job that would have the larger share even after giving `job` a thread.
     fn overserved_beside(&self, job: &Job, jobs: &Jobs) -> Option<JobId> {
-        let others = jobs.running().filter(|other| self.workers_on(other.id) > 1);
+        // This is asked for each job that waits, so it walks the workers and not the jobs.
+        let served: std::collections::BTreeSet<JobId> = self.workers.iter().map(|slot| slot.job).collect();
+        let others = served.into_iter().filter(|&other| self.workers_on(other) > 1);
+        let others = others.filter_map(|other| jobs.get(other)).filter(|other| other.is_running());
         let largest = others.max_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)))?;
         (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
     }

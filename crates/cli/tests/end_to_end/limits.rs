@@ -1,0 +1,258 @@
+//! What one job or one request may cost the others at a peer.
+#![cfg(target_os = "linux")]
+
+use crate::certificates::hypercube_costing;
+use crate::harness::{Fleet, eventually, request};
+use crate::memory::peak_mib;
+use crate::solve::PATH_OF_THREE;
+use rand::{RngCore, SeedableRng};
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+fn start(fleet: &mut Fleet, peer: usize, mib: u64) {
+    fleet.spawn(peer, &format!("{} --join {} --memory {mib}M", fleet.peer_command(peer), fleet.address(0)));
+}
+
+fn peer_of(mib: u64) -> Fleet {
+    let mut fleet = Fleet::stopped("a");
+    start(&mut fleet, 0, mib);
+    prove(&fleet, PATH_OF_THREE, "");
+    fleet
+}
+
+fn submit(fleet: &Fleet, file: &str, flags: &str) -> String {
+    fleet.desk.write("job.stp", file);
+    fleet.ask(&format!("submit job.stp {flags}")).exits(0).answer()["job"].as_str().unwrap().to_owned()
+}
+
+fn prove(fleet: &Fleet, file: &str, flags: &str) -> String {
+    submit(fleet, file, &format!("{flags} --wait"))
+}
+
+/// It is ready to be asked for as a plan.
+fn watched(fleet: &Fleet, file: &str) -> String {
+    let job = prove(fleet, file, "--no-verify");
+    eventually("it is watched", || {
+        let overview: Value = serde_json::from_str(&fleet.http(0, "GET /v1/watch", b"").1).unwrap();
+        let mut jobs = overview["jobs"].as_array().into_iter().flatten();
+        jobs.any(|one| one["job"] == job && one["answer"]["status"] == "optimal")
+    });
+    job
+}
+
+fn has_ended_within(fleet: &Fleet, job: &str, seconds: u32) -> bool {
+    fleet.http(0, &format!("GET /v1/jobs/{job}?wait={seconds}"), b"").1.contains("\"optimal\"")
+}
+
+fn path(vertices: u32, cost: &str, terminals: &[u32], legend: &[Value]) -> String {
+    let legend: String = legend.iter().map(|entry| format!("#map {entry}\n")).collect();
+    let edges: String = (1..vertices).map(|from| format!("E {from} {} {cost}\n", from + 1)).collect();
+    let (count, terminals) =
+        (terminals.len(), String::from_iter(terminals.iter().map(|one| format!("T {one}\n"))));
+    format!(
+        "{legend}SECTION Graph\nNodes {vertices}\nEdges {}\n{edges}END\nSECTION Terminals\nTerminals {count}\n{terminals}END\nEOF\n",
+        vertices - 1
+    )
+}
+
+fn hard(dimension: u32) -> String {
+    hypercube_costing(dimension, |from, to| u64::from(100 + (7 * from * from + 13 * to) % 11))
+}
+
+#[track_caller]
+fn assert_within(fleet: &Fleet, peer: usize, mib: u64) {
+    assert!(peak_mib(fleet, peer) <= mib, "over its memory: {} MiB of {mib}", peak_mib(fleet, peer));
+}
+
+/// The peer may refuse it before it has read it all.
+fn post_large(fleet: &Fleet, target: &str, body: &[u8]) {
+    let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", fleet.token(), body.len());
+    let mut socket = request(&fleet.api(0), &format!("POST {target}"), &headers, b"");
+    let _ = std::io::Write::write_all(&mut socket, body);
+    let _ = std::io::Read::read_to_end(&mut socket, &mut Vec::new());
+}
+
+#[test]
+fn an_upload_that_does_not_compress_stays_within_the_memory() {
+    let (fleet, mut noise) = (peer_of(512), vec![0; 176 << 20]);
+    rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut noise);
+    post_large(&fleet, "/v1/jobs", &noise);
+    assert_within(&fleet, 0, 512);
+}
+
+#[test]
+fn a_what_if_request_stays_within_the_memory() {
+    let fleet = peer_of(256);
+    let far = prove(&fleet, &path(3, "1", &[1, 3], &[json!({"town": [50_000_000, "x", "X"]})]), "");
+    let target = format!("/v1/jobs/{far}/what-if");
+    post_large(&fleet, &target, br#"{"ban": ["1:2"]}"#);
+    post_large(&fleet, &target, format!(r#"{{"ban": [{}"a"]}}"#, r#""a","#.repeat(8_000_000)).as_bytes());
+    assert_within(&fleet, 0, 256);
+}
+
+#[test]
+fn a_table_of_variants_has_each_job_once() {
+    let fleet = peer_of(256);
+    let job = watched(&fleet, PATH_OF_THREE);
+    let (_, reply) = fleet.http(0, &format!("GET /v1/watch/variants?jobs={}", [&*job; 100].join(",")), b"");
+    assert_eq!(serde_json::from_str::<Value>(&reply).unwrap()["table"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn abandoned_requests_for_a_slow_plan_hold_up_no_submission() {
+    let (fleet, count) = (peer_of(2048), 60_000);
+    let site = |vertex: u32| json!({"site": {"vertex": vertex, "id": vertex.to_string(), "name": "s", "at": null, "attributes": {}}});
+    let attributes = serde_json::Map::from_iter((0..count).map(|key| (format!("k{key}"), 1.into())));
+    let legend = [site(1), site(count + 1), json!({"stretch": [[1, count], "road", "path", attributes]})];
+    let job = watched(&fleet, &path(count + 1, "1", &[1, count + 1], &legend));
+    for _ in 0..5 {
+        let headers = format!("Authorization: Bearer {}", fleet.token());
+        let _socket =
+            request(&fleet.api(0), &format!("GET /v1/watch/{job}/plan?format=geojson"), &headers, b"");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    prove(&fleet, PATH_OF_THREE, "");
+}
+
+#[test]
+fn a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job() {
+    let mut fleet = Fleet::stopped("aa");
+    start(&mut fleet, 0, 2048);
+    start(&mut fleet, 1, 64);
+    let job = submit(&fleet, &path(200_000, "1.25", &[1, 200_000], &[]), "--no-verify --round 0");
+    fleet.await_job(&job, "it ends", |answer| answer["status"] == "optimal_rounded");
+    eventually("the page says why", || {
+        let (code, overview) = fleet.http(1, "GET /v1/watch", b"");
+        code == 200 && overview.contains("memory")
+    });
+}
+
+#[test]
+fn certificates_that_were_asked_for_hold_few_descriptors() {
+    let fleet = peer_of(512);
+    let descriptors =
+        || std::fs::read_dir(format!("/proc/{}/fd", fleet.pid(0).as_raw_nonzero())).unwrap().count();
+    let before = descriptors();
+    for _ in 0..150 {
+        let job = prove(&fleet, PATH_OF_THREE, "--certify");
+        eventually("its proof", || {
+            fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"").1.contains("ready")
+        });
+    }
+    eventually("the old ones go", || descriptors() < before + 100);
+}
+
+#[test]
+fn a_plan_stays_within_the_memory() {
+    let fleet = peer_of(256);
+    let job = watched(&fleet, &path(150_000, "1", &Vec::from_iter(1..=150_000), &[]));
+    fleet.http(0, &format!("GET /v1/watch/{job}/plan?format=geojson"), b"");
+    known::may_fail("plan-of-an-ordinary-file-outgrows-memory", "over its memory", || {
+        assert_within(&fleet, 0, 256)
+    });
+}
+
+#[test]
+fn stopped_jobs_stay_within_the_memory_at_a_boot() {
+    let mut fleet = peer_of(2048);
+    for seed in 0..30 {
+        let job = submit(
+            &fleet,
+            &format!("SYNTHETIC nodes=10000001 pace_us=5000 plan_bytes=5000000 seed={seed}"),
+            "",
+        );
+        fleet.await_job(&job, "a search", |answer| answer["nodes"].as_u64() > Some(1));
+        fleet.ask(&format!("cancel {job}")).exits(0);
+    }
+    fleet.kill(0);
+    start(&mut fleet, 0, 128);
+    std::thread::sleep(Duration::from_secs(5));
+    known::may_fail("stopped-jobs-outgrow-memory", "over its memory", || assert_within(&fleet, 0, 128));
+}
+
+#[test]
+fn a_proof_that_is_made_again_stays_within_the_memory() {
+    let mut fleet = peer_of(2048);
+    let job = prove(&fleet, &path(150_000, "1", &Vec::from_iter(1..=150_000), &[]), "--certify");
+    fleet.kill(0);
+    std::fs::remove_dir_all(fleet.desk.path("data-0/proofs")).unwrap();
+    start(&mut fleet, 0, 128);
+    let began = Instant::now();
+    while began.elapsed().as_secs() < 15
+        && !fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"").1.contains("ready")
+    {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    known::may_fail("certificate-outgrows-memory", "over its memory", || assert_within(&fleet, 0, 128));
+}
+
+#[test]
+fn forgotten_jobs_take_no_memory() {
+    let fleet = peer_of(512);
+    let churn = |jobs| {
+        for _ in 0..jobs {
+            let answer: Value =
+                serde_json::from_str(&fleet.http(0, "POST /v1/jobs", PATH_OF_THREE.as_bytes()).1).unwrap();
+            if let Some(job) = answer["job"].as_str().filter(|job| has_ended_within(&fleet, job, 30)) {
+                fleet.http(0, &format!("DELETE /v1/jobs/{job}"), b"");
+            }
+        }
+        peak_mib(&fleet, 0)
+    };
+    let (before, after) = (churn(50), churn(700));
+    known::may_fail("forgotten-jobs-fill-the-memory", "it grew", || {
+        assert!(after < before + 2, "it grew from {before} to {after} MiB")
+    });
+}
+
+#[test]
+fn a_small_job_is_not_failed_for_the_plans_of_others() {
+    let fleet = peer_of(128);
+    let file = |seed| format!("SYNTHETIC nodes=1001 pace_us=5000 plan_bytes=5000000 seed={seed}");
+    (0..30).for_each(|seed| drop(fleet.http(0, "POST /v1/jobs", file(seed).as_bytes())));
+    let began = Instant::now();
+    known::may_fail("innocent-job-set-aside", "it was blamed", || {
+        while began.elapsed().as_secs() < 25 {
+            assert!(!fleet.desk.read("log-0").contains("outgrew this peer"), "it was blamed");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+}
+
+fn assert_easy_job_ends(fleet: &Fleet, page: &str) {
+    let (_, answer) = fleet.http(0, "POST /v1/jobs?priority=8", PATH_OF_THREE.as_bytes());
+    let job = serde_json::from_str::<Value>(&answer).unwrap()["job"].as_str().map(str::to_owned);
+    known::may_fail(page, "it waits", || {
+        assert!(job.is_some_and(|job| has_ended_within(fleet, &job, 10)), "it waits")
+    });
+}
+
+#[test]
+fn an_easy_job_does_not_wait_for_two_large_files() {
+    let fleet = peer_of(512);
+    for lines in [570_000, 520_000] {
+        submit(&fleet, &("# a comment\n".repeat(lines) + &hard(9)), "--without presolve");
+        std::thread::sleep(Duration::from_secs(4));
+    }
+    assert_easy_job_ends(&fleet, "easy-job-starves-behind-held-files");
+}
+
+#[test]
+fn an_easy_job_does_not_wait_for_a_fresh_batch() {
+    let fleet = peer_of(2048);
+    let file = include_str!("../../../../examples/dense-core.stp");
+    (0..30).for_each(|_| drop(fleet.http(0, "POST /v1/jobs", file.as_bytes())));
+    assert_easy_job_ends(&fleet, "easy-job-waits-for-a-fresh-batch");
+}
+
+#[test]
+fn an_easy_job_does_not_wait_for_a_presolve_after_a_shortage() {
+    let fleet = peer_of(192);
+    fleet.desk.run("generate --seed 1 --cores 4 --hardness 8 -o map.stp").exits(0);
+    (0..6).for_each(|_| drop(fleet.http(0, "POST /v1/jobs", fleet.desk.read("map.stp").as_bytes())));
+    let began = Instant::now();
+    while began.elapsed().as_secs() < 20 && !fleet.desk.read("log-0").contains("short of memory") {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert_easy_job_ends(&fleet, "easy-job-waits-after-a-shortage");
+}

@@ -1,0 +1,13 @@
+# A thousand certificates left a peer with no file descriptor
+
+Class 4. Fixed.
+
+**Seen.** After about 1,005 requests the peer held 1,023 descriptors and as many threads, and could neither store nor serve.
+
+**Cause.** Each finished certificate kept an open file and a thread for ten minutes, however many there were.
+
+**Fix.** A peer keeps the 64 that were asked for last.
+
+**Test.** `certificates_that_were_asked_for_hold_few_descriptors`, in `crates/cli/tests/end_to_end/limits.rs`.
+
+**Cost.** One that has made way is collected again when it is next asked for.
