@@ -173,17 +173,18 @@ fn stopped_jobs_stay_within_the_memory_at_a_boot() {
 #[test]
 fn a_proof_that_is_made_again_stays_within_the_memory() {
     let mut fleet = peer_of(2048);
-    let job = prove(&fleet, &path(150_000, "1", &Vec::from_iter(1..=150_000), &[]), "--certify");
+    let map = fleet.desk.run("generate --seed 1 --towns 50 --cores 1 --hardness 5").exits(0).stdout;
+    let job = prove(&fleet, &map, "--certify");
     fleet.kill(0);
     std::fs::remove_dir_all(fleet.desk.path("data-0/proofs")).unwrap();
-    start(&mut fleet, 0, 128);
+    start(&mut fleet, 0, 64);
     let began = Instant::now();
     while began.elapsed().as_secs() < 15
         && !fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"").1.contains("ready")
     {
         std::thread::sleep(Duration::from_millis(200));
     }
-    known::may_fail("certificate-outgrows-memory", "over its memory", || assert_within(&fleet, 0, 128));
+    known::may_fail("certificate-outgrows-memory", "over its memory", || assert_within(&fleet, 0, 64));
 }
 
 #[test]
@@ -219,8 +220,9 @@ fn a_small_job_is_not_failed_for_the_plans_of_others() {
     });
 }
 
-fn assert_easy_job_ends(fleet: &Fleet, page: &str) {
-    let (_, answer) = fleet.http(0, "POST /v1/jobs?priority=8", PATH_OF_THREE.as_bytes());
+fn assert_easy_job_ends(fleet: &Fleet, padding: usize, page: &str) {
+    let file = "# a comment\n".repeat(padding) + PATH_OF_THREE;
+    let (_, answer) = fleet.http(0, "POST /v1/jobs?priority=8", file.as_bytes());
     let job = serde_json::from_str::<Value>(&answer).unwrap()["job"].as_str().map(str::to_owned);
     known::may_fail(page, "it waits", || {
         assert!(job.is_some_and(|job| has_ended_within(fleet, &job, 10)), "it waits")
@@ -234,7 +236,7 @@ fn an_easy_job_does_not_wait_for_two_large_files() {
         submit(&fleet, &("# a comment\n".repeat(lines) + &hard(9)), "--without presolve");
         std::thread::sleep(Duration::from_secs(4));
     }
-    assert_easy_job_ends(&fleet, "easy-job-starves-behind-held-files");
+    assert_easy_job_ends(&fleet, 200_000, "easy-job-starves-behind-held-files");
 }
 
 #[test]
@@ -242,7 +244,7 @@ fn an_easy_job_does_not_wait_for_a_fresh_batch() {
     let fleet = peer_of(2048);
     let file = include_str!("../../../../examples/dense-core.stp");
     (0..30).for_each(|_| drop(fleet.http(0, "POST /v1/jobs", file.as_bytes())));
-    assert_easy_job_ends(&fleet, "easy-job-waits-for-a-fresh-batch");
+    assert_easy_job_ends(&fleet, 0, "easy-job-waits-for-a-fresh-batch");
 }
 
 #[test]
@@ -254,5 +256,27 @@ fn an_easy_job_does_not_wait_for_a_presolve_after_a_shortage() {
     while began.elapsed().as_secs() < 20 && !fleet.desk.read("log-0").contains("short of memory") {
         std::thread::sleep(Duration::from_millis(200));
     }
-    assert_easy_job_ends(&fleet, "easy-job-waits-after-a-shortage");
+    assert_easy_job_ends(&fleet, 0, "easy-job-waits-after-a-shortage");
+}
+
+#[test]
+fn a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum() {
+    let fleet = Fleet::of("ab");
+    fleet.submit(PATH_OF_THREE);
+    let names = Vec::from_iter((0..800).map(|seed| format!("{seed}.stp")));
+    for (seed, name) in names.iter().enumerate() {
+        fleet.desk.write(name, format!("SYNTHETIC nodes=1000000001 seed={seed} pace_us=5000"));
+    }
+    let words = format!("submit {} --client client.toml --peer {}", names.join(" "), fleet.every(Fleet::api));
+    let errors = std::fs::File::create(fleet.desk.path("errors")).unwrap();
+    let mut client =
+        fleet.desk.command(&words).stdout(std::process::Stdio::null()).stderr(errors).spawn().unwrap();
+    let (began, is_refused) = (Instant::now(), || fleet.desk.read("errors").contains("no quorum"));
+    while began.elapsed().as_secs() < 35 && !is_refused() && client.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    let _ = (client.kill(), client.wait());
+    known::may_fail("large-batch-stalls-the-fleet", "were refused", || {
+        assert!(!is_refused(), "some were refused")
+    });
 }

@@ -1,7 +1,8 @@
 //! A fleet's sites, and the machines' places in them.
 
-use crate::harness::{ENDLESS, Fleet, Ran, eventually};
+use crate::harness::{ENDLESS, Fleet, PATIENCE, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
+use std::io::Write;
 use std::time::Duration;
 
 /// Starts peer 0 in that site, where it must not last.
@@ -34,8 +35,16 @@ fn a_disk_and_a_machines_credential_stay_in_their_site() {
     start_in(&fleet, 'b', "m0.toml").complains(2, "is for site a");
 }
 
+/// A peer starts itself again when the sites change, so a probe may get no reply.
 fn await_readiness(fleet: &Fleet, peers: std::ops::Range<usize>) {
-    eventually("all are ready", || peers.clone().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    let probe = |peer| {
+        let mut socket = std::net::TcpStream::connect(fleet.api(peer))?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.write_all(b"GET /readyz HTTP/1.1\r\nHost: gridwise\r\nConnection: close\r\n\r\n")?;
+        std::io::read_to_string(socket)
+    };
+    let is_ready = |peer| probe(peer).is_ok_and(|reply| reply.starts_with("HTTP/1.1 200"));
+    eventually("all are ready", || peers.clone().all(is_ready));
 }
 
 #[test]

@@ -434,3 +434,32 @@ impl Context for Window<'_> {
         self.inbox.yielding.get() || self.inbox.aborted.get() || self.inbox.draft.borrow().is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Silent;
+
+    impl Line for Silent {
+        fn now(&self) -> crate::Time {
+            crate::Time::ZERO
+        }
+
+        fn order(&self) -> Option<Order> {
+            None
+        }
+
+        fn report(&self, _: Report) {}
+    }
+
+    #[test]
+    fn the_size_of_a_plan_alone_fails_no_job() {
+        let tree = search::synthetic::Synthetic::parse(b"SYNTHETIC nodes=3 seed=1").unwrap();
+        let outcome =
+            open(crate::Digest([0; 16]), &tree, Presolved::Plan(vec![0; MAX_BLOB_BYTES + 1]), &Silent);
+        known::fails("certified-plan-too-large", "for its size", || {
+            assert!(!outcome.is_err_and(|failure| failure.0.contains("too large")), "it failed for its size");
+        });
+    }
+}
