@@ -198,3 +198,18 @@ impl Verdict {
         }
     }
 }
+
+#[test]
+fn two_ends_from_the_previous_version_come_to_show_one_bound() {
+    let stopped = |lower_bound| {
+        let (kind, elapsed) = (EndKind::Stopped, Duration::ZERO);
+        let end = End { kind, lower_bound, nodes: 0, elapsed, failure: None, by: None, plan: None };
+        Verdict { end: Some(end), ..Verdict::default() }
+    };
+    let (mut low, high) = (stopped(0), stopped(9));
+    known::fails("rival-ends-show-two-bounds", "neither asks", || {
+        assert!(!low.mark().covers(high.mark()), "their marks are equal, so neither asks the other");
+        low.merge(&high, None);
+        assert_eq!(low.end, high.end);
+    });
+}
