@@ -217,5 +217,18 @@ By a reviewer who wrote none of those changes.
 | Keepers that are lost one by one get 15 s, not 4, once six machines are left and the margin is 0 | Yes, by the same conflict | **No**, and it cannot be. It goes by the fleet's own margin, which other tests hold to the truth |
 | The store hands back a folder, a loop or a huge file as a damaged record, where it left it out | The behaviour changed | Yes |
 | The test of a failed write uses the keepers' record, not a job's | Yes. A job's record now gets a second try, in the spare room | Yes |
+| The tests of a survivor that is out of reach end with a retry, not a read | Yes. A refused submission no longer leaves its file | Yes. A retry is held to the same answers |
+| Rival changes of priority are made with a quorum, and a peer stays slow until its cancel is made | Yes. A peer without a quorum now changes nothing | Yes, with the same winners, shares and limits |
+| In a lone site the simulator's clients take an answer `without_quorum` | Yes, for a peer that has heard no quorum since its boot | **Looser** in that a lone peer which did hear one may pass so too. Its answer is still held to the optimum |
+| A cut-off site's reads ask `without_quorum`, and set the 24 h that were the default | The behaviour changed | Stricter. The default must now refuse |
+| A client hangs up on `recover`, not on a cancel | Yes. It needed a cancel to act without a quorum | Yes. No test now hangs up on a cancel |
+| Lone peers are asked for their own lists, and the thief's cancel is forged on its disk | The behaviour changed | Yes, and stricter: the last copy keeps its proof with no `recover` |
+| A job that most keepers cannot store is read once more before the blackout | It relied on a handover that stalled | Stricter |
+| Old disks must be refused, in the simulator and the model, and the simulator's checks excuse less | Yes. They demanded the bug | Stricter. `majority` asks the peers' own rule which disks suffice, so it would not see one that asks too much of copies |
+| Five of nine must refuse if two of them have only just restarted | Yes, by the conflict of P21 with P2 | **No.** It is the cost of that fix. Pauses are as before, and so is a return 3 s earlier. A return 0.5 s earlier is no longer played |
+| Sick peers that lost their rosters are founded by `recover` | The behaviour changed | Yes |
+| The audit's tests pass over the lines that say a request has begun | The behaviour changed | Yes. The outcomes are the same |
+| The test of a verdict without its file waits until the spared disk has that verdict | Yes. On some draws it destroyed every copy | Yes |
+| A probe of readiness that gets no reply counts as not ready, in the tests of sites | Yes. A peer starts again when its sites change | Yes, with the same deadline |
 | The audit tests of `access.rs` pass over the new `begun` lines | The behaviour changed | Yes. They expect the same outcomes, and a new test reads those lines |
 | The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off | The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused |

@@ -5,7 +5,30 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
-Last run at commit 35d2ce3d, after the last change to the code, by a reviewer who wrote none of the system. It had 20 to 24 cores of a machine with other work, and one disk for all peers.
+A reviewer who wrote none of the fixes after cc5add4 held recorded histories against [the frozen list](promise-list.md). Each peer was its own process, in three sites 60 ms apart, with disks in memory.
+Readers, planners and intruders sent every kind of request. That recorder and its judge share no code with the system, and are not in the repository. A seed fixes a run's faults, and not its timing.
+
+**No cost, tree or bound was wrong in any run, and no job ended early.** All had six cores, and some shared them with the simulator's tests.
+
+| Commit | Seed | Runs, calls, faults | Broken |
+|---|---|---|---|
+| caa388e, before any fix | 251753543 | 39 of all kinds, 125,974, 989 | P2, P9, P18, P20, P21, P22, P25, P35 and P56, as was known. **New:** P31, a certificate with fragments of a replaced plan; and P20 once after a blackout, at one of 15 peers on one core. One run was lost to a full disk |
+| 8b57013, with assertions: the keepers' weight, and storage | 609987298 and the next | 30, 106,761, 620 | P22 and P25 by `cancel` and `forget`, which were yet to be mended. **New:** P35 and P56 in four runs, a peer that never got ready, for it went by a neighbour that had given their link up; and P25, a 409 for a certificate on a full disk |
+| 366a77d3: lists and changes through a quorum | 649100039 | 12, 47,009, 341 | None |
+| 84e03ce1: floors, seals and foundings | 592592673 | 20, 53,824, 537 | **New:** P20 and P21 in `revocations`. One keeper of six was revoked as two returned as copies, and the other three could not seal. P20 in `sites-wiped-in-turn`: after the third wipe of 54 peers, on lossy links and three saturated cores, many reads were refused for 25 s |
+| 8426ce21: access | 356260999 | 22, 66,382, 562 | P21 in `return-into-a-loss`, as below. P32: a peer declined to start on a full disk, as it may, but with exit code 4 where the judge expects 2 |
+| f6e2a9d3: readiness | 615972209 and the next | 6, 24,657, 215 | P21 in both runs of `absences`, as below. P25: an export with prizes or groups got 409 while a peer of 0.2 was alive. One run could not be played, since a new fleet waited for six dead peers of its `--join` |
+
+The certificate, the readiness and the 409 on a full disk were mended. The refusals of `sites-wiped-in-turn` were not traced, and a second run held.
+
+**What the fixes cost shows here.** If a minority restarts, and within a second another dies and leaves a bare majority, the fleet refuses until one more keeper returns or an operator acts.
+[One of those disks might be a snapshot](../bugs/old-disk-takes-a-read-back.md), so P21 gives way to P2.
+
+Only the first check played every kind of run. Throughput on a real graph was judged only there, once, on 30 peers.
+
+## The check of the scenarios at 35d2ce3d
+
+Run at commit 35d2ce3d, by a reviewer who wrote none of the system. It had 20 to 24 cores of a machine with other work, and one disk for all peers.
 **No cost or bound was wrong, and nothing that was acknowledged was lost. But four runs failed, and two of them lost a quorum for good.** A fifth missed its own timing.
 
 There were 87 runs of the lab, 8 of them controls, with 1,676 deaths, 14,439 side jobs and 3,260,766 cases judged. 509 cases of `throughput` went unjudged, against 3,155 that were judged.
