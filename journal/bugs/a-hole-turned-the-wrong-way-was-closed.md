@@ -2,7 +2,7 @@
 
 Class 1. Fixed.
 
-**Seen.** An area to avoid had a hole with the road in it. The plan went round, for 2,000 in place of 1,000.
+**Seen.** An area to avoid had a hole, with a road and its sites in it. The road was taken out, and the sites were out of reach.
 
 **Cause.** [Mending overlapping areas](overlapping-areas-cancel.md) made a ring's turn say whether it is a hole. GeoJSON and GeoPackages list their holes. A Shapefile has only the turn, and some programs write it wrongly.
 
@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `a_shapefiles_hole_is_open_whichever_way_it_turns` in `crates/maps/tests/imports/places.rs`.
 
-**Cost.** An outline that lies wholly in another of the same feature is a hole too, as it was before. A hole that turns wrongly and also touches its outline stays closed.
+**Cost.** An outline that lies wholly in another of the same feature is a hole too. A hole that turns wrongly and also touches its outline stays closed.

@@ -6,8 +6,10 @@ Class 1. Fixed.
 
 **Cause.** With no exchange a plan is one tree, so one connected part was chosen for it: the one that is nearest to most sites. Sites that a variant had cut off got only their nearest part, and lost the cheap track beside it.
 
-**Fix.** The tree may also lie on any loose cable that several of the sites, and all that must be served, have an allowed drop to or within reach. Once a variant has cut sites off, the same holds for roads (`shared` in `roads/islands.rs`). No site is added to the problem by this.
+**Fix.** The tree may also lie on any other part, of roads or of cable, that several of the sites, and all that must be served, have an allowed drop to or within reach (`shared` in `roads/islands.rs`). No site is added to the problem by this.
 
-**Test.** `with_no_exchange_the_plan_may_lie_on_loose_cable_though_a_road_is_nearer` and `sites_that_a_variant_cuts_off_keep_all_their_roads` in `crates/maps/tests/imports/streets.rs`.
+**Test.** `with_no_exchange_the_plan_may_lie_on_loose_cable_though_a_road_is_nearer`, `to_forbid_a_road_that_the_plan_does_not_use_costs_nothing_though_it_parts_the_map` and `sites_that_a_variant_cuts_off_keep_all_their_roads` in `crates/maps/tests/imports/streets.rs`.
 
-**Cost.** Two more searches for each site, where there is loose cable and no exchange.
+**Cost.** With no exchange, two more searches for each site, until one that must be served rules the other parts out. Two real towns in which every site has a revenue got about 1% more edges, and took up to 0.5 s longer to import. A drop to the part that is chosen may be over 100 m longer than the site's shortest, and one to another part may not. So a change that makes another part the chosen one can still move the optimum, where drops are hundreds of metres long.
+
+**Tried.** Offering other roads only once a variant had cut a site off. Random maps showed that to part the map is enough.

@@ -68,25 +68,16 @@ pub fn of_one_tree(sites: &[Position], drops: Drops, budget: &Budget) -> Result<
 
 /// With no exchange, the one tree need not lie on the `nets`. For each site, the other parts that it may be served from.
 pub fn others(nets: &[Net], sites: &[Site], drops: Drops, budget: &Budget) -> Result<Vec<Net>, ImportError> {
-    let beyond = beyond(nets, sites, drops, budget)?;
-    let mut all = shared(nets, sites, beyond.iter().any(Option::is_some), drops, budget)?;
-    all.iter_mut().zip(beyond).for_each(|(own, part)| own.extend(part));
+    let mut all = shared(nets, sites, drops, budget)?;
+    all.iter_mut().zip(beyond(nets, sites, drops, budget)?).for_each(|(own, part)| own.extend(part));
     Ok(all)
 }
 
-/// The parts that several sites of the problem can get to, though another is nearer to each. These are loose existing cable,
-/// and roads too if a variant `has_cut` sites off from the nets.
-fn shared(
-    nets: &[Net],
-    sites: &[Site],
-    has_cut: bool,
-    drops: Drops,
-    budget: &Budget,
-) -> Result<Vec<Net>, ImportError> {
+/// The parts that several sites of the problem can get to, though another is nearer to each.
+fn shared(nets: &[Net], sites: &[Site], drops: Drops, budget: &Budget) -> Result<Vec<Net>, ImportError> {
     let (streets, mut all) = (drops.streets, vec![Net::new(); sites.len()]);
     let is_chosen = |piece: &Piece| nets.iter().any(|net| net.contains(&piece.part));
-    let is_loose =
-        |piece: &Piece| (has_cut || streets.ways[piece.way].role != Role::Road) && !is_chosen(piece);
+    let is_loose = |piece: &Piece| !is_chosen(piece);
     if !streets.pieces.iter().any(is_loose) {
         return Ok(all);
     }
@@ -94,6 +85,9 @@ fn shared(
     let (mut common, mut counts) = (None::<Net>, BTreeMap::<usize, usize>::new());
     for (site, own) in sites.iter().zip(&mut all) {
         budget.go_on()?;
+        if common.as_ref().is_some_and(Net::is_empty) {
+            break;
+        }
         let Some(at) = site.at.filter(|_| !site.is_unwanted) else { continue };
         if !site.stays && homes(at, drops, &is_chosen)?[1].is_none() {
             continue;

@@ -255,3 +255,17 @@ fn sites_that_a_variant_cuts_off_keep_all_their_roads() {
         old.what_if(json!({"tariff": ["causeway=never"]})).assert_costs(480.0);
     }
 }
+
+#[test]
+fn to_forbid_a_road_that_the_plan_does_not_use_costs_nothing_though_it_parts_the_map() {
+    let road = |polyline: &[[f64; 2]], class| line(polyline, json!({"class": class}));
+    let roads = layer([
+        road(&[[0.0, 0.0], [1000.0, 0.0]], "street"),
+        road(&[[0.0, 60.0], [1000.0, 60.0]], "track"),
+        road(&[[500.0, 0.0], [500.0, 60.0]], "lane"),
+    ]);
+    let (sites, tariffs) = (sites(&[[0.0, 20.0], [1000.0, 20.0]]), Some("class,price\ntrack,0.1\n*,1"));
+    let old = Town { roads, sites, tariffs, ..Town::default() }.plan();
+    old.assert_costs(180.0);
+    old.what_if(json!({"tariff": ["lane=never"]})).assert_costs(180.0);
+}
