@@ -12,6 +12,8 @@ const RECOVER: &str = "If they are gone for good, run `gridwise recover`";
 pub enum Progress {
     /// A quorum answers, but the file has not come.
     WithoutFile,
+    /// A quorum answers, but some of it does not vote yet.
+    Uncopied,
     Unproved,
     ProvedAtOneSite,
     ProvedAtTwoSites,
@@ -22,6 +24,12 @@ pub fn of_read(progress: Progress, chain: &[&Epoch], overlay: &Overlay, out: &Ou
     match progress {
         Progress::WithoutFile => Reply::Unavailable(
             "the job's file has not reached this peer. If its upload broke off, submit it again".into(),
+        ),
+        Progress::Uncopied => Reply::Withheld(
+            Obstacle::NoQuorum,
+            "no quorum yet: the keepers answer, but too few have caught up on this job. Ask again. \
+             If every machine that held it is gone for good, run `gridwise recover`"
+                .into(),
         ),
         Progress::Unproved => Reply::Withheld(Obstacle::NoQuorum, why),
         Progress::ProvedAtOneSite => Reply::Withheld(

@@ -10,7 +10,7 @@ use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::{FLOORS, Since};
 use crate::overlay::Overlay;
 use crate::truth::{Job, job_view};
-use crate::{Acknowledged, Effect, Incarnation, PeerId, Reply, RequestId, Site, Time};
+use crate::{Acknowledged, Effect, Incarnation, PeerId, Process, Reply, RequestId, Site, Time};
 use rand::Rng;
 use search::Cost;
 use std::collections::BTreeMap;
@@ -70,6 +70,8 @@ struct Polling {
     proof_stored: BTreeMap<Site, Time>,
     /// Whether a better verdict is waiting to be verified here.
     is_behind: bool,
+    /// Who has answered, and whether the last answer was a vote that counts.
+    answered: BTreeMap<PeerId, bool>,
 }
 
 impl Register {
@@ -101,6 +103,7 @@ impl Register {
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &Job, out: &Outbox) {
         let Some(polling) = &mut self.polling else { return };
         polling.poll.on_vote(from, vote, job.verdict());
+        polling.answered.insert(from, vote.incarnation.is_some());
         if vote.stored.is_some_and(Mark::is_proved) && vote.lacks_file.0.is_none() {
             polling.proof_stored.insert(from.site, out.now());
         }
@@ -192,8 +195,17 @@ impl Register {
         self.last_poll = out.now();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        let (sent, sent_value, proof_stored, is_behind) = Default::default();
-        Polling { poll, started: out.now(), sent, next_send: out.now(), sent_value, proof_stored, is_behind }
+        let (sent, sent_value, proof_stored, is_behind, answered) = Default::default();
+        Polling {
+            poll,
+            started: out.now(),
+            sent,
+            next_send: out.now(),
+            sent_value,
+            proof_stored,
+            is_behind,
+            answered,
+        }
     }
 
     fn show(
@@ -229,7 +241,10 @@ impl Register {
             let progress = match &self.polling {
                 _ if job.is_settled() => Progress::ProvedAtTwoSites,
                 _ if has_quorum && job.is_hollow() => Progress::WithoutFile,
-                Some(polling) => polling.progress(out),
+                Some(polling) => match polling.progress(out) {
+                    Progress::Unproved if polling.awaits_copies(job, keepers) => Progress::Uncopied,
+                    progress => progress,
+                },
                 None => Progress::Unproved,
             };
             let reply =
@@ -240,6 +255,15 @@ impl Register {
 }
 
 impl Polling {
+    fn awaits_copies(&self, job: &Job, keepers: &Keepers) -> bool {
+        let has_quorums = |counts: fn(bool) -> bool| {
+            let has_answered =
+                |keeper: &Process| self.answered.get(&keeper.peer).copied().is_some_and(counts);
+            keepers.epochs().has_quorums(job.spec.ticket.founding, has_answered)
+        };
+        has_quorums(|_| true) && !has_quorums(|votes| votes)
+    }
+
     fn progress(&self, out: &Outbox) -> Progress {
         let sites =
             self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();

@@ -107,7 +107,8 @@ fn lose_unsynced(trial: &mut Trial, job: JobId) {
 fn a_job_of_which_only_the_mark_was_handed_over_is_refused_until_a_holder_returns() {
     let (mut trial, cancelled) = with_a_job_left_behind();
     lose_unsynced(&mut trial, cancelled);
-    assert_eq!(status(&mut trial.fleet, 6, cancelled), None);
+    let reply = trial.fleet.ask(6, Request::Status { job: cancelled, seen: None });
+    assert!(matches!(&reply, Reply::Withheld(_, why) if why.contains("caught up")), "{reply:?}");
     trial.fleet.world.network.heal();
     trial.fleet.wait(5.0);
     assert_eq!(status(&mut trial.fleet, 6, cancelled), Some(Status::Cancelled));
