@@ -20,3 +20,4 @@ Pings and their answers have new fields. While a peer of 0.2 is alive they are l
 
 **Tried.** Two earlier changes kept the leader: one let the others act once it had neglected a change for 5 s, and one took the roster's word for how long an absence had lasted. Both still moved weight by one view.
 In this change, a newcomer at first joined its site while the keeper that it came to replace was not yet missed, and that dead one then kept half of the site's weight for a whole grace. A site no longer grows while a keeper of it is in doubt.
+And a round at first kept only each peer's last answer. One that came unasked, at every beat, wiped out the word on a keeper that had moved, which was then never taken in.

@@ -79,7 +79,12 @@ pub struct Words {
 impl Words {
     pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
         let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
-        self.said.insert(process, pong.word.0.clone());
+        let mut word = pong.word.0.clone();
+        // A later answer may be to a ping that asked about nobody.
+        if let Some((word, earlier)) = word.as_mut().zip(self.said.remove(&process).flatten()) {
+            word.heard = Vec::from_iter(BTreeSet::from_iter(word.heard.drain(..).chain(earlier.heard)));
+        }
+        self.said.insert(process, word);
         self.disks.on_pong(from, pong);
     }
 

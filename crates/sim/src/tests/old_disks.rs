@@ -29,6 +29,22 @@ fn black_out(trial: &mut Trial, meanwhile: impl FnOnce(&mut Stage), dark: &[usiz
     all.filter(|machine| !dark.contains(machine)).for_each(|machine| fleet.world.boot(machine));
 }
 
+#[test]
+fn copies_take_over_though_one_has_moved_and_whenever_they_boot() {
+    for phase in 0..10 {
+        let mut trial = Trial::begin(Stage::new(2, 1, Duration::from_millis(200), vec![job(1 << 20, 0)]));
+        let copy = |fleet: &mut Stage| {
+            (0..2)
+                .for_each(|machine| _ = fleet.world.machines[machine].disk.set(Key::Copied, Some([].into())));
+            fleet.world.relocate(&[0], false);
+        };
+        black_out(&mut trial, copy, &[0]);
+        trial.fleet.wait(3.0 + f64::from(phase) / 10.0);
+        trial.fleet.world.boot(0);
+        trial.is_soon_readable_everywhere();
+    }
+}
+
 /// The first two sites acknowledge a cancel. The first then loses it by `harm`, and meets only the third.
 fn a_cancel_is_not_taken_back(size: usize, harm: impl Fn(&mut Stage, usize, JobId, Vec<(Key, Bytes)>)) {
     let Trial { mut fleet, job, .. } = Trial::begin(fleet(size));
