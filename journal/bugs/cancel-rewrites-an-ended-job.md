@@ -10,7 +10,7 @@ Class 5. Fixed.
 **Fix.** Every change takes the same three steps (`changes.rs`). A quorum is canvassed for the job that it depends on, the host checks the credential again, and only then is the copy changed.
 A cancel waits for an end that some keeper holds, a forget goes by it, and a resume waits for a successor that some keeper holds.
 
-**Test.** `a_peer_that_is_behind_goes_by_what_the_quorum_holds` and `a_change_that_found_no_quorum_never_happens` in `crates/sim/src/tests/quorum.rs`. The simulator's `reads` check catches the planted `ChangesUnasked`.
+**Test.** `a_peer_that_is_behind_goes_by_what_the_quorum_holds` and `a_change_that_found_no_quorum_never_happens` in `crates/sim/src/tests/quorum.rs`. Both fail on the planted `ChangesUnasked`, which the simulator's check `changes` also finds in a few hundred seeds.
 
 **Cost.** One more round trip for each change: a submission's first reply came after 180 ms where it took 120, over links of 30 ms. Without a quorum nothing can be changed, not even a priority.
 A ticket whose founding has lost every disk no longer makes a job by itself, so the peer remembers it for `recover` (seeds 7100321, 7102003 and 7102365 showed that).

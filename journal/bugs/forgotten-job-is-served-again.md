@@ -9,7 +9,7 @@ Class 5. Fixed.
 **Fix.** Once in each boot a peer canvasses the keepers for the jobs that are forgotten (`answers/tombstones.rs`). Until then, and for any job that it finds there, it polls as for a running job.
 A file is given only after a read of its job.
 
-**Test.** `a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile` in `crates/sim/src/tests/quorum.rs`. The simulator's `reads` check catches the planted `SettledAtBoot`.
+**Test.** `a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile` in `crates/sim/src/tests/quorum.rs`, which fails on the planted `SettledAtBoot`. The simulator's check `changes` looks for it too, but 2,000 seeds did not meet that flaw.
 
 **Cost.** A peer that has heard no quorum since it started shows a final answer only with `without_quorum`, after 3 s. A running job's file needs a quorum. Each boot asks every keeper one small question.
 A peer that was running, and is cut off, still shows a final answer that has since been forgotten: it cannot tell that from one that has not, and those must stay readable.

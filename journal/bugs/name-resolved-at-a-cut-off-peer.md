@@ -11,7 +11,7 @@ that it had resumed (`name-gives-stale-answer`, `stale-list-shows-a-worse-tree`)
 if a quorum has come that far, and every quorum has a keeper that has come no further (`answers/listing.rs`). A job between two stages is asked about again, and only that job, so a busy fleet cannot starve the list.
 A peer that has no quorum, or has yet to hear the name of a listed job, refuses, and the client asks the next. A new fleet chooses its keepers for its first list, since nobody else can vouch that it is empty.
 
-**Test.** `a_peer_that_is_cut_off_or_empty_lists_nothing` in `crates/sim/src/tests/quorum.rs`. The simulator's and the history's `lists` checks hold every list against all earlier replies, and the simulator catches the planted `ListsOwnCopy`.
+**Test.** `a_peer_that_is_cut_off_or_empty_lists_nothing` in `crates/sim/src/tests/quorum.rs`. The simulator's check `changes` and the history's `lists` hold every list against all earlier replies, and the simulator catches the planted `ListsOwnCopy`.
 
 **Cost.** A list takes a round trip to the keepers. Without a quorum no name can be used, even with `--without-quorum`: the refusal gives the ids that one peer has heard of. While two foundings are unmerged, the list needs a quorum of both.
 

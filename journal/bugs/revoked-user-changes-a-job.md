@@ -10,6 +10,6 @@ Class 3. Fixed.
 **Fix.** `revoke` succeeds only once a quorum of the keepers has stored it. [Every change](cancel-rewrites-an-ended-job.md) hears a quorum first, which brings the revocation along, and the host then checks the credential again.
 The credential goes with every request of a handler by itself, so no route can leave it out.
 
-**Test.** `a_revoked_user_changes_nothing_through_any_fault` in `crates/sim/src/tests/quorum.rs`, which also catches the planted `ChangesUnasked`, and `a_revoked_token_changes_nothing_at_a_peer_that_missed_it` in `crates/cli/tests/end_to_end/access.rs`.
+**Test.** A revoked user tries all through one simulated run in four (`intruders.rs`), which catches the planted `ChangesUnasked`. Also `a_revoked_user_changes_nothing_at_a_peer_that_missed_it` in `crates/sim/src/tests/quorum.rs`, and `a_revoked_token_changes_nothing_at_a_peer_that_missed_it` in `crates/cli/tests/end_to_end/access.rs`.
 
 **Cost.** `revoke` fails without a quorum, though the revocation holds and spreads all the same. A request that overlaps `revoke` may still take effect.

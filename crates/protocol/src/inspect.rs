@@ -2,7 +2,7 @@
 
 use crate::base::message::{Body, Change, Envelope, JobGossip, Subtree, Summary};
 use crate::base::record::{seal, unseal};
-use crate::base::verdict::{End, EndKind, Mark};
+use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::version::{self, VERSION};
 use crate::truth::{Checkpoint, JobRecord};
 use crate::{BlobId, Status};
@@ -54,10 +54,19 @@ pub fn message(bytes: &[u8]) -> String {
 /// A job's record as a thief would forge it.
 pub fn cancelled(record: &[u8]) -> Option<crate::Bytes> {
     let mut record: JobRecord = unseal(record)?;
-    let (kind, elapsed) = (EndKind::Cancelled, Default::default());
-    record.verdict.end =
-        Some(End { kind, lower_bound: 0, nodes: 0, elapsed, failure: None, by: None, plan: None });
+    record.verdict.end = Some(bare_end(EndKind::Cancelled));
     Some(seal(&record))
+}
+
+/// A thief's word that the job is cancelled, or else forgotten.
+pub fn forged_end(from: crate::PeerId, job: crate::JobId, status: Status) -> crate::Bytes {
+    let end = bare_end(if status == Status::Cancelled { EndKind::Cancelled } else { EndKind::Forgotten });
+    let body = Body::Verdict(job, Verdict { end: Some(end), ..Verdict::default() });
+    version::encode(crate::PREVIOUS_VERSION, &Envelope { from, body }).into()
+}
+
+fn bare_end(kind: EndKind) -> End {
+    End { kind, lower_bound: 0, nodes: 0, elapsed: Default::default(), failure: None, by: None, plan: None }
 }
 
 /// What a message is for, in a word.

@@ -239,6 +239,10 @@ impl Peer {
         self.answers.foundings(&self.jobs)
     }
 
+    pub fn knows_keepers_of(&self, founding: Founding) -> bool {
+        self.answers.knows_keepers_of(founding)
+    }
+
     pub fn disk_past(&self) -> DiskPast {
         self.answers.disk_past(&self.out)
     }

@@ -79,9 +79,9 @@ pub enum Flaw {
     CountsVotesWithoutFiles,
     /// Rule 9: keepers that stay silent are replaced, even if the rest are no quorum.
     SealsWithoutQuorum,
-    /// Rule 9: the list of jobs is what one peer has heard of.
+    /// Rule 15: the list of jobs is what one peer has heard of.
     ListsOwnCopy,
-    /// Rule 9: a settled job is shown from the disk, though it may have been forgotten while the peer was down.
+    /// Rule 15: a settled job is shown from the disk, though it may have been forgotten while the peer was down.
     SettledAtBoot,
     /// Rule 15: a peer makes a client's change without asking the keepers.
     ChangesUnasked,

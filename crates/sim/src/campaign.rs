@@ -2,6 +2,7 @@
 
 use crate::checks::{Promise, Violation};
 use crate::dice::Dice;
+use crate::intruders::Intruders;
 use crate::parallel::in_parallel;
 use crate::run::{Onlooker, Run};
 use crate::setup::Setup;
@@ -127,7 +128,9 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             .with_eager_outlook(Dice::new(!mix(!seed)))
             .with_unequal_memory(Dice::new(mix(seed ^ 1 << 62)));
         let has_large_site = setup.has_large_site();
+        let calm_at = setup.calm_at;
         let mut run = Run::new(setup, &mut counter, &mut dice);
+        run.intruders = Intruders::maybe(calm_at, &mut run.world, Dice::new(mix(seed ^ 1 << 58)));
         let checked = run.play();
         let time = run.world.now();
         Tally {

@@ -186,12 +186,12 @@ impl Clients {
             Ask::Ticket
         } else if self.dice.percent(retry_percent) || is_overdue {
             Ask::Submit
-        } else if wants_cancel {
+        } else if wants_cancel || (ended && job.intent.cancel_at.is_some() && self.dice.percent(10)) {
             Ask::Cancel
         } else if ended && job.intent.forget && !is_needed && self.dice.percent(20) {
             Ask::Forget
-        } else if self.dice.percent(4) {
-            self.dice.pick(&[Ask::File, Ask::List])
+        } else if self.dice.percent(10) {
+            self.dice.pick(&[Ask::File, Ask::List, Ask::List, Ask::List])
         } else if self.dice.percent(if self.site_is_alone { 50 } else { 5 }) {
             Ask::StatusWithoutQuorum
         } else if let Some(&(_, priority)) = job.intent.priorities.last().filter(|&&(time, _)| time <= now) {

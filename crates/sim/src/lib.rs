@@ -10,6 +10,7 @@ mod dice;
 mod faults;
 #[cfg(test)]
 mod fuzz;
+mod intruders;
 mod operator;
 mod parallel;
 mod run;

@@ -4,6 +4,7 @@ use crate::checks::{Checked, Checks, Promise, require, still_catching_up};
 use crate::clients::{Clients, Job};
 use crate::dice::Dice;
 use crate::faults::{Moment, Nemesis};
+use crate::intruders::{Intruders, REVOKING};
 use crate::operator::{self, Operator};
 use crate::setup::Setup;
 use crate::workload::Library;
@@ -35,6 +36,8 @@ pub(crate) struct Run<'a> {
     pub nemesis: Nemesis,
     pub clients: Clients,
     pub operator: Operator,
+    /// They give up once the faults are over, before an operator may give up on the keepers that know of them.
+    pub intruders: Option<Intruders>,
     pub steps: u64,
     onlooker: &'a mut dyn Onlooker,
     calm_at: Time,
@@ -69,6 +72,7 @@ impl<'a> Run<'a> {
             nemesis,
             clients,
             operator: Operator::default(),
+            intruders: None,
             steps: 0,
             onlooker,
             calm_at: setup.calm_at,
@@ -105,6 +109,7 @@ impl<'a> Run<'a> {
     }
 
     fn calm_down(&mut self) -> Checked {
+        self.intruders = None;
         self.nemesis.calm_down(&mut self.world);
         self.replace_large_peers();
         self.clients.loss_percent = 0;
@@ -290,6 +295,9 @@ impl<'a> Run<'a> {
             self.nemesis.act(&mut self.world);
             self.digest()?;
             self.clients.act(&mut self.world);
+            self.intruders
+                .iter_mut()
+                .for_each(|intruders| intruders.act(&self.clients.jobs, &mut self.world));
             if self.world.now() >= self.next_audit {
                 self.audit()?;
             }
@@ -362,6 +370,9 @@ impl<'a> Run<'a> {
             Sighting::RanTile(..) => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
+            Sighting::Replied(REVOKING.., reply) => {
+                self.intruders.iter_mut().for_each(|intruders| intruders.hear(machine, reply, &self.world));
+            }
             Sighting::Replied(id, reply) => {
                 let call = self.clients.end_call(*id, &mut self.world);
                 let call =

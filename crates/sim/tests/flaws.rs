@@ -1,4 +1,4 @@
-//! The simulator can fail: it catches a breach of each of rules 1 to 9 within the seeds that CI plays.
+//! The simulator can fail: it catches a breach of each of rules 1 to 9 and 15 within the seeds that CI plays.
 
 use gridwise_sim::{Promise, play};
 use search::flaws::{Flaw, plant};
@@ -43,4 +43,7 @@ caught! {
     rule_9_writing_without_reading: NoRead breaks NeverWorse;
     rule_9_showing_a_bound_that_no_keeper_holds: BoundsAreLocal breaks NeverWorse;
     rule_9_changing_keepers_without_a_quorum: SealsWithoutQuorum breaks NeverWorse;
+    rule_15_listing_what_one_peer_has_heard_of: ListsOwnCopy breaks NeverWorse;
+    rule_15_changing_a_job_for_a_revoked_user: ChangesUnasked breaks NoEarlyEnd;
+    rule_15_obeying_a_revoked_machine: ObeysUnasked breaks NoEarlyEnd;
 }

@@ -207,6 +207,26 @@ fn a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it() {
 }
 
 #[test]
+fn a_revoked_token_changes_nothing_at_a_peer_that_missed_it() {
+    let mut fleet = fleet("abc", &[("ann", "admin")]);
+    let job = fleet.submit(PATH_OF_THREE);
+    fleet.ask_at(&fleet.api(2), &format!("result {job} --wait")).exits(0);
+    eventually("it is stored", || fleet.desk.path(format!("data-2/{job}.job")).exists());
+    fleet.kill(2);
+    revoke(&fleet, "user revoke shared", 0);
+    (0..2).for_each(|peer| fleet.signal(peer, Signal::STOP));
+    fleet.start(2);
+    let forget = || fleet.http(2, &format!("DELETE /v1/jobs/{job}"), b"").0;
+    assert_eq!([fleet.http(2, &format!("GET /v1/jobs/{job}/file"), b"").0, forget()], [503; 2]);
+    (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
+    eventually("it learns", || forget() == 401);
+    assert_eq!(
+        fleet.ask_as("ann", &fleet.api(2), &format!("result {job}")).exits(0).answer()["status"],
+        "optimal"
+    );
+}
+
+#[test]
 fn a_revocation_is_not_acknowledged_by_one_site_and_cannot_be_forged() {
     let fleet = fleet("ab", &[("ann", "admin")]);
     let forged = fleet.token_of("ann").replacen("admin", "revoked-user", 1);

@@ -116,8 +116,8 @@ impl Canvass {
         !self.quorate.is_empty() && self.quorate == self.epochs.foundings()
     }
 
-    /// Whether some disk of every quorum has been heard, and so every revocation that has succeeded. A handover needs
-    /// no less, so it never waits for this. An operator's recovery gives up on the epochs before it.
+    /// Whether some disk of every quorum has been heard, and so every revocation that has succeeded. After a blackout
+    /// that comes before any quorum of boots. An operator's recovery gives up on the epochs before it.
     pub fn has_revocations(&self, founding: Founding) -> bool {
         let mut epochs = self.epochs.chain(founding);
         if epochs.is_empty() {

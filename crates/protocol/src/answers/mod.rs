@@ -185,6 +185,10 @@ impl Answers {
         self.keepers.epochs().installed().next().is_some()
     }
 
+    pub fn knows_keepers_of(&self, founding: Founding) -> bool {
+        !self.keepers.epochs().chain(founding).is_empty()
+    }
+
     /// A ticket may be all that this peer knows of its keepers.
     pub fn join_canvass(&mut self, buckets: Buckets, ticket: Option<&Ticket>, out: &mut Outbox) -> Share {
         ticket.into_iter().for_each(|ticket| self.keepers.want(ticket, out));

@@ -1,5 +1,6 @@
 //! One checker for each promise. They are run after every step, and each fails with a sentence.
 
+mod changes;
 mod completion;
 mod coverage;
 mod durability;
@@ -18,6 +19,7 @@ pub(crate) use recovery::Recovery;
 
 use crate::clients::{Call, Job};
 use crate::world::{Sighting, World};
+use changes::Changes;
 use coverage::Coverage;
 use majority::Majority;
 use progress::Progress;
@@ -75,6 +77,7 @@ pub(crate) fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> St
 
 #[derive(Default)]
 pub(crate) struct Checks {
+    pub changes: Changes,
     pub coverage: Coverage,
     pub durability: Durability,
     pub majority: Majority,
@@ -88,6 +91,9 @@ impl Checks {
     pub fn sighting(&mut self, machine: usize, sighting: &Sighting, jobs: &[Job], world: &World) -> Checked {
         self.progress.see(machine, sighting);
         self.saved.see(machine, sighting, jobs, world)?;
+        if let Sighting::Booted = sighting {
+            self.changes.booted(machine, world);
+        }
         self.majority.see(machine, sighting, world);
         match sighting {
             Sighting::Acted => {
@@ -143,6 +149,7 @@ impl Checks {
             }
             _ => {}
         }
+        self.changes.reply(call, reply, jobs, &self.reads.lost_disks, world)?;
         self.reads.reply(call, reply, jobs, world)
     }
 }

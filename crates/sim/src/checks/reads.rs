@@ -44,7 +44,7 @@ impl Reads {
         let job = &jobs[call.job];
         let view = match reply {
             Reply::Job(view) => view,
-            // A peer that has not heard of the end refuses to forget the job.
+            // The check of changes judges that.
             Reply::Refused(_) if call.ask == Ask::Forget => return Ok(()),
             Reply::Refused(_) if job.intent.resumes.is_some_and(|stopped| jobs[stopped].forget_sent) => {
                 return Ok(());

@@ -15,6 +15,7 @@ mod memory;
 mod old_disks;
 mod pace;
 mod priority;
+mod quorum;
 mod receipts;
 mod replanning;
 mod resuming;

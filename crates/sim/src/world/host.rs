@@ -3,8 +3,10 @@
 use super::disk::Operation;
 use super::thread::Thread;
 use super::{Clock, Damage, Happening, Input, Process, Sighting, World};
+use crate::intruders::REVOKING;
 use protocol::{
-    Bytes, Config, Effect, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, Task, WorkerId,
+    Bytes, Config, Effect, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, RequestId, Task,
+    WorkerId,
 };
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -57,6 +59,7 @@ impl World {
         }
         let landed = machine.disk.cut_power(now, &mut self.dice);
         self.sightings.extend(landed.into_iter().map(|key| (index, Sighting::Synced(key))));
+        machine.has_revocation &= !matches!(damage, Damage::Wiped | Damage::Restored);
         machine.disk.damage(damage, &mut self.dice);
         self.sightings.extend((damage != Damage::None).then_some((index, Sighting::Damaged(damage))));
     }
@@ -186,7 +189,11 @@ impl World {
             match effect {
                 Effect::Send { to, lane, message } => self.send(machine, to, lane, message),
                 Effect::Reply(id, reply) => self.sightings.push((machine, Sighting::Replied(id, reply))),
-                Effect::Authorize(id) => authorized.push(Event::Authorized(id, true)),
+                Effect::Authorize(id) => {
+                    let is_refused =
+                        (REVOKING..RequestId::MAX).contains(&id) && self.machines[machine].has_revocation;
+                    authorized.push(Event::Authorized(id, !is_refused));
+                }
                 Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
                 Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
@@ -228,8 +235,16 @@ impl World {
             .into_iter()
             .flatten()
         {
-            self.agenda
-                .at(time, Happening::Arrival { from, life: sender.life, to, message: message.clone() });
+            self.agenda.at(
+                time,
+                Happening::Arrival {
+                    from,
+                    life: sender.life,
+                    to,
+                    message: message.clone(),
+                    has_revocation: sender.has_revocation,
+                },
+            );
         }
     }
 

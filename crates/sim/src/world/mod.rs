@@ -70,6 +70,8 @@ pub(crate) struct Machine {
     /// Of its last processes, as far back as each died of its work.
     deaths: Vec<Death>,
     pub join: Vec<usize>,
+    /// That of the intruders. It goes with every message, and is lost with the disk.
+    pub has_revocation: bool,
     /// What rescues call its latest life.
     pub boot: u32,
     pub incarnation: Incarnation,
@@ -104,7 +106,7 @@ enum Input {
 }
 
 enum Happening {
-    Arrival { from: usize, life: u32, to: usize, message: Bytes },
+    Arrival { from: usize, life: u32, to: usize, message: Bytes, has_revocation: bool },
     Input { machine: usize, life: u32, input: Input },
     DiskDone { machine: usize, life: u32, key: Key },
     Restart { machine: usize, life: u32 },
@@ -198,12 +200,20 @@ impl World {
             sickness: None,
             deaths: Vec::new(),
             join,
+            has_revocation: false,
             boot: 0,
             incarnation: 0,
             clock,
             life: 0,
         });
         self.machines.len() - 1
+    }
+
+    /// No process may be running.
+    #[cfg(test)]
+    pub fn add_site(&mut self) {
+        self.physics.sites += 1;
+        self.network = Network::new(self.physics.sites, self.dice.fork());
     }
 
     pub fn machine_at(&self, address: SocketAddr) -> Option<usize> {
@@ -298,10 +308,11 @@ impl World {
     pub fn advance(&mut self) -> bool {
         match self.agenda.advance() {
             None | Some(Happening::Alarm) => return true,
-            Some(Happening::Arrival { from, life, to, message }) => {
+            Some(Happening::Arrival { from, life, to, message, has_revocation }) => {
                 // A message may still have been in its sender's buffers when that died.
                 let was_sent = self.machines[from].life == life || self.dice.percent(50);
                 if was_sent && self.network.connects(from, to, self.now()) {
+                    self.machines[to].has_revocation |= has_revocation && self.machines[to].process.is_some();
                     self.feed(to, Input::Event(Event::Received(message)));
                 }
             }

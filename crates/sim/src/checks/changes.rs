@@ -1,0 +1,107 @@
+//! Rule 15: lists, cancels and deletions go by all that any client was told before they were asked for.
+
+use super::lost_disks::LostDisks;
+use super::{Checked, Promise::NeverWorse, require};
+use crate::clients::{Ask, Call, Job, has_ended};
+use crate::world::World;
+use protocol::inspect::Stored;
+use protocol::{Acknowledged, JobId, Reply, Status, Time};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    Exists,
+    Ended,
+    Forgotten,
+}
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    /// When each was first asked for, and first told.
+    told: BTreeMap<(usize, Fact), (Time, Time)>,
+    /// Jobs that were shown as stopped at their limits before anybody had cancelled them, and when that was asked.
+    stopped_first: BTreeMap<usize, Time>,
+    booted: BTreeMap<usize, Time>,
+}
+
+impl Changes {
+    pub fn booted(&mut self, machine: usize, world: &World) {
+        self.booted.insert(machine, world.now());
+    }
+
+    pub fn reply(
+        &mut self,
+        call: Call,
+        reply: &Reply,
+        jobs: &[Job],
+        lost: &LostDisks,
+        world: &World,
+    ) -> Checked {
+        // Whether a client had been told it by then, and no lost disk can have taken it along.
+        let is_known = |job: usize, fact: Fact, then: Time| {
+            self.told.get(&(job, fact)).is_some_and(|&(asked, given)| {
+                given < then && !lost.may_have_forgotten(&jobs[job], asked, |stored| fact.is_in(stored))
+            })
+        };
+        let mut news = Vec::new();
+        match reply {
+            Reply::List(listed) => {
+                let is_listed = |id: JobId| listed.iter().any(|(one, _)| *one == id);
+                for (index, job) in jobs.iter().enumerate() {
+                    let (Some(id), Some(ticket)) = (job.id, &job.ticket) else { continue };
+                    // A rival founding that has yet to meet this one is another fleet.
+                    let is_ours =
+                        world.peer(call.machine).is_some_and(|peer| peer.knows_keepers_of(ticket.founding));
+                    let is_due = is_known(index, Fact::Exists, call.sent_at) && !job.forget_sent;
+                    let is_gone = is_known(index, Fact::Forgotten, call.sent_at);
+                    require(!is_ours || if is_listed(id) { !is_gone } else { !is_due }, NeverWorse, || {
+                        format!("{call:?} is wrong about job {index}: {listed:?}")
+                    })?;
+                    news.extend((is_ours && is_listed(id)).then_some((index, Fact::Exists)));
+                }
+            }
+            Reply::Refused(why) if call.ask == Ask::Forget => {
+                require(!is_known(call.job, Fact::Ended, call.sent_at), NeverWorse, || {
+                    format!("{call:?} of a job that had ended was refused: {why}")
+                })?;
+            }
+            Reply::Job(view) if view.acknowledged == Acknowledged::ByQuorum => {
+                let (job, status) = (&jobs[call.job], view.status);
+                let was_down = is_known(call.job, Fact::Forgotten, self.booted[&call.machine]);
+                require(!was_down || status == Status::Forgotten, NeverWorse, || {
+                    format!(
+                        "{call:?} was shown {status:?}, of a job that was forgotten before that peer started"
+                    )
+                })?;
+                let is_kept =
+                    |&asked: &Time| !lost.may_have_forgotten(job, asked, |it| Fact::Ended.is_in(it));
+                let had_stopped = self.stopped_first.get(&call.job).is_some_and(is_kept);
+                require(!had_stopped || status != Status::Cancelled, NeverWorse, || {
+                    format!("{call:?} was shown that a job is cancelled which had stopped before")
+                })?;
+                if status == Status::TimeLimit && !job.cancel_sent {
+                    self.stopped_first.entry(call.job).or_insert(call.sent_at);
+                }
+                let facts = [
+                    (Fact::Exists, true),
+                    (Fact::Ended, has_ended(status)),
+                    (Fact::Forgotten, status == Status::Forgotten),
+                ];
+                news.extend(facts.into_iter().filter(|&(_, holds)| holds).map(|(fact, _)| (call.job, fact)));
+            }
+            _ => {}
+        }
+        news.into_iter().for_each(|key| _ = self.told.entry(key).or_insert((call.sent_at, world.now())));
+        Ok(())
+    }
+}
+
+impl Fact {
+    fn is_in(self, stored: &Stored) -> bool {
+        match self {
+            Self::Exists => true,
+            Self::Ended => stored.end.is_some(),
+            Self::Forgotten => stored.end == Some(Status::Forgotten),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! No peer speaks or acts for the fleet from its own copy (rule 15).
+
+use super::stage::{Stage, job};
+use crate::intruders::REVOKING;
+use crate::setup::options;
+use crate::world::Damage;
+use protocol::{Acknowledged, Event, JobId, Key, Reply, Request, Status, inspect};
+use search::flaws::{Flaw, plant};
+use std::time::Duration;
+
+const ENDLESS: u64 = 1 << 20;
+
+/// One peer in each of three sites, with a job of each size but the last, which is not yet submitted.
+fn fleet(sizes: &[u64]) -> (Stage, Vec<JobId>) {
+    let subjects = sizes.iter().map(|&nodes| job(nodes, 0)).chain([job(1, 1 << 20)]).collect();
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), subjects);
+    let jobs = fleet.submit(0, 0..sizes.len());
+    fleet.wait(5.0);
+    (fleet, jobs)
+}
+
+impl Stage {
+    fn listed(&mut self, machine: usize) -> Option<Vec<JobId>> {
+        let Reply::List(jobs) = self.ask(machine, Request::List) else { return None };
+        Some(jobs.into_iter().map(|(job, _)| job).collect())
+    }
+
+    fn status_after(&mut self, machine: usize, request: Request) -> Option<Status> {
+        if let Reply::Job(view) = self.ask(machine, request) { Some(view.status) } else { None }
+    }
+
+    fn heal_for(&mut self, seconds: f64) {
+        self.world.network.heal();
+        self.wait(seconds);
+    }
+}
+
+#[test]
+fn a_peer_that_is_cut_off_or_empty_lists_nothing() {
+    for damage in [Damage::None, Damage::Wiped] {
+        let (mut fleet, mut jobs) = fleet(&[1]);
+        assert_eq!(fleet.listed(2), Some(jobs.clone()));
+        fleet.cut_off(&[2]);
+        fleet.world.crash(2, damage);
+        fleet.world.boot(2);
+        jobs.extend(fleet.submit(0, 1..2));
+        fleet.wait(2.0);
+        assert_eq!([0, 2].map(|machine| fleet.listed(machine)), [Some(jobs.clone()), None]);
+        fleet.heal_for(0.0);
+        let first = (0..20).find_map(|_| fleet.listed(2));
+        assert_eq!(first.map(|listed| listed.len()), Some(2), "{damage:?}");
+    }
+}
+
+#[test]
+fn a_job_whose_upload_broke_off_is_on_no_list_and_runs_once_it_is_sent_again() {
+    let (mut fleet, jobs) = fleet(&[1]);
+    let broken = fleet.submit(0, 1..2)[0];
+    while fleet.have_stored(&[1, 2], Key::Job(broken)) < 2 {
+        fleet.step();
+    }
+    fleet.world.crash(0, Damage::Wiped);
+    fleet.world.machines[0].join = vec![1];
+    fleet.world.boot(0);
+    fleet.wait(20.0);
+    for machine in 0..3 {
+        assert_eq!(fleet.listed(machine), Some(jobs.clone()));
+        assert!(fleet.world.peer(machine).unwrap().census().running.is_empty());
+    }
+    let refusal = fleet.ask(1, Request::Status { job: broken, seen: None });
+    assert!(matches!(&refusal, Reply::Unavailable(why) if why.contains("submit it again")), "{refusal:?}");
+    fleet.submit_with(fleet.ticket.clone().unwrap(), 1, 1..2);
+    fleet.wait(10.0);
+    assert_eq!(fleet.status_at(2, broken), Some(Status::Optimal));
+}
+
+#[test]
+fn a_change_that_found_no_quorum_never_happens() {
+    let (mut fleet, jobs) = fleet(&[ENDLESS, ENDLESS, 1]);
+    fleet.ask(2, Request::Cancel { job: jobs[1] });
+    fleet.cut_off(&[2]);
+    let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[3].file.clone());
+    for change in [
+        Request::Cancel { job: jobs[0] },
+        Request::Resume { job: jobs[1], time_limit: None, gap_ppm: None },
+        Request::Forget { job: jobs[2] },
+        Request::Submit { ticket, options: options(3), file },
+    ] {
+        assert!(matches!(fleet.ask(2, change), Reply::Withheld(..)));
+    }
+    fleet.heal_for(15.0);
+    assert_eq!(fleet.listed(2).unwrap().len(), 3);
+    let statuses = [Status::Running, Status::Cancelled, Status::Optimal].map(Some);
+    assert_eq!([0, 1, 2].map(|index| fleet.status_at(0, jobs[index])), statuses);
+}
+
+#[test]
+fn a_peer_that_is_behind_goes_by_what_the_quorum_holds() {
+    let resume = |job, seconds: Option<u64>| Request::Resume {
+        job,
+        time_limit: seconds.map(Duration::from_secs),
+        gap_ppm: None,
+    };
+    let successor = |reply| if let Reply::Job(view) = reply { view.job } else { panic!("{reply:?}") };
+    for case in 0..3 {
+        let (mut fleet, jobs) = fleet(&[ENDLESS, ENDLESS]);
+        jobs.iter().for_each(|&job| _ = fleet.ask(2, Request::Cancel { job }));
+        let limited = successor(fleet.ask(2, resume(jobs[0], Some(4))));
+        fleet.wait(1.0);
+        // It is down, or it would stop the job by its own clock.
+        fleet.world.crash(2, Damage::None);
+        let unlimited = successor(fleet.ask(0, resume(jobs[1], None)));
+        fleet.wait(5.0);
+        assert_eq!(fleet.status_at(0, limited), Some(Status::TimeLimit));
+        fleet.world.boot(2);
+        let (request, job, status) = match case {
+            0 => (Request::Cancel { job: limited }, limited, Status::TimeLimit),
+            1 => (Request::Forget { job: limited }, limited, Status::Forgotten),
+            _ => (resume(jobs[1], Some(1)), unlimited, Status::Running),
+        };
+        assert!(matches!(fleet.ask(2, request), Reply::Job(_)), "case {case}");
+        fleet.wait(10.0);
+        assert_eq!(fleet.status_at(0, job), Some(status), "case {case}");
+    }
+}
+
+#[test]
+fn a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile() {
+    let (mut fleet, jobs) = fleet(&[1, 3]);
+    fleet.world.crash(2, Damage::None);
+    assert_eq!(fleet.status_after(0, Request::Forget { job: jobs[0] }), Some(Status::Forgotten));
+    fleet.cut_off(&[2]);
+    fleet.world.boot(2);
+    assert_eq!(fleet.status_at(2, jobs[0]), None);
+    let asked = fleet.ask(2, Request::StatusWithoutQuorum { job: jobs[1] });
+    assert!(matches!(asked, Reply::Job(view) if view.acknowledged == Acknowledged::WithoutQuorum));
+    // Once it has heard a quorum, it needs none for a final answer.
+    fleet.heal_for(15.0);
+    fleet.cut_off(&[2]);
+    assert_eq!(
+        [0, 1].map(|index| fleet.status_at(2, jobs[index])),
+        [Status::Forgotten, Status::Optimal].map(Some)
+    );
+}
+
+#[test]
+fn an_answer_of_one_site_is_acknowledged_again_when_the_fleet_grows() {
+    let mut fleet = Stage::new(1, 1, Duration::from_millis(200), vec![job(1, 1 << 20)]);
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(5.0);
+    fleet.world.crash(0, Damage::None);
+    fleet.world.add_site();
+    let newcomer = fleet.world.add_machine(1, 1, vec![0]);
+    fleet.world.machines[newcomer].disk.room = Some(100_000);
+    [0, newcomer].into_iter().for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(20.0);
+    assert_eq!(fleet.status_at(0, job), None);
+    fleet.world.machines[newcomer].disk.room = None;
+    fleet.wait(20.0);
+    assert_eq!(fleet.status_at(0, job), Some(Status::Optimal));
+}
+
+/// The last peer misses the revocation, and is the first that the intruder meets once it can reach the others.
+fn intruded(intrude: impl Fn(&mut Stage, JobId, Status)) -> [Option<Status>; 2] {
+    let (mut fleet, jobs) = fleet(&[ENDLESS, 1]);
+    fleet.cut_off(&[2]);
+    fleet.wait(1.0);
+    (0..2).for_each(|machine| fleet.world.machines[machine].has_revocation = true);
+    for step in 0..40 {
+        if step == 20 {
+            fleet.world.network.heal();
+        }
+        for (&job, status) in jobs.iter().zip([Status::Cancelled, Status::Forgotten]) {
+            if !fleet.world.machines[2].has_revocation {
+                intrude(&mut fleet, job, status);
+            }
+        }
+        fleet.wait(0.2);
+    }
+    fleet.wait(10.0);
+    [0, 1].map(|index| fleet.status_at(2, jobs[index]))
+}
+
+#[test]
+fn a_revoked_user_changes_nothing_at_a_peer_that_missed_it() {
+    let ask = |fleet: &mut Stage, job, status| {
+        let request =
+            if status == Status::Cancelled { Request::Cancel { job } } else { Request::Forget { job } };
+        fleet.world.tell(
+            2,
+            Event::Request(
+                REVOKING + fleet.log.len() as u64 * 2 + u64::from(status == Status::Cancelled),
+                request,
+            ),
+        );
+    };
+    assert_eq!(intruded(ask), [Status::Running, Status::Optimal].map(Some));
+}
+
+#[test]
+fn no_peer_obeys_a_revoked_machine() {
+    let order = |fleet: &mut Stage, job, status| {
+        let thief = protocol::PeerId { site: 2, address: ([192, 0, 2, 1], 7000).into() };
+        fleet.world.tell(2, Event::Received(inspect::forged_end(thief, job, status)));
+    };
+    assert_eq!(intruded(order), [Status::Running, Status::Optimal].map(Some));
+}
+
+#[test]
+fn each_of_these_fails_on_its_flaw() {
+    let tests: [(Flaw, fn()); 6] = [
+        (Flaw::ListsOwnCopy, a_peer_that_is_cut_off_or_empty_lists_nothing),
+        (Flaw::ChangesUnasked, a_change_that_found_no_quorum_never_happens),
+        (Flaw::ChangesUnasked, a_peer_that_is_behind_goes_by_what_the_quorum_holds),
+        (Flaw::ChangesUnasked, a_revoked_user_changes_nothing_at_a_peer_that_missed_it),
+        (Flaw::SettledAtBoot, a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile),
+        (Flaw::ObeysUnasked, no_peer_obeys_a_revoked_machine),
+    ];
+    for (index, (flaw, test)) in tests.into_iter().enumerate() {
+        plant(Some(flaw));
+        assert!(std::panic::catch_unwind(test).is_err(), "test {index} passes with {flaw:?}");
+    }
+    plant(None);
+}
