@@ -161,6 +161,7 @@ Four of those were looser in one respect. The next review read their mending, an
 | `a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows` asks `without_quorum` after the restart | Yes. It required a peer that had been down to vouch for a job that may have been forgotten | The same allowances and codes |
 | `a_client_that_hangs_up_is_logged_all_the_same` hangs up on `recover` | It waited for a cancel to take effect without a quorum | Yes. The request is under way, and is logged |
 | Four tests that looked at a lone peer's jobs ask for its own list, and two expect `revoke` to name the quorum | The behaviour changed | Yes |
+| `a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows` sets the 24 h that were the default | The default is now 0 | The same cases, and one for the new default |
 | The two tests of setting records aside no longer wait for it. The thief's cancel is forged on its disk, and the last copy must keep its proof with no `recover` | The mechanism lost data, and is gone | Yes, and the second asks more |
 | Three tests of `round_trip.rs` measure on the ellipsoid, and one's triangle is equilateral there | Yes. They held lengths between towns [to a sphere](bugs/town-lengths-on-a-sphere.md) | Yes, with the same tolerances |
 | `a_variant_is_what_an_import_of_changed_files_would_be` compares the two instances, their costs and the bills' totals, and not each row of the bills | Yes. Two optimal plans may use different lengths of free cable | Stricter: every edge, terminal and place must be the same |

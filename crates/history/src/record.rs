@@ -131,7 +131,7 @@ pub struct Call {
     pub invoked: Seconds,
     pub client: usize,
     pub peer: PeerIndex,
-    /// The name of the job. Empty for a list.
+    /// The name of the job. Empty for a list, and for the jobs that are made only to be forgotten.
     pub job: String,
     pub request: Request,
     pub reply: Reply,
@@ -159,8 +159,14 @@ pub enum Request {
         id: String,
         seen: Option<Cost>,
     },
-    /// Every job that the peer has heard of.
     List,
+    /// Of its reply only the length is kept.
+    Export {
+        id: String,
+    },
+    Forget {
+        id: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,7 +201,7 @@ impl Job {
 impl Call {
     /// What a successful call said of its job.
     pub fn answer(&self) -> Option<Result<Answer, String>> {
-        let is_about_a_job = !matches!(self.request, Request::Ticket | Request::List);
+        let is_about_a_job = !self.job.is_empty() && self.request != Request::Ticket;
         self.reply.success().filter(|_| is_about_a_job).map(Answer::parse)
     }
 }

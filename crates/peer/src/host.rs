@@ -4,6 +4,7 @@ use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::callers::Callers;
 use crate::chronicle::Chronicle;
+use crate::clock::Moment;
 use crate::library::Library;
 use crate::loader::JobSettings;
 use crate::network::Network;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
-use tokio::time::{MissedTickBehavior, interval, sleep_until};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 /// The longest that a peer takes to hand its work on, once it is told to stop.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
@@ -61,16 +62,16 @@ pub struct Health {
 #[derive(Clone, Copy)]
 pub struct Touch {
     pub is_in_touch: bool,
-    at: Instant,
+    at: Moment,
     /// When it started, or last stood still.
-    woke: Instant,
+    woke: Moment,
     /// How often it has stood still.
     pub pauses: u64,
 }
 
 impl Default for Touch {
     fn default() -> Self {
-        Self { is_in_touch: false, at: Instant::now(), woke: Instant::now(), pauses: 0 }
+        Self { is_in_touch: false, at: Moment::now(), woke: Moment::now(), pauses: 0 }
     }
 }
 
@@ -86,8 +87,8 @@ impl Touch {
 
     /// Returns whether more than the time has changed.
     fn renew(&mut self, is_in_touch: bool) -> bool {
-        let (at, old) = (Instant::now(), *self);
-        let has_paused = at - old.at > PAUSE;
+        let (at, old) = (Moment::now(), *self);
+        let has_paused = old.at.elapsed() > PAUSE;
         let (woke, pauses) = (if has_paused { at } else { old.woke }, old.pauses + u64::from(has_paused));
         *self = Self { is_in_touch, at, woke, pauses };
         (is_in_touch, self.pauses) != (old.is_in_touch, old.pauses)
@@ -96,7 +97,7 @@ impl Touch {
 
 pub struct Host {
     pub peer: Peer,
-    pub booted: Instant,
+    pub booted: Moment,
     pub network: Arc<Network>,
     pub disk: Arc<Queue>,
     pub workers: Workers,
@@ -121,12 +122,12 @@ impl Host {
     pub async fn run(mut self, mut events: mpsc::Receiver<Event>, mut questions: mpsc::Receiver<Question>) {
         let mut samples = interval(SAMPLE_EVERY);
         samples.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut alarm = pin!(sleep_until(self.booted.into()));
+        let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), Time::ZERO);
         self.carry_out();
         while !self.has_left() {
-            let due = self.next_wake().into();
-            if alarm.deadline() != due || alarm.is_elapsed() {
-                alarm.as_mut().reset(due);
+            let due = self.next_wake();
+            if std::mem::replace(&mut alarm_at, due) != due || alarm.is_elapsed() {
+                alarm.as_mut().reset((Instant::now() + due.saturating_sub(self.now())).into());
             }
             tokio::select! {
                 Some(event) = events.recv() => self.handle(event),
@@ -146,10 +147,10 @@ impl Host {
         self.booted.elapsed()
     }
 
-    fn next_wake(&self) -> Instant {
+    fn next_wake(&self) -> Time {
         let longest =
             if self.leaving_since.is_some() { Duration::from_millis(20) } else { Duration::from_secs(60) };
-        self.booted + self.peer.next_tick().min(self.now() + longest)
+        self.peer.next_tick().min(self.now() + longest)
     }
 
     fn has_left(&self) -> bool {

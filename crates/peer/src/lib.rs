@@ -11,6 +11,7 @@ mod autopsy;
 mod background;
 mod callers;
 mod chronicle;
+mod clock;
 mod contacts;
 mod host;
 mod http;

@@ -95,6 +95,18 @@ impl Machines {
         self.merge_at(told, crate::since_1970().as_secs());
     }
 
+    /// It takes no name and no address, since nobody has vouched for the sender.
+    pub fn merge_removals(&self, told: Entries) {
+        let mut entries = lock(&self.entries);
+        for (identity, Entry { standing, .. }) in told {
+            if let Some(known) =
+                entries.get_mut(&identity).filter(|it| it.standing.generation == standing.generation)
+            {
+                known.standing.removed = known.standing.removed.max(standing.removed);
+            }
+        }
+    }
+
     fn merge_at(&self, told: Entries, now: u64) {
         let mut entries = lock(&self.entries);
         for (identity, Entry { standing, sighting }) in told {

@@ -6,6 +6,7 @@ use crate::autopsy::Worklog;
 use crate::background::Background;
 use crate::callers::Callers;
 use crate::chronicle::Chronicle;
+use crate::clock::Moment;
 use crate::host::{Host, Touch};
 use crate::library::Library;
 use crate::machines::Machines;
@@ -25,7 +26,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
@@ -146,7 +147,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
 
     let config = config(&options, me, sites, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
-    let booted = Instant::now();
+    let booted = Moment::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
     let sickness = Sickness(options.fault_file.clone());
     let workers = Workers::spawn(

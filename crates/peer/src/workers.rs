@@ -1,6 +1,7 @@
 //! The search threads, and each one's line to its peer.
 
 use crate::autopsy::Worklog;
+use crate::clock::Moment;
 use crate::proofs::Shelf;
 use crate::scribe::Scribe;
 use crate::sickness::Sickness;
@@ -8,7 +9,6 @@ use crate::trace::{Meter, Trace};
 use local::{Orders, Threads};
 use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
 use std::sync::Arc;
-use std::time::Instant;
 use tokio::sync::mpsc;
 
 /// How far below the protocol's thread they run, so that a saturated peer never looks dead.
@@ -19,7 +19,7 @@ pub struct Workers {
     trace: Option<Arc<Trace>>,
     worklog: Arc<Worklog>,
     events: mpsc::Sender<Event>,
-    booted: Instant,
+    booted: Moment,
     shelf: Arc<Shelf>,
     scribe: Arc<Scribe>,
     sickness: Sickness,
@@ -29,7 +29,7 @@ struct ThreadLine {
     id: WorkerId,
     orders: Orders,
     events: mpsc::Sender<Event>,
-    booted: Instant,
+    booted: Moment,
     shelf: Arc<Shelf>,
     scribe: Arc<Scribe>,
     meter: Option<Meter>,
@@ -40,7 +40,7 @@ impl Workers {
     pub fn spawn(
         count: usize,
         events: mpsc::Sender<Event>,
-        booted: Instant,
+        booted: Moment,
         shelf: Arc<Shelf>,
         trace: Option<Arc<Trace>>,
         worklog: &Arc<Worklog>,

@@ -65,7 +65,7 @@ pub struct Args {
     allow_synthetic: bool,
 
     /// While it is cut off, let named users read for this long after it last had the fleet's revocations. 0 refuses them
-    #[arg(long, value_name = "TIME", env = "GRIDWISE_STALE_REVOCATIONS", value_parser = humantime::parse_duration, default_value = "24h")]
+    #[arg(long, value_name = "TIME", env = "GRIDWISE_STALE_REVOCATIONS", value_parser = humantime::parse_duration, default_value = "0s")]
     stale_revocations: std::time::Duration,
 
     /// Speak no newer version than this, and keep --data in it, so that its release can take over again: a number, or `previous`

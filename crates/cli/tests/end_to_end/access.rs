@@ -227,6 +227,21 @@ fn a_revoked_token_changes_nothing_at_a_peer_that_missed_it() {
 }
 
 #[test]
+fn one_site_without_a_quorum_recovers_only_on_the_authoritys_word() {
+    let mut fleet = fleet("aaa", &[("ann", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    (1..3).for_each(|peer| fleet.signal(peer, Signal::STOP));
+    (1..3).for_each(|peer| fleet.kill(peer));
+    let (code, refusal) = fleet.http_as("ann", 0, "POST /v1/recover", b"");
+    assert_eq!(code, 503, "{refusal}");
+    let advice = refusal.split('`').nth(1).unwrap().strip_prefix("gridwise ").unwrap();
+    fleet.desk.run(&advice.replace("DIR", ".").replace("FILE", "once.toml")).exits(0);
+    assert_eq!(fleet.ask_as("once", &fleet.api(0), "recover").exits(0).answer()["was_needed"], true);
+    fleet.ask_as("ann", &fleet.api(0), &format!("status {job}")).exits(0);
+}
+
+#[test]
 fn a_revocation_is_not_acknowledged_by_one_site_and_cannot_be_forged() {
     let fleet = fleet("ab", &[("ann", "admin")]);
     let forged = fleet.token_of("ann").replacen("admin", "revoked-user", 1);
@@ -274,15 +289,23 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
     revoke(&fleet, "machine revoke m3", 0);
     let record = fleet.desk.path(format!("data-{stolen}/{job}.job"));
     fs::write(&record, protocol::inspect::cancelled(&fs::read(&record).unwrap()).unwrap()).unwrap();
+    let sighting = r#"{"at":1,"peer":{"site":0,"address":"127.0.9.9:7400"},"api_port":7401,"protocol":10}"#;
+    let standing = r#"{"generation":1,"removed":null,"own_word":{"name":"forged"}}"#;
+    let forged = format!(r#"[[[7,7,7,7,7,7,7,7],{{"standing":{standing},"sighting":{sighting}}}]]"#);
+    fleet.desk.write(&format!("data-{stolen}/machines"), forged);
     fleet.start_joining(stolen, &fleet.address(wiped));
+    assert!(fleet.http(stolen, "GET /v1/peers", b"").1.contains("forged"));
     fleet.wipe(wiped);
     (0..2).for_each(|peer| fleet.signal(peer, Signal::STOP));
     fleet.start(wiped);
     eventually("the empty disk hears of it", || fleet.http(wiped, OWN_LIST, b"").1.contains(&job));
+    // Lists are compared once a second, and this waits for three.
+    assert_eq!(fleet.http(wiped, "GET /v1/jobs", b"").0, 503);
     (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
     eventually("it is refilled", || fleet.ask_at(&fleet.api(wiped), "status").stdout.contains(&job));
     for peer in 0..3 {
         assert_eq!(fleet.ask_at(&fleet.api(peer), &format!("status {job}")).answer()["status"], "running");
+        assert!(!fleet.http(peer, "GET /v1/peers", b"").1.contains("forged"));
     }
 }
 

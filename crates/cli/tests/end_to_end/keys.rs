@@ -103,7 +103,9 @@ fn a_token_expires_and_its_long_poll_ends() {
 
 #[test]
 fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
-    let mut fleet = Fleet::of("ab");
+    let mut fleet = Fleet::stopped("ab");
+    fleet.spawn(0, &format!("{} --stale-revocations 24h", fleet.peer_command(0)));
+    fleet.start(1);
     run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
     let job = fleet.submit(PATH_OF_THREE);
     let result =
@@ -114,9 +116,9 @@ fn a_site_that_is_cut_off_serves_reads_for_as_long_as_its_operator_allows() {
     eventually("it is cut off", || fleet.http_as("ann", 0, "POST /v1/tickets", b"").1.contains("cut off"));
     assert_eq!(result(&fleet).exits(0).answer()["status"], "optimal");
     assert_eq!(fleet.http_as("ann", 0, &format!("DELETE /v1/jobs/{job}"), b"").0, 503);
-    for (allowance, status) in [("1h", 200), ("5s", 503)] {
+    for (allowance, status) in [("--stale-revocations 1h", 200), ("--stale-revocations 5s", 503), ("", 503)] {
         fleet.kill(0);
-        fleet.spawn(0, &format!("{} --stale-revocations {allowance}", fleet.peer_command(0)));
+        fleet.spawn(0, &format!("{} {allowance}", fleet.peer_command(0)));
         let read = || fleet.http_as("ann", 0, &format!("GET /v1/jobs/{job}?without_quorum=true"), b"").0;
         // It looks for the fleet first, and each refusal takes three seconds.
         assert_eq!([(); 4].map(|()| read())[3], status, "{allowance}");

@@ -3,6 +3,7 @@
 mod evidence;
 mod gap_never_grows;
 mod jobs_end;
+mod lists;
 mod lower_bounds;
 mod never_early;
 mod never_worse;
@@ -43,7 +44,7 @@ pub struct Violation {
 
 type Check = fn(&Evidence, &mut Findings);
 
-const CHECKS: [(&str, Check); 12] = [
+const CHECKS: [(&str, Check); 13] = [
     ("well_formed", well_formed::check),
     ("optimal", optimal::check),
     ("lower_bounds", lower_bounds::check),
@@ -55,6 +56,7 @@ const CHECKS: [(&str, Check); 12] = [
     ("survives", survives::check),
     ("stays_ended", stays_ended::check),
     ("one_job", one_job::check),
+    ("lists", lists::check),
     ("throughput", throughput::check),
 ];
 

@@ -132,7 +132,7 @@ impl Client {
     }
 
     /// Mostly a running peer, so that calls that hang on a paused site do not blind the history.
-    fn any_peer(&mut self) -> Option<PeerIndex> {
+    pub fn any_peer(&mut self) -> Option<PeerIndex> {
         let (shared, random) = (&self.shared, &mut self.random);
         let allowed = |&peer: &PeerIndex| shared.may_call(peer);
         shared.recorder.with_fleet(|fleet| {

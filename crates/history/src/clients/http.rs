@@ -68,6 +68,8 @@ impl Http {
         let mut response = match request {
             Request::Ticket => post("tickets", 0).send_empty(),
             Request::List => get("jobs").call(),
+            Request::Export { id } => get(&format!("jobs/{id}/export")).call(),
+            Request::Forget { id } => self.prepare(pool.delete(format!("{ROOT}/jobs/{id}")), 0).call(),
             Request::Cancel { id, .. } => {
                 post(&format!("jobs/{id}/cancel"), 0).query_pairs(seen).send_empty()
             }
@@ -81,7 +83,13 @@ impl Http {
                 call.query_pairs(job.parameters.clone()).send(job.file.as_bytes())
             }
         }?;
-        Ok(Reply::Http { code: response.status().as_u16(), body: response.body_mut().read_to_string()? })
+        let body = match request {
+            Request::Export { .. } if response.status().is_success() => {
+                response.body_mut().read_to_vec()?.len().to_string()
+            }
+            _ => response.body_mut().read_to_string()?,
+        };
+        Ok(Reply::Http { code: response.status().as_u16(), body })
     }
 
     fn prepare<Body>(&self, call: RequestBuilder<Body>, upload_bytes: usize) -> RequestBuilder<Body> {

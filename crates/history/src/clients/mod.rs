@@ -1,6 +1,7 @@
 //! Concurrent clients that use a fleet as planners would, switch peers at random, and record every call.
 
 mod client;
+mod housekeeping;
 mod http;
 mod last_reads;
 mod load;
@@ -102,6 +103,7 @@ impl Clients {
         }
         if shared.workload.load_jobs_per_second > 0.0 {
             shared.spawn(load::generate);
+            shared.spawn(housekeeping::keep_house);
         }
         Ok(Self(shared))
     }

@@ -130,6 +130,26 @@ fn a_twin_that_no_client_was_told_of_shows_in_the_list() {
 }
 
 #[test]
+fn a_list_has_what_was_shown_and_not_what_was_forgotten() {
+    let list = |script: Script, ids: &[&str]| {
+        let jobs: Vec<_> = ids.iter().map(|id| json!({"job": id})).collect();
+        script.call(3, Request::List, 200, json!({"jobs": jobs}))
+    };
+    let forget = |code| {
+        let (request, reply) =
+            (Request::Forget { id: "x".into() }, json!({"job": "x", "status": "forgotten"}));
+        list(Script::star(), &["id", "x"]).call(0, request, code, reply).amend(|call| call.job.clear())
+    };
+    list(Script::star(), &[]).ends(optimal()).breaks(&["lists"]);
+    list(list(Script::star(), &["id", "x"]), &["id"]).ends(optimal()).breaks(&["lists"]);
+    list(forget(200), &["id", "x"]).ends(optimal()).breaks(&["lists"]);
+    for (code, ids) in [(200, &["id"][..]), (503, &["id"]), (503, &["id", "x"])] {
+        list(forget(code), ids).ends(optimal()).holds();
+    }
+    forget(409).ends(optimal()).breaks(&["well_formed"]);
+}
+
+#[test]
 fn a_new_ticket_makes_a_new_job() {
     let again = |id| {
         let body = with(optimal(), "job", json!(id)).to_string();

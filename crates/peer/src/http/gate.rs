@@ -2,7 +2,7 @@
 
 use super::answer::{owner, view};
 use super::audit::Entry;
-use super::news::require_news;
+use super::news::{require_news, require_news_or_authority};
 use super::places::Tenant;
 use super::{Outcome, Refusal, Shared, State, unsent};
 use crate::access::{Revocations, SHARED, User};
@@ -117,9 +117,9 @@ pub async fn require_token(
         let fault = format!("this takes the role {least}, and {} has the role {}", user.name, user.role);
         return Err(ErrorKind::Forbidden.because(fault).into());
     }
-    // One site alone has no other way out of a lost quorum.
-    let is_last_resort = route.as_str() == "/v1/recover" && state.sites.names.len() == 1;
-    if !is_for_emergencies(route.as_str()) && !is_last_resort {
+    if route.as_str() == "/v1/recover" && state.sites.names.len() == 1 {
+        require_news_or_authority(&state, &user).await?;
+    } else if !is_for_emergencies(route.as_str()) {
         require_news(&state, &user, least == Role::Reader).await?;
     }
     request.extensions_mut().insert(user.clone());

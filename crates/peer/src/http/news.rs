@@ -3,13 +3,14 @@
 //! One that hears from the fleet has its revocations too (`network/admission.rs`). But what it hears just after a pause
 //! may have waited in its socket since before one, so then it asks.
 //!
-//! One that is cut off cannot be sure. It changes nothing for a user then, but lets users read for as long as its
-//! operator allows, since that is when a site needs its results most.
+//! One that is cut off cannot be sure. It then serves no user, unless its operator allows reads for a while. Changes
+//! rest on none of this: each hears a quorum first.
 
 use super::{Outcome, State};
 use crate::access::{SHARED, User};
 use api::{ErrorKind, Reason};
 use futures_util::future::{FutureExt, select_ok};
+use protocol::{Reply, Request};
 use rand::seq::SliceRandom;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,13 +36,21 @@ pub struct News {
     path: PathBuf,
     /// How stale its revocations may be, for a read.
     allowance: Duration,
+    /// Drawn at the start.
+    challenge: u32,
 }
 
 impl News {
     pub fn open(data: &Path, allowance: Duration) -> Self {
         let path = data.join("in-touch");
         let last = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
-        Self { pauses_made_good: 0.into(), last: last.unwrap_or(0).into(), path, allowance }
+        Self {
+            pauses_made_good: 0.into(),
+            last: last.unwrap_or(0).into(),
+            path,
+            allowance,
+            challenge: rand::random(),
+        }
     }
 
     fn is_recent(&self) -> bool {
@@ -100,6 +109,32 @@ pub async fn require_news(state: &State, user: &User, is_read: bool) -> Outcome<
         sleep(BETWEEN_LOOKS).await;
     }
     Ok(())
+}
+
+/// If so, this peer holds every revocation that had succeeded by the call. A fleet with no keepers has had none.
+pub async fn hears_quorum(state: &State) -> bool {
+    match state.members().await {
+        Ok((members, Some(_))) => {
+            let anywhere = members.iter().map(|member| member.peer).collect();
+            matches!(state.ask(Request::AreQuorum(anywhere)).await, Ok(Reply::Quorum))
+        }
+        _ => state.health().await.is_ok_and(|health| health.readiness.is_ok()),
+    }
+}
+
+/// One site that has lost its quorum can get no news until it has recovered. So the peer makes up a name, and takes the
+/// word of an admin of that name: only the authority can have added one since.
+pub async fn require_news_or_authority(state: &State, user: &User) -> Outcome<()> {
+    let epoch = state.members().await?.1.map_or(0, |keepers| keepers.epoch);
+    let name = format!("recover-{:08x}-{epoch}", state.news.challenge);
+    if user.name == name || user.name == SHARED || hears_quorum(state).await {
+        return Ok(());
+    }
+    let error = ErrorKind::Unavailable.because(format!(
+        "this peer hears no quorum, so it cannot know whether the credential is revoked. Run `gridwise user add {name} \
+         --role admin --expires 1h --keys DIR -o FILE`, and recover at this peer with that file"
+    ));
+    Err(api::Error { reason: Some(Reason::NoQuorum), ..error }.into())
 }
 
 pub async fn ask_after_pauses(state: Arc<State>) {

@@ -142,15 +142,18 @@ pub async fn keep_machines(state: Arc<State>) {
     }
 }
 
+/// The other may have been revoked. So its news is asked for again after a quorum has been heard, when it would be refused.
 async fn compare(state: &State, with: SocketAddr) -> Option<()> {
-    let theirs = exchange(state, with, &Entries::new()).await?;
-    let mut news = state.machines.all();
-    news.retain(|identity, entry| theirs.get(identity).is_none_or(|other| other.standing < entry.standing));
-    state.machines.merge(theirs);
-    if news.is_empty() { Some(()) } else { exchange(state, with, &news).await.map(drop) }
+    let (theirs, mine) = (exchange(state, with, &Entries::new()).await?, state.machines.all());
+    let is_news =
+        |(identity, entry): (_, &Entry)| mine.get(identity).is_none_or(|own| own.standing < entry.standing);
+    if theirs.iter().any(is_news) && super::news::hears_quorum(state).await {
+        state.machines.merge(exchange(state, with, &Entries::new()).await?);
+    }
+    Some(())
 }
 
-/// Tells the news. With none, it returns the other's list if that differs.
+/// Tells of removals. With none, it returns the other's list if that differs.
 async fn exchange(state: &State, with: SocketAddr, news: &Entries) -> Option<Entries> {
     let question = postcard::to_stdvec(&(state.machines.digest(), news)).ok()?;
     postcard::from_bytes(&state.network.ask(with, Topic::Machines, &question).await?).ok()
@@ -159,7 +162,7 @@ async fn exchange(state: &State, with: SocketAddr, news: &Entries) -> Option<Ent
 fn answer(machines: &Machines, question: &[u8]) -> Option<Vec<u8>> {
     let (digest, news): ([u8; 32], Entries) = postcard::from_bytes(question).ok()?;
     let wants_list = news.is_empty() && digest != machines.digest();
-    machines.merge(news);
+    machines.merge_removals(news);
     postcard::to_stdvec(&wants_list.then(|| machines.all())?).ok()
 }
 
