@@ -116,6 +116,14 @@ impl Canvass {
         !self.quorate.is_empty() && self.quorate == self.epochs.foundings()
     }
 
+    /// Whether each keeper has answered, or another peer in its place. They may be no quorum, but nobody knows more.
+    pub fn has_heard_all(&self) -> bool {
+        let is_heard = |keeper: &Process| {
+            self.heard.iter().any(|one| one.identity == keeper.identity || one.peer == keeper.peer)
+        };
+        !self.heard.is_empty() && self.epochs.all().flat_map(Epoch::keepers).all(is_heard)
+    }
+
     /// Whether some disk of every quorum has been heard, and so every revocation that has succeeded. After a blackout
     /// that comes before any quorum of boots. An operator's recovery gives up on the epochs before it.
     pub fn has_revocations(&self, founding: Founding) -> bool {

@@ -227,6 +227,14 @@ impl Keepers {
         self.epochs.has_quorums(founding, |keeper| detector.health_of(keeper) != Health::Dead)
     }
 
+    /// Whether there are keepers, and a quorum of each epoch's has a live peer in its place.
+    pub fn may_answer(&self, overlay: &Overlay, out: &Outbox) -> bool {
+        let detector = overlay.detector(out);
+        let is_there =
+            |keeper: &Process| overlay.roster.get(keeper.peer).is_some_and(|one| detector.is_alive(one));
+        self.epochs.all().next().is_some() && self.epochs.all().all(|epoch| epoch.is_quorum(is_there))
+    }
+
     /// The founding that new jobs should belong to.
     fn current(&self, overlay: &Overlay, out: &Outbox) -> Option<Founding> {
         let foundings = self.epochs.installed().filter_map(|epoch| epoch.foundings().first().copied());

@@ -266,12 +266,7 @@ impl Answers {
             self.inquiries.advance(&self.keepers.current_chain(overlay, out), overlay, out);
         }
         // A peer that is far behind would be sent every mark by every keeper.
-        let is_worth = || {
-            let mut foundings = self.keepers.epochs().foundings().into_iter().peekable();
-            has_caught_up
-                && foundings.peek().is_some()
-                && foundings.all(|founding| self.keepers.look_reachable(founding, overlay, out))
-        };
+        let is_worth = || has_caught_up && self.keepers.may_answer(overlay, out);
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
         self.orders.advance(&self.canvasses, out);
         self.canvasses.advance(&self.keepers, jobs, overlay, out);

@@ -26,7 +26,8 @@ impl Tombstones {
                 *self = Self::Asking(canvasses.join_for(Buckets::MAX, Marks::Forgotten))
             }
             Self::Asking(share)
-                if let Some(canvass) = canvasses.get(share).filter(|it| it.has_all_quorums()) =>
+                if let Some(canvass) =
+                    canvasses.get(share).filter(|it| it.has_all_quorums() || it.has_heard_all()) =>
             {
                 let mut missed = canvass.jobs();
                 missed.retain(|&job| {

@@ -144,6 +144,15 @@ fn a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile() {
 }
 
 #[test]
+fn a_final_answer_is_shown_once_every_keepers_place_has_been_heard_though_the_quorum_is_lost() {
+    let (mut fleet, jobs) = fleet(&[1]);
+    (1..3).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+    (1..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(10.0);
+    assert_eq!((fleet.listed(2), fleet.status_at(2, jobs[0])), (None, Some(Status::Optimal)));
+}
+
+#[test]
 fn an_answer_of_one_site_is_acknowledged_again_when_the_fleet_grows() {
     let mut fleet = Stage::new(1, 1, Duration::from_millis(200), vec![job(1, 1 << 20)]);
     let job = fleet.submit(0, 0..1)[0];
