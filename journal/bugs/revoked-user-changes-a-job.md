@@ -13,3 +13,4 @@ The credential goes with every request of a handler by itself, so no route can l
 **Test.** A revoked user tries all through one simulated run in four (`intruders.rs`), which catches the planted `ChangesUnasked`. Also `a_revoked_user_changes_nothing_at_a_peer_that_missed_it` in `crates/sim/src/tests/quorum.rs`, and `a_revoked_token_changes_nothing_at_a_peer_that_missed_it` in `crates/cli/tests/end_to_end/access.rs`.
 
 **Cost.** `revoke` fails without a quorum, though the revocation holds and spreads all the same. A request that overlaps `revoke` may still take effect.
+If every disk that held it is restored from an older backup, no peer can know of it, and it must be repeated. Seeds 1323, 1484 and 1555 played that.

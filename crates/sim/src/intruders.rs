@@ -4,7 +4,7 @@
 
 use crate::clients::Job;
 use crate::dice::Dice;
-use crate::world::World;
+use crate::world::{Damage, World};
 use protocol::{Event, Founding, PeerId, Reply, Request, RequestId, Status, Time, inspect};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const REST: Duration = Duration::from_millis(500);
 pub(crate) struct Intruders {
     /// Those whose keepers have stored the revocation, once it has succeeded.
     foundings: BTreeSet<Founding>,
+    /// The disks that have been wiped, and restored from a backup.
+    lost: Vec<Damage>,
     due: Time,
     last_request: RequestId,
     dice: Dice,
@@ -29,7 +31,7 @@ impl Intruders {
         let due = dice.up_to(calm_at / 2);
         dice.percent(25).then(|| {
             world.set_alarm(due);
-            Self { foundings: BTreeSet::new(), due, last_request: REVOKING, dice }
+            Self { foundings: BTreeSet::new(), lost: Vec::new(), due, last_request: REVOKING, dice }
         })
     }
 
@@ -64,6 +66,17 @@ impl Intruders {
                 };
                 world.tell(machine, Event::Request(self.last_request, request));
             }
+        }
+    }
+
+    /// Disks that are restored from before the revocation may be all that held it, and then no peer can know better.
+    /// So once another is lost beside one of those, the operator revokes again, at every peer.
+    pub fn damaged(&mut self, damage: Damage, world: &mut World) {
+        self.lost.extend(matches!(damage, Damage::Wiped | Damage::Restored).then_some(damage));
+        let is_gone =
+            !world.machines.iter().any(|machine| machine.has_revocation) && !self.foundings.is_empty();
+        if is_gone || (self.lost.len() > 1 && self.lost.contains(&Damage::Restored)) {
+            world.machines.iter_mut().for_each(|machine| machine.has_revocation = true);
         }
     }
 

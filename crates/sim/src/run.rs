@@ -370,6 +370,9 @@ impl<'a> Run<'a> {
             Sighting::RanTile(..) => self.last_search = self.world.now(),
             Sighting::Stopped => self.clients.hang_up(machine, &mut self.world),
             Sighting::Replied(operator::REQUEST, _) => self.operator.is_waiting = false,
+            &Sighting::Damaged(damage) => {
+                self.intruders.iter_mut().for_each(|intruders| intruders.damaged(damage, &mut self.world));
+            }
             Sighting::Replied(REVOKING.., reply) => {
                 self.intruders.iter_mut().for_each(|intruders| intruders.hear(machine, reply, &self.world));
             }
