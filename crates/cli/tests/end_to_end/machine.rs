@@ -42,6 +42,21 @@ fn a_peer_whose_writes_hang_searches_answers_and_leaves() {
 }
 
 #[test]
+fn a_peer_whose_writes_hang_still_hears_of_a_revocation() {
+    let mut fleet = with_a_sick_machine("abc", "a,b,c");
+    (1..3).for_each(|peer| fleet.start_joining(peer, &fleet.address(0)));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    fleet.desk.write("disk-hangs", "");
+    fleet.desk.write("job", PATH_OF_THREE);
+    // Each leaves two writes hanging, which is more than the store has threads.
+    fleet.ask_at(&fleet.api(1), &format!("submit --wait {}", "job ".repeat(40))).exits(0);
+    fleet.desk.run("user add ann --role reader --keys . -o ann.toml").exits(0);
+    let revoke = format!("user revoke ann --keys . --peer {}", fleet.api(1));
+    eventually("it is revoked", || fleet.desk.run(&revoke).code == Some(0));
+    eventually("it has heard", || fleet.http_as("ann", 0, "GET /v1/fleet", b"").0 == 401);
+}
+
+#[test]
 fn a_peer_needs_no_new_thread_to_store() {
     let mut fleet = with_a_sick_machine("a", "a");
     eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);

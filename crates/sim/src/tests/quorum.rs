@@ -216,6 +216,24 @@ fn no_peer_obeys_a_revoked_machine() {
 }
 
 #[test]
+fn a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it() {
+    known::fails("revoked-machine-submits-through-one-peer", "the thief's job", || {
+        let mut fleet = Stage::new(3, 2, Duration::from_millis(200), vec![job(1, 0), job(ENDLESS, 0)]);
+        let (jobs, misled, thief) = (fleet.submit(0, 0..1), 4, 5);
+        fleet.wait(5.0);
+        fleet.cut_off(&[misled, thief]);
+        (0..4).for_each(|machine| fleet.world.machines[machine].has_revocation = true);
+        plant(Some(Flaw::ChangesUnasked));
+        fleet.submit_with(fleet.ticket.clone().unwrap(), thief, 1..2);
+        plant(None);
+        fleet.wait(2.0);
+        fleet.world.crash(thief, Damage::None);
+        fleet.heal_for(15.0);
+        assert_eq!(fleet.listed(0).expect("a list"), jobs, "the thief's job is in the fleet");
+    });
+}
+
+#[test]
 fn each_of_these_fails_on_its_flaw() {
     let tests: [(Flaw, fn()); 6] = [
         (Flaw::ListsOwnCopy, a_peer_that_is_cut_off_or_empty_lists_nothing),
