@@ -14,7 +14,7 @@ That was a timeout standing in for a quorum.
 - Every keeper is heard, or an empty disk has its place. Then nobody is left who could know better.
 
 A disk that was restored by copying files does show a sign. The store names an empty file after the times of birth of itself and of its directory, which no copy keeps, and looks
-for records that are younger than their contents (`peer/store/copies.rs`). Such a disk takes a new identity. It still speaks for the old one, but only in the second case. So any number of copies take
+for records that are younger than their contents (`peer/store/copies.rs`). Such a disk takes a new identity. It still speaks for the old one, but is believed only in the second case. So any number of copies take
 nothing back while a holder is left, and a fleet whose directories were all copied to new machines needs no operator. Two peers that run from copies of one directory used to count as one disk twice. They are now two.
 
 **What cannot be had.** c1 is cut off, a1 restarts, and b1 falls silent. Either b1 is dead and nothing happened, or a1 and b1 acknowledged something and a snapshot has rolled a1 back. a1 and c1 see the same
@@ -28,5 +28,5 @@ And if every holder of an answer is rolled back, nobody can know.
 if four die within a second or two of a restart among the five. Searches go on meanwhile.
 A pong has a new field, and a disk two new small files. While the fleet speaks the previous version a copy counts as an empty disk, and a gateway of 0.2 still seals by the old rule.
 
-**Tried.** At first the 5 s went altogether. The rule was then kept, but two snapshots misled a fleet whose holder booted a second late. So the wait is back, beside the rule and not in its place. The rest was tried only on paper. Waiting for every keeper's disk is simpler, but needs an operator after each blackout with a dead machine. A counter that the other keepers remember catches only backups from before the cut.
+**Tried.** At first the 5 s went altogether. The rule was then kept, but two snapshots misled a fleet whose holder booted a second late. So the wait is back, beside the rule and not in its place. And at first copies counted for nothing while a keeper was unheard, so five of six needed an operator if two were copies. They now make up the quorum, beside keepers that meet every quorum. The rest was tried only on paper. Waiting for every keeper's disk is simpler, but needs an operator after each blackout with a dead machine. A counter that the other keepers remember catches only backups from before the cut.
 Giving a copy a new identity and nothing else needs no new field, but then moving a whole fleet's directories needs `recover`.

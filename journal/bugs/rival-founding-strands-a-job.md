@@ -20,10 +20,10 @@ An empty peer of a fleet that had grown from one site acknowledged alone. A leaf
 word that the fleet is new. Candidates are drawn from the whole roster.
 
 **What cannot be had.** Wiped peers that are cut off together with all their seeds see just what a new fleet sees, so they still found one, and pass `/readyz` if they span every site. So do wiped peers of every site
-that have most of their seeds. Such a fleet never answers for the old one's jobs, and the two become one when they meet with a quorum each. Name two peers of each site in `--join`.
+that have most of their seeds, and a lone one whose file has one site and whose list has only itself and one other. Such a fleet never answers for the old one's jobs, and the two become one when they meet with a quorum each. Name two peers of each site in `--join`.
 
 **Test.** `tests::founding` in the simulator. Its seeds now judge a blow in which a new founding appears like any other.
 
 **Cost.** A job that is sent as the fleet starts waits up to a second longer, or two with a dead seed. The first two sites of three take no job while `--join` names the third, unless an operator says so. A pong has a new field.
 
-**Tried.** At first a peer that said it cannot store said so to an operator too, and `recover` could found nothing in a mixed fleet. Fresh seeds found that. Waiting for all of `--join` without exception is simpler, but a new fleet with one dead name in its list works today, and must go on working.
+**Tried.** At first a peer that said it cannot store said so to an operator too, and `recover` could found nothing in a mixed fleet. Fresh seeds found that. A lone peer was also made to wait for ever, which broke a fleet of one with a dead name in its list. Waiting for all of `--join` without exception is simpler, but a new fleet with one dead name in its list works today, and must go on working.

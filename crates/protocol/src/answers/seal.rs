@@ -88,8 +88,9 @@ impl Disks {
     }
 
     fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
-        self.believed(epoch, present, job)
-            .is_some_and(|sound| epoch.is_quorum(|keeper| sound.contains(keeper)))
+        // Those that are believed know of every verdict and of any rival's seal. A copy will do to make up the quorum that bars one.
+        let is_there = |keeper: &Process| self.evidence(keeper, epoch, present, job) >= Evidence::Doubted;
+        self.believed(epoch, present, job).is_some() && epoch.is_quorum(is_there)
     }
 
     /// The keepers here whose disks show no sign of harm, if each quorum has two of them, or one that has run throughout.
@@ -180,6 +181,12 @@ mod tests {
         for sites in [["r", "s", "-"], ["w", "w", "s"], ["sss", "ccc", "---"], ["sss", "sr-", "---"]] {
             assert!(!can_seal(sites, false), "{sites:?}");
         }
+    }
+
+    #[test]
+    fn copies_make_up_the_quorum_of_a_half_that_has_run_throughout() {
+        assert!(can_seal(["ss", "s-", "cc"], false) && can_seal(["ss", "s-", "c-"], false));
+        assert!(!can_seal(["ss", "s-", "--"], false) && !can_seal(["ss", "r-", "cc"], false));
     }
 
     #[test]

@@ -56,6 +56,12 @@ fn an_empty_peer_of_a_grown_fleet_that_meets_nobody_takes_no_job() {
     fleet.world.crash(1, Damage::Wiped);
     fleet.world.boot(1);
     assert!((0..10).all(|_| refusal(&mut fleet, 1).is_some()));
+
+    // With itself in its list, it looks just like a fleet of one whose other seed is dead.
+    fleet.world.crash(1, Damage::Wiped);
+    fleet.world.machines[1].join.push(1);
+    fleet.world.boot(1);
+    assert_eq!(founders(&mut fleet, 1), 1);
 }
 
 #[test]

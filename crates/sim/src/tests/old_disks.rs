@@ -52,6 +52,7 @@ fn a_cancel_is_not_taken_back(size: usize, harm: impl Fn(&mut Stage, usize, JobI
     fleet.cut_off(&c);
     let backups = Vec::from_iter(a.iter().map(|&one| fleet.world.machines[one].disk.image().collect()));
     assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.world.network.heal();
     fleet.cut_off(&b);
     for (machine, backup) in a.into_iter().zip(backups) {
         fleet.world.crash(machine, Damage::None);
