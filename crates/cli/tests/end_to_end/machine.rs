@@ -58,12 +58,17 @@ fn a_peer_whose_writes_hang_still_hears_of_a_revocation() {
 
 #[test]
 fn a_peer_needs_no_new_thread_to_store() {
-    let mut fleet = with_a_sick_machine("a", "a");
+    let mut fleet = with_a_sick_machine("aa", "a");
     eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
     fleet.desk.write("no-threads", "");
     // Longer than Tokio keeps an idle thread by default.
     std::thread::sleep(std::time::Duration::from_secs(12));
-    fleet.submit(PATH_OF_THREE);
+    fleet.start(1);
+    let is_saved = || {
+        fs::read_to_string(fleet.desk.path("data-0/machines"))
+            .is_ok_and(|list| list.contains(&fleet.address(1)))
+    };
+    eventually("it saves the newcomer", || is_saved() || fleet.desk.read("log-0").contains("panicked"));
     assert_eq!(fleet.end(0, Signal::TERM), Some(0));
     assert!(!fleet.desk.read("log-0").contains("panicked"));
 }

@@ -133,7 +133,7 @@ fn a_forgotten_jobs_progress_stays_until_its_successor_has_stored_it() {
     let Reply::Job(resumed) = fleet.ask(0, Request::Resume { job, time_limit: None, gap_ppm: None }) else {
         panic!()
     };
-    let never = Some((Key::Ledgers(resumed.job), fleet.world.now() + Duration::from_secs(1000)));
+    let never = Some((Key::Plan(resumed.job), fleet.world.now() + Duration::from_secs(1000)));
     fleet.world.machines.iter_mut().for_each(|machine| machine.disk.stalled = never);
     fleet.ask(0, Request::Forget { job });
     fleet.wait(20.0);
