@@ -24,6 +24,6 @@ that have most of their seeds, and a lone one whose file has one site and whose 
 
 **Test.** `tests::founding` in the simulator. Its seeds now judge a blow in which a new founding appears like any other.
 
-**Cost.** A job that is sent as the fleet starts waits up to a second longer, or two with a dead seed. The first two sites of three take no job while `--join` names the third, unless an operator says so. A pong has a new field.
+**Cost.** A job that is sent as the fleet starts waits up to a second longer, or two with a dead seed. The first two sites of three take no job while `--join` names the third, and nor does one peer of each site while it names two of each, unless an operator says so. A pong has a new field.
 
 **Tried.** At first a peer that said it cannot store said so to an operator too, and `recover` could found nothing in a mixed fleet. Fresh seeds found that. A lone peer was also made to wait for ever, which broke a fleet of one with a dead name in its list. Waiting for all of `--join` without exception is simpler, but a new fleet with one dead name in its list works today, and must go on working.
