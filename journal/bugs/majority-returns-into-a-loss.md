@@ -9,11 +9,13 @@ Class 2. Fixed.
 **Fix.** There is one grace, of 12.5 s, whatever the margin (`answers/succession.rs`). Weight moves sooner only where that is free: if every majority of the keepers, the absent included, is still a quorum afterwards.
 That is so for the last one or two keepers of a site that is dying off, who would otherwise hold a whole site's weight. In a fleet that is only losing machines, those that died in the last 25 s still count towards what a majority is.
 
-**Test.** `five_of_nine_answer_though_four_of_them_were_cut_off_until_the_others_died`, in `sim/src/tests/health.rs`, and `the_sites_may_die_off_side_by_side_until_each_has_one` in `keepers.rs`.
+**Test.** `five_of_nine_answer_though_four_of_them_were_cut_off_until_the_others_died`, in `sim/src/tests/health.rs`, and `the_sites_may_die_off_side_by_side_until_each_has_one` in `keepers.rs`. `majorities.rs` tries both limits on random victims.
 
 **Cost.** Losses that come to half of the keepers within the grace stop the answers, though each is of one machine. No fleet can avoid that and keep this promise.
 Cut five of nine off, one every 2 s, so that they hear only each other. The four cannot tell that from five deaths. The five cannot tell it from a return within 12 s as the four die.
 If both answered, neither would hear of the other's trees, and an answer could go back. So one must refuse, and it is the minority. An operator who waits for `/readyz` never meets this.
+
+If the absent have restarted, and the others die before a handover has taken them back in, a bare majority still refuses: [one restarted disk is never believed alone](old-disk-takes-a-read-back.md).
 
 A fleet with spares used to move a lost site's weight after 7 s, and now takes the same 12.5 s.
 
