@@ -29,8 +29,6 @@ On one thread, all 319 files of `classic`, `fibre`, `pace` and `branching` kept 
 
 - **Complete graphs.** The checker finds an edge by a scan of its smaller end: 800,000 edges take 1.3 s, against 0.2 s unverified.
 - **Many terminals on a few hubs.** With 50,000 terminals on 20 hubs, each turn of a dual ascent reads a hub's edges: 45 s.
-- **Remote terminals on a large grid whose costs span many octaves.** All distances fall in one bucket of `Frontier`,
-  which then works like the Bellman-Ford algorithm: 11 s for 250,000 vertices, and a stop waits for seconds.
 - **Remote terminals on a covering problem,** beyond single precision. bipe2u with two at 2^24 was unproved at 8 s. Taking each
   terminal's cheapest edge off all of its edges, in presolve, would cure every remote case. The checker has no rule for it.
 - **Hard cores joined by two or three edges** are one part, so their searches multiply. Three 5-cubes in a chain can take over 5 s.

@@ -192,6 +192,17 @@ New kinds of run and the detector changed what a simulator seed plays, so a seed
 | The two tests of a job that fails everywhere | One submission | It is sent again if its peer dies before it has stored it. No assertion changed |
 | The receipts' tests | Any job that was set aside for the planted bug was excused, in up to half of the runs that caught it | Only if the machines really had failed at it as often as rule 11 asks, and still in under half |
 
+A separate review of these:
+
+| Test | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The shares | Yes. Nine peers cannot come nearer to sevenths than 0.05, of the 0.08 allowed | **No**, at first: within 0.16 of a seventh, the lightest job could starve in one run of nine. It must now have the old 0.063 in each. The other two are looser in a single first minute, and stricter on average |
+| The cut that heals | Yes. Twelve runs did not measure the mean well enough | Stricter: the same limit, and one on the best third |
+| The old disks | Yes. Its 35 s raced a challenger's successor, which is not what it is about | Stricter on old disks, which it now watches throughout. Only one site of three may take over 15 s, and `a_dead_challenger_has_a_successor` still holds that case to 40 |
+| The rescue | Yes. It did not allow for `first_claim` | Looser by 0.5 s where nobody saw a claim, which is still half a lease. The new mean fails a fleet in which that is the rule |
+| A job that fails everywhere | Yes. It demanded a job that was never acknowledged | Yes. Only such a job is sent again, for 30 s at most |
+| The receipts | Weak, not wrong | Stricter |
+
 ## The checks that were looser at cc5add4
 
 | Check | Now |

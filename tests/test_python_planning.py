@@ -210,7 +210,9 @@ def test_weights_and_prizes_are_added_up_without_loss(weights):
     graph.add_nodes_from("ab")
     with localcontext(prec=6):
         facts = gridwise.solve(graph, [0, 2], prizes=dict(zip("ab", weights))).graph
-    assert (facts["spent"], facts["forgone"], facts["cost"], facts["lower_bound"]) == (whole, whole, 2 * whole, 2 * whole)
+    # As integers, since NumPy would round both sides of a comparison alike.
+    sums = [int(facts[name]) for name in ("spent", "forgone", "cost", "lower_bound")]
+    assert sums == [whole, whole, 2 * whole, 2 * whole]
 
 
 def test_no_variable_and_no_config_changes_what_a_call_asks_for(monkeypatch, tmp_path):

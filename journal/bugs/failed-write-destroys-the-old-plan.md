@@ -12,4 +12,4 @@ Links are followed, and the old file's mode and owner are kept. Pipes, devices a
 **Test.** `whichever_step_of_a_command_fails_each_file_is_the_old_one_or_the_whole_new_one`, in `crates/cli/tests/end_to_end/writing.rs`. It fails each write, sync and rename of each command in turn.
 
 **Cost.** Two syncs a file, and room for both copies for a moment. A second hard link to the old file keeps the old contents. A command that is killed may leave a `.gridwise-*.draft`.
-A file that cannot be renamed over, since it is mounted by itself or its folder is not ours, is still overwritten in place, but only once its new contents are complete.
+A file that cannot be renamed over, since it is mounted by itself or its folder is not ours, is still overwritten in place, but only once its new contents are complete and [it has their room](mounted-file-lost-on-a-full-disk.md).

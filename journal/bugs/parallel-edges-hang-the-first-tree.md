@@ -8,6 +8,6 @@ Class 4. Fixed.
 
 **Fix.** Each vertex's toll is worked out once (`steiner/src/format/disguise.rs`), and so is whether a site relays (`heuristic/branches.rs`). That search had moved into the reading of the file, which `solve` does not wait for beyond its limit. So the run ended on time, with no tree, and the fault looked mended.
 
-**Test.** `very_many_parallel_edges_between_two_terminals` in `steiner/tests/leaves.rs`.
+**Test.** `very_many_parallel_edges_between_two_terminals` in `steiner/tests/leaves.rs`, which the old code does not finish in an hour, and `parallel_edges_to_a_site_do_not_each_lead_to_a_look_at_its_other_edges` in `heuristic/branches.rs`, which counts.
 
 **Cost.** None.

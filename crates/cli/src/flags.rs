@@ -4,7 +4,7 @@
 //! applies to that command alone.
 //!
 //! The file's flags are added to the command line, so they meet the same checks as any. One that cannot go with what
-//! the user has said is left out.
+//! the user has said is left out, and so is one at the top that cannot go with the command's own table.
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{BoolishValueParser, TypedValueParser, ValueParser};
@@ -95,20 +95,31 @@ struct Line {
 impl Line {
     /// Adds the flags of this command and then of its subcommand. Later `tables` beat earlier ones.
     fn complete(&mut self, command: Command, said: &ArgMatches, tables: &[&Table]) -> Result<Command> {
-        let (end, mut silenced) = (self.arguments.len() - (self.typed.len() - self.at), Vec::new());
-        for argument in command.get_arguments() {
-            let (id, opposed) = (argument.get_id().as_str(), opposed(argument, said));
-            silenced.extend((opposed == Some(ValueSource::CommandLine)).then(|| id.to_owned()));
-            let flag = format!("--{}", argument.get_long().unwrap_or_default());
-            let Some(value) = tables.iter().rev().find_map(|table| table.get(&flag)) else { continue };
-            let words = words(argument, &flag, value, &command)?;
-            if said.value_source(id).max(opposed) <= Some(ValueSource::DefaultValue) && self.allows(&words) {
-                self.arguments.splice(end..end, words);
+        let end = self.arguments.len() - (self.typed.len() - self.at);
+        // The words that closer tables have added, and the flags that they have settled.
+        let (mut closer, mut settled) = (Vec::new(), Vec::new());
+        for table in tables.iter().rev() {
+            let (mut added, mut named) = (Vec::new(), Vec::new());
+            for argument in command.get_arguments() {
+                let id = argument.get_id().as_str();
+                let flag = format!("--{}", argument.get_long().unwrap_or_default());
+                let Some(value) = table.get(&flag).filter(|_| !settled.contains(&id)) else { continue };
+                let words = words(argument, &flag, value, &command)?;
+                named.push(id);
+                if said.value_source(id).max(opposed(id, said)) <= Some(ValueSource::DefaultValue)
+                    && self.allows(&[&closer[..], &words].concat())
+                {
+                    named.extend(opposites(id).filter(|_| !words.is_empty()));
+                    added.extend(words);
+                }
             }
+            closer.extend(added);
+            settled.extend(named);
         }
-        let silence = |argument: Arg| match silenced.iter().any(|id| argument.get_id() == id.as_str()) {
-            true => argument.env(None),
-            false => argument,
+        self.arguments.splice(end..end, closer);
+        let silence = |argument: Arg| match opposed(argument.get_id().as_str(), said) {
+            Some(ValueSource::CommandLine) => argument.env(None),
+            _ => argument,
         };
         let command = command.mut_args(silence);
         let Some((name, said)) = said.subcommand() else { return Ok(command) };
@@ -128,14 +139,17 @@ impl Line {
     }
 }
 
-/// Where its opposite was said, if it was.
-fn opposed(argument: &Arg, said: &ArgMatches) -> Option<ValueSource> {
+fn opposites(id: &str) -> impl Iterator<Item = &str> {
     let pairs = OPPOSITES.into_iter().flat_map(|[one, other]| [(one, other), (other, one)]);
-    let others = pairs.filter(|&(one, _)| argument.get_id() == one).map(|(_, other)| other);
+    pairs.filter(move |&(one, _)| id == one).map(|(_, other)| other)
+}
+
+/// Where its opposite was said, if it was.
+fn opposed(id: &str, said: &ArgMatches) -> Option<ValueSource> {
     let is_on = |other: &&str| {
         said.ids().any(|id| id == other) && !matches!(said.try_get_one(other), Ok(Some(false)))
     };
-    others.filter(is_on).filter_map(|other| said.value_source(other)).max()
+    opposites(id).filter(is_on).filter_map(|other| said.value_source(other)).max()
 }
 
 fn words(argument: &Arg, flag: &str, value: &Value, command: &Command) -> Result<Vec<OsString>> {

@@ -190,7 +190,19 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn share(text: &str) -> Result<f64, &'static str> {
-    let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
-    let share = number.parse().ok().map(|number: f64| number / whole);
+    let (number, power) = text.strip_suffix('%').map_or((text, 0), |percent| (percent, -2));
+    // A division would leave 0.7% just short of 0.007, and a gap is rounded down.
+    let share = number.parse().and_then(|number: f64| format!("{number}e{power}").parse()).ok();
     share.filter(|share| (0.0..=1.0).contains(share)).ok_or("expected a share, such as 0.01 or 1%")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_gap_in_per_cent_loses_no_millionth() {
+        for hundredths in 1..=10_000 {
+            let share = super::share(&format!("{}.{:02}%", hundredths / 100, hundredths % 100)).unwrap();
+            assert_eq!(peer::loader::gap_ppm(share), Some(100 * hundredths));
+        }
+    }
 }

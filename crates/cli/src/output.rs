@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use durable::{Draft, folder_of};
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Read, Seek, Write};
+use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -131,11 +131,17 @@ fn place_of(path: &Path) -> Option<PathBuf> {
     place_of(&folder.join(next))
 }
 
-/// The last resort, for a file that cannot be replaced.
+/// The last resort, for a file that cannot be replaced. It is first given its room, so a full disk leaves it as it was.
 fn overwrite(path: &Path, mut contents: &File) -> io::Result<()> {
-    let mut file = File::create(path)?;
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let (old, new) = (file.seek(SeekFrom::End(0))?, contents.metadata()?.len());
+    io::copy(&mut io::repeat(0).take(new.saturating_sub(old)), &mut file)
+        .and_then(|_| file.sync_all())
+        .inspect_err(|_| drop(file.set_len(old)))?;
     contents.rewind()?;
+    file.rewind()?;
     io::copy(&mut contents, &mut file)?;
+    file.set_len(new)?;
     file.sync_all()
 }
 

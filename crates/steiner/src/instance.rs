@@ -67,12 +67,7 @@ impl Instance {
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
         let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
         let tolls = tolls.unwrap_or_default();
-        notes.extend((tolls.total() > 0).then(|| {
-            format!(
-                "Costs are shown without the tolls that release 0.2 put into the file, {} in all.",
-                tolls.total()
-            )
-        }));
+        notes.extend(tolls.note(bytes));
         let instance = Self {
             shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
             name,

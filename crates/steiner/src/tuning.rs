@@ -550,6 +550,9 @@ pub(crate) const SITE_LEAST_TOLL: u64 = 4;
 /// With fewer sites than this share of the terminals, the graph is as good as plain.
 pub(crate) const HUB_MOST_TERMINALS_PER_SITE: usize = 64;
 
+/// A queue for shortest paths sorts exactly once one bucket has given this many for each vertex.
+pub(crate) const FRONTIER_MOST_POPS_PER_VERTEX: usize = 4;
+
 /// Pruning looks again at each branch that seems not to pay, which on a long road may be at every joint. It keeps the
 /// rest once that has come to so many passes over the graph.
 pub(crate) const PRUNING_MOST_PASSES: usize = 256;

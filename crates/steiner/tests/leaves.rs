@@ -176,10 +176,10 @@ fn the_checker_follows_an_ascent_from_a_group_beside_a_relay() {
     common::bounds(file, settings.with_assurance(Assurance::Verify), &options).unwrap();
 }
 
-/// If each of them led to a look at all the others, the first tree would take minutes.
+/// If each of them led to a look at all the others, the first tree would take hours.
 #[test]
 fn very_many_parallel_edges_between_two_terminals() {
-    let parallel = (0..300_000).map(|edge| (0, 1, 6 + edge % 97));
+    let parallel = (0..2_000_000).map(|edge| (0, 1, 6 + edge % 97));
     let edges = parallel.chain([(1, 2, 1), (2, 3, 1)]).collect();
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 3], decimals: 0 };
     assert_eq!(optimum(&case, Settings::default(), 1), 8);

@@ -2,9 +2,10 @@ use crate::exit::Exit;
 use crate::keys::{Audience, Keys, List, Revoke, require_new};
 use crate::show;
 use anyhow::Context;
-use api::Role;
+use api::{Credential, Role};
 use peer::access::{Authority, Issued, Kind, SHARED};
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// Give each user a credential with a role, and revoke it
@@ -56,10 +57,12 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
         Action::Add { name, role, expires, keys, fleet, output } => {
             require_new(&output)?;
-            // One that is marked as revoked may be so only here, if the last try did not reach the fleet.
             let authority = keys.read()?;
+            let (stranded, delivered): (Vec<_>, Vec<_>) =
+                authority.issued_to(Kind::User, &name).partition(|old| draft_of(old, &output).exists());
+            // One that is marked as revoked may be so only here, if the last try did not reach the fleet.
             let is_in_the_way = |old: &Issued| old.is_valid() || (old.revoked && fleet.has_peers());
-            if name != SHARED && authority.issued_to(Kind::User, &name).any(is_in_the_way) {
+            if name != SHARED && delivered.into_iter().any(is_in_the_way) {
                 fleet
                     .require_peers()
                     .with_context(|| format!("{name} has a token, which this would revoke"))?;
@@ -67,14 +70,16 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             }
             let now = SystemTime::UNIX_EPOCH.elapsed()?;
             let expires = expires.map(|time| (now + time).as_secs());
-            let issue = || keys.change(|authority| authority.add_user(&name, role, expires));
-            let mut credential = issue()?;
+            let issue = || issue(&keys, &name, role, expires, &output);
+            let (mut credential, mut draft) = issue()?;
             // A backup may lack the name's last revocation. Revoking it again brings that.
             if fleet.refuses(&credential) {
                 fleet.revoke(&keys, Kind::User, &name, true)?;
-                credential = issue()?;
+                let _ = fs::remove_file(draft);
+                (credential, draft) = issue()?;
             }
-            Authority::write_credential(&credential, &output)?;
+            deliver(&credential, &draft, &output).with_context(|| output.display().to_string())?;
+            stranded.into_iter().for_each(|old| drop(fs::remove_file(draft_of(old, &output))));
             let file = output.to_string_lossy();
             match fleet.json {
                 true => show::json(&serde_json::json!({"name": name, "role": role, "file": file})),
@@ -85,4 +90,31 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         Action::List(list) => list.run(Kind::User),
         Action::Revoke(revoke) => revoke.run(Kind::User),
     }
+}
+
+/// It is there from before a token is listed until it becomes the `output`. While it is, nobody has that token.
+fn draft_of(issued: &Issued, output: &Path) -> PathBuf {
+    output.with_file_name(format!(".gridwise-user-{}.draft", issued.holder.serial))
+}
+
+/// Lists a token, and returns it with its empty draft.
+fn issue(
+    keys: &Keys,
+    name: &str,
+    role: Role,
+    expires: Option<u64>,
+    output: &Path,
+) -> anyhow::Result<(Credential, PathBuf)> {
+    keys.change(|authority| {
+        let credential = authority.add_user(name, role, expires)?;
+        let draft = draft_of(authority.issued().last().context("the token is not listed")?, output);
+        durable::replace(&draft, b"", 0o600).with_context(|| output.display().to_string())?;
+        Ok((credential, draft))
+    })
+}
+
+fn deliver(credential: &Credential, draft: &Path, output: &Path) -> anyhow::Result<()> {
+    Authority::write_credential(credential, draft)?;
+    fs::rename(draft, output)?;
+    Ok(durable::sync_folder(durable::folder_of(output))?)
 }

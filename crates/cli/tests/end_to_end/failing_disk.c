@@ -1,4 +1,5 @@
 // Preloaded. The FAIL_AT-th write, sync or rename finds the disk full. What is made, synced or removed is logged.
+// The file that MOUNTED names cannot be renamed over, and has room for 100 bytes.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -17,8 +18,23 @@ static int fails(void) {
     return 1;
 }
 
+static int is_mounted(const struct stat *file) {
+    struct stat mounted;
+    return getenv("MOUNTED") && !stat(getenv("MOUNTED"), &mounted) && mounted.st_ino == file->st_ino;
+}
+
+// So that a copy is made of writes.
+ssize_t copy_file_range(int from, off64_t *start, int to, off64_t *place, size_t length, unsigned flags) {
+    return errno = ENOSYS, -1;
+}
+
+ssize_t sendfile64(int to, int from, off64_t *start, size_t length) {
+    return errno = ENOSYS, -1;
+}
+
 ssize_t write(int file, const void *bytes, size_t length) {
     struct stat kind;
+    if (!fstat(file, &kind) && is_mounted(&kind) && lseek(file, 0, SEEK_CUR) + length > 100) return errno = ENOSPC, -1;
     if (!fstat(file, &kind) && S_ISREG(kind.st_mode) && fails()) return -1;
     return REAL(write)(file, bytes, length);
 }
@@ -32,6 +48,8 @@ int fsync(int file) {
 }
 
 int rename(const char *old, const char *new) {
+    struct stat place;
+    if (!stat(new, &place) && is_mounted(&place)) return errno = EBUSY, -1;
     dprintf(2, "\ndisk: rename %s\n", new);
     return fails() ? -1 : REAL(rename)(old, new);
 }

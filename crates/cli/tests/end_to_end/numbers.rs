@@ -174,6 +174,7 @@ fn a_toll_counts_only_in_a_file_that_the_last_release_wrote() {
         desk.write("job.stp", [&head, path, end].concat());
         let solved = desk.run("solve job.stp --json --certificate proof").exits(0);
         assert_eq!((&solved.answer()["cost"], solved.stdout.contains("tolls")), (&cost.into(), cost == 50));
+        assert_eq!(solved.stdout.contains("read as comments"), cost == 150);
         for (stated, edge) in [(150, 120), (50, 20)] {
             desk.write("answer.json", format!(r#"{{"cost":{stated},"edges":[[1,2,30],[2,3,{edge}]]}}"#));
             desk.run(CHECK).exits((stated != cost).into());

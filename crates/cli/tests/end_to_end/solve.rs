@@ -157,6 +157,23 @@ fn what_is_typed_beats_any_default_that_goes_against_it() {
 }
 
 #[test]
+fn a_commands_own_table_beats_a_key_at_the_top_that_goes_against_it() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE);
+    let solve = |config: &str| {
+        desk.write("flags.toml", config);
+        desk.run("solve path.gr --json --config flags.toml").exits(0).answer()["assurance"].clone()
+    };
+    assert_eq!(solve("verify = true\nresume = true\n[solve]\nno-verify = true\nno-save = true"), "plain");
+    assert_eq!(solve("no-verify = true\n[solve]\nno-verify = false"), "verify");
+    assert_eq!(solve("no-verify = true\n[solve]\nverify = false"), "plain");
+
+    desk.write("towns.csv", "id,name,lat,lon\na,A,50,9\nb,B,50,9.1\n");
+    desk.write("flags.toml", "sites = ['a', 'b']\ndrops = 5\n[import]\ntowns = 'towns.csv'");
+    desk.run("import -o map.stp --config flags.toml").exits(0);
+}
+
+#[test]
 fn flags_come_from_the_environment_or_a_file() {
     let desk = Desk::new();
     desk.write("endless", ENDLESS);

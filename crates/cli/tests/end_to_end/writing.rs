@@ -85,26 +85,46 @@ fn whichever_step_of_a_command_fails_each_file_is_the_old_one_or_the_whole_new_o
 }
 
 #[test]
+fn a_file_that_is_mounted_by_itself_is_kept_on_a_full_disk() {
+    let desk = furnished();
+    let write = |words| Ran::from(failing_at(&desk, 0, words).env("MOUNTED", "out").output().unwrap());
+    desk.write("out", "old");
+    write("solve q.stp --geojson out").complains(2, "No space");
+    assert_eq!(desk.read("out"), "old");
+
+    desk.write("one.gr", "SECTION Graph\nNodes 1\nEdges 0\nEND\nSECTION Terminals\nTerminals 0\nEND\nEOF\n");
+    desk.run("solve one.gr --csv whole").exits(0);
+    for old in [3, 100] {
+        desk.write("out", "x".repeat(old));
+        write("solve one.gr --csv out").exits(0);
+        assert_eq!(desk.read("out"), desk.read("whole"));
+    }
+}
+
+#[test]
 fn whichever_step_of_a_key_command_fails_it_can_be_repeated() {
     let desk = furnished();
     let cases = [
         ("init keys --sites a,b", &["authority.toml", "authority.pem", "fleet.toml", "client.toml"][..]),
         ("site add c --keys keys", &[]),
         ("machine add m --site a --keys keys -o m.toml", &[]),
+        ("user add bob --role reader --keys keys -o bob.toml", &[]),
         ("init keys --rekey", &[]),
         ("init keys --rekey", &["authority.toml"]),
     ];
     for (words, lacking) in cases {
         let prepare = || {
             let _ = fs::remove_dir_all(desk.path("keys"));
-            let _ = ["ann.toml", "m.toml"].map(|name| fs::remove_file(desk.path(name)));
+            let _ = ["ann.toml", "bob.toml", "m.toml"].map(|name| fs::remove_file(desk.path(name)));
             desk.run("init keys --sites a,b").exits(0);
             desk.run("user add ann --role reader --keys keys -o ann.toml").exits(0);
             lacking.iter().for_each(|name| fs::remove_file(desk.path("keys").join(name)).unwrap());
         };
         fail_each_step(&desk, words, prepare, |_| {
             // Only the last sync can fail after a credential has been written.
-            if peer::access::FleetFile::read(&desk.path("m.toml")).is_err() {
+            if peer::access::FleetFile::read(&desk.path("m.toml")).is_err()
+                && api::Credential::read(&desk.path("bob.toml")).is_err()
+            {
                 desk.run(words).exits(0);
             }
             let authority = peer::access::Authority::read(&desk.path("keys")).unwrap();

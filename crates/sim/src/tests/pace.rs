@@ -138,7 +138,9 @@ fn jobs_share_the_fleet_by_their_weights() {
     // Nine peers do not divide into sevenths. The nearest is 1, 3 and 5, which is off by 0.05 before any chance.
     let first_minutes = Vec::from_iter((0..9).map(|seed| shares(seed, 9, false)));
     assert_fair(&first_minutes, 0.04);
-    first_minutes.into_iter().for_each(|run| assert_fair(&[run], 0.16));
+    first_minutes.iter().for_each(|&run| assert_fair(&[run], 0.16));
+    // That much would let the lightest job starve.
+    assert!(first_minutes.iter().all(|shares| shares[0] > 1.0 / 7.0 - 0.08), "{first_minutes:.3?}");
 }
 
 #[test]

@@ -22,14 +22,8 @@ pub struct Tolls {
 impl Tolls {
     /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
     pub(crate) fn read(file: &[u8], graph: &Graph, numbering: &Numbering, scale: Scale) -> Self {
-        let head = || file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"E "));
-        let entry = |line: &[u8]| {
-            let words = str::from_utf8(line.strip_prefix(TOLL_PREFIX.as_bytes())?).ok()?;
-            let (vertex, toll) = words.trim_ascii_end().split_once(' ')?;
-            Some((vertex.parse().ok()?, toll.parse().ok()?))
-        };
-        let by_vertex: FxHashMap<u32, u64> = head().filter_map(entry).collect();
-        let has = |start: &[u8]| head().any(|line| line.starts_with(start));
+        let by_vertex: FxHashMap<u32, u64> = head(file).filter_map(entry).collect();
+        let has = |start: &[u8]| head(file).any(|line| line.starts_with(start));
         let is_imported = || has(br#"#map {"site""#) && !has(br#"#map {"recipe""#);
         let is_added = |&number: &u32| {
             numbering
@@ -43,6 +37,18 @@ impl Tolls {
         let tolls = Self { by_vertex, total };
         let are_meant = total > 0 && (is_of_python || is_imported());
         if are_meant && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
+    }
+
+    /// What an answer must say. One line end more turns a file's tolls into comments, so that is said too.
+    pub(crate) fn note(&self, file: &[u8]) -> Option<String> {
+        match self.total {
+            0 => head(file).find_map(entry).map(|_| {
+                "Its `#toll` lines were read as comments, so nothing is taken off the costs.".into()
+            }),
+            total => Some(format!(
+                "Costs are shown without the tolls that release 0.2 put into the file, {total} in all."
+            )),
+        }
     }
 
     /// Hang a tree from a vertex with no toll: then each terminal has an edge of its own, the one to its parent.
@@ -79,6 +85,16 @@ impl Tolls {
     pub fn net(&self, (from, to, cost): (u32, u32, Amount)) -> (u32, u32, Amount) {
         (from, to, cost.less(self.between(from, to)))
     }
+}
+
+fn head(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+    file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"E "))
+}
+
+fn entry(line: &[u8]) -> Option<(u32, u64)> {
+    let words = str::from_utf8(line.strip_prefix(TOLL_PREFIX.as_bytes())?).ok()?;
+    let (vertex, toll) = words.trim_ascii_end().split_once(' ')?;
+    Some((vertex.parse().ok()?, toll.parse().ok()?))
 }
 
 #[cfg(test)]

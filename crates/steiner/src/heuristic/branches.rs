@@ -228,6 +228,20 @@ mod tests {
     use crate::graph::{Edge, Role};
 
     #[test]
+    fn parallel_edges_to_a_site_do_not_each_lead_to_a_look_at_its_other_edges() {
+        let edges = [[0, 1], [1, 2], [0, 2]]
+            .into_iter()
+            .flat_map(|ends| (1..=100).map(move |cost| Edge { ends, cost }));
+        let graph = Graph::new(3, edges.collect(), vec![0, 1]).with_roles([(1, Role::Prize)]);
+        let looks = std::cell::Cell::new(0);
+        grow(&graph, Hub::at(&graph, 0), |_, next| {
+            looks.set(looks.get() + 1);
+            next.cost
+        });
+        assert!(looks.get() < 2_000, "{looks:?}");
+    }
+
+    #[test]
     fn no_climb_up_a_long_road_takes_many_steps() {
         let road = (0..10_000).map(|from| Edge { ends: [from, from + 1], cost: 1 }).collect();
         let graph = Graph::new(10_001, road, vec![0, 10_000]);
