@@ -7,6 +7,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
+| [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
@@ -35,6 +37,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
 | [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
 | [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
+| [`--crs` in degrees moved a GeoJSON that it was not meant for, or nothing](old-degrees-taken-for-the-wrong-file.md) | Fixed |
+| [With no exchange, built cable was dug again if a road was nearer, and a variant lost a cheap road](one-tree-was-held-to-the-nearest-part.md) | Fixed |
 | [A wrong merge could show a false bound, or stop a job at its gap](open-bounds-had-no-receipts.md) | Fixed |
 | [In an extract, a bridge was joined to the road beneath it](osm-bridge-joined-by-position.md) | Fixed |
 | [Ways of an extract were left out with no finding, and deleted ones were used](osm-features-dropped-unsaid.md) | Fixed |
@@ -53,6 +57,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
+| [Two coordinate systems were still misplaced, and those on a sphere were refused](two-systems-were-still-misplaced.md) | Fixed |
 | [A variant rewrote dear edges that nobody had asked it to touch](what-if-clamps-dear-edges.md) | Fixed |
 | [Forbidding a road "cost less, and that is proved"](what-if-forbidding-a-road-saves-money.md) | Fixed |
 | [An exchange that a variant put on an island did not have the island's roads](what-if-lacks-the-islands.md) | Fixed |
@@ -68,7 +73,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Open |
+| [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
+| [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
+| [A job that stopped during an upgrade can show two lower bounds](rival-ends-show-two-bounds.md) | Open |
+| [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
@@ -78,6 +86,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
 | [A fresh `solve` that had done next to nothing deleted a better saved run](idle-run-deletes-saved-run.md) | Fixed |
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
+| [A full disk still destroyed a plan that could not be renamed over](mounted-file-lost-on-a-full-disk.md) | Fixed |
 | [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
 | [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
 | [One disk from a backup voted, and a cancelled job ran again](old-disk-takes-a-read-back.md) | Fixed |
@@ -90,6 +99,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer with a damaged copy of a job's file passed `/readyz`](ready-without-the-file.md) | Fixed |
 | [Keys from before a site was added made the peers throw their identities away](rekey-from-a-backup-drops-the-keepers.md) | Fixed |
 | [Resuming with a gap that was met dropped the saved search, and spoilt the certificate](resuming-within-the-gap-drops-the-search.md) | Fixed |
+| [An honest planner's new job was acknowledged by a revoked machine, which read it, and afterwards nobody else could](revoked-machine-acknowledges-and-reads-a-new-job.md) | Fixed |
 | [Revoking one machine of three brought back a cancelled job and a deleted one](revoking-a-machine-undoes-acknowledged-ends.md) | Fixed |
 | [A few peers founded a fleet by themselves, and its jobs died with two of them](rival-founding-strands-a-job.md) | Fixed |
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
@@ -103,14 +113,20 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [`revoke` from a backup misses a credential that follows a revocation which nobody has seen](a-token-follows-an-unseen-revocation.md) | Open |
+| [A revoked machine can put the fleet to work on a job of its own, through a peer that has missed the revocation](revoked-machine-submits-through-one-peer.md) | Open |
+| [With the default flags, a revoked user downloaded every job from a peer that was cut off](cut-off-peer-serves-a-revoked-reader.md) | Fixed |
+| [A peer whose disk hung never learnt of a revocation, dropped out of the fleet, and went on serving the revoked user](hung-disk-deafens-a-peer-to-revocations.md) | Fixed |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
 | [The fleet told Prometheus to scrape a revoked machine, and so to send it a token](prometheus-is-sent-to-a-revoked-machine.md) | Fixed |
 | [`init --rekey` issued a working admin's file to a revoked user](rekey-brings-back-a-revoked-user.md) | Fixed |
 | [A stranger who replayed an old revocation made `revoke` fail](replayed-revocation-blocks-new-ones.md) | Fixed |
 | [`revoke` from a backup succeeded, and missed a token that a fast clock had issued](revoke-misses-a-token-from-a-fast-clock.md) | Fixed |
+| [In a fleet of one site, a revoked admin ran `recover` at a peer that was cut off, and then deleted a job everywhere](revoked-admin-recovers-and-deletes.md) | Fixed |
 | [A revoked machine deleted proved jobs from the whole fleet, through any peer that had missed its revocation](revoked-machine-deletes-a-job.md) | Fixed |
+| [A revoked machine added an address of its own to every peer's list of machines, and so to Prometheus' targets](revoked-machine-edits-the-list.md) | Fixed |
 | [A revoked user cancelled, deleted and submitted jobs, at peers that had missed the revocation](revoked-user-changes-a-job.md) | Fixed |
 | [`user revoke shared` succeeded, and a shared token that had been changed went on working](revoking-shared-misses-a-changed-token.md) | Fixed |
+| [A peer whose machine had been suspended did not know that it had stood still, and obeyed a user who was revoked meanwhile](suspended-peer-obeys-a-revoked-user.md) | Fixed |
 | [`revoke --unlisted` counted a peer of 0.2, which went on obeying the user](unlisted-revoke-succeeds-at-peers-that-ignore-it.md) | Fixed |
 
 ## Class 4: A crash, a hang, or memory without bound
@@ -118,9 +134,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
+| [A small peer that is asked for a certificate searches far past its memory](certificate-outgrows-memory.md) | Open |
+| [A certified job ends `failed` if the proof of its presolve is over 256 MiB](certified-plan-too-large.md) | Open |
+| [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
+| [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
+| [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
+| [Some hundreds of hard jobs make a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Open |
+| [Asking for a large plan takes a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Open |
+| [A peer that starts reads every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
+| [A thousand certificates left a peer with no file descriptor](certificates-use-up-the-descriptors.md) | Fixed |
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
@@ -128,17 +153,22 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
+| [An upload that does not compress took a peer past its memory](incompressible-upload-outgrows-memory.md) | Fixed |
 | [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
+| [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
+| [Four abandoned requests for a plan stopped all submissions](plan-wedges-submissions.md) | Fixed |
 | [Pruning a deep tree took a minute, and no stop reached it](pruning-ignores-the-stop.md) | Fixed |
 | [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
+| [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
+| [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
 | [Wide sheets of tariffs held a peer's threads for minutes](wide-tariffs-block-every-import.md) | Fixed |
 
 ## Class 5: Any other broken promise, or a fault of a test
@@ -147,17 +177,25 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [With a reach, one site's new drop does not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Open |
+| [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
+| [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
+| [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Open |
+| [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
 | [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |
+| [A blackout started a job's time limit again, if it had no checkpoint](blackout-starts-a-time-limit-again.md) | Fixed |
 | [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
+| [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
 | [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
+| [A `user add` that failed half way could not be repeated](failed-user-add-cannot-be-repeated.md) | Fixed |
+| [One peer's passing trouble was given as a final refusal](final-refusals-for-one-peers-trouble.md) | Fixed |
 | [Forgetting the middle job of a resumed line took the name from the last](forgetting-a-resumed-job-breaks-its-name.md) | Fixed |
 | [A peer that was down while a job was forgotten showed its tree, and handed out its file](forgotten-job-is-served-again.md) | Fixed |
 | [A dead collector's job kept a copy of a forgotten job's file](forgotten-job-leaves-a-copy.md) | Fixed |
@@ -166,6 +204,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A formula after a semicolon in a name was not defused](formula-after-a-semicolon.md) | Fixed |
 | [Commands exited with 101 if standard error could not be written](full-log-changes-the-exit-code.md) | Fixed |
 | [A fleet's job ignored its gap for the whole of presolve](gap-ignored-at-the-root.md) | Fixed |
+| [`--gap 0.7%` asked for 0.6999%](gap-in-per-cent-loses-a-millionth.md) | Fixed |
 | [A fleet stopped a job at a wider gap than was asked for](gap-is-rounded-up.md) | Fixed |
 | [After `site add`, an answer that only one site held was labelled `by_quorum`](grown-fleet-says-by-quorum.md) | Fixed |
 | [A key command that failed half way could not be repeated](interrupted-key-command-cannot-be-repeated.md) | Fixed |
@@ -173,13 +212,17 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job was deleted, and no log said by whom](killed-peer-leaves-a-change-out-of-the-audit-log.md) | Fixed |
 | [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
+| [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
+| [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page showed one job's figures under another's name](page-keeps-the-last-comparison.md) | Fixed |
 | [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |
+| [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
 | [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
 | [With a reach, an exchange's drop and a link served nobody](reach-ignores-drops-and-links.md) | Fixed |
+| [A test failed if its probe of `/readyz` met a peer that was starting itself again](readiness-probe-meets-a-restart.md) | Fixed |
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
 | [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
 | [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
@@ -192,8 +235,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
-| [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
+| [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |

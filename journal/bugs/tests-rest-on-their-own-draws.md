@@ -1,6 +1,6 @@
 # Simulator tests passed only on their own random draws
 
-Class 5. Fixed.
+Class 5. Open.
 
 **Seen.** Any change to the protocol changes the order of the simulator's draws. With ten other sets, nine runs of its tests had a failure, so every fix tripped a test that had nothing to do with it.
 
@@ -20,6 +20,9 @@ Class 5. Fixed.
 **Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.
 
 **Test.** Those, on other draws.
+
+**Not done.** Four tests still fail on some other draws, and were not traced: `peers_of_many_threads_steal_before_they_run_dry` (7.6 s against 7.5) and
+`a_long_presolve_gets_racers_from_a_search_that_has_the_whole_fleet`, both with draws 31 at 32ece2ed, `what_was_finished_within_a_gap_…` with 34, and `a_blackout_within_a_round_costs_a_few_seconds` on about one in ten. They pass on the usual draws.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 

@@ -18,8 +18,9 @@ Readers, planners and intruders sent every kind of request. That recorder and it
 | 84e03ce1: floors, seals and foundings | 592592673 | 20, 53,824, 537 | **New:** P20 and P21 in `revocations`. One keeper of six was revoked as two returned as copies, and the other three could not seal. P20 in `sites-wiped-in-turn`: after the third wipe of 54 peers, on lossy links and three saturated cores, many reads were refused for 25 s |
 | 8426ce21: access | 356260999 | 22, 66,382, 562 | P21 in `return-into-a-loss`, as below. P32: a peer declined to start on a full disk, as it may, but with exit code 4 where the judge expects 2 |
 | f6e2a9d3: readiness | 615972209 and the next | 6, 24,657, 215 | P21 in both runs of `absences`, as below. P25: an export with prizes or groups got 409 while a peer of 0.2 was alive. One run could not be played, since a new fleet waited for six dead peers of its `--join` |
+| f7404eea, with assertions: copies in a seal | 592592673 again | 6, 11,478, 91 | None. `revocations` had the same revocation and copies, and held |
 
-The certificate, the readiness and the 409 on a full disk were mended. The refusals of `sites-wiped-in-turn` were not traced, and a second run held.
+The certificate, the readiness, the seal beside copies and the 409 on a full disk were mended. The refusals of `sites-wiped-in-turn` were not traced, and a second run held.
 
 **What the fixes cost shows here.** If a minority restarts, and within a second another dies and leaves a bare majority, the fleet refuses until one more keeper returns or an operator acts.
 [One of those disks might be a snapshot](../bugs/old-disk-takes-a-read-back.md), so P21 gives way to P2.
