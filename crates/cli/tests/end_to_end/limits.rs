@@ -140,6 +140,11 @@ fn certificates_that_were_asked_for_hold_few_descriptors() {
         });
     }
     eventually("the old ones go", || descriptors() < before + 100);
+    eventually("the rest share a thread", || {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", fleet.pid(0).as_raw_nonzero())).unwrap();
+        let names = threads.flatten().flat_map(|thread| std::fs::read_to_string(thread.path().join("comm")));
+        names.filter(|name| name.trim() == "certify").count() == 1
+    });
 }
 
 #[test]

@@ -13,14 +13,14 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 /// A certificate that nobody has asked for in this long is deleted. The fragments stay on their shelves.
 const KEEP_FOR: Duration = Duration::from_secs(600);
 
-/// Each holds an open file and a thread. The one that was asked for longest ago makes way.
+/// Each holds an open file. The one that was asked for longest ago makes way.
 const MOST_KEPT: usize = 64;
 
 pub struct Desk {
@@ -30,7 +30,7 @@ pub struct Desk {
     threads: usize,
     commissions: Mutex<HashMap<JobId, (Arc<Commission>, Instant)>>,
     turn: Mutex<()>,
-    has_made_way: Condvar,
+    caretaker: Mutex<()>,
     pub has_discarded: Notify,
 }
 
@@ -58,7 +58,7 @@ impl Desk {
             threads,
             commissions: Mutex::default(),
             turn: Mutex::default(),
-            has_made_way: Condvar::new(),
+            caretaker: Mutex::default(),
             has_discarded: Notify::new(),
         })
     }
@@ -95,7 +95,7 @@ impl Desk {
                 catching(|| desk.make(&order, &shared.tally)).map_err(refused)?.map(Arc::new)
             });
             drop((order, shared));
-            desk.expire(job);
+            desk.expire();
         })?;
         commissions.insert(job, (commission, Instant::now()));
         Ok(())
@@ -112,24 +112,25 @@ impl Desk {
         });
     }
 
-    /// Returns once the job's certificate has gone.
-    fn expire(&self, job: JobId) {
-        let mut commissions = lock(&self.commissions);
-        while commissions.contains_key(&job) {
+    /// Deletes the certificates that are too old or too many. One caller stays to do so, for as long as any is left.
+    fn expire(&self) {
+        let mut duty = None;
+        loop {
+            let mut commissions = lock(&self.commissions);
             let made = commissions.values().filter(|(kept, _)| kept.outcome.get().is_some());
             let mut ages = Vec::from_iter(made.map(|&(_, used)| Reverse(used)));
             ages.sort_unstable();
             let is_stale = |used: Instant| {
                 used.elapsed() > KEEP_FOR || ages.get(MOST_KEPT).is_some_and(|last| used <= last.0)
             };
-            let before = commissions.len();
             commissions.retain(|_, (kept, used)| kept.outcome.get().is_none() || !is_stale(*used));
-            if commissions.len() < before {
-                self.has_made_way.notify_all();
-            } else {
-                let woken = self.has_made_way.wait_timeout(commissions, KEEP_FOR / 10);
-                commissions = woken.unwrap_or_else(PoisonError::into_inner).0;
+            // It changes hands under the list's lock, so no certificate is left without a caretaker.
+            duty = duty.or_else(|| self.caretaker.try_lock().ok()).filter(|_| !commissions.is_empty());
+            if duty.is_none() {
+                return;
             }
+            drop(commissions);
+            std::thread::sleep(KEEP_FOR / 10);
         }
     }
 
