@@ -150,6 +150,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
+| [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
@@ -226,6 +227,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
 | [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
 | [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
+| [A valid export was refused for good during an upgrade](restore-refused-during-an-upgrade.md) | Fixed |
 | [Changes after a forced route missed its towns, or freed the route](revenue-factor-skips-forced-towns.md) | Fixed |
 | [`check` and `--round auto` refused a file that `--round 3` had solved](rounded-answer-fails-own-certificate.md) | Fixed |
 | [`check` called a fleet's own rounded answer wrong](rounded-certificate-rejected.md) | Fixed |

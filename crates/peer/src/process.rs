@@ -90,10 +90,14 @@ pub fn run(mut options: Options) -> Result<Ending> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     options.fleet.revocations.extend(options.sites_handed_on.lines().map(String::from));
     options.fleet.check_site(&options.site)?;
-    let (store, records) = Store::open(&options.data, &options.fleet.id)?;
-    let revocations = Revocations::open(&options.fleet, Some(&options.data));
-    let (site, sites) = (revocations.sites.find(&options.site)?, &revocations.sites);
-    store.claim_for_site(&options.site, &sites.names, &records)?;
+    let (store, records, revocations, site) = once_there_is_room(|| {
+        let (store, records) = Store::open(&options.data, &options.fleet.id)?;
+        let revocations = Revocations::open(&options.fleet, Some(&options.data));
+        let site = revocations.sites.find(&options.site)?;
+        store.claim_for_site(&options.site, &revocations.sites.names, &records)?;
+        Ok((store, records, revocations, site))
+    })?;
+    let sites = &revocations.sites;
     store.convert(&records, options.version);
     if options.version == PREVIOUS_VERSION {
         crate::way_back::warn_of_jobs(&records);
@@ -237,6 +241,27 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
         .chain()
         .filter_map(|cause| E::from_io_error(cause.downcast_ref()?))
         .any(|number| passing.contains(&number))
+}
+
+/// A peer that starts on a full disk waits, as one does whose disk fills later.
+fn once_there_is_room<T>(open: impl Fn() -> Result<T>) -> Result<T> {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    let is_full = |error: &anyhow::Error| {
+        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+        causes.any(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded))
+    };
+    let mut has_complained = false;
+    loop {
+        match open() {
+            Err(error) if is_full(&error) => {
+                if !std::mem::replace(&mut has_complained, true) {
+                    tracing::error!("{error:#}. This peer starts once there is room");
+                }
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn listen(options: &Options, site: Site) -> Result<(UdpSocket, PeerId)> {

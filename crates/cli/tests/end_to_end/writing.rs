@@ -1,6 +1,6 @@
 //! What a command writes is whole and synced, and what it replaces stays until then.
 
-use crate::harness::{Desk, Fleet, Ran};
+use crate::harness::{Desk, Fleet, Ran, eventually, tether};
 use crate::planning::{ROUTES, TOWNS};
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -203,4 +203,21 @@ fn an_output_keeps_its_link_and_its_mode_and_may_be_a_stream() {
     let ran = desk.run("solve q.stp --csv link.csv --geojson /dev/stdout --bill /dev/null").exits(0);
     assert!(ran.stdout.contains("FeatureCollection") && desk.read("real.csv").contains("Kassel"));
     assert_eq!(desk.path("real.csv").metadata().unwrap().permissions().mode() & 0o777, 0o640);
+}
+
+#[test]
+fn a_peer_that_starts_on_a_full_disk_waits_for_room() {
+    let fleet = Fleet::stopped("a");
+    furnish(&fleet.desk);
+    for step in 1..=5 {
+        let _ = fs::remove_dir_all(fleet.desk.path("data-0"));
+        let mut command =
+            failing_at(&fleet.desk, step, &format!("{} --fleet fleet.toml", fleet.peer_command(0)));
+        let mut peer = tether(&mut command).stderr(std::process::Stdio::null()).spawn().unwrap();
+        eventually("it listens", || {
+            assert_eq!(peer.try_wait().unwrap(), None, "it gave up at step {step}");
+            std::net::TcpStream::connect(fleet.api(0)).is_ok()
+        });
+        let _ = (peer.kill(), peer.wait());
+    }
 }

@@ -129,7 +129,10 @@ impl Draft {
             let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
             let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };
             if let Some(new) = crate::way_back::what_is_new(&settings).filter(|_| is_held_back) {
-                return Err(ErrorKind::Refused.because(format!(
+                // Whatever was exported can be restored, so that is only put off.
+                let kind =
+                    if settings.origin.is_some() { ErrorKind::Unavailable } else { ErrorKind::Refused };
+                return Err(kind.because(format!(
                     "a peer of this fleet speaks the previous protocol, and the previous release does not know {new}. \
                      Upgrade every peer, without --protocol previous, and submit it then"
                 )));
