@@ -2,7 +2,7 @@
 
 Class 4. Fixed.
 
-**Seen.** Four sheets of 1,000 rows and 1,500 columns blocked all imports, long after their clients had gone.
+**Seen.** Four sheets of 1,000 rows and 1,500 columns blocked all imports, long after their clients had gone. `import-never-stops` is the same bug.
 
 **Cause.** Every pair of rows was compared, column by column, and the budget was never asked.
 

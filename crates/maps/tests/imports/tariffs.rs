@@ -133,6 +133,17 @@ fn the_budget_is_asked_at_every_row() {
 }
 
 #[test]
+fn a_heading_is_paid_for_in_every_row() {
+    let rows = (0..100).map(|row| format!("\n2,{row}")).collect::<String>();
+    let town = |length| street(json!({}), format!("price,{}{rows}\n", "x".repeat(length)).leak());
+    let grant = |bytes| bytes < 64 << 20;
+    assert!(town(1).import(&Budget::new(&grant)).is_ok());
+    assert!(
+        town(1 << 20).import(&Budget::new(&grant)).is_err_and(|error| error.to_string().contains("memory"))
+    );
+}
+
+#[test]
 fn no_row_is_turned_off_by_what_may_be_a_remark() {
     let town = |tariffs| street(json!({"class": "main"}), tariffs);
     for tariffs in [

@@ -24,7 +24,12 @@ impl Tariffs {
         table.unread(&[PRICE])?;
         table.require_values(|heading| is_attribute(heading))?;
         let prices = table.numbers(PRICE);
-        let mut rows = table.each(|row| budget.go_on().and_then(|()| tariff(&table, row, &prices)))?;
+        let mut rows = table.each(|row| {
+            // A row has its own copy of each heading that it fills, and so have its key and its words in a finding.
+            let filled = table.headings.iter().zip(&row.cells).filter(|(_, cell)| !cell.text.is_empty());
+            budget.spend(3 * filled.map(|(heading, _)| heading.len()).sum::<usize>())?;
+            budget.go_on().and_then(|()| tariff(&table, row, &prices))
+        })?;
         if rows.len() > MOST_ROWS || rows.iter().all(|row| row.price.is_none()) {
             return fault(format!("expected from 1 to {MOST_ROWS} prices"));
         }

@@ -94,7 +94,8 @@ impl Tariffs {
             let names: Vec<_> = columns.iter().take(MOST_EXAMPLES).map(|name| quote(name)).collect();
             let words =
                 format!("No road has the attribute {}, so the rows that ask for it", names.join(" or "));
-            if tally.priced.is_empty() {
+            // With one price for all, it does not matter which row was meant.
+            if tally.priced.is_empty() && self.rows.iter().any(|row| row.price != self.rows[0].price) {
                 return Err(format!("{words} fit none, and no other row does"));
             }
             self.refuse_remarks(&columns)?;
