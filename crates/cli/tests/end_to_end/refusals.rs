@@ -183,6 +183,17 @@ fn a_full_disk_acknowledges_nothing() {
 }
 
 #[test]
+fn a_full_disk_says_so_before_its_fleet_is_founded() {
+    let mut fleet = Fleet::stopped("ab");
+    fleet.desk.write("easy.gr", PATH_OF_THREE);
+    fleet.start(0);
+    prlimit(Some(fleet.pid(0)), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    eventually("a write fails", || fleet.http(0, "GET /readyz", b"").1.contains("cannot write to the disk"));
+    fleet.start(1);
+    fleet.ask("submit easy.gr --patience 0").complains(4, "cannot write to the disk");
+}
+
+#[test]
 fn new_keys_keep_the_jobs_and_lock_the_old_credential_out() {
     let mut fleet = Fleet::of("ab");
     let job = fleet.submit(PATH_OF_THREE);

@@ -224,7 +224,8 @@ impl Answers {
     pub fn ticket(&mut self, overlay: &mut Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
         if !self.has_keepers() {
             let first = self.founders.choose(false, overlay, out);
-            self.keepers.found(first.map_err(|why| Reply::Unavailable(why.to_string()))?, out);
+            let refuse = |why| Reply::Unavailable(format!("{why}{}", refusal::own_disk(out)));
+            self.keepers.found(first.map_err(refuse)?, out);
         }
         self.keepers.ticket(overlay, out)
     }

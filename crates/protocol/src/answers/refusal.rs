@@ -76,6 +76,6 @@ pub fn no_quorum(chain: &[&Epoch], overlay: &Overlay, out: &Outbox) -> String {
     format!("{why}. Ask another peer, or bring the keepers back with their disks. {RECOVER}")
 }
 
-fn own_disk(out: &Outbox) -> String {
+pub fn own_disk(out: &Outbox) -> String {
     out.disk_trouble().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
 }
