@@ -105,6 +105,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
+| [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
 
@@ -181,6 +182,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Open |
+| [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |

@@ -21,8 +21,12 @@ Class 5. Open.
 
 **Test.** Those, on other draws.
 
-**Not done.** Four tests still fail on some other draws, and were not traced: `peers_of_many_threads_steal_before_they_run_dry` (7.6 s against 7.5) and
+**Not done.** Four tests still fail on some other draws, and only one was traced: `peers_of_many_threads_steal_before_they_run_dry` (7.6 s against 7.5) and
 `a_long_presolve_gets_racers_from_a_search_that_has_the_whole_fleet`, both with draws 31 at 32ece2ed, `what_was_finished_within_a_gap_…` with 34, and `a_blackout_within_a_round_costs_a_few_seconds` on about one in ten. They pass on the usual draws.
+
+With draws 34 the five repeats have nothing to do with the gap. A roll call at the end of the job rescues a subtree from a live peer (`schedule/roll_call.rs`). The peer had answered, and then stole that subtree.
+The caller spares a lease that came with a later gift, but knows it only by its holder and generation, and the peer's last subtree had the same generation. Two hops of rounding made the new lease look 70 ms too old to be a renewal.
+Telling leases by their codes too might mend it, but may slow the rescue of a peer that has just died. That was not tried.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 

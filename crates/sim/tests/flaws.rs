@@ -1,4 +1,6 @@
 //! The simulator can fail: it catches a breach of each of rules 1 to 9 and 15 within the seeds that CI plays.
+//!
+//! Records without checksums are in `src/tests/checksums.rs`, since chance seldom flips a bit that matters.
 
 use gridwise_sim::{Promise, play};
 use search::flaws::{Flaw, plant};
@@ -36,7 +38,6 @@ caught! {
     rule_5_gifts_that_count_as_finished: GiftsFinish breaks NoSubtreeLost | NoEarlyEnd;
     rule_5_drafts_that_count_as_finished: DraftsFinish breaks NoSubtreeLost | NoEarlyEnd | Optimum;
     rule_6_rounded_bounds: RoundedBounds breaks NoSubtreeLost | Optimum;
-    rule_7_records_without_checksums: NoChecksum breaks Optimum | NoEarlyEnd | NoSubtreeLost;
     rule_7_voting_straight_after_a_boot: VotesAtBoot breaks NeverWorse;
     rule_8_acknowledging_before_the_sync: AcknowledgesUnsynced breaks Durable;
     rule_9_reading_without_writing_back: NoWriteBack breaks NeverWorse | Durable;

@@ -60,11 +60,18 @@ pub struct Checkpoints {
     state: State,
     /// The plan of the progress that is on the disk, if that is whole.
     stored: Option<PlanOffer>,
+    /// The plan that the ledgers named when they were last read, be it there or not.
+    named: Option<BlobId>,
 }
 
 impl Checkpoints {
     pub fn stored(&self) -> Option<PlanOffer> {
         self.stored
+    }
+
+    /// Ledgers whose plan is lost count again once it is written.
+    pub fn plan_of_ledgers(&self) -> Option<BlobId> {
+        self.stored.map(|stored| stored.id).or(self.named)
     }
 
     pub fn is_unread(&self) -> bool {
@@ -106,7 +113,9 @@ impl Checkpoints {
     ) -> Option<Found> {
         match (std::mem::replace(&mut self.state, State::Idle), key) {
             (State::ReadingLedgers, Key::Ledgers(job)) => {
-                match bytes.and_then(|bytes| unseal::<Checkpoint>(&bytes)).filter(|saved| saved.job == job) {
+                let saved = bytes.and_then(|it| unseal::<Checkpoint>(&it)).filter(|saved| saved.job == job);
+                self.named = saved.as_ref().map(|saved| saved.ledgers.plan.id);
+                match saved {
                     Some(checkpoint) if has_room_for(checkpoint.ledgers.plan.id) => {
                         self.state = State::ReadingPlan(Box::new(checkpoint));
                         out.read(Key::Plan(job));
@@ -195,7 +204,7 @@ impl Checkpoints {
     /// Deletions are not synced, so each boot repeats them.
     pub fn delete(&mut self, job: JobId, out: &mut Outbox) {
         if !self.is_deleted() {
-            *self = Self { state: State::Deleted, stored: None };
+            *self = Self { state: State::Deleted, ..Self::default() };
             for key in [Key::Ledgers(job), Key::Plan(job), Key::NextPlan(job)] {
                 out.emit(Effect::Delete(key));
             }

@@ -275,7 +275,7 @@ impl Disk {
         let is_wanted = plans.is_unsaved().is_some_and(|is_unsaved| is_unsaved || self.is_damaged);
         let plan = plans.plan_of_progress();
         self.taken_up = self.taken_up.filter(|&taken_up| Some(taken_up) == plan);
-        let lacks_stored = self.progress.stored().map(|stored| stored.id) == plan && self.taken_up.is_none();
+        let lacks_stored = self.progress.plan_of_ledgers() == plan && self.taken_up.is_none();
         if elapsed < first || !is_wanted || out.now() < self.next_checkpoint {
         } else if self.progress.is_unread() || lacks_stored {
             // Progress can outlive its job's record.

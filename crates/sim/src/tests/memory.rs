@@ -7,7 +7,7 @@ use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Damage, Sighting, World};
-use protocol::{JobId, JobOptions, JobView, Mib, Needs, Note, Reply, Request, Status};
+use protocol::{JobId, JobOptions, JobView, Key, Mib, Needs, Note, Reply, Request, Status, inspect};
 use std::time::Duration;
 
 const SMALL: Mib = 100;
@@ -100,6 +100,36 @@ fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
 }
 
 #[test]
+fn a_small_peer_whose_plan_is_torn_writes_no_less_over_its_ledgers() {
+    let mut fleet = small_but_for(&[11], vec![job(4001, 0)]);
+    let job = fleet.submit_needing(0, UNREADABLE);
+    let (plan, ledgers) = (Key::Plan(job), Key::Ledgers(job));
+    let stored = |fleet: &Stage, machine: usize, key| fleet.world.machines[machine].disk.get(key).cloned();
+    fleet.wait(20.0);
+    let (large, small) = (fleet.ranked[11], fleet.ranked[..11].to_vec());
+    let early = stored(&fleet, large, ledgers);
+    fleet.wait(60.0);
+    let spare = *small.iter().find(|&&machine| stored(&fleet, machine, ledgers).is_some()).unwrap();
+    // It alone has the later work, and the job stands still.
+    fleet.world.machines[large].slowdown = 10_000;
+    for machine in fleet.ranked.clone() {
+        fleet.world.crash(machine, Damage::None);
+        let disk = &mut fleet.world.machines[machine].disk;
+        if machine == spare {
+            disk.set(plan, Some(b"torn".to_vec().into()));
+        } else if disk.get(ledgers).is_some() {
+            disk.set(ledgers, early.clone());
+        }
+    }
+    let late = stored(&fleet, spare, ledgers).unwrap();
+    assert!(!inspect::ledgers_cover(&early.unwrap(), &late, true));
+    fleet.ranked.iter().for_each(|&machine| fleet.world.boot(machine));
+    fleet.wait(60.0);
+    assert_eq!(stored(&fleet, spare, plan), stored(&fleet, large, plan));
+    assert!(inspect::ledgers_cover(&stored(&fleet, spare, ledgers).unwrap(), &late, true));
+}
+
+#[test]
 fn a_job_waits_for_the_only_large_peer_to_come_back() {
     let mut fleet = small_but_for(&[11], vec![job(401, 0)]);
     let job = fleet.submit_needing(0, UNREADABLE);
@@ -157,7 +187,7 @@ fn a_queued_job_is_not_parsed_by_peers_that_have_no_work_on_it() {
     assert!((1..=4).contains(&fleet.world.machines.iter().filter(|machine| machine.parses > 0).count()));
 }
 
-struct Nobody;
+pub struct Nobody;
 
 impl Onlooker for Nobody {
     fn see(&mut self, _: usize, _: &Sighting, _: &World) {}

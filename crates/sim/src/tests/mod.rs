@@ -2,6 +2,7 @@
 
 mod bounds;
 mod catching_up;
+mod checksums;
 mod ending;
 mod founding;
 mod handovers;
