@@ -155,6 +155,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
+| [An import of 1 MB took a peer far past its memory](import-outgrows-memory.md) | Fixed |
 | [An upload that does not compress took a peer past its memory](incompressible-upload-outgrows-memory.md) | Fixed |
 | [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
@@ -196,6 +197,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
+| [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
 | [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
 | [A `user add` that failed half way could not be repeated](failed-user-add-cannot-be-repeated.md) | Fixed |
 | [One peer's passing trouble was given as a final refusal](final-refusals-for-one-peers-trouble.md) | Fixed |
@@ -205,6 +207,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forgotten job's file stayed in a folder of records that had been set aside](forgotten-job-stays-in-set-aside.md) | Fixed |
 | [A forgotten job's plan was still served](forgotten-job-still-served.md) | Fixed |
 | [A formula after a semicolon in a name was not defused](formula-after-a-semicolon.md) | Fixed |
+| [A new fleet did not name the full disk that kept it from taking a job](full-disk-unnamed-before-founding.md) | Fixed |
 | [Commands exited with 101 if standard error could not be written](full-log-changes-the-exit-code.md) | Fixed |
 | [A fleet's job ignored its gap for the whole of presolve](gap-ignored-at-the-root.md) | Fixed |
 | [`--gap 0.7%` asked for 0.6999%](gap-in-per-cent-loses-a-millionth.md) | Fixed |

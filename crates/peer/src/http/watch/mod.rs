@@ -62,7 +62,8 @@ pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
     for (job, options) in listed {
         jobs.push(watched(&state, job, options).await);
     }
-    let obstacle = operations::readiness(state.clone()).await.err().map(|refusal| refusal.0.message);
+    // Not `/readyz`, which probes the keepers afresh for each who asks.
+    let obstacle = state.health().await?.readiness.err().map(|why| why.to_string());
     Ok(Json(Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs }))
 }
 
