@@ -5,6 +5,24 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit 67170f4f, as a release build, with seed 522992089, by another reviewer who wrote none of the fixes. The recorder and the judge were those of [the checks before it](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on 11 cores of a busy machine: 110,844 calls, 954 faults and 743,972 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 33 runs held, six broke a promise, and one could not be played.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P40. **New** | `revocations` | A site missed the revocation of `shared`, and started in a cut. That user asked there to forget a job that an admin had forgotten long before, and got 200 with its name and owner. Nothing changed, and its other requests there got 503 | `has_news` in `http/news.rs` excuses `shared`, and a change that is moot needs no quorum (`begin` in `changes.rs`). [The docs](../../docs/access.md) admit such reads, but the promise does not |
+| P20. Known after the pause, **new** after the blackout | `thin-links` | 54 peers, on links of 10 Mbit/s with a round trip of 200 ms and 1% loss. Many reads were refused for 25 s after a pause of 18 peers, and nearly all for 20 s after a blackout. No operator was needed | Not traced. The keepers changed twice each time, and reads that did succeed then took 2 to 3 s, where 3 s is a refusal. So the links were likely full. On the same seed cc5add4 broke after the pause too, but held after the blackout, which now needs a seal first |
+| P20. Seen before | `sites-wiped-in-turn` | After the second wipe of 54 peers, two did not show a job within 15 s. Refusals ended 26 s after the restart. The third wipe was then not played | Not traced. The new keepers were in place after 5 s, and the run's cores were saturated for nearly all of that time. The refill is the likely cause |
+| P21. A known cost | `absences`, `return-into-a-loss` | 8 of 15 and 5 of 9 were left, of which 7 and 2 had restarted 0.1 s before the others died. Both fleets refused until `recover`, and then had every job | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+| P32. Seen before | `chaos` | Three times a peer declined to start on a full disk, with exit code 4 | It may decline, but the judge excuses only code 2 |
+
+Not played: `ill-equipped`. Three of its nine peers start first, and waited for the rest of their `--join`, so the fleet took no job. There [P37 gives way to P2](promise-list.md#where-the-promises-conflict).
+So peers that are too small for a file went unchecked. No case of P59 came up. No run was repeated on this commit, and later commits were not checked.
+
+## The checks during the fixes
+
 A reviewer who wrote none of the fixes after cc5add4 held recorded histories against [the frozen list](promise-list.md). Each peer was its own process, in three sites 60 ms apart, with disks in memory.
 Readers, planners and intruders sent every kind of request. That recorder and its judge share no code with the system, and are not in the repository. A seed fixes a run's faults, and not its timing.
 
@@ -25,7 +43,7 @@ The certificate, the readiness, the seal beside copies and the 409 on a full dis
 **What the fixes cost shows here.** If a minority restarts, and within a second another dies and leaves a bare majority, the fleet refuses until one more keeper returns or an operator acts.
 [One of those disks might be a snapshot](../bugs/old-disk-takes-a-read-back.md), so P21 gives way to P2.
 
-Only the first check played every kind of run. Throughput on a real graph was judged only there, once, on 30 peers.
+Of these, only the first played every kind of run. Throughput on a real graph was judged only there, once, on 30 peers.
 
 ## The check of the scenarios at 35d2ce3d
 
