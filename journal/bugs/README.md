@@ -115,6 +115,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [`revoke` from a backup misses a credential that follows a revocation which nobody has seen](a-token-follows-an-unseen-revocation.md) | Open |
 | [A revoked machine can put the fleet to work on a job of its own, through a peer that has missed the revocation](revoked-machine-submits-through-one-peer.md) | Open |
+| [The revoked shared token still reads at a peer that missed the revocation and is cut off](revoked-shared-token-reads-at-a-cut-off-peer.md) | Open |
 | [With the default flags, a revoked user downloaded every job from a peer that was cut off](cut-off-peer-serves-a-revoked-reader.md) | Fixed |
 | [A peer whose disk hung never learnt of a revocation, dropped out of the fleet, and went on serving the revoked user](hung-disk-deafens-a-peer-to-revocations.md) | Fixed |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
@@ -182,6 +183,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Open |
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
+| [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Open |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |

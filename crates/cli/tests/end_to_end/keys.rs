@@ -130,3 +130,26 @@ fn adding_a_user_prints_json_on_request() {
     let added = run(&Fleet::stopped("a"), "user add ann --role planner -o ann.toml --json").exits(0).answer();
     assert_eq!(added, serde_json::json!({"name": "ann", "role": "planner", "file": "ann.toml"}));
 }
+
+#[test]
+fn a_peer_that_missed_the_revocation_of_the_shared_token_tells_it_nothing() {
+    let mut fleet = Fleet::of("abc");
+    let [kept, forgotten] = [(); 2].map(|()| fleet.submit(PATH_OF_THREE));
+    for words in
+        [format!("result {kept} --wait"), format!("result {forgotten} --wait"), format!("forget {forgotten}")]
+    {
+        fleet.ask_at(&fleet.api(0), &words).exits(0);
+    }
+    fleet.ask_at(&fleet.api(0), &format!("forget {forgotten}")).exits(0);
+    fleet.kill(0);
+    fleet.desk.write("machine-0.toml", fleet.desk.read("fleet.toml"));
+    let revoke = format!("user revoke shared --peer {}", fleet.api(1));
+    eventually("it is revoked", || run(&fleet, &revoke).code == Some(0));
+    (1..3).for_each(|peer| fleet.kill(peer));
+    fleet.start(0);
+    assert_eq!(fleet.http(0, &format!("DELETE /v1/jobs/{forgotten}"), b"").0, 503);
+    let (code, _) = fleet.http(0, &format!("GET /v1/jobs/{kept}/file?without_quorum=true"), b"");
+    known::may_fail("revoked-shared-token-reads-at-a-cut-off-peer", "it read", || {
+        assert!(code != 200, "it read a file")
+    });
+}

@@ -168,6 +168,15 @@ pub async fn forget(
     JobPath(job): JobPath,
 ) -> Outcome<Json<Answer>> {
     require_owner(&state, &user, job).await?;
+    // There is then nothing to change, so no canvass would bring a revocation that this peer has missed.
+    if state.is_forgotten(job).await? && !super::news::hears_quorum(&state).await {
+        let why = "this peer hears no quorum, so it cannot know whether the credential is revoked";
+        return Err(api::Error {
+            reason: Some(api::Reason::NoQuorum),
+            ..ErrorKind::Unavailable.because(why)
+        }
+        .into());
+    }
     entry.begin().await;
     let view = view(&state, Request::Forget { job }).await?;
     describe(&state, &view, Edges::Never).await
