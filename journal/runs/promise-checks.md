@@ -21,6 +21,8 @@ Each of the 40 kinds of run was played once, on 11 cores of a busy machine: 110,
 Not played: `ill-equipped`. Three of its nine peers start first, and waited for the rest of their `--join`, so the fleet took no job. There [P37 gives way to P2](promise-list.md#where-the-promises-conflict).
 So peers that are too small for a file went unchecked. No case of P59 came up. No run was repeated on this commit, and later commits were not checked.
 
+After the mends for P25, P32 and P40, their author played `upgrade`, `chaos` and `revocations` once more with the same seed, at 06f37d96. All three held, in 14,706 calls and 228 faults.
+
 ## The checks during the fixes
 
 A reviewer who wrote none of the fixes after cc5add4 held recorded histories against [the frozen list](promise-list.md). Each peer was its own process, in three sites 60 ms apart, with disks in memory.
