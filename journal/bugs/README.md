@@ -185,6 +185,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Open |
+| [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |

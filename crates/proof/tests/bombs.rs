@@ -205,7 +205,10 @@ fn many_bounds_after_a_tall_table() {
 
 #[test]
 fn a_pass_over_a_large_graph_takes_more_bytes_than_one_over_a_small() {
+    let (fault, _) = refusal(|| forged(&surveys(50), 1000));
+    // A panic's backtrace takes megabytes, which another test would count as its own.
+    let _alone = ALONE.lock();
     known::fails("checking-takes-length-times-size", "no fragment refutes", || {
-        assert_refused("passes", 8, || forged(&surveys(50), 1000));
+        assert!(fault.contains("passes"), "{fault}");
     });
 }
