@@ -141,7 +141,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
 | [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
-| [Some hundreds of hard jobs make a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Open |
 | [Asking for a large plan takes a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Open |
 | [A peer that starts reads every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
@@ -159,6 +158,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An import of 1 MB took a peer far past its memory](import-outgrows-memory.md) | Fixed |
 | [An upload that does not compress took a peer past its memory](incompressible-upload-outgrows-memory.md) | Fixed |
 | [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
+| [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |

@@ -1,13 +1,17 @@
-# Some hundreds of hard jobs make a well fleet refuse for want of a quorum
+# Some hundreds of hard jobs made a well fleet refuse for want of a quorum
 
-Class 4. Open.
+Class 4. Fixed.
 
 **Seen.** Two peers with a core each took about 300 paced jobs, and refused the next 500. They also logged each other's deaths.
 
-**Cause.** The protocol's thread walks all running jobs after each event, so votes come late. One of those walks was made for each job that waited.
+**Cause.** The protocol's thread walked all running jobs some twenty times after each event, and at each timer. Events and timers come in proportion to the jobs, so the work grew with their square, and votes came late.
 
-**Fix.** That inner walk now goes over the workers, and two runs then logged no false death. But the refusals stay. The profile is now flat: `admit_jobs`, `has_use_for` and `drop_stale` each look at every job. They should look only at those that have changed.
+**Fix.** Those walks are now one **sweep**, which is followed by a rest in proportion to the jobs (`base/sweeps.rs`). Messages, votes and writes are dealt with at once, and only for the job that they concern.
+Three peers with a core each take 990 jobs in 3 s, and their protocol threads then use a tenth of a core.
 
-**Test.** `a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum`, in `crates/cli/tests/end_to_end/limits.rs`. It is expected to fail.
+**Test.** `a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch`, in `crates/sim/src/tests/turns.rs`, counts the jobs that are walked.
+`a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum`, in `crates/cli/tests/end_to_end/limits.rs`, has real peers.
 
-**Cost.** None.
+**Cost.** Nothing below 64 running jobs. With 1,000, a free thread, a thief or a timer may wait 40 ms.
+
+**Tried.** Making the worst walk cheaper stopped the false deaths, but left a flat profile and the refusals. Having each walk look only at what has changed would need twenty indexes to be kept true, and the next walk that someone adds would bring the bug back.

@@ -4,6 +4,7 @@ use crate::answers::{Answers, DiskPast};
 use crate::base::message::{Body, Change, Digests, Envelope};
 use crate::base::outbox::Outbox;
 use crate::base::record::unseal;
+use crate::base::sweeps::Sweeps;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::version::{self, VERSION};
 use crate::overlay::{Overlay, Seeds};
@@ -35,6 +36,7 @@ pub struct Peer {
     scrub: Scrub,
     schedule: Schedule,
     pub(crate) requests: Requests,
+    sweeps: Sweeps,
     next_beat: Time,
     has_left: bool,
 }
@@ -64,6 +66,7 @@ impl Peer {
             passes: Passes::default(),
             debts: Debts::default(),
             scrub: Scrub::default(),
+            sweeps: Sweeps::default(),
             readiness: Readiness::new(is_filled, &out),
             out,
             overlay,
@@ -110,7 +113,7 @@ impl Peer {
             Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
             Event::Leave => schedule.leave(out),
         }
-        self.advance(false);
+        self.advance(false, false);
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -126,11 +129,11 @@ impl Peer {
         }
         self.out.timer(self.out.timing.beat);
         self.jobs.wake_for_timers();
-        self.advance(on_beat);
+        self.advance(true, on_beat);
     }
 
     pub fn next_tick(&self) -> Time {
-        self.out.next_tick() - CLOCK_OFFSET
+        self.sweeps.next_tick(&self.out) - CLOCK_OFFSET
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -313,7 +316,7 @@ impl Peer {
 
     /// Lets every layer do what is due. A handler only records what has happened, so what follows from it is decided
     /// in one place, whichever event came first. Each step reads what the ones before it have settled.
-    fn advance(&mut self, on_beat: bool) {
+    fn advance(&mut self, is_tick: bool, on_beat: bool) {
         // 1. Truth. A peer may be its own keeper, so a poll can take several rounds without touching the network.
         if !self.has_left {
             self.scrub.advance(&mut self.jobs, &mut self.out);
@@ -330,6 +333,10 @@ impl Peer {
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs.cache.is_full(out), overlay, out);
+        if !self.sweeps.begin(is_tick, jobs.swept(), out) {
+            return overlay.probes.advance(out);
+        }
+        out.stats.jobs_swept += jobs.swept() as u64;
         // 3. Work, now that it is known which jobs have ended and which plans stand.
         schedule.advance(on_beat, jobs, overlay, out);
         // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.

@@ -155,6 +155,9 @@ pub struct Stats {
     /// Failures of this peer's own work.
     #[serde(default)]
     pub setbacks: u64,
+    /// Summed over all sweeps. It is a measure of the protocol's own work.
+    #[serde(default)]
+    pub jobs_swept: u64,
     pub messages_sent: u64,
     pub bytes_sent: u64,
     pub bytes_sent_across_sites: u64,

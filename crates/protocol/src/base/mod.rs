@@ -23,6 +23,7 @@ pub mod round;
 mod router;
 pub mod snapshot;
 pub mod spec;
+pub mod sweeps;
 pub mod task;
 pub mod trie_bytes;
 pub mod tuning;

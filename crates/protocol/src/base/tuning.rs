@@ -55,6 +55,10 @@ in_beats! {
     stuck_disk = 3;
     /// Nor for one on which a few bytes take this long, twice running. A request and `slow_disks` leave little more.
     slow_disk = 5;
+    /// After a sweep, for each [`JOBS_PER_REST`] jobs. It is several times what they took.
+    sweep_rest = 1 / 400;
+    /// But no longer than this, which is well within a `retry`.
+    longest_sweep_rest = 1 / 5;
 
     // ---- overlay
 
@@ -224,6 +228,8 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_BLOB_BYTES: usize = 256 << 20;
 /// Workers that were told to yield and have not yet, because they are in a long node or a long step of presolve.
 pub const LINGERING_WORKERS: usize = 2;
+/// Fewer running jobs than this are walked after every event, so that no worker waits.
+pub const JOBS_PER_REST: usize = 64;
 /// Addresses to join by. A name may resolve to new ones for ever.
 pub const MOST_SEEDS: usize = 1024;
 /// Of one forwarded message. It is more than a site has keepers and stand-ins.
@@ -429,5 +435,5 @@ pub const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
 
 /// At one peer, and for one job. More are refused at once.
 pub const MOST_WAITING_REQUESTS: usize = 4096;
-/// Every event walks the running jobs, and every steal lists them.
+/// Every sweep walks the running jobs, and every steal lists them.
 pub const MOST_RUNNING_JOBS: usize = 1000;

@@ -22,12 +22,12 @@ struct Waiting {
 }
 
 fn is_wanted(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
-    jobs.get(job).is_some_and(|job| steal.ready.contains(&(job.id, job.plan())))
+    jobs.get(job).is_some_and(|job| steal.ready.binary_search(&(job.id, job.plan())).is_ok())
 }
 
 fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
     if let Some(job) = jobs.get(job).filter(|job| pool.queue.has_tiles(job)) {
-        return steal.ready.contains(&(job.id, job.stage()));
+        return steal.ready.binary_search(&(job.id, job.stage())).is_ok();
     }
     is_wanted(steal, job, jobs) && jobs.get(job).is_some_and(|job| !pool.is_kept_from_thieves(job, out))
 }
@@ -39,6 +39,7 @@ fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
 impl Victim {
     pub fn on_steal(&mut self, thief: PeerId, mut steal: Steal, pool: &Pool, jobs: &Jobs, out: &mut Outbox) {
         steal.min_age = steal.min_age.min(CLOCK_OFFSET);
+        steal.ready.sort_unstable();
         if is_hopeless(&steal, pool, jobs, out) {
             return out.send(thief, Body::NothingToGive);
         }

@@ -60,6 +60,11 @@ impl Jobs {
         }
     }
 
+    /// How many a sweep walks.
+    pub fn swept(&self) -> usize {
+        self.running.len().max(self.awake.len())
+    }
+
     /// Only a submission is refused for that. A peer that refused another's jobs could never catch up.
     pub fn is_full(&self) -> bool {
         self.all.len() - self.forgotten.len() >= MOST_JOBS

@@ -27,6 +27,7 @@ mod starting;
 mod storing;
 mod tiles;
 mod transcripts;
+mod turns;
 
 use crate::world::Physics;
 use protocol::{Site, Timing};

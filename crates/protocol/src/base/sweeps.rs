@@ -1,0 +1,32 @@
+//! When a peer may next walk all its running jobs.
+//!
+//! Events come in proportion to the jobs, so a walk after each would take the square. A **sweep** is therefore followed
+//! by a rest in proportion to the jobs that it walked. Events are dealt with meanwhile, and one sweep serves them all.
+
+use super::outbox::Outbox;
+use super::tuning::JOBS_PER_REST;
+use crate::Time;
+
+#[derive(Default)]
+pub struct Sweeps {
+    rested: Time,
+    /// An event has come since the last one.
+    is_owed: bool,
+}
+
+impl Sweeps {
+    /// Returns whether to sweep now. If not, the next tick does.
+    pub fn begin(&mut self, is_tick: bool, jobs: usize, out: &Outbox) -> bool {
+        self.is_owed = !is_tick && out.now() < self.rested;
+        if !self.is_owed {
+            let rest = out.timing.sweep_rest() * (jobs / JOBS_PER_REST) as u32;
+            self.rested = out.now() + rest.min(out.timing.longest_sweep_rest());
+        }
+        !self.is_owed
+    }
+
+    /// A tick is a sweep too, so timers that fall within a rest share one.
+    pub fn next_tick(&self, out: &Outbox) -> Time {
+        if self.is_owed { self.rested } else { self.rested.max(out.next_tick()) }
+    }
+}
