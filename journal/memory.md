@@ -52,6 +52,10 @@ of the memory for jobs (`truth/cache.rs`). Beyond it the longest unused go, and 
 An idle peer also said "cannot spare now" for ever to a file just under its limit. The prediction leaves out the upload itself, and parsed files that nothing used
 were never given up. Those now give way. And if the largest peer has no room while it holds nothing else, it says so for good. That is measured, since what an idle peer holds varies.
 
+## Work on maps
+
+Estimates of what an import or a plan takes had [eight gaps](bugs/plan-of-an-ordinary-file-outgrows-memory.md). That work shares nothing with the solver, so there a process of its own is cheap, and was built.
+
 ## Wrong guesses
 
 A gateway first set a job aside as soon as its roster showed no peer large enough. In 7 of 300 simulated runs with faults

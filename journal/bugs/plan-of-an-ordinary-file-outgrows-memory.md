@@ -1,13 +1,25 @@
-# Asking for a large plan takes a peer past its memory
+# Asking for a large plan took a peer past its memory
 
-Class 4. Open.
+Class 4. Fixed.
 
 **Seen.** The plan of a job with 150,000 terminals took a peer of 256M to 547 MiB. In `plan-outgrows-every-peer`, a file of 0.5 MB with one very long name took each peer past 1,500 MiB. Any reader can ask, and the page does so by itself.
 
-**Cause.** The room that is taken is 12 times the file's size (`http/watch/plan.rs`). A row takes over a kilobyte, and has its own copy of each name.
+**Cause.** The room that was taken was 12 times the file's size. A row took over a kilobyte, and has its own copy of each name. It was the eighth gap in such estimates.
 
-**Fix.** None yet, and none has been tried. Estimates have had eight gaps, so write plans in a child process with a hard limit, and end it when its client has gone.
+**Fix.** The peer no longer estimates. Imports, variants, plans, comparisons and tables run in a child process (`peer/child/`), and so does the parsing of their requests and files.
 
-**Test.** `a_plan_stays_within_the_memory`, in `crates/cli/tests/end_to_end/limits.rs`. It is expected to fail.
+- The thread that watches the peer's memory adds that of the children. When the sum is over the limit it kills a child of the user who holds most, before any worker is stopped or blamed.
+- In case that thread is late, the kernel holds each child to what was left of `--memory` when it began.
+- The child is killed when its client hangs up. It exits when its input closes, so it dies with the peer.
+- It is started through `/proc/self/exe`, so it is the same build after an upgrade has replaced the file.
 
-**Cost.** None.
+A row now keeps its fields in one string (`maps/gis/named.rs`). So the ordinary plan is not refused: that peer writes it, and holds 183 MiB with its child.
+
+Three siblings went with it. One lock served all users' plans and four threads all imports, so one slow file held up everybody: each credential now has its own queues. The newest plan was kept
+whatever its size: plans now keep a sixteenth of the limit. And a reply as large as the free memory could be read slowly for ever: it is now cut off when a job needs the room.
+
+**Test.** `crates/cli/tests/end_to_end/requests.rs`, and `it_behaves_as_a_map` in `named.rs`.
+
+**Cost.** Each such request starts a process, and parses the job's file for itself. A machine with no process to give answers 503. A plan whose client hangs up is not finished for the next.
+
+**Tried.** On paper only: a fixed allowance for each child. One that is large enough for a big import would keep submissions out for as long as the smallest one runs.

@@ -3,7 +3,10 @@
 use crate::loader::{JobSettings, Loaded, fall_back_on_start};
 use api::{Answer, Assurance, Rounded, TimeLeft};
 use protocol::{JobOptions, JobView, Status};
+use search::Solution;
 use search::outlook::Share;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const MORE_NOTES: &str = "These notes may be cut short. An answer with its edges has them all.";
 
@@ -44,10 +47,27 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     }
 }
 
+/// All of a view that its edges are made from.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trees {
+    best: Option<Arc<Solution>>,
+    cheapest: Option<Arc<Solution>>,
+}
+
+impl Trees {
+    pub fn of(view: &JobView) -> Self {
+        Self { best: view.best.clone(), cheapest: view.cheapest.clone() }
+    }
+}
+
 /// Adds the file's hash, and the tree that is shown, or the start if that is cheaper. `None` if the solution is not valid.
-pub fn with_edges(mut answer: Answer, view: &JobView, loaded: &Loaded) -> Option<Answer> {
+pub fn with_edges(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<Answer> {
+    with_trees(answer, &Trees::of(view), loaded)
+}
+
+pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> Option<Answer> {
     answer.instance = loaded.hash();
-    if let Some(best) = view.cheapest.as_ref().or(view.best.as_ref()) {
+    if let Some(best) = trees.cheapest.as_ref().or(trees.best.as_ref()) {
         answer = loaded.with_tree(answer, best)?;
     }
     if fall_back_on_start(&mut answer) {
@@ -56,7 +76,7 @@ pub fn with_edges(mut answer: Answer, view: &JobView, loaded: &Loaded) -> Option
     if let Loaded::Steiner(instance) = loaded {
         answer.notes = instance.notes().to_vec();
         // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
-        let best = view.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
+        let best = trees.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
         let best = best.and_then(|best| instance.edges_of(&best.bytes)).map(|edges| ends(&edges));
         if let Some(rounded) = &mut answer.rounded {
             rounded.tree = best.filter(|best| Some(best) != answer.edges.as_deref().map(ends).as_ref());

@@ -93,18 +93,24 @@ impl Library {
         lock(&self.parsed).iter().find_map(known).map(Loaded::Steiner)
     }
 
-    /// The file as text, with room for so many times its size.
-    pub fn unpack(&self, packed: &[u8], times: u64) -> Result<(Vec<u8>, Room), api::Error> {
-        let room = self.room(Upload::measure(packed)?.bytes * times)?;
-        Ok((Upload::unpack(packed)?, room))
+    /// The file as text.
+    pub fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>, api::Error> {
+        let _room = self.room(Upload::measure(packed)?.bytes)?;
+        Upload::unpack(packed)
     }
 
-    /// Files that nothing uses give way.
+    /// Files that nothing uses give way, and then what other requests hold beyond their share.
     pub fn room(&self, bytes: u64) -> Result<Room, api::Error> {
         self.memory.take(bytes).or_else(|_| {
-            lock(&self.parsed).iter_mut().for_each(|parsed| parsed.kept = None);
-            self.memory.take(bytes)
+            self.let_go();
+            let mut room = self.memory.empty_room();
+            room.insist_on(bytes).map(|()| room)
         })
+    }
+
+    /// Of the files that nothing uses. Returns whether there were any.
+    pub fn let_go(&self) -> bool {
+        !Vec::from_iter(lock(&self.parsed).iter_mut().filter_map(|parsed| parsed.kept.take())).is_empty()
     }
 
     fn add(&self, newest: Parsed) {

@@ -1,8 +1,10 @@
 //! The peer's one budget of memory (rule 11).
 //!
 //! What the process holds is asked of the system, since that is what gets it killed. Work that cannot be stopped,
-//! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched.
+//! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched. So are the
+//! [`Lodgers`], which give way to both.
 
+use crate::lodgers::Lodgers;
 use api::ErrorKind;
 use protocol::{Event, Mib};
 use rustix::process::{Resource, getrlimit};
@@ -20,12 +22,17 @@ const SHORTEST_LOOK: Duration = Duration::from_millis(2);
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const WHILE_SHORT: Duration = Duration::from_millis(50);
 
+/// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
+const SHARE_FRACTION: u64 = 8;
+
 pub struct Memory {
+    budget: u64,
     /// Three quarters of the budget. The rest is for what workers take while they stop.
     limit: u64,
     /// All the [`Room`] that is out. What has been used of it is counted twice, which errs on the safe side.
     promised: AtomicU64,
     rooms: AtomicU64,
+    pub lodgers: Lodgers,
 }
 
 /// Memory that one piece of work may use until this is dropped.
@@ -62,11 +69,22 @@ pub fn mebibytes(bytes: u64) -> Mib {
 impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
-        Arc::new(Self { limit: budget / 4 * 3, promised: AtomicU64::new(0), rooms: AtomicU64::new(0) })
+        let (promised, rooms, lodgers) = Default::default();
+        Arc::new(Self { budget, limit: budget / 4 * 3, promised, rooms, lodgers })
     }
 
     pub fn limit(&self) -> u64 {
         self.limit
+    }
+
+    /// One user's.
+    pub fn share(&self) -> u64 {
+        self.limit / SHARE_FRACTION
+    }
+
+    /// By the process and its children.
+    pub fn held(&self) -> u64 {
+        self.lodgers.beside(resident())
     }
 
     pub fn promised(&self) -> u64 {
@@ -85,20 +103,32 @@ impl Memory {
 
     /// Refuses as unavailable, since another peer or a later try may have the room.
     pub fn take(self: &Arc<Self>, bytes: u64) -> Result<Room, api::Error> {
-        self.rooms.fetch_add(1, Ordering::Relaxed);
-        let mut room = Room { memory: self.clone(), bytes: 0 };
+        let mut room = self.empty_room();
         room.grow_to(bytes).map(|()| room)
     }
 
-    /// Tells the protocol whenever the process is over its limit. It looks as often as `threads` could get it there.
+    pub fn empty_room(self: &Arc<Self>) -> Room {
+        self.rooms.fetch_add(1, Ordering::Relaxed);
+        Room { memory: self.clone(), bytes: 0 }
+    }
+
+    /// Of the whole budget.
+    pub fn left(&self) -> u64 {
+        self.budget.saturating_sub(self.held())
+    }
+
+    /// Tells the protocol whenever the process is over its limit. It looks as often as `threads` could get it there,
+    /// with the children.
     pub fn watch(self: Arc<Self>, threads: usize, events: mpsc::Sender<Event>) -> std::io::Result<()> {
         let watch = move || {
             while !events.is_closed() {
+                let threads = threads + self.lodgers.children();
                 std::thread::sleep(match self.spare_beside(0) {
                     Some(spare) => {
                         Duration::from_secs_f64(spare as f64 / BYTES_PER_SECOND / threads.max(1) as f64)
                             .clamp(SHORTEST_LOOK, LONGEST_LOOK)
                     }
+                    None if self.lodgers.evict(self.share(), true, self.has_one_user()) => Duration::ZERO,
                     None => {
                         let requests = mebibytes(self.promised());
                         let _ = events.blocking_send(Event::ShortOfMemory { requests });
@@ -112,7 +142,7 @@ impl Memory {
 
     fn spare_beside(&self, bytes: u64) -> Option<u64> {
         let limit = self.limit.checked_sub(bytes)?;
-        let spare = || limit.checked_sub(resident());
+        let spare = || limit.checked_sub(self.held());
         spare().or_else(|| {
             return_freed_memory();
             spare()
@@ -124,6 +154,17 @@ impl Room {
     /// What it was for is in use by now, and so is measured.
     pub fn empty(&mut self) {
         self.memory.promised.fetch_sub(std::mem::take(&mut self.bytes), Ordering::Relaxed);
+    }
+
+    /// Like [`Self::grow_to`], but the lodgers of a user who is over the share give way, if that may help.
+    pub fn insist_on(&mut self, bytes: u64) -> Result<(), api::Error> {
+        loop {
+            let (outcome, memory) = (self.grow_to(bytes), &self.memory);
+            let may_fit = || mebibytes(bytes) <= memory.for_jobs();
+            if outcome.is_ok() || !may_fit() || !memory.lodgers.evict(memory.share(), false, false) {
+                return outcome;
+            }
+        }
     }
 
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), api::Error> {
@@ -153,7 +194,7 @@ impl Drop for Room {
 }
 
 /// The GNU allocator keeps up to 64 MiB at the top of each thread's heap, and not even asking gets that back.
-fn keep_little_freed_memory(budget: u64) {
+pub fn keep_little_freed_memory(budget: u64) {
     let most = budget / 128;
     if most < 64 * MIB {
         #[cfg(all(target_os = "linux", target_env = "gnu"))]

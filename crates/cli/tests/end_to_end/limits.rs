@@ -13,7 +13,7 @@ fn start(fleet: &mut Fleet, peer: usize, mib: u64) {
     fleet.spawn(peer, &format!("{} --join {} --memory {mib}M", fleet.peer_command(peer), fleet.address(0)));
 }
 
-fn peer_of(mib: u64) -> Fleet {
+pub fn peer_of(mib: u64) -> Fleet {
     let mut fleet = Fleet::stopped("a");
     start(&mut fleet, 0, mib);
     prove(&fleet, PATH_OF_THREE, "");
@@ -25,12 +25,12 @@ fn submit(fleet: &Fleet, file: &str, flags: &str) -> String {
     fleet.ask(&format!("submit job.stp {flags}")).exits(0).answer()["job"].as_str().unwrap().to_owned()
 }
 
-fn prove(fleet: &Fleet, file: &str, flags: &str) -> String {
+pub fn prove(fleet: &Fleet, file: &str, flags: &str) -> String {
     submit(fleet, file, &format!("{flags} --wait"))
 }
 
 /// It is ready to be asked for as a plan.
-fn watched(fleet: &Fleet, file: &str) -> String {
+pub fn watched(fleet: &Fleet, file: &str) -> String {
     let job = prove(fleet, file, "--no-verify");
     eventually("it is watched", || {
         let overview: Value = serde_json::from_str(&fleet.http(0, "GET /v1/watch", b"").1).unwrap();
@@ -44,7 +44,7 @@ fn has_ended_within(fleet: &Fleet, job: &str, seconds: u32) -> bool {
     fleet.http(0, &format!("GET /v1/jobs/{job}?wait={seconds}"), b"").1.contains("\"optimal\"")
 }
 
-fn path(vertices: u32, cost: &str, terminals: &[u32], legend: &[Value]) -> String {
+pub fn path(vertices: u32, cost: &str, terminals: &[u32], legend: &[Value]) -> String {
     let legend: String = legend.iter().map(|entry| format!("#map {entry}\n")).collect();
     let edges: String = (1..vertices).map(|from| format!("E {from} {} {cost}\n", from + 1)).collect();
     let (count, terminals) =
@@ -144,16 +144,6 @@ fn certificates_that_were_asked_for_hold_few_descriptors() {
         let threads = std::fs::read_dir(format!("/proc/{}/task", fleet.pid(0).as_raw_nonzero())).unwrap();
         let names = threads.flatten().flat_map(|thread| std::fs::read_to_string(thread.path().join("comm")));
         names.filter(|name| name.trim() == "certify").count() == 1
-    });
-}
-
-#[test]
-fn a_plan_stays_within_the_memory() {
-    let fleet = peer_of(256);
-    let job = watched(&fleet, &path(150_000, "1", &Vec::from_iter(1..=150_000), &[]));
-    fleet.http(0, &format!("GET /v1/watch/{job}/plan?format=geojson"), b"");
-    known::may_fail("plan-of-an-ordinary-file-outgrows-memory", "over its memory", || {
-        assert_within(&fleet, 0, 256)
     });
 }
 

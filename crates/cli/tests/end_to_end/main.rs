@@ -17,6 +17,7 @@ mod numbers;
 mod planning;
 mod receipts;
 mod refusals;
+mod requests;
 mod resuming;
 mod revoking;
 mod saves;

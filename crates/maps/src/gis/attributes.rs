@@ -1,7 +1,8 @@
 //! A feature's attributes. Numbers stay text, so that costs stay exact.
 
-use indexmap::IndexMap;
-use serde::{Deserialize, Serialize};
+use super::named::Named;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 
 /// One line of JSON, which is how a million features can be held, and how an instance carries them.
@@ -9,8 +10,8 @@ use serde_json::value::{RawValue, to_raw_value};
 pub struct Attributes(Box<RawValue>);
 
 /// The same, by name, with no nulls.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Fields(IndexMap<String, Box<RawValue>>);
+#[derive(Clone, Default)]
+pub struct Fields(Named);
 
 /// Whatever their case, and the spaces round them.
 pub fn is_same_word(one: &str, other: &str) -> bool {
@@ -36,10 +37,37 @@ impl Default for Attributes {
 
 impl From<Fields> for Attributes {
     fn from(mut fields: Fields) -> Self {
-        fields.0.retain(|_, value| value.get() != "null");
+        fields.0.retain(|_, value| value != "null");
         // JSON has line breaks only between its tokens.
         let json = serde_json::to_string(&fields).unwrap_or_default().replace(['\n', '\r'], " ");
         Self(RawValue::from_string(json).unwrap_or_default())
+    }
+}
+
+impl Serialize for Fields {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Fields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = map.next_entry::<String, Box<RawValue>>()? {
+            self.0.insert(&name, &value);
+        }
+        Ok(self)
     }
 }
 
@@ -47,7 +75,7 @@ impl Fields {
     /// `None` and numbers that are not finite are left out.
     pub fn set(&mut self, name: &str, value: impl Serialize) {
         if let Some(value) = to_raw_value(&value).ok().filter(|value| value.get() != "null") {
-            self.0.insert(name.to_owned(), value);
+            self.0.insert(name, &value);
         }
     }
 
@@ -63,17 +91,17 @@ impl Fields {
     }
 
     pub fn get(&self, name: &str) -> Option<&RawValue> {
-        self.0.get(name).map(|value| &**value)
+        self.0.get(name)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &RawValue)> {
-        self.0.iter().map(|(name, value)| (name.as_str(), &**value))
+        self.0.iter()
     }
 
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
         let named = |wanted: &&str| {
-            let values = self.iter().filter(|(name, _)| is_same_word(name, wanted));
+            let values = self.0.iter_where(|name| is_same_word(name, wanted));
             values.map(|(_, value)| Self::plain(value).trim().to_owned()).find(|text| !text.is_empty())
         };
         names.iter().find_map(named)

@@ -6,6 +6,7 @@ mod crs;
 mod dbf;
 mod geojson;
 mod geopackage;
+mod named;
 mod osm;
 mod region;
 mod shapefile;

@@ -25,17 +25,22 @@ pub fn settings(options: &JobOptions) -> Outcome<JobSettings> {
     JobSettings::decode(&options.settings).map_err(bad_input)
 }
 
-pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {
-    let shows_edges =
-        wanted == Edges::Always || (wanted == Edges::OnceEnded && status(view.status).has_ended());
-    // A forgotten job has lost its options.
-    let settings = settings(&view.options).unwrap_or_default();
+/// All of the answer that needs no file.
+pub fn outlined(state: &State, view: &JobView, settings: &JobSettings) -> Answer {
     let acknowledged = Some(match view.acknowledged {
         _ if state.sites.names.len() == 1 => api::Acknowledged::ByOneSite,
         Acknowledged::ByQuorum => api::Acknowledged::ByQuorum,
         Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
     });
-    let mut answer = Answer { acknowledged, ..outline(view, &settings) };
+    Answer { acknowledged, ..outline(view, settings) }
+}
+
+pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {
+    let shows_edges =
+        wanted == Edges::Always || (wanted == Edges::OnceEnded && status(view.status).has_ended());
+    // A forgotten job has lost its options.
+    let settings = settings(&view.options).unwrap_or_default();
+    let mut answer = outlined(state, view, &settings);
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (shows_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
     let lacks_notes = answer.status.has_ended() && maps::may_lack_notes(&settings.notes);

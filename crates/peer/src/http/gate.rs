@@ -20,10 +20,16 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::sync::Notify;
 
 tokio::task_local! {
     /// Of the user whose request is being handled. It goes with all that the handler asks of the protocol.
     pub static CREDENTIAL: Serial;
+}
+
+/// `None` for the peer's own work.
+pub fn credential() -> Option<Serial> {
+    CREDENTIAL.try_with(|&serial| serial).ok()
 }
 
 /// What is known of one connection.
@@ -36,6 +42,8 @@ pub struct Caller {
     is_operator: AtomicBool,
     /// The credentials whose replies it may still be carrying.
     pub served: Mutex<HashSet<Serial>>,
+    /// Its reply holds memory that others need.
+    pub must_end: Arc<Notify>,
 }
 
 impl Caller {
@@ -47,6 +55,7 @@ impl Caller {
             user: Mutex::default(),
             is_operator: false.into(),
             served: Mutex::default(),
+            must_end: Arc::default(),
         })
     }
 
@@ -132,7 +141,7 @@ pub async fn require_token(
     };
     lock(&caller.served).insert(user.serial);
     require_valid(&state, &user)?;
-    unsent::admit(&state, &user, response).await
+    unsent::admit(&state, &user, &caller, response).await
 }
 
 fn require_valid(state: &State, user: &User) -> Outcome<()> {

@@ -1,22 +1,19 @@
 //! `gridwise import`, for planners who have only the page.
 
-use super::{Outcome, Shared, State, bad_input, submit};
-use crate::memory::{Memory, mebibytes};
+use super::map_work::{self, Done, Task, write_json};
+use super::{Outcome, Shared, bad_input, gate, json, submit};
 use api::ErrorKind;
-use axum::Json;
 use axum::body::Body;
+use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
-use maps::{Budget, DecimalMark, Hints, Import, ImportError, Imported, Rules};
+use maps::{Budget, DecimalMark, Hints, Import, Imported, Rules};
 use serde::{Deserialize, Deserializer, Serialize};
-use std::cell::RefCell;
-use std::sync::{Arc, Weak};
+use std::io::Write;
 use utoipa::ToSchema;
 
 /// The command has no such limit.
 const MOST_BYTES: usize = 32 << 20;
-/// An instance's legend and its plan take up to this many times its size, with the text.
-pub const ATLAS_GROWTH: u64 = 12;
 
 /// Either `roads` and `sites`, or `towns`. The fields are the flags of `gridwise import`.
 #[derive(Deserialize, ToSchema)]
@@ -118,7 +115,7 @@ impl File {
 }
 
 impl ImportRequest {
-    fn run(&self, allowance: &Allowance) -> Result<Imported, api::Error> {
+    fn run(&self) -> Result<Imported, api::Error> {
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
         let usual = Rules::default();
@@ -144,44 +141,13 @@ impl ImportRequest {
             junctions: self.junctions,
             price_per_km: self.price_per_km,
         };
-        allowance.run(|budget| import.run(budget))
+        import.run(&Budget::unlimited()).map_err(|error| bad_input(error).0)
     }
 }
 
-/// Memory for work that asks for it as it goes, and gets none once its client has hung up.
-pub struct Allowance {
-    memory: Arc<Memory>,
-    client: Weak<()>,
-}
-
-impl Allowance {
-    pub fn run<T>(&self, work: impl FnOnce(&Budget) -> Result<T, ImportError>) -> Result<T, api::Error> {
-        let (room, refusal) = (RefCell::new(self.memory.take(0)?), RefCell::new(None));
-        let grant = |bytes| {
-            let granted = match mebibytes(bytes) {
-                wanted if wanted > self.memory.for_jobs() => Err(ErrorKind::TooLarge.because(format!(
-                    "this takes over {wanted} MiB of memory, more than this peer has. Use the command `gridwise`"
-                ))),
-                _ => room.borrow_mut().grow_to(bytes),
-            };
-            granted.map_err(|error| refusal.replace(Some(error))).is_ok() && self.client.strong_count() > 0
-        };
-        work(&Budget::new(&grant)).map_err(|error| refusal.take().unwrap_or_else(|| bad_input(error).0))
-    }
-}
-
-pub async fn while_wanted<T: Send + 'static>(
-    state: &State,
-    work: impl FnOnce(&Allowance) -> Result<T, api::Error> + Send + 'static,
-) -> Outcome<T> {
-    // This future is dropped when the client hangs up.
-    let waiting = Arc::new(());
-    let allowance = Allowance { memory: state.memory.clone(), client: Arc::downgrade(&waiting) };
-    Ok(state
-        .imports
-        .run(move || work(&allowance))
-        .await
-        .map_err(|failure| ErrorKind::Unavailable.because(failure))??)
+pub fn convert(request: ImportRequest, reply: &mut dyn Write) -> Done {
+    let imported = request.run()?;
+    write_json(&ImportReply::new(request.name, imported), reply)
 }
 
 /// Turn roads and sites, or towns and routes, into an instance file. Nothing is stored
@@ -189,15 +155,12 @@ pub async fn while_wanted<T: Send + 'static>(
     post, path = "/v1/import", request_body = ImportRequest,
     responses((status = 200, body = ImportReply), (status = "default", body = api::Error)),
 )]
-pub async fn import(state: Shared, body: Body) -> Outcome<Json<ImportReply>> {
-    let (body, _room) = submit::receive(&state, body).await?;
+pub async fn import(state: Shared, body: Body) -> Outcome<Response> {
+    // First, so that no body waits in memory.
+    let _turn = state.imports.wait(gate::credential()).await;
+    let (body, _) = submit::receive(&state, body).await?;
     if body.len() > MOST_BYTES {
         return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
     }
-    let convert = move |allowance: &Allowance| {
-        let request: ImportRequest = serde_json::from_slice(&body).map_err(|error| bad_input(error).0)?;
-        drop(body);
-        request.run(allowance).map(|imported| Json(ImportReply::new(request.name, imported)))
-    };
-    while_wanted(&state, convert).await
+    map_work::run(&state, Task::Import, [body.into()]).await.map(json)
 }

@@ -200,5 +200,5 @@ pub async fn file(
     }
     let packed = packed_file(&state, job).await?;
     let library = state.library.clone();
-    state.offload(move || Ok(library.unpack(&packed, 1)?.0)).await
+    state.offload(move || library.unpack(&packed)).await
 }

@@ -5,7 +5,7 @@ use super::{Outcome, Shared, State, news, operations, peers};
 use crate::access::User;
 use crate::answer::status;
 use crate::host::{Health, Question};
-use crate::memory::{self, MIB};
+use crate::memory::MIB;
 use api::{ErrorKind, Machine};
 use axum::extract::{MatchedPath, Request};
 use axum::http::header::CONTENT_TYPE;
@@ -136,7 +136,7 @@ fn of_process(registry: &mut Registry, state: &State) {
     gauges(
         registry,
         [
-            ("memory_resident_bytes", "What the process holds", memory::resident()),
+            ("memory_resident_bytes", "What the process holds, with its children", state.memory.held()),
             (
                 "memory_limit_bytes",
                 "Three quarters of --memory. Above it, workers stop",

@@ -9,6 +9,7 @@ mod gate;
 mod import;
 mod jobs;
 mod listing;
+mod map_work;
 mod metrics;
 mod news;
 mod operations;
@@ -27,6 +28,7 @@ mod watch;
 mod what_if;
 
 pub use gap_jobs::forget_orphans;
+pub use map_work::serve_if_child;
 pub use news::{News, ask_after_pauses, note_news};
 pub use peers::keep_machines;
 pub use server::Server;
@@ -43,7 +45,8 @@ use crate::memory::Memory;
 use crate::network::Network;
 use crate::proofs::Desk;
 use crate::trace::Trace;
-use api::ErrorKind;
+use crate::turns::Turns;
+use api::{ErrorKind, Serial};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
@@ -56,6 +59,9 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+/// For each credential.
+const IMPORTS_AT_ONCE: usize = 4;
+
 /// What every handler shares.
 pub struct State {
     me: PeerId,
@@ -66,7 +72,6 @@ pub struct State {
     touch: tokio::sync::watch::Receiver<Touch>,
     news: News,
     machines: Arc<Machines>,
-    unsent: unsent::Unsent,
     uploads: uploads::Uploads,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
@@ -77,8 +82,8 @@ pub struct State {
     library: Arc<Library>,
     desk: Arc<Desk>,
     background: Background,
-    /// Imports and comparisons may take minutes, so they wait in a queue of their own, and hold up no submission.
-    imports: Background,
+    /// For imports and variants.
+    imports: Turns<Option<Serial>>,
     allow_synthetic: bool,
     memory: Arc<Memory>,
     watch: watch::Watch,
@@ -129,7 +134,6 @@ impl State {
             touch,
             news,
             machines: Arc::new(machines),
-            unsent: unsent::Unsent::default(),
             uploads: uploads::Uploads::default(),
             audit: audit::Audit::new(audit),
             network,
@@ -139,7 +143,7 @@ impl State {
             library,
             desk,
             background: Background::new(),
-            imports: Background::new(),
+            imports: Turns::new(IMPORTS_AT_ONCE),
             allow_synthetic,
             watch: watch::Watch::default(),
         })
@@ -156,7 +160,7 @@ impl State {
     }
 
     async fn ask(&self, request: Request) -> Outcome<Reply> {
-        let credential = gate::CREDENTIAL.try_with(|&serial| serial).ok();
+        let credential = gate::credential();
         self.question(|caller| Question::Request(request, credential, caller)).await
     }
 
@@ -277,6 +281,11 @@ impl IntoResponse for Refusal {
         // The extension is for the audit log.
         (status, Extension(self.0.clone()), Json(self.0)).into_response()
     }
+}
+
+/// For a reply that is JSON already.
+fn json(body: bytes::Bytes) -> Response {
+    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 fn bad_input(fault: impl ToString) -> Refusal {

@@ -103,12 +103,13 @@ impl Server {
             let counted = Counted(self.connections.clone());
             let greeting = greet(socket, self.tls.clone(), self.router.clone(), caller.clone());
             let revoked = until_revoked(self.revocations.clone(), caller.clone());
-            let audit = self.audit.clone();
+            let (audit, must_end) = (self.audit.clone(), caller.must_end.clone());
             let task = tokio::spawn(async move {
                 let _counted = counted;
                 tokio::select! {
                     biased;
                     () = revoked => {}
+                    () = must_end.notified() => {}
                     fault = greeting => {
                         fault.filter(hyper::Error::is_parse).inspect(|fault| record_malformed(&audit, from, fault));
                     }

@@ -243,7 +243,7 @@ pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> 
         }
         // The bytes are held already. The room is for their copy.
         let copy = (bytes.len() as u64).next_multiple_of(MIB / 4);
-        if let Err(error) = room.grow_to(copy) {
+        if let Err(error) = room.insist_on(copy) {
             state.uploads.make_room(&state.memory);
             room.empty();
             refuse_if_hopeless(state, copy).await?;

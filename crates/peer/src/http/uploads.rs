@@ -3,7 +3,7 @@
 //! A user may go over the share, so that a large file or a batch can use an idle peer. But once another user finds no
 //! room, what is over it gives way.
 
-use super::gate::CREDENTIAL;
+use super::gate::credential;
 use crate::lock;
 use crate::memory::Memory;
 use api::Serial;
@@ -11,9 +11,6 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use tokio::sync::Notify;
-
-/// Of the peer's limit. An upload takes twice its size: its bytes, and the room for their copy.
-const FRACTION: u64 = 8;
 
 /// Oldest first.
 #[derive(Default)]
@@ -29,8 +26,7 @@ pub struct Incoming {
 impl Uploads {
     /// For the user whose request is being handled. It counts until it is dropped.
     pub fn begin(&self) -> Arc<Incoming> {
-        let upload =
-            Arc::new(Incoming { credential: CREDENTIAL.try_with(|&own| own).ok(), ..Incoming::default() });
+        let upload = Arc::new(Incoming { credential: credential(), ..Incoming::default() });
         let mut all = lock(&self.0);
         all.retain(|upload| upload.strong_count() > 0);
         all.push(Arc::downgrade(&upload));
@@ -39,7 +35,7 @@ impl Uploads {
 
     /// For the same, who has just found no room and will try again.
     pub fn make_room(&self, memory: &Memory) {
-        let (own, share) = (CREDENTIAL.try_with(|&own| own).ok(), memory.limit() / FRACTION);
+        let (own, share) = (credential(), memory.share());
         let (mut held, mut over) = (HashMap::<_, u64>::new(), Vec::new());
         for upload in lock(&self.0).iter().filter_map(Weak::upgrade) {
             let bytes = held.entry(upload.credential).or_default();

@@ -1,20 +1,19 @@
 //! `gridwise what-if`, for planners who have only the page.
 
-use super::answer::{describe, packed_file, settings, view};
-use super::import::{ATLAS_GROWTH, ImportReply, while_wanted};
-use super::{JobPath, Outcome, Shared, bad_input, submit};
+use super::answer::{settings, view};
+use super::import::ImportReply;
+use super::map_work::{self, Done, Job, Task, write_json};
+use super::{JobPath, Outcome, Shared, bad_input, gate, json, submit};
 use crate::loader::Loaded;
-use api::{Edges, ErrorKind, job_name};
-use axum::Json;
+use api::{ErrorKind, job_name};
 use axum::body::Body;
-use maps::Atlas;
+use axum::response::Response;
 use maps::variant::Change;
+use maps::{Atlas, Budget};
 use protocol::Request;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use std::io::Write;
 use utoipa::ToSchema;
-
-/// The shortest string of a list takes four bytes in JSON, and 80 in a vector that has just doubled.
-const PARSED_GROWTH: u64 = 20;
 
 #[derive(Serialize, ToSchema)]
 pub struct VariantReply {
@@ -24,7 +23,7 @@ pub struct VariantReply {
 }
 
 /// The job's own, for the submission of its variant.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct Inherited {
     time_limit: Option<f64>,
     gap: Option<f64>,
@@ -37,34 +36,29 @@ pub struct Inherited {
     request_body(content = Object, description = "The flags of `gridwise what-if`, such as {\"ban\": [\"A:B\"]}"),
     responses((status = 200, body = VariantReply), (status = "default", body = api::Error)),
 )]
-pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Json<VariantReply>> {
-    let (body, mut room) = submit::receive(&state, body).await?;
-    room.grow_to(body.len() as u64 * PARSED_GROWTH)?;
-    let parse = move |_: &_| serde_json::from_slice(&body).map_err(|error| bad_input(error).0);
-    let change: Change = while_wanted(&state, parse).await?;
+pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Response> {
+    let _turn = state.imports.wait(gate::credential()).await;
+    let (body, _) = submit::receive(&state, body).await?;
     let view = view(&state, Request::Status { job, seen: None }).await?;
-    let Json(answer) = describe(&state, &view, Edges::Always).await?;
-    let (packed, settings) = (packed_file(&state, job).await?, settings(&view.options)?);
+    let inputs = [body.into()].into_iter().chain(Job::inputs(&state, &view).await?);
     let parameters = Inherited {
         time_limit: view.options.time_limit.map(|limit| limit.as_secs_f64()),
         gap: view.options.gap_ppm.map(|ppm| f64::from(ppm) / 1e6),
-        round: settings.round.clone(),
+        round: settings(&view.options)?.round,
     };
-    let library = state.library.clone();
-    while_wanted(&state, move |allowance| {
-        let Loaded::Steiner(instance) = library.open(&packed, &settings)? else {
-            return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
-        };
-        let (file, _room) = library.unpack(&packed, ATLAS_GROWTH)?;
-        allowance.run(|budget| {
-            let mut variant = change.apply(&file, &instance, [&answer.name; 2], budget)?;
-            if let Some(edges) = answer.edges.as_deref() {
-                variant
-                    .start_from(&Atlas::new(&file, instance.clone()).plan(&answer).into_drawing(), edges)?;
-            }
-            let name = job_name(&format!("{}: {}", variant.origin, variant.words));
-            Ok(Json(VariantReply { variant: ImportReply::new(name, variant.imported), parameters }))
-        })
-    })
-    .await
+    map_work::run(&state, Task::WhatIf(parameters), inputs).await.map(json)
+}
+
+pub fn vary(change: &Change, job: Job, parameters: Inherited, reply: &mut dyn Write) -> Done {
+    let Job { file, loaded: Loaded::Steiner(instance), answer } = job else {
+        return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
+    };
+    let variant = change.apply(&file, &instance, [&answer.name; 2], &Budget::unlimited());
+    let mut variant = variant.map_err(|error| bad_input(error).0)?;
+    if let Some(edges) = answer.edges.as_deref() {
+        let drawing = Atlas::new(&file, instance.clone()).plan(&answer).into_drawing();
+        variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
+    }
+    let name = job_name(&format!("{}: {}", variant.origin, variant.words));
+    write_json(&VariantReply { variant: ImportReply::new(name, variant.imported), parameters }, reply)
 }

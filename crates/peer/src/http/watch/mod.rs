@@ -14,14 +14,14 @@ use api::{Answer, Decimal, Edges, Fleet, TimeLeft};
 use axum::Json;
 use protocol::{JobId, JobOptions, Request};
 use serde::Serialize;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use utoipa::ToSchema;
 
 #[derive(Default)]
 pub struct Watch {
     readings: Mutex<readings::Readings>,
     timelines: Mutex<timeline::Timelines>,
-    plans: Arc<tokio::sync::Mutex<plan::Recent>>,
+    plans: plan::Plans,
 }
 
 #[derive(Serialize, ToSchema)]

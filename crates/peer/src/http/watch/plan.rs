@@ -1,29 +1,47 @@
 //! A watched job's best tree as a map. Each is written once, however many watchers ask for it.
 
 use super::readings;
-use crate::http::answer::{describe, packed_file, settings};
-use crate::http::import::{ATLAS_GROWTH, Allowance, while_wanted};
-use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input};
-use api::{Edges, ErrorKind};
-use axum::Json;
+use crate::http::map_work::{self, Done, Inputs, Job, Task, from_json, unavailable, write_json};
+use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input, gate, json};
+use crate::lock;
+use crate::turns::{Turn, Turns};
+use api::{ErrorKind, Serial};
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use maps::Budget;
 use maps::gis::{Fields, Source, write};
 use maps::plan::{Comparison, Drawing, Figures};
-use protocol::{JobId, JobView, Status};
+use protocol::{JobId, Status};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashSet, VecDeque};
+use std::io::Write;
+use std::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
-/// The newest is always kept.
+/// The newest is kept even if it is larger. But all of them stay within this fraction of the peer's limit.
 const KEPT_BYTES: usize = 32 << 20;
+const KEPT_FRACTION: u64 = 16;
 
-/// Newest first.
-pub type Recent = VecDeque<((JobId, Format), (Status, Option<Cost>), Bytes)>;
+type Key = (JobId, Format);
+type Version = (Status, Option<Cost>);
 
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
+pub struct Plans {
+    /// Newest first.
+    recent: Mutex<VecDeque<(Key, Version, Bytes)>>,
+    /// A page asks for several at once, which should not compete for memory.
+    users: Turns<Option<Serial>>,
+    writers: Turns<Key>,
+}
+
+impl Default for Plans {
+    fn default() -> Self {
+        Self { recent: Mutex::default(), users: Turns::new(1), writers: Turns::new(1) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     Geojson,
@@ -80,7 +98,8 @@ pub async fn plan(
     JobPath(job): JobPath,
     Parameters(PlanParameters { format }): Parameters<PlanParameters>,
 ) -> Outcome<impl IntoResponse> {
-    Ok(([(CONTENT_TYPE, format.content_type())], written(&state, job, format).await?))
+    let turn = turn(&state).await;
+    Ok(([(CONTENT_TYPE, format.content_type())], written(&state, &turn, job, format).await?))
 }
 
 /// What a watched job's best tree adds to an earlier job's, and drops from it, as `gridwise compare --geojson` writes
@@ -93,19 +112,21 @@ pub async fn compare(
     JobPath(job): JobPath,
     Parameters(CompareParameters { with }): Parameters<CompareParameters>,
 ) -> Outcome<impl IntoResponse> {
-    let earlier = written(&state, with.parse().map_err(bad_input)?, Format::Geojson).await?;
-    let plans = [earlier, written(&state, job, Format::Geojson).await?];
-    let compare = move |allowance: &Allowance| {
-        let written = allowance.run(|budget| {
-            let [a, b] = plans
-                .each_ref()
-                .map(|bytes| Drawing::read(&Source { name: "the plan", bytes }.into(), budget));
-            let mut changes = Vec::new();
-            Ok(Comparison::new(&a?, &b?, budget)?.write_geojson(&mut changes).map(|()| changes))
-        });
-        written?.map_err(|error| ErrorKind::Unavailable.because(error))
+    let turn = turn(&state).await;
+    let earlier = written(&state, &turn, with.parse().map_err(bad_input)?, Format::Geojson).await?;
+    let plans = [earlier, written(&state, &turn, job, Format::Geojson).await?];
+    Ok(([(CONTENT_TYPE, GEOJSON)], map_work::run(&state, Task::Compare, plans).await?))
+}
+
+pub fn write_changes(mut plans: Inputs, reply: &mut dyn Write) -> Done {
+    let budget = &Budget::unlimited();
+    let mut read = || {
+        let bytes = &plans.next().unwrap_or_default();
+        Drawing::read(&Source { name: "the plan", bytes }.into(), budget).map_err(|error| bad_input(error).0)
     };
-    Ok(([(CONTENT_TYPE, GEOJSON)], while_wanted(&state, compare).await?))
+    let (a, b) = (read()?, read()?);
+    let comparison = Comparison::new(&a, &b, budget).map_err(|error| bad_input(error).0)?;
+    comparison.write_geojson(reply).map_err(unavailable)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -133,73 +154,68 @@ pub struct Variants {
 pub async fn variants(
     state: Shared,
     Parameters(VariantsParameters { jobs }): Parameters<VariantsParameters>,
-) -> Outcome<Json<Variants>> {
-    let mut plans: Vec<Figures> = Vec::new();
-    let mut named = HashSet::new();
+) -> Outcome<Response> {
+    let (turn, mut plans, mut named) = (turn(&state).await, Vec::new(), HashSet::new());
     for job in jobs.split(',').map(str::parse::<JobId>) {
         let job = job.map_err(bad_input)?;
-        if !named.insert(job) {
-            continue;
+        if named.insert(job) {
+            plans.push(written(&state, &turn, job, Format::Figures).await?);
         }
-        let figures = written(&state, job, Format::Figures).await?;
-        plans.push(serde_json::from_slice(&figures).map_err(bad_input)?);
+        // No child holds these yet, so nothing else would stop them.
+        if plans.iter().map(Bytes::len).sum::<usize>() as u64 > state.memory.share() {
+            let fault = "this table takes more memory than this peer has. Use the command `gridwise compare`";
+            return Err(ErrorKind::TooLarge.because(fault).into());
+        }
     }
-    while_wanted(&state, move |_| {
-        let (table, mut csv) = (Figures::table(&plans), Vec::new());
-        let plot = write::csv(&table, &mut csv).and_then(|()| Figures::plot(&plans));
-        let plot = plot.map_err(|error| ErrorKind::Unavailable.because(error))?;
-        let table = table.rows.into_iter().map(|row| row.fields).collect();
-        Ok(Json(Variants { table, csv: String::from_utf8_lossy(&csv).into(), plot }))
-    })
-    .await
+    map_work::run(&state, Task::Variants, plans).await.map(json)
 }
 
-async fn written(state: &Shared, job: JobId, format: Format) -> Outcome<Bytes> {
-    let mut recent = state.watch.plans.clone().lock_owned().await;
+pub fn write_variants(mut inputs: Inputs, reply: &mut dyn Write) -> Done {
+    let plans = (0..inputs.len()).map(|_| from_json(&mut inputs)).collect::<Result<Vec<Figures>, _>>()?;
+    let (table, mut csv) = (Figures::table(&plans), Vec::new());
+    let plot = write::csv(&table, &mut csv).and_then(|()| Figures::plot(&plans)).map_err(unavailable)?;
+    let table = table.rows.into_iter().map(|row| row.fields).collect();
+    write_json(&Variants { table, csv: String::from_utf8_lossy(&csv).into(), plot }, reply)
+}
+
+async fn turn(state: &State) -> Turn {
+    state.watch.plans.users.wait(gate::credential()).await
+}
+
+async fn written(state: &State, _: &Turn, job: JobId, format: Format) -> Outcome<Bytes> {
+    let (Plans { recent, writers, .. }, key) = (&state.watch.plans, (job, format));
+    let _writing = writers.wait(key).await;
     let view = readings::require(state, job).await?;
-    let (key, version) = ((job, format), (view.status, view.best.as_ref().map(|best| best.cost)));
-    if let Some((.., plan)) = recent.iter().find(|kept| (kept.0, kept.1) == (key, version)) {
+    let version = (view.status, view.best.as_ref().map(|best| best.cost));
+    if let Some((.., plan)) = lock(recent).iter().find(|kept| (kept.0, kept.1) == (key, version)) {
         return Ok(plan.clone());
     }
-    // Writing cannot be stopped. So it keeps the lock when its client hangs up, and never takes a second thread.
-    let state = state.clone();
-    let written = tokio::spawn(async move {
-        let plan = write(&state, &view, format).await?;
-        recent.retain(|kept| kept.0 != key);
-        recent.push_front((key, version, plan.clone()));
-        // Small ones stay when large ones go: a table of variants needs one for each job.
-        let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32);
-        recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
-        Ok(plan)
-    });
-    written.await.map_err(|error| ErrorKind::Unavailable.because(error))?
+    let plan = map_work::run(state, Task::Plan(format), Job::inputs(state, &view).await?).await?;
+    let mut recent = lock(recent);
+    recent.retain(|kept| kept.0 != key);
+    recent.push_front((key, version, plan.clone()));
+    // Small ones stay when large ones go: a table of variants needs one for each job.
+    let most = usize::try_from(state.memory.limit() / KEPT_FRACTION).unwrap_or(usize::MAX);
+    let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32).min(most);
+    recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
+    Ok(plan)
 }
 
-async fn write(state: &State, view: &JobView, format: Format) -> Outcome<Bytes> {
-    let answer = describe(state, view, Edges::Always).await?.0;
-    let (packed, settings) = (packed_file(state, view.job).await?, settings(&view.options)?);
-    let library = state.library.clone();
-    let write = move || {
-        let (loaded, (file, _room)) =
-            (library.open(&packed, &settings)?, library.unpack(&packed, ATLAS_GROWTH)?);
-        let atlas = loaded.atlas(&file);
-        let atlas = atlas.map_err(|failure| ErrorKind::Refused.because(failure))?;
-        let (answer, mut plan) = (atlas.adopt(answer), Vec::new());
-        let written = match format {
-            Format::Geojson => atlas.plan(&answer).write_geojson(&mut plan),
-            Format::Gpkg => atlas.plan(&answer).write_geopackage(&mut plan),
-            Format::Csv => atlas.plan(&answer).write_csv(&mut plan),
-            Format::Bill => write::csv(&atlas.plan(&answer).bill.layer(), &mut plan),
-            Format::Report => {
-                let whole = atlas.plan(&answer);
-                whole.write_layer(&whole.report, &mut plan)
-            }
-            Format::Figures => {
-                serde_json::to_writer(&mut plan, &atlas.plan(&answer).figures()).map_err(Into::into)
-            }
-            Format::Roads => atlas.write_roads(&mut plan),
-        };
-        written.map(|()| plan.into()).map_err(|error| ErrorKind::Unavailable.because(error))
+pub fn write_plan(Job { file, loaded, answer }: Job, format: Format, reply: &mut dyn Write) -> Done {
+    let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?;
+    drop((file, loaded));
+    let whole = |atlas: maps::Atlas| atlas.plan(&atlas.adopt(answer));
+    let written = match format {
+        Format::Geojson => whole(atlas).write_geojson(reply),
+        Format::Gpkg => whole(atlas).write_geopackage(reply),
+        Format::Csv => whole(atlas).write_csv(reply),
+        Format::Bill => write::csv(&whole(atlas).bill.layer(), reply),
+        Format::Report => {
+            let whole = whole(atlas);
+            whole.write_layer(&whole.report, reply)
+        }
+        Format::Figures => return write_json(&whole(atlas).figures(), reply),
+        Format::Roads => atlas.write_roads(reply),
     };
-    state.offload(write).await
+    written.map_err(unavailable)
 }
