@@ -141,7 +141,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
 | [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
-| [Asking for a large plan takes a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Open |
 | [A peer that starts reads every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
@@ -164,6 +163,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
+| [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |
 | [Four abandoned requests for a plan stopped all submissions](plan-wedges-submissions.md) | Fixed |
 | [Pruning a deep tree took a minute, and no stop reached it](pruning-ignores-the-stop.md) | Fixed |
 | [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
