@@ -246,3 +246,5 @@ By a reviewer who wrote none of those changes.
 | The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off | The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused |
 | `rule_7_records_without_checksums` flips each bit of a peer's ledgers in turn, where it played 2,000 seeds | Yes. [About one seed in a thousand caught the flaw](bugs/a-missing-checksum-went-unnoticed.md) | The same flaw must break one of the same three promises, and the same runs must pass without it. It no longer shows that random faults find it. Its reviewer agrees |
 | The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off, so a road was priced at 1 where the sheet meant 5 | Stricter. The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused. A second reviewer imported both sheets: the code before the fixes took the old one, and 67170f4f refuses it and warns of the new one |
+| The blackout within a round lasts a second, and the rest must take 42 s, not 45 | Yes. [No message outlives a real blackout](bugs/tests-rest-on-their-own-draws.md) | To be checked |
+| Peers of many threads are timed on twelve seeds, not six, against the same limit | Yes. The mean of six strayed over it by chance | To be checked |

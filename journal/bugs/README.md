@@ -75,7 +75,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
-| [A job that stopped during an upgrade can show two lower bounds](rival-ends-show-two-bounds.md) | Open |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
@@ -101,6 +100,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Resuming with a gap that was met dropped the saved search, and spoilt the certificate](resuming-within-the-gap-drops-the-search.md) | Fixed |
 | [An honest planner's new job was acknowledged by a revoked machine, which read it, and afterwards nobody else could](revoked-machine-acknowledges-and-reads-a-new-job.md) | Fixed |
 | [Revoking one machine of three brought back a cancelled job and a deleted one](revoking-a-machine-undoes-acknowledged-ends.md) | Fixed |
+| [A job that stopped during an upgrade can show two lower bounds](rival-ends-show-two-bounds.md) | Fixed |
 | [A few peers founded a fleet by themselves, and its jobs died with two of them](rival-founding-strands-a-job.md) | Fixed |
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
@@ -184,10 +184,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
-| [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
+| [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
@@ -230,6 +230,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
 | [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
+| [A long presolve could get few racers, or none, by its job's hash](racers-drawn-among-relays.md) | Fixed |
 | [With a reach, an exchange's drop and a link served nobody](reach-ignores-drops-and-links.md) | Fixed |
 | [A test failed if its probe of `/readyz` met a peer that was starting itself again](readiness-probe-meets-a-restart.md) | Fixed |
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
@@ -245,9 +246,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
+| [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
+| [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |

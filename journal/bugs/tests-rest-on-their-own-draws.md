@@ -1,6 +1,6 @@
 # Simulator tests passed only on their own random draws
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** Any change to the protocol changes the order of the simulator's draws. With ten other sets, nine runs of its tests had a failure, so every fix tripped a test that had nothing to do with it.
 
@@ -16,17 +16,14 @@ Class 5. Open.
 | `an_idle_fleet_rescues_a_dead_thiefs_work_…` | 2 of 21 | Work that nobody saw claimed is rescued only after the 1.5 s that a first claim is given. Such a run takes up to 2.55 s, against a limit of 2.5 |
 | `a_ticket_that_reaches_two_peers_at_once_…` | 23 of 100 | The system's fault. A first claim overtook the news of its job, and when it was repeated nobody told the rival to yield |
 | Two tests of a job that fails everywhere | 1 of 24 | The peer died of loading the file before it had stored it. The job was never acknowledged, and no client sent it again |
+| `what_was_finished_within_a_gap_…` again | 1 of 120 | The system's fault: [a roll call took a fresh gift for an orphan](a-roll-call-rescues-a-fresh-gift.md) |
+| `a_long_presolve_gets_racers_…` | 2 of 40 | The system's fault: [racers were drawn among peers that never race](racers-drawn-among-relays.md) |
+| `a_blackout_within_a_round_…` | 6 of 40 | Its blackout took no time, so messages from before it arrived after it. They called tiles finished whose results were on no disk, and the holder ran those alone. With a second of darkness, 100 runs took 35 to 39 s of the 45 |
+| `peers_of_many_threads_steal_…` | 1 of 100 | The mean of six runs is 6.5 s, but strays from 6.1 to 7.6, against a limit of 7.5 |
 
 **Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.
 
 **Test.** Those, on other draws.
-
-**Not done.** Four tests still fail on some other draws, and only one was traced: `peers_of_many_threads_steal_before_they_run_dry` (7.6 s against 7.5) and
-`a_long_presolve_gets_racers_from_a_search_that_has_the_whole_fleet`, both with draws 31 at 32ece2ed, `what_was_finished_within_a_gap_…` with 34, and `a_blackout_within_a_round_costs_a_few_seconds` on about one in ten. They pass on the usual draws.
-
-With draws 34 the five repeats have nothing to do with the gap. A roll call at the end of the job rescues a subtree from a live peer (`schedule/roll_call.rs`). The peer had answered, and then stole that subtree.
-The caller spares a lease that came with a later gift, but knows it only by its holder and generation, and the peer's last subtree had the same generation. Two hops of rounding made the new lease look 70 ms too old to be a renewal.
-Telling leases by their codes too might mend it, but may slow the rescue of a peer that has just died. That was not tried.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 

@@ -212,6 +212,10 @@ pub(crate) const CASE_SAMPLES_TRIED: usize = 4;
 pub(crate) const TRIAL_GROWTH: u64 = 4;
 /// While a round lasts, it gets this many times the leader's work.
 pub(crate) const TRIAL_PACE: u64 = 8;
+/// That holds for this much of the leader's work, which is some seconds. Later rounds last minutes or hours.
+pub(crate) const TRIAL_HASTE_WORK: u64 = 1 << 32;
+/// So those get one part in this many, and the search keeps over 90% of its pace.
+pub(crate) const TRIAL_LATE_RATIO: u64 = 16;
 /// A few leaves say nothing of a bound, since the cheapest that can close them is the fastest there.
 pub(crate) const TRIAL_FEWEST_NODES: u64 = 5;
 /// The estimate by levels is right only to a few powers of two, so it may not put the end nearer than this many

@@ -16,9 +16,12 @@ use std::collections::BTreeMap;
 
 impl Value for Mark {
     fn fingerprint(self, job: JobId) -> Fingerprint {
-        let Self { cost, unrounded, end, bound } = self;
+        let Self { cost, unrounded, end, bound, unchecked } = self;
         let cost = unrounded.iter().flat_map(|digits| digits.0).fold(cost, |all, digit| mix(all) ^ digit);
-        let end = end.map_or(0, |kind| kind as u64 + 1) ^ bound.0.filter(|&bound| bound > 0).map_or(0, mix);
+        let [bound, unchecked] = [bound, unchecked].map(|bound| bound.0.filter(|&bound| bound > 0));
+        let end = end.map_or(0, |kind| kind as u64 + 1)
+            ^ bound.map_or(0, mix)
+            ^ unchecked.map_or(0, |said| mix(!said));
         mix(mix(mix(job.short()) ^ cost) ^ end).into()
     }
 }

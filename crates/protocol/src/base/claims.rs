@@ -165,10 +165,9 @@ impl Claims {
         foreign.map(|(code, _)| code).filter(|code| trie.wanted(code).is_some())
     }
 
-    /// Whoever has, or lately had, a lease on something that is still wanted, with the lease's generation.
-    pub fn holders<'a>(&'a self, trie: &'a Trie) -> impl Iterator<Item = (Holder, u32)> {
-        let wanted = self.leases.iter().filter(|(code, _)| trie.wanted(code).is_some());
-        wanted.map(|(_, lease)| (lease.holder, lease.generation))
+    /// The leases on what is still wanted, expired ones included.
+    pub fn wanted<'a>(&'a self, trie: &'a Trie) -> impl Iterator<Item = (&'a Code, &'a Lease)> {
+        self.leases.iter().filter(|(code, _)| trie.wanted(code).is_some())
     }
 
     pub fn drop_expired_before(&mut self, moment: Time) {

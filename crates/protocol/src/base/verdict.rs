@@ -1,6 +1,6 @@
 //! What clients are told of a job: its best whole solution, a lower bound, and how it ended. It only grows.
 
-use super::version::{SHOWN_BOUNDS, Since};
+use super::version::{SHOWN_BOUNDS, Since, Version};
 use crate::{Digest, PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub struct Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct End {
     pub kind: EndKind,
-    /// The word of the peer that ended it. It is checked only as far as the verdict's own bound goes.
+    /// The most that any peer which ended it has said. It is checked only as far as the verdict's own bound goes.
     pub lower_bound: Cost,
     pub nodes: u64,
     pub elapsed: Duration,
@@ -63,12 +63,20 @@ pub struct Mark {
     pub end: Option<EndKind>,
     /// Without one a mark says nothing of bounds: it is final, or came in a version that has none.
     pub bound: Since<SHOWN_BOUNDS, Cost>,
+    /// The end's bound where that is the greater, as only one from the previous version can be, and otherwise 0.
+    /// Only a stopped job has one. It travels in the verdict alone, so that nobody takes it for checked (rule 13).
+    pub unchecked: Since<SHOWN_BOUNDS, Cost>,
 }
 
 impl Mark {
     /// Of a running job.
     pub fn of_cost(cost: Cost) -> Self {
-        Self { cost, unrounded: None, end: None, bound: Since(None) }
+        Self { cost, unrounded: None, end: None, bound: Since(None), unchecked: Since(None) }
+    }
+
+    /// As a peer of that version would have it.
+    pub fn in_version(self, version: Version) -> Self {
+        if version >= SHOWN_BOUNDS { self } else { self.with_bounds(None, None) }
     }
 
     pub fn without_bound(self) -> Self {
@@ -86,8 +94,11 @@ impl Mark {
 
     /// Whether this says at least as much as `other`.
     pub fn covers(self, other: Self) -> bool {
-        let has_bound = self.bound.0.zip(other.bound.0).is_none_or(|(mine, theirs)| mine >= theirs);
-        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end && has_bound)
+        let reaches =
+            |mine: Option<Cost>, theirs| mine.zip(theirs).is_none_or(|(mine, theirs)| mine >= theirs);
+        let has_bounds = reaches(self.bound.0, other.bound.0)
+            && reaches(self.unchecked.0.map(|own| own.max(self.bound.0.unwrap_or(0))), other.unchecked.0);
+        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end && has_bounds)
     }
 
     /// The least mark that covers both.
@@ -97,12 +108,14 @@ impl Mark {
             return Self { end, ..Self::of_cost(Cost::MAX) };
         }
         let unrounded = self.unrounded.into_iter().chain(other.unrounded).min();
-        Self { cost: self.cost.min(other.cost), unrounded, end, bound: Since(None) }
-            .with_bound(self.bound.0.max(other.bound.0))
+        Self { unrounded, end, ..Self::of_cost(self.cost.min(other.cost)) }
+            .with_bounds(self.bound.0.max(other.bound.0), self.unchecked.0.max(other.unchecked.0))
     }
 
-    fn with_bound(self, bound: Option<Cost>) -> Self {
-        Self { bound: Since(bound.filter(|_| !self.is_final())), ..self }
+    fn with_bounds(self, bound: Option<Cost>, at_end: Option<Cost>) -> Self {
+        let unchecked = at_end.map(|said| if Some(said) > bound { said } else { 0 });
+        let [bound, unchecked] = [bound, unchecked].map(|bound| Since(bound.filter(|_| !self.is_final())));
+        Self { bound, unchecked, ..self }
     }
 
     pub fn is_proved(self) -> bool {
@@ -133,7 +146,8 @@ impl Verdict {
         let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let unrounded = self.cheapest.as_ref().map(|&(cost, _)| cost);
         let end = self.end.as_ref().map(|end| end.kind);
-        Mark { cost, unrounded, end, bound: Since(None) }.with_bound(Some(self.lower_bound()))
+        Mark { unrounded, end, ..Mark::of_cost(cost) }
+            .with_bounds(Some(self.lower_bound()), self.end.as_ref().map(|end| end.lower_bound))
     }
 
     pub fn lower_bound(&self) -> Cost {
@@ -193,6 +207,9 @@ impl Verdict {
         if theirs.end > mine.end && supported {
             self.end.clone_from(&other.end);
         }
+        if let Some(end) = self.end.as_mut().filter(|end| end.kind < EndKind::Infeasible) {
+            end.lower_bound = end.lower_bound.max(mine.unchecked.0.max(theirs.unchecked.0).unwrap_or(0));
+        }
         if self.mark().is_forgotten() {
             (self.best, self.cheapest) = (None, None);
         }
@@ -200,16 +217,19 @@ impl Verdict {
 }
 
 #[test]
-fn two_ends_from_the_previous_version_come_to_show_one_bound() {
-    let stopped = |lower_bound| {
-        let (kind, elapsed) = (EndKind::Stopped, Duration::ZERO);
+fn rival_ends_come_to_show_the_greater_bound_and_not_as_checked() {
+    let ended = |kind, lower_bound| {
+        let elapsed = Duration::ZERO;
         let end = End { kind, lower_bound, nodes: 0, elapsed, failure: None, by: None, plan: None };
         Verdict { end: Some(end), ..Verdict::default() }
     };
-    let (mut low, high) = (stopped(0), stopped(9));
-    known::fails("rival-ends-show-two-bounds", "neither asks", || {
-        assert!(!low.mark().covers(high.mark()), "their marks are equal, so neither asks the other");
-        low.merge(&high, None);
-        assert_eq!(low.end, high.end);
-    });
+    for kind in [EndKind::Stopped, EndKind::Cancelled] {
+        let (low, high) = (ended(kind, 0), ended(EndKind::Stopped, 9));
+        assert!(!low.mark().covers(high.mark()) && !low.mark().without_bound().covers(high.mark()));
+        for (mut merged, other) in [(low.clone(), &high), (high.clone(), &low)] {
+            merged.merge(other, None);
+            assert_eq!(merged, ended(kind, 9));
+            assert_eq!(merged.mark(), low.mark().join(high.mark()));
+        }
+    }
 }

@@ -35,7 +35,7 @@ pub fn rescue(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Out
                 let (since, site) = last.map_or(unclaimed, |lease| (lease.expires, lease.holder.site.into()));
                 since + turns[site] <= now
             };
-            rescue_job(job, &|lease| lease.expires > now, is_due, pool, overlay, out);
+            rescue_job(job, &|_, lease| lease.expires > now, is_due, pool, overlay, out);
         }
         job.hints.drop_claims_expired_before(now - memory);
     });
@@ -53,7 +53,7 @@ fn turn(site: Site, overlay: &Overlay, out: &Outbox) -> Duration {
 /// Returns whether there was any.
 pub(super) fn rescue_job(
     job: &mut Job,
-    stands: &dyn Fn(&Lease) -> bool,
+    stands: &dyn Fn(&Code, &Lease) -> bool,
     is_due: impl Fn(Option<Lease>) -> bool,
     pool: &mut Pool,
     overlay: &Overlay,
@@ -96,7 +96,7 @@ pub(super) fn rescue_job(
 struct Scan<'a> {
     claims: &'a Claims,
     trie: &'a Trie,
-    stands: &'a dyn Fn(&Lease) -> bool,
+    stands: &'a dyn Fn(&Code, &Lease) -> bool,
     /// Each with the lease on it that was renewed last.
     orphans: Vec<(Code, Option<Lease>)>,
 }
@@ -108,8 +108,8 @@ impl Scan<'_> {
         }
         let mut leases =
             self.claims.under(code).filter(|(under, _)| self.trie.wanted(under).is_some()).peekable();
-        if let Some((_, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {
-            if (self.stands)(lease) {
+        if let Some((at, lease)) = leases.next_if(|(under, _)| under.len() == code.len()) {
+            if (self.stands)(at, lease) {
                 return;
             }
             last = latest(last, lease);
@@ -126,8 +126,8 @@ impl Scan<'_> {
             }
             // A claim may be known a moment before the splits that lead to it.
             _ => {
-                for (_, lease) in leases {
-                    if (self.stands)(lease) {
+                for (at, lease) in leases {
+                    if (self.stands)(at, lease) {
                         return;
                     }
                     last = latest(last, lease);
@@ -158,7 +158,8 @@ mod tests {
         claims.claim(&[], 5, &out);
         out.set_time(out.now() + out.timing.beat);
         claims.claim(&[Decision::new(7, true)], 0, &out);
-        let mut scan = Scan { claims: &claims, trie: Trie::blank(), stands: &|_| false, orphans: Vec::new() };
+        let mut scan =
+            Scan { claims: &claims, trie: Trie::blank(), stands: &|_, _| false, orphans: Vec::new() };
         scan.visit(Trie::blank(), &mut Code::new(), None);
         let [(_, Some(lease))] = scan.orphans[..] else { panic!("not one orphan") };
         assert_eq!((lease.expires, lease.generation), (out.now() + out.timing.lease(), 5));

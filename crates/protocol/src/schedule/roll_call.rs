@@ -15,6 +15,7 @@ use crate::overlay::Overlay;
 use crate::spread::tell_all;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
+use search::Code;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -27,9 +28,9 @@ pub struct RollCall {
 }
 
 struct Call {
-    jobs: Vec<JobId>,
-    /// With their leases' generations. A lease of another came with a gift, perhaps after its holder had answered.
-    asked: BTreeSet<(Holder, u32)>,
+    jobs: BTreeSet<JobId>,
+    /// What the holders had, by the leases' generations. Any other lease came with a gift, perhaps after its holder had answered.
+    asked: BTreeMap<(Holder, u32), Vec<Code>>,
     opened: Time,
     closes: Time,
 }
@@ -45,6 +46,7 @@ impl RollCall {
         out: &mut Outbox,
     ) {
         pool.renew_claims(jobs, out);
+        let about = BTreeSet::from_iter(about);
         jobs.for_each_running(|job| {
             if about.contains(&job.id) {
                 tell_all(from, job, overlay, out);
@@ -99,8 +101,11 @@ impl RollCall {
         let tasks = about
             .iter()
             .flat_map(|job| job.parts().filter_map(|part| job.hints.claims(part).zip(job.trie(part))));
-        let asked: BTreeSet<_> = tasks.flat_map(|(claims, trie)| claims.holders(trie)).collect();
-        let holders: BTreeSet<Holder> = asked.iter().map(|&(holder, _)| holder).collect();
+        let mut asked: BTreeMap<_, Vec<Code>> = BTreeMap::new();
+        for (code, lease) in tasks.flat_map(|(claims, trie)| claims.wanted(trie)) {
+            asked.entry((lease.holder, lease.generation)).or_default().push(code.clone());
+        }
+        let holders: BTreeSet<Holder> = asked.keys().map(|&(holder, _)| holder).collect();
         if about.is_empty() || holders.len() > MOST_HOLDERS_CALLED {
             return None;
         }
@@ -112,7 +117,7 @@ impl RollCall {
         out.multicast(peers, Body::RollCall(about.clone()));
         overlay.probes.ask(holders, out);
         pool.renew_claims(jobs, out);
-        Some(Call { jobs: about, asked, opened: out.now(), closes: self.not_before })
+        Some(Call { jobs: about.into_iter().collect(), asked, opened: out.now(), closes: self.not_before })
     }
 
     /// Returns whether anything was rescued.
@@ -134,9 +139,10 @@ impl RollCall {
                     && !overlay.probes.has_spoken_since(peer, call.opened)
             })
         };
-        let stands = |lease: &Lease| {
+        let stands = |code: &Code, lease: &Lease| {
+            let mut asked = call.asked.get(&(lease.holder, lease.generation)).into_iter().flatten();
             lease.expires >= if_renewed
-                || !call.asked.contains(&(lease.holder, lease.generation))
+                || !asked.any(|held| code.starts_with(held))
                 || is_on_its_way(lease.holder)
         };
         // If this peer itself stood still, the answers may be waiting to be read.

@@ -10,7 +10,7 @@ use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CHUNK_BYTES, LARGEST_BATCH};
 use crate::base::verdict::Mark;
-use crate::base::version::{SHOWN_BOUNDS, Since};
+use crate::base::version::Since;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
@@ -169,7 +169,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         plan: job.offer(),
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
-        ended: mark.end.map(|_| if out.version() >= SHOWN_BOUNDS { mark } else { mark.without_bound() }),
+        ended: mark.end.map(|_| mark.in_version(out.version())),
         settled: job.is_settled(),
         priority: Since(job.priority_change()),
     }

@@ -66,16 +66,23 @@ fn a_cancellation_at_a_peer_that_lags_keeps_the_bound() {
     reader.read(last);
 }
 
+impl Stage {
+    /// Restarts the machine until it speaks only the previous version.
+    fn hold_back(&mut self, machine: usize) {
+        self.world.physics.mixes_versions = true;
+        (0..).find(|_| {
+            self.world.crash(machine, Damage::None);
+            self.world.boot(machine);
+            self.world.physics.version_of(self.world.machines[machine].incarnation) == PREVIOUS_VERSION
+        });
+    }
+}
+
 #[test]
 fn a_bound_from_the_previous_release_is_never_shown_as_checked() {
     let mut fleet = Stage::new(3, 1, Duration::from_millis(10), vec![job(1, 0).with_rising_bound(100_000)]);
     let (old, new) = (fleet.ranked[0], fleet.ranked[1]);
-    fleet.world.physics.mixes_versions = true;
-    (0..).find(|_| {
-        fleet.world.crash(old, Damage::None);
-        fleet.world.boot(old);
-        fleet.world.physics.version_of(fleet.world.machines[old].incarnation) == PREVIOUS_VERSION
-    });
+    fleet.hold_back(old);
     fleet.wait(20.0);
     let job = fleet.submit(old, 0..1)[0];
     let mut ask = |machine, request| -> JobView {
@@ -87,4 +94,30 @@ fn a_bound_from_the_previous_release_is_never_shown_as_checked() {
     let said = ask(old, Request::Cancel { job }).lower_bound;
     let shown = ask(new, Request::Status { job, seen: None });
     assert!(said > 0 && shown.lower_bound == said && !shown.is_bound_checked, "{shown:?}");
+}
+
+#[test]
+fn peers_that_each_stopped_a_job_before_an_upgrade_show_one_bound_after_it() {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(10), vec![job(1, 0).with_rising_bound(100_000)]);
+    let all = fleet.ranked.clone();
+    all.iter().for_each(|&machine| fleet.hold_back(machine));
+    fleet.wait(20.0);
+    let job = fleet.submit(all[0], 0..1)[0];
+    fleet.wait(2.0);
+    fleet.ask(all[0], Request::Cancel { job });
+    let resume = Request::Resume { job, time_limit: Some(Duration::from_secs(10)), gap_ppm: None };
+    let Reply::Job(resumed) = fleet.ask(all[0], resume) else { panic!("not resumed") };
+    fleet.wait(2.0);
+    fleet.cut_off(&all[2..]);
+    fleet.wait(20.0);
+    fleet.world.physics.mixes_versions = false;
+    fleet.blackout();
+    fleet.world.network.heal();
+    fleet.wait(20.0);
+    let read = |machine| match fleet.ask(machine, Request::Status { job: resumed.job, seen: None }) {
+        Reply::Job(view) => view.lower_bound,
+        reply => panic!("{reply:?}"),
+    };
+    let shown: Vec<Cost> = all.into_iter().map(read).collect();
+    assert!(shown[0] > 0 && shown == [shown[0]; 3], "{shown:?}");
 }

@@ -164,7 +164,7 @@ fn peers_of_many_threads_steal_before_they_run_dry() {
         let (stopwatch, _) = watch(setup, seed);
         (stopwatch.ended.unwrap() - stopwatch.first_node.unwrap()).as_secs_f64()
     };
-    let mean = (0..6).map(seconds).sum::<f64>() / 6.0;
+    let mean = SEEDS.map(seconds).sum::<f64>() / SEEDS.count() as f64;
     assert!(mean < 7.5, "{mean} s for 5 s of work");
 }
 

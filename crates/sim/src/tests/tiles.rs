@@ -82,8 +82,10 @@ fn a_blackout_within_a_round_costs_a_few_seconds() {
         fleet.wait(70.0);
         let all = fleet.ranked.clone();
         all.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
+        // No message outlives a real one.
+        fleet.wait(1.0);
         all.iter().for_each(|&machine| fleet.world.boot(machine));
-        assert!(fleet.seconds_to_optimum() < 45.0);
+        assert!(fleet.seconds_to_optimum() < 42.0);
     }
 }
 

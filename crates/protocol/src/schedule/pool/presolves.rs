@@ -177,12 +177,14 @@ fn draw(job: JobId) -> u64 {
     u16::from_le_bytes([job.0[2], job.0[3]]).into()
 }
 
-/// A job's racers are at a place in a site's ranks that its hash picks. Racers trade whole trees at every beat, so other
-/// sites have only those that the holder's own is too small for.
+/// A job's racers are at a place in a site's ranks that its hash picks, below the backbone, which leaves no search for a race.
+/// Racers trade whole trees at every beat, so other sites have only those that the holder's own is too small for.
 fn racer(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<Racer> {
     let (site, sites, home) =
         (out.me().site, usize::from(out.config().sites), job.hints.presolver(out)?.site);
-    let offset = (overlay.place() + draw(job.id) as usize).checked_rem(overlay.usable(site).len())?;
+    let backbone = overlay.backbone(site).len();
+    let place = overlay.place().checked_sub(backbone)?;
+    let offset = (place + draw(job.id) as usize).checked_rem(overlay.usable(site).len() - backbone)?;
     let at_home = overlay.usable(home).len().min(RACERS);
     let (count, number) = match site == home {
         true => (at_home, offset),

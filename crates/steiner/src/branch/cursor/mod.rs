@@ -10,7 +10,9 @@ use crate::Technique;
 use crate::aside::Improving;
 use crate::evidence::Notes;
 use crate::part::Part;
-use crate::tuning::{SWITCH_MARGIN, TRIAL_GROWTH, TRIAL_PACE, UNPAID_RATIO};
+use crate::tuning::{
+    SWITCH_MARGIN, TRIAL_GROWTH, TRIAL_HASTE_WORK, TRIAL_LATE_RATIO, TRIAL_PACE, UNPAID_RATIO,
+};
 use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
@@ -106,7 +108,8 @@ impl Cursor for PartCursor {
         let work = self.leader.work() - before;
         self.position.count_node(work);
         self.last_work = work;
-        self.credit += (TRIAL_PACE * work) as i64;
+        let is_young = self.position.work() < TRIAL_HASTE_WORK;
+        self.credit += if is_young { TRIAL_PACE * work } else { work.div_ceil(TRIAL_LATE_RATIO) } as i64;
         self.improver.keep_up(&self.part, self.position.work(), TRIAL_PACE * work, &mut Improving(context));
         Ok(expansion)
     }

@@ -31,19 +31,36 @@ impl Context for Best {
 }
 
 /// The even corners of a hypercube are a cover, on which the cut LP is hundreds of times slower than it need be.
-#[test]
-fn a_bad_choice_of_bound_is_mended_below_the_root() {
+fn badly_led() -> Arc<SharedSearch> {
     let ends = (0..64u32).flat_map(|from| (0..6).map(move |bit| [from, from | 1 << bit]));
     let edge = |ends: [u32; 2]| Edge { ends, cost: 100 + Cost::from(ends[0] * 7 + ends[1] * 3) % 11 };
     let edges = ends.filter(|ends| ends[0] != ends[1]).map(edge).collect();
     let graph = Graph::new(64, edges, (0..64u32).filter(|corner| corner.count_ones() % 2 == 0).collect());
     let tree = heuristic::random_start(&graph, 0, &|| false).unwrap();
     let part = Part::new(graph, tree.edges, Settings::default(), new_solver);
-    let part = Arc::new(SharedSearch::new(part, Some(Engine::Cuts), 0, None));
+    Arc::new(SharedSearch::new(part, Some(Engine::Cuts), 0, None))
+}
+
+#[test]
+fn a_bad_choice_of_bound_is_mended_below_the_root() {
+    let part = badly_led();
     let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
     let mut walk = Walk::new(Vec::new());
     while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {}
     assert_ne!(part.leader(), Engine::Cuts);
+}
+
+#[test]
+fn a_long_search_keeps_its_pace_through_a_round_of_trials() {
+    let part = badly_led();
+    let (mut cursor, mut best) =
+        (PartCursor::new(part.clone(), Notes::default()), Best(part.first_solution().into()));
+    cursor.position.count_node(TRIAL_HASTE_WORK);
+    let mut walk = Walk::new(Vec::new());
+    while !cursor.trial.is_running() {
+        assert_eq!(walk.step(&mut cursor, &mut best).unwrap(), Step::Expanded, "no round began");
+    }
+    assert!((1..=cursor.last_work / 10).contains(&(cursor.credit as u64)), "{}", cursor.credit);
 }
 
 /// Words of three letters that differ in one are joined, by an edge that costs more for each terminal that it has.
