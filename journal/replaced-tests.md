@@ -248,3 +248,4 @@ By a reviewer who wrote none of those changes.
 | The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off, so a road was priced at 1 where the sheet meant 5 | Stricter. The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused. A second reviewer imported both sheets: the code before the fixes took the old one, and 67170f4f refuses it and warns of the new one |
 | The blackout within a round lasts a second, and the rest must take 42 s, not 45 | Yes. [No message outlives a real blackout](bugs/tests-rest-on-their-own-draws.md) | To be checked |
 | Peers of many threads are timed on twelve seeds, not six, against the same limit | Yes. The mean of six strayed over it by chance | To be checked |
+| `the_size_of_a_plan_alone_fails_no_job`, an expected failure, is now `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` | Yes. Its plan was 256 MiB of zeros for a synthetic tree, which has no proof to leave out | The plan is as large. It must be sent, and the whole must reach the shelf. A plan that is too large without its proof still fails |

@@ -173,6 +173,16 @@ def test_a_certificate_is_checked_and_a_forged_answer_is_not(on, tmp_path):
         gridwise.check(tmp_path)
 
 
+def test_a_call_that_fails_leaves_an_earlier_certificate_whole(on, tmp_path):
+    folder = tmp_path / "proof"
+    gridwise.solve(*random_case(3, WEIGHTS["integers"]), on=on, certificate=folder)
+    before = {file.name: file.read_bytes() for file in folder.iterdir()}
+    with pytest.raises(gridwise.GridwiseError):
+        gridwise.solve(*random_case(4, WEIGHTS["integers"]), on=on, certificate=folder, round="some")
+    assert {file.name: file.read_bytes() for file in folder.iterdir()} == before
+    assert sorted(before) == ["answer.json", "graph.proof", "graph.stp"]
+
+
 def test_a_job_is_submitted_now_and_collected_later_from_another_peer(lab, tmp_path):
     graph, terminals = random_case(1, WEIGHTS["integers"])
     first, others = (

@@ -83,6 +83,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On a full disk, writing a plan destroyed the old plan of that name](failed-write-destroys-the-old-plan.md) | Fixed |
 | [Peers whose disks took no writes deleted what their records still needed](failing-disks-delete-the-progress.md) | Fixed |
 | [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
+| [A fleet that might go back took files whose new lines changed nothing](idle-lines-break-the-way-back.md) | Fixed |
 | [A fresh `solve` that had done next to nothing deleted a better saved run](idle-run-deletes-saved-run.md) | Fixed |
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
 | [A full disk still destroyed a plan that could not be renamed over](mounted-file-lost-on-a-full-disk.md) | Fixed |
@@ -92,6 +93,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A plan that was written over an open GeoPackage was read as the old plan](old-log-corrupts-the-new-plan.md) | Fixed |
 | [One peer's bad route moved the keepers' weight, and a well majority then needed an operator](one-flaky-machine-takes-the-quorum-along.md) | Fixed |
 | [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
+| [Python destroyed an earlier certificate before it had a new one](python-empties-the-certificates-folder.md) | Fixed |
 | [A search that only one peer had the memory for lived on that peer alone](ready-peers-lack-the-progress.md) | Fixed |
 | [A peer that lacked a whole search passed `/readyz`](ready-straight-after-a-cut.md) | Fixed |
 | [`/readyz` let an operator take the quorum down, one peer at a time](ready-while-keepers-are-gone.md) | Fixed |
@@ -102,11 +104,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Revoking one machine of three brought back a cancelled job and a deleted one](revoking-a-machine-undoes-acknowledged-ends.md) | Fixed |
 | [A job that stopped during an upgrade can show two lower bounds](rival-ends-show-two-bounds.md) | Fixed |
 | [A few peers founded a fleet by themselves, and its jobs died with two of them](rival-founding-strands-a-job.md) | Fixed |
+| [A proof after rounding deleted a saved run with a cheaper tree](rounded-proof-deletes-a-cheaper-save.md) | Fixed |
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
 | [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
+| [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
 
 ## Class 3: A security hole
@@ -137,7 +141,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
 | [A small peer that is asked for a certificate searches far past its memory](certificate-outgrows-memory.md) | Open |
-| [A certified job ends `failed` if the proof of its presolve is over 256 MiB](certified-plan-too-large.md) | Open |
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
 | [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
@@ -146,6 +149,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
 | [A thousand certificates left a peer with no file descriptor](certificates-use-up-the-descriptors.md) | Fixed |
+| [A certified job ended `failed` if the proof of its presolve was over 256 MiB](certified-plan-too-large.md) | Fixed |
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
@@ -180,11 +184,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [With a reach, one site's new drop does not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Open |
-| [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Open |
+| [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
@@ -197,10 +202,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
+| [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
 | [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
+| [`estimate` advised `--round`, and did not take it](estimate-names-a-flag-that-it-lacks.md) | Fixed |
 | [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
 | [A `user add` that failed half way could not be repeated](failed-user-add-cannot-be-repeated.md) | Fixed |
 | [One peer's passing trouble was given as a final refusal](final-refusals-for-one-peers-trouble.md) | Fixed |

@@ -1,13 +1,17 @@
-# A certified job ends `failed` if the proof of its presolve is over 256 MiB
+# A certified job ended `failed` if the proof of its presolve was over 256 MiB
 
-Class 4. Open.
+Class 4. Fixed.
 
-**Seen.** At cc5add4, 500 joined copies of i640-111 were set aside with "the plan is too large", though cost and bound had met. That file is proved now, but the limit is still there.
+**Seen.** At cc5add4, 500 joined copies of i640-111 were set aside with "the plan is too large", though cost and bound had met. Drafts of that size were dropped, so a crash lost the presolve too.
 
-**Cause.** The proof of presolve travels in the plan, and `schedule/worker.rs` fails a plan that is larger than a file may be.
+**Cause.** The proof of presolve travels in the plan, and a plan may be no larger than a file.
 
-**Fix.** None yet, and none has been tried. Keep that proof on the shelf with the fragments, and only its receipts in the plan. Without `--certify` such a job is proved and verified.
+**Fix.** Such a plan or draft travels with its receipts and only the hash of its steps (`to_send` in `schedule/worker.rs`), so the job is verified and proved as any other.
+The author keeps the whole plan, in memory under `solve` and on its shelf in a fleet, where a collector fetches it. If that copy is gone, or the plan came from a draft without its steps, the certificate is made by solving afresh.
 
-**Test.** `the_size_of_a_plan_alone_fails_no_job`, in `crates/protocol/src/schedule/worker.rs`. It is expected to fail.
+**Test.** `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` in `schedule/worker.rs`, and `steiner/tests/proofs/unsent.rs`.
+A build that took every certified plan for too large also gave valid certificates on three peers, with all fragments and with none.
 
-**Cost.** None.
+**Cost.** Only for such a job: its certificate may take a second solve, on one peer, and no challenger runs beside its search. A peer of 0.2 that is asked for that certificate gives one that `check` refuses.
+
+**Tried.** Handing over to the search at 256 MiB would leave it the pieces that only presolve's programs can prove. Keeping every proof of presolve on the shelf would lose it with one machine, in small jobs too.

@@ -10,4 +10,4 @@ Class 4. Fixed.
 
 **Test.** `a_hub_that_moves_from_vertex_to_vertex_…` there.
 
-**Cost.** None that shows. The time of such steps is [still open](checking-takes-length-times-size.md).
+**Cost.** None that shows. The time of such steps is [not in proportion](checking-takes-length-times-size.md).

@@ -60,10 +60,18 @@ pub struct Answer {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Origin {
-    /// The job that was exported.
+    /// The job that was exported, or the first, if that one had itself been restored.
     pub job: String,
     /// The admin on whose word its status and lower bound rest, if they are not this fleet's own work.
     pub vouched_by: Option<String>,
+}
+
+impl Answer {
+    /// What a job and all its copies have in common, however often they are exported and restored.
+    pub fn original(&self) -> &str {
+        // A job that resumes a copy is no copy.
+        self.restored.as_ref().filter(|_| self.resumes.is_none()).map_or(&self.job, |origin| &origin.job)
+    }
 }
 
 /// What is probable, in seconds.

@@ -18,7 +18,13 @@ use toml::{Table, Value};
 const CONFIG_VARIABLE: &str = "GRIDWISE_CONFIG";
 
 /// Flags that undo each other, though clap lets them go together. Whichever is said more directly holds.
-const OPPOSITES: [[&str; 2]; 3] = [["verify", "no_verify"], ["resume", "no_save"], ["save_dir", "no_save"]];
+const OPPOSITES: [[&str; 2]; 5] = [
+    ["verify", "no_verify"],
+    ["certify", "no_verify"],
+    ["certificate", "no_verify"],
+    ["resume", "no_save"],
+    ["save_dir", "no_save"],
+];
 
 pub fn matches(command: Command) -> Result<ArgMatches> {
     let arguments: Vec<_> = std::env::args_os().collect();

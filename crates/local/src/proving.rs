@@ -34,6 +34,14 @@ impl Run {
     pub fn preamble(&self, is_wanted: &dyn Fn() -> bool) -> Result<Option<Vec<u8>>, Failure> {
         match (self.view().status, self.archive(), self.ledgers()) {
             (Status::Infeasible, Some(_), _) => self.instance.certify_infeasible().map(Some),
+            // It was restored without the proof of presolve, which cannot be repeated exactly.
+            (Status::Optimal, Some(archive), Some((plan, _))) if plan.lacks_proof() => {
+                archive.begin_again();
+                let options = Options { threads: self.threads, ..Options::default() };
+                let afresh = Run::new(self.instance.clone(), &options, None, Some(archive), None)?;
+                afresh.finish(Duration::ZERO, is_wanted)?;
+                afresh.preamble(is_wanted)
+            }
             (Status::Optimal, Some(archive), Some((plan, ledgers))) => {
                 fill_gaps(&self.instance, &plan, ledgers, &archive, self.threads, is_wanted)
             }

@@ -109,6 +109,10 @@ impl Run {
         self.host.lock().lone.view()
     }
 
+    pub fn found(&self) -> Found {
+        self.host.lock().lone.found()
+    }
+
     /// May be called at any moment.
     pub fn checkpoint(&self) -> Checkpoint {
         let mut state = self.host.lock();

@@ -17,7 +17,7 @@ const NEW_TECHNIQUES: &[&str] = &[
 
 pub fn is_new_kind(loaded: &Loaded) -> bool {
     match loaded {
-        Loaded::Steiner(instance) => !instance.sites().are_plain() || !instance.sites().roots.is_empty(),
+        Loaded::Steiner(instance) => instance.is_new_kind(),
         Loaded::Synthetic(tree) => tree.tiles > 0,
     }
 }
@@ -25,7 +25,9 @@ pub fn is_new_kind(loaded: &Loaded) -> bool {
 pub fn what_is_new(settings: &JobSettings) -> Option<String> {
     let technique = settings.without.iter().find(|name| NEW_TECHNIQUES.contains(&name.as_str()));
     match technique {
-        _ if settings.is_new_kind => Some("files with roots, groups, prizes or tiles".into()),
+        _ if settings.is_new_kind => {
+            Some("files with roots, groups, prizes, tiles or `#toll` as a comment".into())
+        }
         technique => technique.map(|name| format!("the technique `{name}`")),
     }
 }

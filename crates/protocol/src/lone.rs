@@ -33,6 +33,10 @@ impl Found {
         self.0.lower_bound()
     }
 
+    pub fn is_cheaper_than(&self, other: &Self) -> bool {
+        self.0.mark().is_cheaper_than(other.0.mark())
+    }
+
     /// Whether both its trees and its bound are as good.
     pub fn covers(&self, other: &Self) -> bool {
         self.0.mark().covers(other.0.mark())
@@ -147,6 +151,11 @@ impl Lone {
     pub fn view(&mut self) -> JobView {
         self.prepare_to_show();
         job_view(self.job(), self.job().verdict(), Acknowledged::WithoutQuorum, &self.peer.out)
+    }
+
+    pub fn found(&mut self) -> Found {
+        self.prepare_to_show();
+        Found(self.job().verdict().clone())
     }
 
     pub fn checkpoint(&mut self) -> impl FnOnce() -> Vec<u8> + use<> {

@@ -153,6 +153,11 @@ pub trait Instance: Send + Sync {
     /// Decodes the output of [`Instance::presolve`], from this process or another.
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
 
+    /// The same plan or draft, to be searched and verified as before, but with no proof of presolve for a certificate.
+    fn without_proof(&self, _plan: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// A whole certificate that there is no solution.
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
         Err(no_proofs())
@@ -187,6 +192,11 @@ pub trait Plan: Send + Sync {
 
     /// Whether it was made for a certificate, and so holds the proof of presolve.
     fn is_certifying(&self) -> bool {
+        false
+    }
+
+    /// Whether it, or a draft that it comes from, has travelled [without that proof](Instance::without_proof).
+    fn lacks_proof(&self) -> bool {
         false
     }
 

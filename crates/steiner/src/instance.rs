@@ -1,6 +1,6 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
-use crate::blueprint::no_evidence;
+use crate::blueprint::{Blueprint, no_evidence};
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Reading;
 use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Sites, Tolls};
@@ -30,6 +30,7 @@ pub struct Instance {
     tolls: Tolls,
     notes: Vec<String>,
     coordinates: Vec<(Vertex, [f64; 2])>,
+    is_new_kind: bool,
     settings: Settings,
     start: Option<Start>,
     /// Kept only for the checker, which reads it for itself.
@@ -61,12 +62,23 @@ impl Instance {
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
-        let format::File { name, graph, sites, model, numbering, costs, doubts: mut notes, coordinates } =
-            format::parse(bytes, settings.rounding)?;
+        let format::File {
+            name,
+            graph,
+            sites,
+            model,
+            numbering,
+            costs,
+            doubts: mut notes,
+            coordinates,
+            has_new_lines,
+        } = format::parse(bytes, settings.rounding)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
         let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
         let tolls = tolls.unwrap_or_default();
+        let is_new_kind =
+            has_new_lines || tolls.differ_from_release_0_2(bytes, &graph, &numbering, costs.scale);
         notes.extend(tolls.note(bytes));
         let instance = Self {
             shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
@@ -80,6 +92,7 @@ impl Instance {
             tolls,
             notes,
             coordinates,
+            is_new_kind,
             settings,
             start: None,
             file,
@@ -109,6 +122,11 @@ impl Instance {
     /// What an answer must say of how the file was made and read (rule 12).
     pub fn notes(&self) -> &[String] {
         &self.notes
+    }
+
+    /// Whether release 0.2 refuses the file, or shows other costs for it.
+    pub fn is_new_kind(&self) -> bool {
+        self.is_new_kind
     }
 
     /// `None` if none was given, or there is no tree at all.
@@ -361,6 +379,12 @@ impl search::Instance for Instance {
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
         Ok(Arc::new(plan::Plan::open(self.model.clone(), self.file.clone(), plan, &self.settings)?))
+    }
+
+    fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
+        let mut plan = Blueprint::decode(&self.model.graph, plan, self.settings).ok()?;
+        plan.evidence.as_mut()?.leave_out_steps();
+        plan.encode().ok()
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

@@ -125,6 +125,10 @@ impl search::Plan for Plan {
         self.assurance == Assurance::Certify
     }
 
+    fn lacks_proof(&self) -> bool {
+        self.evidence.as_ref().is_some_and(|(evidence, _)| evidence.lacks_steps())
+    }
+
     fn preamble(&self, optima: &[Cost], solution: &[u8]) -> Result<Vec<u8>, Failure> {
         let targets = self.pieces.iter().map(|piece| piece.0).zip(optima.iter().copied()).collect();
         self.evidence.as_ref().ok_or_else(no_evidence)?.0.preamble(Some(self.tree_of(solution)), targets)

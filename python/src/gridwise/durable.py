@@ -2,12 +2,19 @@
 
 import os
 import secrets
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
 def replace(path: Path, parts: Iterable[bytes]) -> None:
+    with replacing(path, parts):
+        pass
+
+
+@contextmanager
+def replacing(path: Path, parts: Iterable[bytes]) -> Iterator[None]:
+    """The new file is synced before the block, and takes its name after it."""
     draft = path.with_name(f".gridwise-{secrets.token_hex(8)}.draft")
     try:
         with draft.open("xb") as file:
@@ -15,6 +22,7 @@ def replace(path: Path, parts: Iterable[bytes]) -> None:
                 file.write(part)
             file.flush()
             os.fsync(file.fileno())
+        yield
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)

@@ -135,9 +135,11 @@ class Fleet:
         except Unavailable as error:
             raise Unavailable(f"job {answer['job']} goes on, but cannot be followed: {error}") from None
         if certificate:
-            durable.replace(certificate.answer, [answer["text"]])
-            if answer["status"] in PROVED_STATUSES:
-                self._download_proof(answer["job"], certificate.proof)
+            try:
+                if answer["status"] in PROVED_STATUSES:
+                    self._download_proof(answer["job"], certificate.draft)
+            finally:
+                certificate.finish(answer)
         return answer
 
     def _wait(self, answer: Answer, watcher: Watcher) -> Answer:

@@ -7,7 +7,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import durable
 from .answer import PROVED_STATUSES, Answer, Watcher, parse_answer, parse_progress
 from .certificate import Certificate
 from .errors import GridwiseError
@@ -40,7 +39,7 @@ class Local:
         flags = [_flag(option, value) for option, value in options.items()]
         flags += ["--resume"] * self.resume + ["--json-progress"] * bool(watcher)
         if certificate:
-            flags.append(f"--certificate={certificate.proof}")
+            flags.append(f"--certificate={certificate.draft}")
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, f"{name.replace('/', '_')}.stp")
             file.write_bytes(instance)
@@ -49,8 +48,9 @@ class Local:
             raise GridwiseError(f"{name}: {complaint}")
         answer = parse_answer(printed)
         if certificate:
-            durable.replace(certificate.answer, [printed])
-            if answer["status"] in PROVED_STATUSES and not certificate.proof.exists():
+            is_owed = answer["status"] in PROVED_STATUSES and not certificate.draft.exists()
+            certificate.finish(answer)
+            if is_owed:
                 raise GridwiseError(f"{name}: {complaint}")
         if watcher:
             watcher(parse_progress(printed))

@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "TECHNIQUES", value_delimiter = ',')]
     without: Vec<String>,
 
+    /// Round the costs down, as `solve` and `submit` can. The costs that are shown are then rounded too
+    #[arg(long, value_name = "DECIMALS")]
+    round: Option<String>,
+
     #[command(flatten)]
     verifying: Verifying,
 
@@ -42,7 +46,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     let assurance = args.verifying.assurance();
-    let settings = JobSettings { without: args.without, assurance, ..JobSettings::default() };
+    let settings =
+        JobSettings { without: args.without, round: args.round, assurance, ..JobSettings::default() };
     let Input { name, loaded, .. } = Input::read(&args.file, settings.solver()?)?;
     let units = loaded.units();
     let assumed_cost =
@@ -55,6 +60,9 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     let found = estimate(&*loaded.instance(), &options)?.context("the terminals cannot be joined")?;
     let (cost, lower_bound) = (units.format(found.best), units.format(found.lower_bound));
+    if let Some(decimals) = loaded.rounded_to() {
+        eprintln!("The costs are rounded down to {decimals} decimals.");
+    }
     if args.json {
         show::json(&json!({
             "name": name, "nodes": found.nodes, "seconds": found.seconds, "probes": found.probes,

@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
-fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<String> {
+fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<Answer> {
     let (export, has_digests) = Export::unpack(export)?;
     if !has_digests {
         let path = path.display();
@@ -60,25 +60,26 @@ fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<String> {
             "warning: {path}: an earlier release wrote it without digests, so some damage would not show"
         );
     }
-    Ok(serde_json::from_slice::<Answer>(&export.answer)?.job)
+    Ok(serde_json::from_slice(&export.answer)?)
 }
 
 async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -> Result<Answer> {
     let export = std::fs::read(path)?;
-    let job = exported_job(path, &export).context("not an export")?;
-    let held = held.entry(job.clone()).or_default();
+    let exported = exported_job(path, &export).context("not an export")?;
+    let (job, original) = (&exported.job, exported.original());
+    let copies = held.get(job).into_iter().chain(held.get(original).filter(|_| original != job)).flatten();
     // An admin who vouches for a job that is being proved again wants the shortcut.
-    for id in held.iter() {
+    for id in copies {
         let answer = session.client.status(id, &reading(id, Edges::Always)).await?;
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != api::Status::Forgotten
-            && (answer.status.is_proved() || is_vouched_for || !trust || *id == job)
+            && (answer.status.is_proved() || is_vouched_for || !trust || id == job)
         {
             return Ok(answer);
         }
     }
     let parameters = RestoreParameters { ticket: None, trust: Some(trust) };
     let answer = session.client.restore(&parameters, export.into()).await?;
-    held.push(answer.job.clone());
+    held.entry(original.into()).or_default().push(answer.job.clone());
     Ok(answer)
 }

@@ -127,7 +127,7 @@ pub(super) fn prove(
     let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
-        saves.discard();
+        saves.discard(&job.run);
     } else {
         saves.keep();
     }

@@ -104,9 +104,13 @@ impl Directory {
         remove_idle(self.named(&self.prefix()).filter(|folder| !folder.has_state()));
     }
 
-    /// Deletes all the runs, since their work is done.
-    pub fn clear(&self) {
-        remove_idle(self.named(&self.prefix()));
+    /// Deletes the runs, since their work is done. But after rounding, one may hold a tree that is cheaper than the `proved`.
+    pub fn clear(&self, proved: &Found) {
+        let is_cheaper = |folder: &Folder| {
+            let found = self.read(folder).ok().and_then(|(_, checkpoint)| checkpoint.found());
+            found.is_some_and(|found| found.is_cheaper_than(proved))
+        };
+        remove_idle(self.named(&self.prefix()).filter(|folder| !is_cheaper(folder)));
     }
 
     fn prefix(&self) -> String {

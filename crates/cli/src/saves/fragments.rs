@@ -24,14 +24,19 @@ impl Fragments {
         let mut path = std::path::absolute(certificate)?;
         path.as_mut_os_string().push(format!(".{:08x}.{EXTENSION}", rand::random::<u32>()));
         File::create_new(&path)?;
+        durable::sync_folder(durable::folder_of(&path)).inspect_err(|_| drop(std::fs::remove_file(&path)))?;
         Self::open(path)
     }
 
     /// `None` unless the file starts with the bytes that were saved. Whatever follows may be torn, and is cut off.
-    pub fn reopen(path: PathBuf, length: u64, hash: Hash) -> Option<Self> {
-        let mut fragments = Self::open(path).ok()?;
-        let is_intact = fragments.sync(length).is_ok_and(|found| found == hash);
-        (is_intact && fragments.reader.set_len(length).is_ok()).then_some(fragments)
+    /// One that cannot be read now may be whole, so that is an error.
+    pub fn reopen(path: &Path, length: u64, hash: Hash) -> io::Result<Option<Self>> {
+        let mut fragments = match Self::open(path.into()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let is_intact = fragments.sync(length)? == hash;
+        is_intact.then(|| fragments.reader.set_len(length).map(|()| fragments)).transpose()
     }
 
     fn open(path: PathBuf) -> io::Result<Self> {

@@ -130,8 +130,15 @@ impl Saves {
         }
         let mut fragments = None;
         if let (Some(checkpoint), Some(own), Some(earlier)) = (checkpoint, &self.own, &self.earlier) {
-            let reopen = |path| Fragments::reopen(path, checkpoint.proof.written, earlier.proof);
-            fragments = own.folder.fragments().and_then(reopen);
+            if let Some(path) = own.folder.fragments() {
+                fragments =
+                    Fragments::reopen(&path, checkpoint.proof.written, earlier.proof).with_context(|| {
+                        format!(
+                            "cannot read {}. Try again, or delete it to search that part afresh",
+                            path.display()
+                        )
+                    })?;
+            }
             if fragments.is_none() && checkpoint.proof.written > 0 {
                 say("the saved part of the certificate is lost or damaged, and will be searched again");
                 checkpoint.proof = Default::default();
@@ -200,9 +207,9 @@ impl Saves {
     }
 
     /// For when the user has all that the run was for.
-    pub fn discard(mut self) {
+    pub fn discard(mut self, run: &Run) {
         self.own.take().into_iter().for_each(Locked::remove);
-        self.directory.iter().for_each(Directory::clear);
+        self.directory.iter().for_each(|directory| directory.clear(&run.found()));
     }
 }
 

@@ -53,6 +53,23 @@ fn a_forgotten_job_comes_back_as_it_was_and_only_once() {
 }
 
 #[test]
+fn the_exports_of_a_job_and_of_its_copy_make_one_job() {
+    let (fleet, jobs) = exported();
+    let restore = |job: &Value| fleet.ask(&format!("restore saved/{}.tar", id(job))).exits(0).answer();
+    let forget = |job: &Value| drop(fleet.ask(&format!("forget {}", id(job))).exits(0));
+    let first = &jobs[1];
+    forget(first);
+    let copy = restore(first);
+    fleet.ask(&format!("export {} -o saved", id(&copy))).exits(0);
+    forget(&copy);
+    for [one, other] in [[first, &copy], [&copy, first]] {
+        let back = restore(one);
+        assert_eq!(restore(other)["job"], back["job"]);
+        forget(&back);
+    }
+}
+
+#[test]
 fn rounded_infeasible_and_certified_jobs_come_back_too() {
     let fleet = Fleet::of("ab");
     let apart =

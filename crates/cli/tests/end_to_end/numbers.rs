@@ -82,6 +82,14 @@ fn a_certificate_passes_no_dear_tree_that_is_called_optimal_after_rounding() {
 }
 
 #[test]
+fn an_estimate_takes_the_flag_that_its_refusal_names() {
+    let desk = Desk::new();
+    desk.write("job.stp", triangle(["1000.0000000000000000001", "1", "5000"]));
+    desk.run("estimate job.stp --seconds 0").complains(2, "--round auto");
+    desk.run("estimate job.stp --seconds 0 --round auto").complains(0, "rounded down");
+}
+
+#[test]
 fn a_fleet_takes_dear_and_rounded_costs() {
     let fleet = Fleet::of("abc");
     for (file, flags) in [(dense().stp(), "--without presolve"), (triangle(MISLEADING), "--round 0")] {

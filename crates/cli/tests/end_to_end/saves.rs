@@ -188,6 +188,34 @@ fn a_continued_run_has_a_whole_certificate_whatever_became_of_its_fragments() {
 }
 
 #[test]
+fn fragments_that_cannot_be_read_for_the_moment_are_not_given_up() {
+    let desk = desk_with(&hypercube(6));
+    save_a_certified_search(&desk);
+    let (log, aside) = (fs::read_link(folders(&desk)[0].join("fragments")).unwrap(), desk.path("aside"));
+    let resume = format!("{BY_SEARCH} --certificate proof --resume");
+    fs::rename(&log, &aside).unwrap();
+    fs::create_dir(&log).unwrap();
+    solve(&desk, &resume).complains(2, "cannot read");
+    fs::remove_dir(&log).unwrap();
+    fs::rename(&aside, &log).unwrap();
+    assert!(!solve(&desk, &resume).complains(0, "continuing").stderr.contains("lost or damaged"));
+}
+
+/// After rounding the star through 4 is best, at 3, but it really costs 5.7. That through 5 costs 4.2.
+#[test]
+fn a_proof_after_rounding_does_not_cost_a_saved_run_its_cheaper_tree() {
+    let edges = "E 1 5 1.1\nE 2 5 1.1\nE 3 5 2\nE 1 4 1.9\nE 2 4 1.9\nE 3 4 1.9";
+    let terminals = "SECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND";
+    let desk = desk_with(&format!("SECTION Graph\nNodes 5\nEdges 6\n{edges}\nEND\n{terminals}\nEOF\n"));
+    desk.write("good.json", r#"{"edges": [[1, 5], [2, 5], [3, 5]]}"#);
+    std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
+    let cost = |flags: &str| solve(&desk, &format!("--round 0 {flags}")).exits(0).answer()["cost"].as_f64();
+    assert_eq!(cost("--start good.json --certificate full"), Some(4.2));
+    assert!(cost("--certificate proof") > Some(4.2));
+    assert_eq!(cost("--certificate proof --resume"), Some(4.2));
+}
+
+#[test]
 fn a_short_solve_writes_nothing_and_a_failed_save_costs_no_answer() {
     let desk = desk_with(PATH_OF_THREE);
     solve(&desk, "").exits(0);

@@ -152,6 +152,10 @@ fn what_is_typed_beats_any_default_that_goes_against_it() {
     assert_eq!(solve("", "GRIDWISE_NO_VERIFY"), "plain");
     assert_eq!(solve("--verify", "GRIDWISE_NO_VERIFY"), "verify");
 
+    desk.write("flags.toml", "certificate = 'proof'");
+    assert_eq!(solve("--no-verify", "GRIDWISE_NO_SAVE"), "plain");
+    assert_eq!(solve("", "GRIDWISE_NO_SAVE"), "certify");
+
     desk.write("flags.toml", "tls-cert = 'cert.pem'");
     desk.run("peer --config flags.toml").complains(2, "--tls-key").complains(2, "come from flags.toml");
 }

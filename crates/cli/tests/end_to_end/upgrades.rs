@@ -88,6 +88,19 @@ fn a_fleet_that_may_go_back_takes_no_job_that_the_previous_release_cannot_read()
         eventually("it has met the old peer", || submit(&fleet, peer, "", PRIZES) == 409);
         assert_eq!(submit(&fleet, peer, "?without=components", PATH_OF_THREE), 409);
     }
+    let of_two = |head: &str, prize: &str, tail: &str| {
+        let (graph, count) = ("SECTION Graph\nNodes 2\nEdges 1\nE 1 2 6\nEND", 2 + prize.lines().count());
+        format!("{head}{graph}\nSECTION Terminals\nTerminals {count}\nT 1\nT 2\n{prize}END\n{tail}EOF\n")
+    };
+    for (file, status) in [
+        (of_two("", "", "SECTION Groups\nGroups 0\nEND\n"), 409),
+        (of_two("", "TP 2 5\n", ""), 409),
+        (of_two("SECTION Comment\nProblem \"Prize-Collecting\"\nEND\n", "", ""), 409),
+        (of_two("#toll 2 5\n", "", ""), 409),
+        (of_two("#toll 2 7\n", "", ""), 200),
+    ] {
+        assert_eq!(submit(&fleet, 0, "", &file), status, "{file}");
+    }
     restart(&mut fleet, 2, VERSION);
     eventually("the fleet takes it", || submit(&fleet, 0, "", PRIZES) == 200);
 }

@@ -120,7 +120,7 @@ pub async fn restore(
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
         _ => (None, assurance, outcome.unproved()),
     };
-    let origin = Some(Origin { job: job.clone(), vouched_by });
+    let origin = Some(Origin { job: answer.original().into(), vouched_by });
     let settings = JobSettings {
         without,
         round,

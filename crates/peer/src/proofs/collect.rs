@@ -249,12 +249,17 @@ impl Collector<'_> {
         }
         let mut copies: Vec<_> = holdings.iter().filter(|holding| !holding.name.is_log()).collect();
         copies.retain(|copy| self.order.plan.is_none_or(|plan| plan == copy.name.plan));
-        copies.sort_by_key(|copy| std::cmp::Reverse(weights.get(&copy.name.plan)));
+        copies.sort_by_key(|copy| std::cmp::Reverse((weights.get(&copy.name.plan), copy.length)));
         copies.into_iter().find_map(|&copy| {
             let mut bytes = Vec::new();
             self.open(copy).read_to_end(&mut bytes).ok()?;
-            let plan = (Digest::of(&bytes) == copy.name.plan).then(|| self.order.instance.open(&bytes))?;
-            Some((bytes, plan.ok()?))
+            // A plan that was too large is named as it was sent, and only its author has the whole.
+            let (instance, is_named) =
+                (&self.order.instance, |bytes: &Vec<u8>| Digest::of(bytes) == copy.name.plan);
+            let sent =
+                if is_named(&bytes) { None } else { Some(instance.without_proof(&bytes).filter(is_named)?) };
+            let plan = instance.open(&bytes).ok().filter(|plan| !plan.lacks_proof())?;
+            Some((sent.unwrap_or(bytes), plan))
         })
     }
 

@@ -89,7 +89,8 @@ impl Shelf {
         }
         let mut write = || {
             let plan_file = self.file(job, Name::of_plan(plan));
-            if length(&plan_file) != plan_bytes.len() as u64 {
+            // Its author's copy may be longer, by the proof of presolve.
+            if length(&plan_file) < plan_bytes.len() as u64 {
                 fs::create_dir_all(self.directory.join(job.to_string()))?;
                 self.write(&mut stock, File::create(plan_file)?, &plan_bytes)?;
             }

@@ -260,10 +260,11 @@ fn presolve(
         return Ok(None);
     }
     match warm.presolver.run(racer, threads, window)? {
-        Slice::Draft(bytes) if bytes.len() <= MAX_BLOB_BYTES => {
-            let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
-            window.line.report(Report::Draft(id, bytes.clone()));
-            follow(instance, warm, (id, bytes)).map(|()| None)
+        Slice::Draft(whole) => {
+            let whole = Bytes::from(whole);
+            let Some((id, bytes)) = to_send(instance, &whole) else { return Ok(None) };
+            window.line.report(Report::Draft(id, bytes));
+            follow(instance, warm, (id, whole)).map(|()| None)
         }
         Slice::Round(round) => {
             let ((id, bytes), missing) = (round::pack(&*round), (0..round.tiles()).collect());
@@ -275,7 +276,7 @@ fn presolve(
         }
         Slice::Done(Presolved::Plan(_)) if window.inbox.aborted.get() => Ok(None),
         Slice::Done(presolved) => Ok(Some(presolved)),
-        Slice::Draft(_) | Slice::Paused => Ok(None),
+        Slice::Paused => Ok(None),
     }
 }
 
@@ -325,18 +326,24 @@ fn open(
 ) -> Result<Ending, Failure> {
     match presolved {
         Presolved::Infeasible => Ok(Ending::Infeasible),
-        Presolved::Plan(bytes) if bytes.len() > MAX_BLOB_BYTES => {
-            Err(Failure("the plan is too large".into()))
-        }
-        Presolved::Plan(bytes) => {
-            let plan = instance.open(&bytes)?;
-            let (id, bytes) = (BlobId::of(&bytes), Bytes::from(bytes));
+        Presolved::Plan(whole) => {
+            let whole = Bytes::from(whole);
+            let (id, bytes) =
+                to_send(instance, &whole).ok_or_else(|| Failure("the plan is too large".into()))?;
+            let plan = instance.open(&whole)?;
             if plan.is_certifying() {
-                line.keep(ProofPiece { job, plan: id.digest, plan_bytes: bytes.clone(), fragment: None });
+                line.keep(ProofPiece { job, plan: id.digest, plan_bytes: whole, fragment: None });
             }
             Ok(Ending::Planned(id, bytes, plan))
         }
     }
+}
+
+/// A proof of presolve that is too large to travel stays with its author, as fragments do.
+fn to_send(instance: &dyn Instance, plan: &Bytes) -> Option<(BlobId, Bytes)> {
+    let bytes =
+        if plan.len() <= MAX_BLOB_BYTES { plan.clone() } else { instance.without_proof(plan)?.into() };
+    (bytes.len() <= MAX_BLOB_BYTES).then(|| (BlobId::of(&bytes), bytes))
 }
 
 impl Inbox {
@@ -439,9 +446,11 @@ impl Context for Window<'_> {
 mod tests {
     use super::*;
 
-    struct Silent;
+    /// Notes the length of each plan that it is to keep.
+    #[derive(Default)]
+    struct Shelf(RefCell<Vec<usize>>);
 
-    impl Line for Silent {
+    impl Line for Shelf {
         fn now(&self) -> crate::Time {
             crate::Time::ZERO
         }
@@ -451,15 +460,56 @@ mod tests {
         }
 
         fn report(&self, _: Report) {}
+
+        fn keep(&self, piece: ProofPiece) {
+            self.0.borrow_mut().push(piece.plan_bytes.len());
+        }
+    }
+
+    /// Its plans are nothing but proof.
+    struct Wordy;
+
+    impl Instance for Wordy {
+        fn cost_of(&self, _: &[u8]) -> Option<Cost> {
+            None
+        }
+
+        fn presolver(&self, _: u64) -> Box<dyn search::Presolver> {
+            Box::new(Presolved::Infeasible)
+        }
+
+        fn open(&self, _: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
+            Ok(Arc::new(Self))
+        }
+
+        fn without_proof(&self, _: &[u8]) -> Option<Vec<u8>> {
+            Some(Vec::new())
+        }
+    }
+
+    impl search::Plan for Wordy {
+        fn parts(&self) -> &[Arc<dyn Problem>] {
+            &[]
+        }
+
+        fn fixed_cost(&self) -> Cost {
+            0
+        }
+
+        fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
+            Vec::new()
+        }
+
+        fn is_certifying(&self) -> bool {
+            true
+        }
     }
 
     #[test]
-    fn the_size_of_a_plan_alone_fails_no_job() {
-        let tree = search::synthetic::Synthetic::parse(b"SYNTHETIC nodes=3 seed=1").unwrap();
-        let outcome =
-            open(crate::Digest([0; 16]), &tree, Presolved::Plan(vec![0; MAX_BLOB_BYTES + 1]), &Silent);
-        known::fails("certified-plan-too-large", "for its size", || {
-            assert!(!outcome.is_err_and(|failure| failure.0.contains("too large")), "it failed for its size");
-        });
+    fn a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf() {
+        let (plan, shelf) = (Presolved::Plan(vec![0; MAX_BLOB_BYTES + 1]), Shelf::default());
+        let ending = open(crate::Digest([0; 16]), &Wordy, plan, &shelf);
+        assert!(matches!(ending, Ok(Ending::Planned(_, sent, _)) if sent.is_empty()));
+        assert_eq!(shelf.0.take(), [MAX_BLOB_BYTES + 1]);
     }
 }

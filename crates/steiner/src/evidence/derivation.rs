@@ -14,6 +14,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
+/// Stands for steps that were left out. It is an empty record, which no certificate may have.
+const LEFT_OUT: [u8; 4] = [0; 4];
+
 /// Presolve cannot be repeated, so its proof is part of the plan, and is as safe from crashes as the plan.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Evidence {
@@ -201,12 +204,24 @@ impl Evidence {
             .map_err(failure)
     }
 
+    /// Its receipts stay, and so does all that `verify` rests on. So does the steps' hash, by which the plan's name vouches for them.
+    pub fn leave_out_steps(&mut self) {
+        self.reductions = [&LEFT_OUT[..], blake3::hash(&self.reductions).as_bytes()].concat();
+    }
+
+    pub fn lacks_steps(&self) -> bool {
+        self.reductions.starts_with(&LEFT_OUT)
+    }
+
     /// A certificate, up to its fragments. No tree means that there is none.
     pub fn preamble(
         &self,
         tree: Option<Vec<Ends>>,
         targets: Vec<(PieceId, Cost)>,
     ) -> Result<Vec<u8>, Failure> {
+        if self.lacks_steps() {
+            return Err(Failure("the plan has come without the proof of its presolve".into()));
+        }
         let claim = frame::encode(&Record::Claim(Claim { file_hash: self.file_hash, tree, targets }));
         let claim = claim.map_err(|error| Failure(format!("cannot write the certificate: {error}")))?;
         Ok([&frame::MAGIC[..], &claim, &self.reductions].concat())

@@ -42,4 +42,6 @@ pub struct File {
     pub doubts: Vec<String>,
     /// Sorted by the file's vertex numbers, less one. Not every vertex need have any.
     pub coordinates: Vec<(Vertex, [f64; 2])>,
+    /// Whether it has any that release 0.2 refuses, even if they change nothing.
+    pub has_new_lines: bool,
 }

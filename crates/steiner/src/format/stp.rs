@@ -49,6 +49,7 @@ struct Parser<'a> {
     has_eof: bool,
     /// Whether it says that Gridwise wrote it.
     is_ours: bool,
+    speaks_of_prizes: bool,
     doubts: Vec<String>,
     name: Option<String>,
     vertex_count: Option<u64>,
@@ -187,6 +188,7 @@ impl<'a> Parser<'a> {
         } else if is(keyword, "problem") {
             let problem = line.text().to_ascii_lowercase();
             let mut words = problem.split(|letter: char| !letter.is_ascii_alphabetic());
+            self.speaks_of_prizes |= words.clone().any(|word| word == "prize");
             if words.any(|word| VARIANT_PROBLEMS.contains(&word)) {
                 return Err(Fault::Variant("a Problem line that names another"));
             }
@@ -288,11 +290,14 @@ impl<'a> Parser<'a> {
         if let Some(edge) = self.edges.iter().find(joins_groups) {
             return Err(ParseError { line: edge.line, fault: Fault::EdgeBetweenGroups });
         }
+        let has_new_lines =
+            self.speaks_of_prizes || self.group_count.is_some() || !roots.is_empty() || !prizes.is_empty();
         let mut stated =
             StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
         let numbering = Numbering::of(&mut stated);
         let (Counted { graph, sites, model }, costs) = stated.in_integers(rounding)?;
-        Ok(File { name: self.name, graph, sites, model, numbering, costs, doubts: self.doubts, coordinates })
+        let (name, doubts) = (self.name, self.doubts);
+        Ok(File { name, graph, sites, model, numbering, costs, doubts, coordinates, has_new_lines })
     }
 
     fn roots(&self, vertices: u64, groups: &[Vertex]) -> Result<Vec<Vertex>, ParseError> {

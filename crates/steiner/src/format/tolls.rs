@@ -22,21 +22,36 @@ pub struct Tolls {
 impl Tolls {
     /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
     pub(crate) fn read(file: &[u8], graph: &Graph, numbering: &Numbering, scale: Scale) -> Self {
-        let by_vertex: FxHashMap<u32, u64> = head(file).filter_map(entry).collect();
+        let tolls = Self::listed(file);
         let has = |start: &[u8]| head(file).any(|line| line.starts_with(start));
         let is_imported = || has(br#"#map {"site""#) && !has(br#"#map {"recipe""#);
         let is_added = |&number: &u32| {
             numbering
                 .vertex_of(number)
-                .is_some_and(|at| at as usize + by_vertex.len() >= graph.vertex_count())
+                .is_some_and(|at| at as usize + tolls.by_vertex.len() >= graph.vertex_count())
         };
         let is_of_python = file.starts_with(TOLL_PREFIX.as_bytes())
             && file.ends_with(b"\nEND\nEOF")
-            && by_vertex.keys().all(is_added);
-        let total = by_vertex.values().fold(0u64, |total, &toll| total.saturating_add(toll));
-        let tolls = Self { by_vertex, total };
-        let are_meant = total > 0 && (is_of_python || is_imported());
+            && tolls.by_vertex.keys().all(is_added);
+        let are_meant = tolls.total > 0 && (is_of_python || is_imported());
         if are_meant && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
+    }
+
+    fn listed(file: &[u8]) -> Self {
+        let by_vertex: FxHashMap<u32, u64> = head(file).filter_map(entry).collect();
+        Self { total: by_vertex.values().fold(0, |total, &toll| total.saturating_add(toll)), by_vertex }
+    }
+
+    /// That release takes them off the costs whoever wrote them.
+    pub(crate) fn differ_from_release_0_2(
+        &self,
+        file: &[u8],
+        graph: &Graph,
+        numbering: &Numbering,
+        scale: Scale,
+    ) -> bool {
+        let listed = Self::listed(file);
+        listed.total > self.total && listed.are_unavoidable(graph, numbering, scale)
     }
 
     /// What an answer must say. One line end more turns a file's tolls into comments, so that is said too.

@@ -5,6 +5,7 @@
 use super::Presolver;
 use super::subproblem::Subproblem;
 use crate::branch::Engine;
+use crate::evidence::Evidence;
 use crate::schedule::LongSearch;
 use crate::schedule::Scheduled;
 use crate::tuning::CHALLENGER_SHRINKING;
@@ -105,7 +106,9 @@ impl search::Challenger for Challenger {
                 .map(|scheduled| Searched::of(scheduled).unwrap_or_else(|| Searched::guess(scheduled)))
                 .collect();
         }
-        if self.presolver.go_on(rival.horizon().as_nanos() as f64, context)? {
+        // Its plan would lack the steps too, and replace one whose author has them.
+        let lacks_steps = self.presolver.evidence.as_ref().is_some_and(Evidence::lacks_steps);
+        if lacks_steps || self.presolver.go_on(rival.horizon().as_nanos() as f64, context)? {
             return Ok(Challenge::Idle);
         }
         let subproblems = self.presolver.subproblems();

@@ -7,6 +7,7 @@ mod mutation;
 mod passing;
 mod sites;
 mod tiles;
+mod unsent;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use local::{Options, Outcome};
