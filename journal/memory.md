@@ -70,4 +70,4 @@ the top of each thread's heap, which `malloc_trim` does not return, so its thres
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
 A single step that takes over a quarter of the budget between two looks at its stop flag can still overrun it.
 A file whose every cost is rounded takes about a third more to parse than predicted, which that quarter has to cover.
-Collecting a certificate, and the packed files and plans that a peer holds, are measured but not asked for in advance.
+The packed files and plans that a peer holds are measured but not asked for in advance.

@@ -249,3 +249,4 @@ By a reviewer who wrote none of those changes.
 | The blackout within a round lasts a second, and the rest must take 42 s, not 45 | Yes. [No message outlives a real blackout](bugs/tests-rest-on-their-own-draws.md) | To be checked |
 | Peers of many threads are timed on twelve seeds, not six, against the same limit | Yes. The mean of six strayed over it by chance | To be checked |
 | `the_size_of_a_plan_alone_fails_no_job`, an expected failure, is now `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` | Yes. Its plan was 256 MiB of zeros for a synthetic tree, which has no proof to leave out | The plan is as large. It must be sent, and the whole must reach the shelf. A plan that is too large without its proof still fails |
+| `certificates_that_were_asked_for_hold_few_descriptors` demands that no thread is left for finished certificates, where it demanded one | The behaviour changed: a task of the API looks after them | Stricter |

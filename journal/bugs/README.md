@@ -140,7 +140,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
-| [A small peer that is asked for a certificate searches far past its memory](certificate-outgrows-memory.md) | Open |
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
 | [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
@@ -148,6 +147,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
+| [A small peer that was asked for a certificate searched far past its memory](certificate-outgrows-memory.md) | Fixed |
+| [A certificate stayed at `searching` for good if its collector could not start a thread](certificate-waits-for-a-thread.md) | Fixed |
 | [A thousand certificates left a peer with no file descriptor](certificates-use-up-the-descriptors.md) | Fixed |
 | [A certified job ended `failed` if the proof of its presolve was over 256 MiB](certified-plan-too-large.md) | Fixed |
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |

@@ -7,7 +7,7 @@ mod proving;
 mod run;
 mod threads;
 
-pub use proving::{certify, certify_while, fill_gaps, search_gaps};
+pub use proving::{certify, certify_afresh, fill_gaps, search_gaps};
 pub use run::{Checkpoint, Run};
 pub use threads::{Orders, Threads};
 
@@ -38,14 +38,12 @@ pub enum Outcome {
 
 /// Searches until the optimum is proved, or the time is up and there is a solution.
 pub fn solve(instance: Arc<dyn Instance>, options: &Options) -> Result<Outcome, Failure> {
-    on_deep_stack(|| outcome(&Run::new(instance, options, None, None, None)?, options, &|| true))
+    on_deep_stack(|| outcome(&Run::new(instance, options, None, None, None)?, options))
 }
 
-fn outcome(run: &Run, options: &Options, is_wanted: &(dyn Fn() -> bool + Sync)) -> Result<Outcome, Failure> {
+fn outcome(run: &Run, options: &Options) -> Result<Outcome, Failure> {
     let started = Instant::now();
-    run.finish(Duration::MAX, || {
-        is_wanted() && options.time_limit.is_none_or(|limit| started.elapsed() < limit)
-    })?;
+    run.finish(Duration::MAX, || options.time_limit.is_none_or(|limit| started.elapsed() < limit))?;
     let JobView { status, best, lower_bound, nodes, .. } = run.view();
     Ok(match (status, best.map(Arc::unwrap_or_clone)) {
         (Status::Infeasible, _) => Outcome::Infeasible,

@@ -4,7 +4,6 @@ use crate::{Options, Outcome, Run, outcome};
 use protocol::Status;
 use search::{Archive, Cost, Failure, Gaps, Instance, Ledger, Plan, Trie, on_deep_stack};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Like [`solve`](crate::solve), but fills the archive too, and gives the [preamble](Run::preamble).
 pub fn certify(
@@ -12,20 +11,24 @@ pub fn certify(
     options: &Options,
     archive: &Archive,
 ) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
-    certify_while(instance, options, archive, &|| true)
-}
-
-/// The same, for as long as that `is_wanted`.
-pub fn certify_while(
-    instance: Arc<dyn Instance>,
-    options: &Options,
-    archive: &Archive,
-    is_wanted: &(dyn Fn() -> bool + Sync),
-) -> Result<(Outcome, Option<Vec<u8>>), Failure> {
     on_deep_stack(|| {
         let run = Run::new(instance, options, None, Some(archive.clone()), None)?;
-        Ok((outcome(&run, options, is_wanted)?, run.preamble(is_wanted)?))
+        Ok((outcome(&run, options)?, run.preamble(&|| true)?))
     })
+}
+
+/// The same for the preamble alone, so it stops when that is no longer wanted, even with no solution.
+pub fn certify_afresh(
+    instance: Arc<dyn Instance>,
+    threads: usize,
+    archive: &Archive,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Option<Vec<u8>>, Failure> {
+    archive.begin_again();
+    let run =
+        Run::new(instance, &Options { threads, ..Options::default() }, None, Some(archive.clone()), None)?;
+    run.finish_or_stop(is_wanted)?;
+    run.preamble(is_wanted)
 }
 
 impl Run {
@@ -36,14 +39,10 @@ impl Run {
             (Status::Infeasible, Some(_), _) => self.instance.certify_infeasible().map(Some),
             // It was restored without the proof of presolve, which cannot be repeated exactly.
             (Status::Optimal, Some(archive), Some((plan, _))) if plan.lacks_proof() => {
-                archive.begin_again();
-                let options = Options { threads: self.threads, ..Options::default() };
-                let afresh = Run::new(self.instance.clone(), &options, None, Some(archive), None)?;
-                afresh.finish(Duration::ZERO, is_wanted)?;
-                afresh.preamble(is_wanted)
+                certify_afresh(self.instance.clone(), self.threads, &archive, is_wanted)
             }
-            (Status::Optimal, Some(archive), Some((plan, ledgers))) => {
-                fill_gaps(&self.instance, &plan, ledgers, &archive, self.threads, is_wanted)
+            (Status::Optimal, Some(archive), Some((plan, mut ledgers))) => {
+                fill_gaps(&self.instance, &plan, &mut ledgers, &archive, self.threads, is_wanted)
             }
             _ => Ok(None),
         }
@@ -55,7 +54,7 @@ impl Run {
 pub fn fill_gaps(
     instance: &Arc<dyn Instance>,
     plan: &Arc<dyn Plan>,
-    mut ledgers: Vec<Ledger>,
+    ledgers: &mut [Ledger],
     archive: &Archive,
     threads: usize,
     is_wanted: &dyn Fn() -> bool,
@@ -70,7 +69,7 @@ pub fn fill_gaps(
         } else if last.as_ref() == Some(&now) {
             return Err(Failure("the search gives no proof".into()));
         }
-        let run = search_gaps(instance, plan, &mut ledgers, archive, threads, &|| is_whole || is_wanted())?;
+        let run = search_gaps(instance, plan, ledgers, archive, threads, &|| is_whole || is_wanted())?;
         if let Some(best) = run.view().best.filter(|_| is_whole) {
             let optima: Vec<Cost> = ledgers.iter().map(|ledger| ledger.best().cost).collect();
             return plan.preamble(&optima, &best.bytes).map(Some);
@@ -91,7 +90,7 @@ pub fn search_gaps(
 ) -> Result<Run, Failure> {
     let gaps = Gaps::of(&[], archive, ledgers).in_open_plan(instance.clone(), plan.clone());
     let run = Run::new(gaps, &Options { threads, ..Options::default() }, None, Some(archive.clone()), None)?;
-    run.finish(Duration::MAX, is_wanted)?;
+    run.finish_or_stop(is_wanted)?;
     let found = run.ledgers().into_iter().flat_map(|(_, found)| found);
     ledgers.iter_mut().zip(found).for_each(|(ledger, found)| _ = ledger.offer(found.best()));
     Ok(run)

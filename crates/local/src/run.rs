@@ -5,7 +5,7 @@ use crate::{Options, Orders, Threads};
 use protocol::{
     Digest, Effect, Event, Found, JobView, Line, Lone, Order, ProofPiece, Report, Time, WorkerId,
 };
-use search::{Archive, Contents, Failure, Instance, Ledger, Plan, catching};
+use search::{Archive, Contents, Failure, Instance, Ledger, NO_THREAD, Plan, catching};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -46,7 +46,7 @@ struct State {
     archive: Option<Archive>,
     /// The plan that the archive's fragments prove.
     archived: Option<Digest>,
-    /// Of the protocol itself, on a worker's thread.
+    /// Of the protocol itself, on a worker's thread, or the lack of any thread.
     panic: Option<Failure>,
 }
 
@@ -87,6 +87,13 @@ impl Run {
         while !self.wait() && since.elapsed() < patience {}
         let state = self.host.lock();
         state.panic.as_ref().or(state.lone.failure()).cloned().map_or(Ok(()), Err)
+    }
+
+    /// The same, but it waits for no solution, and for as long as its workers take to stop.
+    pub(crate) fn finish_or_stop(&self, is_wanted: &dyn Fn() -> bool) -> Result<(), Failure> {
+        while !self.wait() && is_wanted() {}
+        self.host.leave();
+        self.finish(Duration::MAX, || false)
     }
 
     /// Keeps the time for a moment. Returns whether the run is over.
@@ -183,6 +190,9 @@ impl Host {
                 Effect::Order(id, order) => state.threads.order(id, order),
                 _ => {}
             }
+        }
+        if state.threads.is_stuck() {
+            state.panic.get_or_insert(Failure(NO_THREAD.into()));
         }
     }
 }

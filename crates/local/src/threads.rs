@@ -94,6 +94,11 @@ impl Threads {
         self.hand_out();
     }
 
+    /// Tasks wait, and no thread is there to take them when it is done.
+    pub fn is_stuck(&self) -> bool {
+        self.running.is_empty() && !self.waiting.is_empty()
+    }
+
     fn hand_out(&mut self) {
         while let Some(&(id, searches, _)) = self.waiting.front()
             && let Some(Thread { tasks, searched }) = self.take_thread(searches)

@@ -1,6 +1,6 @@
 //! Work that is too slow for a thread that serves sockets: parsing, unpacking and listing edges.
 
-use search::{Failure, WORKER_STACK_BYTES, catching};
+use search::{Failure, NO_THREAD, WORKER_STACK_BYTES, catching};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use tokio::sync::{Semaphore, oneshot};
@@ -35,7 +35,7 @@ impl Background {
             drop(turn);
         }));
         drop(hand_over);
-        outcome.await.map_err(|_| Failure("cannot start a thread".into()))?
+        outcome.await.map_err(|_| Failure(NO_THREAD.into()))?
     }
 }
 

@@ -1,4 +1,4 @@
-//! What requests hold for long, and can be made to give up: child processes, and replies that wait to be read.
+//! What requests hold for long, and can be made to give up: child processes, unread replies, and searches for a proof.
 
 use crate::lock;
 use api::Serial;
@@ -26,6 +26,8 @@ pub enum Kind {
     Child(u32),
     /// Its connection is told to end.
     Reply(Arc<Notify>),
+    /// It sees for itself that it is evicted. Its bytes are what the peer has grown by meanwhile.
+    Search,
 }
 
 /// What was too little for a request.
@@ -55,13 +57,23 @@ impl Lodgers {
 
     /// The bytes of each reply that waits, with its user.
     pub fn replies(&self) -> Vec<(Option<Serial>, u64)> {
-        self.all().iter().filter(|it| !it.is_child()).map(|it| (it.user, it.inside())).collect()
+        self.all()
+            .iter()
+            .filter(|it| matches!(it.kind, Kind::Reply(_)))
+            .map(|it| (it.user, it.inside()))
+            .collect()
     }
 
-    /// With what the peer's own process holds. All that is an evicted one's is as good as free.
+    /// What the peer's own process holds for them.
+    pub fn inside(&self) -> u64 {
+        self.all().iter().map(|lodger| lodger.inside()).sum()
+    }
+
+    /// With what the peer's own process holds. What is known to be an evicted one's is as good as free.
     pub fn beside(&self, resident: u64) -> u64 {
         self.all().iter().fold(resident, |sum, lodger| match lodger.evicted() {
             None => sum + lodger.outside(),
+            Some(_) if matches!(lodger.kind, Kind::Search) => sum,
             Some(_) => sum.saturating_sub(lodger.inside()),
         })
     }
@@ -75,19 +87,21 @@ impl Lodgers {
         staying.iter().for_each(|(bytes, lodger)| *of_user.entry(lodger.user).or_default() += bytes);
         let may_go =
             staying.into_iter().filter(|(_, it)| of_user[&it.user] > share || any_child && it.is_child());
-        let Some((bytes, lodger)) = may_go.max_by_key(|&(bytes, it)| (of_user[&it.user], bytes)) else {
-            return false;
-        };
-        let _ = lodger.evicted.set(Outgrown { bytes, was_alone: has_one_user && all.len() == 1 });
-        match &lodger.kind {
-            Kind::Child(id) => _ = Pid::from_raw(*id as i32).map(|id| kill_process(id, Signal::KILL)),
-            Kind::Reply(must_end) => must_end.notify_one(),
-        }
-        true
+        let largest = may_go.max_by_key(|&(bytes, it)| (of_user[&it.user], bytes));
+        largest.map(|(_, lodger)| lodger.evict(has_one_user && all.len() == 1)).is_some()
     }
 }
 
 impl Lodger {
+    pub fn evict(&self, was_alone: bool) {
+        let _ = self.evicted.set(Outgrown { bytes: self.inside() + self.outside(), was_alone });
+        match &self.kind {
+            Kind::Child(id) => _ = Pid::from_raw(*id as i32).map(|id| kill_process(id, Signal::KILL)),
+            Kind::Reply(must_end) => must_end.notify_one(),
+            Kind::Search => {}
+        }
+    }
+
     pub fn evicted(&self) -> Option<Outgrown> {
         self.evicted.get().copied()
     }

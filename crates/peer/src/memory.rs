@@ -130,7 +130,7 @@ impl Memory {
                     }
                     None if self.lodgers.evict(self.share(), true, self.has_one_user()) => Duration::ZERO,
                     None => {
-                        let requests = mebibytes(self.promised());
+                        let requests = mebibytes(self.promised() + self.lodgers.inside());
                         let _ = events.blocking_send(Event::ShortOfMemory { requests });
                         WHILE_SHORT
                     }
@@ -138,6 +138,10 @@ impl Memory {
             }
         };
         std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    }
+
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        self.spare_beside(bytes).is_some()
     }
 
     fn spare_beside(&self, bytes: u64) -> Option<u64> {

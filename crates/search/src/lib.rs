@@ -38,7 +38,7 @@ pub use problem::{
 };
 pub use receipt::{Place, Receipt};
 pub use round::{Round, Tiler};
-pub use threads::{WORKER_STACK_BYTES, catching, on_deep_stack};
+pub use threads::{NO_THREAD, WORKER_STACK_BYTES, catching, on_deep_stack};
 pub use tiles::Tiles;
 pub use tolerance::Tolerance;
 pub use trie::{Split, Trie};

@@ -140,10 +140,10 @@ fn certificates_that_were_asked_for_hold_few_descriptors() {
         });
     }
     eventually("the old ones go", || descriptors() < before + 100);
-    eventually("the rest share a thread", || {
+    eventually("the rest hold no thread", || {
         let threads = std::fs::read_dir(format!("/proc/{}/task", fleet.pid(0).as_raw_nonzero())).unwrap();
         let names = threads.flatten().flat_map(|thread| std::fs::read_to_string(thread.path().join("comm")));
-        names.filter(|name| name.trim() == "certify").count() == 1
+        names.filter(|name| name.trim() == "certify").count() == 0
     });
 }
 
@@ -179,7 +179,7 @@ fn a_proof_that_is_made_again_stays_within_the_memory() {
     {
         std::thread::sleep(Duration::from_millis(200));
     }
-    known::may_fail("certificate-outgrows-memory", "over its memory", || assert_within(&fleet, 0, 64));
+    assert_within(&fleet, 0, 64);
 }
 
 #[test]

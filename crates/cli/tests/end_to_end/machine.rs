@@ -74,6 +74,19 @@ fn a_peer_needs_no_new_thread_to_store() {
 }
 
 #[test]
+fn a_collector_with_no_thread_sends_its_client_elsewhere() {
+    let mut fleet = with_a_sick_machine("aa", "a");
+    fleet.start(1);
+    fleet.desk.write("job.stp", PATH_OF_THREE);
+    let answer = fleet.ask("submit job.stp --certify --wait").exits(0).answer();
+    let job = answer["job"].as_str().unwrap();
+    fleet.desk.write("no-threads-to-certify", "");
+    fleet.ask(&format!("result {job} --certificate proof")).exits(0);
+    let (status, text) = fleet.http(0, &format!("POST /v1/jobs/{job}/certificate"), b"");
+    assert!(!text.contains("ready") && status != 409, "{text}");
+}
+
+#[test]
 fn a_peer_that_cannot_start_its_threads_does_not_blame_its_settings() {
     let mut fleet = with_a_sick_machine("a", "a");
     fleet.kill(0);

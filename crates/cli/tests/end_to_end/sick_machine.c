@@ -1,10 +1,12 @@
-// Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started.
+// Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started,
+// or none by the collector of a certificate.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -33,5 +35,8 @@ int fsync(int file) {
 }
 
 int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
+    char name[16] = {0};
+    prctl(PR_GET_NAME, name);
+    if (!strcmp(name, "certify") && !access("no-threads-to-certify", F_OK)) return EAGAIN;
     return access("no-threads", F_OK) ? REAL(pthread_create)(thread, attributes, run, argument) : EAGAIN;
 }

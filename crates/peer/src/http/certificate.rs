@@ -2,8 +2,8 @@
 
 use super::answer::{packed_file, settings, view};
 use super::gap_jobs::GapJobs;
-use super::{JobPath, Outcome, Parameters, Shared, State};
-use crate::proofs::{Certificate, Order};
+use super::{JobPath, Outcome, Parameters, Shared, State, gate};
+use crate::proofs::{Certificate, Commission, Order, Searcher};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
 use axum::Json;
 use axum::body::Body;
@@ -22,11 +22,30 @@ pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Colle
     if let Some(progress) = state.desk.progress(job) {
         return Ok(Json(progress?));
     }
-    state.desk.start(order(&state, job).await?).map_err(|error| ErrorKind::Unavailable.because(error))?;
+    let (order, user) = (order(&state, job).await?, gate::credential());
+    if let Some(commission) = state.desk.accept(job) {
+        match state.desk.turns.at_once(user) {
+            Some(turn) => state.desk.start(&commission, order, turn),
+            // It holds neither the file nor a thread while it waits.
+            None => {
+                drop(tokio::spawn(gate::on_behalf_of(user, start_later(state.0.clone(), job, commission))))
+            }
+        }
+    }
     if state.is_forgotten(job).await? {
         state.desk.discard(job);
     }
     Ok(Json(Collection::Fetching { fetched: 0, listed: 0 }))
+}
+
+async fn start_later(state: Arc<State>, job: JobId, commission: Arc<Commission>) {
+    let turn = state.desk.turns.wait(gate::credential()).await;
+    if commission.is_wanted() {
+        match order(&state, job).await {
+            Ok(order) => state.desk.start(&commission, order, turn),
+            Err(refusal) => commission.settle(Err(refusal.0)),
+        }
+    }
 }
 
 async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
@@ -44,8 +63,11 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     }
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
-    let instance = state.offload(move || library.open(&file, &settings)).await?.instance();
-    Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, fleet })
+    let loaded = state.offload(move || library.open(&file, &settings)).await?;
+    let (instance, bytes_to_start) = (loaded.instance(), loaded.bytes_to_start());
+    let is_idle = state.health().await?.is_idle;
+    let searcher = Searcher::new(state.library.clone(), gate::credential(), state.desk.threads, is_idle);
+    Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, bytes_to_start, fleet, searcher })
 }
 
 /// Download the certificate that this peer has collected

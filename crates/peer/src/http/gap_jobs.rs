@@ -68,6 +68,9 @@ impl GapJobs {
     }
 
     fn submit(&self, gaps: &Gaps) -> Outcome<JobId> {
+        // The gaps, and the file with them, are each copied twice.
+        let bytes = postcard::experimental::serialized_size(gaps).unwrap_or(0) + self.file.len();
+        let _room = self.state.library.room(2 * bytes as u64)?;
         let file = gap_file::join(gaps, &self.file).filter(|file| file.len() <= protocol::MAX_BLOB_BYTES);
         let file =
             file.ok_or_else(|| ErrorKind::TooLarge.because("the file and its plan are too large together"))?;

@@ -32,6 +32,14 @@ pub fn credential() -> Option<Serial> {
     CREDENTIAL.try_with(|&serial| serial).ok()
 }
 
+/// For work that outlasts its request.
+pub async fn on_behalf_of(credential: Option<Serial>, work: impl Future<Output = ()>) {
+    match credential {
+        Some(serial) => CREDENTIAL.scope(serial, work).await,
+        None => work.await,
+    }
+}
+
 /// What is known of one connection.
 pub struct Caller {
     pub address: SocketAddr,

@@ -1,24 +1,28 @@
 //! Gathers one job's fragments from the shelves of the fleet, and has the gaps filled.
 
 use super::entry::Entry;
+use super::searcher::Searcher;
 use super::shelf::{CHUNK_BYTES, Name, Question, Shelf};
 use crate::lock;
 use crate::network::{Network, Topic};
+use api::ErrorKind;
 use futures_util::{StreamExt, stream};
-use protocol::{Digest, JobId, PeerId};
-use search::{Archive, Failure, Fragment, Gaps, Instance, Ledger, Plan, Trie, WORKER_STACK_BYTES};
+use protocol::{Digest, JobId, PeerId, Site};
+use search::{Archive, Fragment, Gaps, Instance, Ledger, NO_THREAD, Plan, Trie, WORKER_STACK_BYTES};
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// Each slow link gives at most 16 of its 50 Mbit/s, since its site's files are read one at a time.
+/// Each slow link gives at most 16 of its 50 Mbit/s, to all collectors together.
 const CHUNK_EVERY: Duration = Duration::from_micros(CHUNK_BYTES * 8 / 16);
 const LISTINGS_AT_ONCE: usize = 64;
 const FIRST_ROUND: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const ATTEMPTS: usize = 2;
+/// A plan is held as bytes, opened, and in the preamble.
+const COPIES_OF_A_PLAN: u64 = 3;
 
 pub struct Order {
     /// It is proved.
@@ -28,7 +32,10 @@ pub struct Order {
     /// From its submission to its proof.
     pub took: Duration,
     pub instance: Arc<dyn Instance>,
+    /// What its presolve takes before it can be stopped.
+    pub bytes_to_start: u64,
     pub fleet: Box<dyn Fleet>,
+    pub searcher: Searcher,
 }
 
 /// What a collector asks of the fleet. Each call may wait for a reply.
@@ -57,7 +64,7 @@ impl Tally {
         self.is_given_up.store(true, Ordering::Relaxed);
     }
 
-    fn is_wanted(&self) -> bool {
+    pub fn is_wanted(&self) -> bool {
         !self.is_given_up.load(Ordering::Relaxed)
     }
 
@@ -74,7 +81,8 @@ pub struct Collector<'a> {
     pub me: PeerId,
     pub shelf: &'a Shelf,
     pub network: &'a Arc<Network>,
-    pub threads: usize,
+    /// Until when the link from each site is taken.
+    pub links: &'a Mutex<BTreeMap<Site, Instant>>,
     pub order: &'a Order,
     pub archive: &'a Archive,
     pub tally: &'a Tally,
@@ -90,17 +98,22 @@ struct Holding {
 
 impl Collector<'_> {
     /// Returns the certificate's preamble, unless the archive has trouble.
-    pub fn collect(&self) -> Result<Option<Vec<u8>>, Failure> {
-        let Order { job, instance, fleet, .. } = self.order;
+    pub fn collect(&self) -> Result<Option<Vec<u8>>, api::Error> {
+        let Order { job, instance, fleet, searcher, .. } = self.order;
         let holdings = self.list(&fleet.jobs());
-        let Some((bytes, plan)) = self.choose_plan(&holdings) else {
+        let plans = holdings.iter().filter(|holding| !holding.name.is_log());
+        let room = searcher
+            .room(plans.map(|plan| plan.length).max().unwrap_or(0).saturating_mul(COPIES_OF_A_PLAN))?;
+        let chosen = self.choose_plan(&holdings);
+        drop(room);
+        let Some((bytes, plan)) = chosen else {
             // Presolve cannot be repeated exactly, so the fragments are of no use without their plan.
             self.tally.has_fetched_all.store(true, Ordering::Relaxed);
-            let options = local::Options { threads: self.threads, ..local::Options::default() };
-            return Ok(local::certify_while(instance.clone(), &options, self.archive, &|| {
-                self.tally.is_wanted()
-            })?
-            .1);
+            searcher.room(self.order.bytes_to_start)?;
+            return searcher.run(|threads, has_room| {
+                let is_wanted = || self.tally.is_wanted() && has_room();
+                local::certify_afresh(instance.clone(), threads, self.archive, &is_wanted)
+            });
         };
         let ledgers = Mutex::new(plan.parts().iter().cloned().map(Ledger::new).collect::<Vec<_>>());
         let id = Digest::of(&bytes);
@@ -112,6 +125,7 @@ impl Collector<'_> {
         tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
         // Each round brings at least what this site searched, which no slow link holds up.
         while self.wants_more(&ledgers)
+            && searcher.room(bytes.len() as u64).is_ok()
             && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
             && let (started, Some(helper)) = (Instant::now(), fleet.search(&gaps))
         {
@@ -128,8 +142,12 @@ impl Collector<'_> {
         if self.wants_more(&ledgers) {
             fetch(self.list(&fleet.jobs()), Duration::MAX)?;
         }
-        let ledgers = std::mem::take(&mut *lock(&ledgers));
-        local::fill_gaps(instance, &plan, ledgers, self.archive, self.threads, &|| self.tally.is_wanted())
+        let mut ledgers = std::mem::take(&mut *lock(&ledgers));
+        drop(bytes);
+        searcher.run(|threads, has_room| {
+            let is_wanted = || self.tally.is_wanted() && has_room();
+            local::fill_gaps(instance, &plan, &mut ledgers, self.archive, threads, &is_wanted)
+        })
     }
 
     /// Files the logs, and returns how many of their bytes were new to the archive. Those of other sites get only as long
@@ -140,7 +158,7 @@ impl Collector<'_> {
         patience: Duration,
         plan: &Arc<dyn Plan>,
         ledgers: &Mutex<Vec<Ledger>>,
-    ) -> Result<u64, Failure> {
+    ) -> Result<u64, api::Error> {
         self.tally.listed.fetch_add(holdings.iter().map(|holding| holding.length).sum(), Ordering::Relaxed);
         self.tally.has_fetched_all.store(false, Ordering::Relaxed);
         let file = |logs: &[Holding], patience: Duration| {
@@ -173,14 +191,16 @@ impl Collector<'_> {
         helper: JobId,
         plan: &Arc<dyn Plan>,
         ledgers: &Mutex<Vec<Ledger>>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), api::Error> {
         let is_over = AtomicBool::new(false);
         std::thread::scope(|scope| {
-            let asking = scope.spawn(|| {
+            let asking = std::thread::Builder::new().name("collect".into()).spawn_scoped(scope, || {
                 while !is_over.load(Ordering::Relaxed) && !self.order.fleet.has_ended(helper) {
                     std::thread::sleep(ASK_EVERY);
                 }
             });
+            let asking =
+                asking.map_err(|error| ErrorKind::Unavailable.because(format!("{NO_THREAD}: {error}")))?;
             let searched = self.search_while(plan, ledgers, &|| !asking.is_finished());
             is_over.store(true, Ordering::Relaxed);
             searched
@@ -192,26 +212,28 @@ impl Collector<'_> {
     }
 
     /// One core makes proof faster than a slow link carries it, so the two race. The search starts afresh at
-    /// ever longer intervals, to leave out what has arrived.
+    /// ever longer intervals, to leave out what has arrived. With no room for it, this only waits.
     fn search_while(
         &self,
         plan: &Arc<dyn Plan>,
         ledgers: &Mutex<Vec<Ledger>>,
         is_fetching: &dyn Fn() -> bool,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), api::Error> {
         let started = Instant::now();
         while is_fetching() && self.wants_more(ledgers) {
+            if self.order.searcher.is_spent() {
+                std::thread::sleep(ASK_EVERY);
+                continue;
+            }
             let (due, mut found) =
                 (Instant::now() + FIRST_ROUND + started.elapsed() / 8, lock(ledgers).clone());
-            let is_wanted = || is_fetching() && Instant::now() < due;
-            local::search_gaps(
-                &self.order.instance,
-                plan,
-                &mut found,
-                self.archive,
-                self.threads,
-                &is_wanted,
-            )?;
+            let searched = self.order.searcher.run(|threads, has_room| {
+                let is_wanted = || is_fetching() && Instant::now() < due && has_room();
+                let instance = &self.order.instance;
+                local::search_gaps(instance, plan, &mut found, self.archive, threads, &is_wanted)
+                    .map(|_| None::<()>)
+            });
+            searched.err().filter(|error| error.kind != ErrorKind::Unavailable).map_or(Ok(()), Err)?;
             for (ledger, found) in lock(ledgers).iter_mut().zip(found) {
                 ledger.offer(found.best());
             }
@@ -313,8 +335,13 @@ impl Read for Download<'_> {
         let fetch = |_| collector.network.runtime.block_on(collector.ask(holding.peer, question));
         let length = io::Write::write(&mut buffer, &(0..ATTEMPTS).find_map(fetch).unwrap_or_default())?;
         if holding.peer.site != collector.me.site {
-            let due = CHUNK_EVERY.mul_f64(length as f64 / CHUNK_BYTES as f64);
-            std::thread::sleep(due.saturating_sub(started.elapsed()));
+            let share = CHUNK_EVERY.mul_f64(length as f64 / CHUNK_BYTES as f64);
+            let mut links = lock(collector.links);
+            let taken = links.entry(holding.peer.site).or_insert(started);
+            let due = started.max(*taken) + share;
+            *taken = due;
+            drop(links);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
         }
         collector.tally.fetched.fetch_add(length as u64, Ordering::Relaxed);
         self.offset += length as u64;

@@ -8,8 +8,10 @@ mod desk;
 mod entry;
 pub mod gap_file;
 mod reserve;
+mod searcher;
 mod shelf;
 
 pub use collect::{Fleet, Order};
-pub use desk::{Certificate, Desk};
+pub use desk::{Certificate, Commission, Desk};
+pub use searcher::Searcher;
 pub use shelf::Shelf;

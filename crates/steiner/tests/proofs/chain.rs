@@ -116,9 +116,9 @@ fn assert_proves(case: &Case, instance: Instance, plan: &[u8], fleet: &Fleet, se
     assert!(fleet.bound <= best.cost, "seed {seed}");
 
     let (plan, fragments) = (instance.open(plan).unwrap(), Memory::default());
-    let ledgers = plan.parts().iter().cloned().map(Ledger::new).collect();
+    let mut ledgers: Vec<_> = plan.parts().iter().cloned().map(Ledger::new).collect();
     let archive = Archive::new(fragments.clone(), u64::MAX);
-    let preamble = local::fill_gaps(&(Arc::new(instance) as _), &plan, ledgers, &archive, 1, &|| true);
+    let preamble = local::fill_gaps(&(Arc::new(instance) as _), &plan, &mut ledgers, &archive, 1, &|| true);
     let certificate = [preamble.unwrap().unwrap(), fragments.0.lock().unwrap().clone()].concat();
     assert_eq!(proves(case, Some(best.cost), &certificate, 1), Ok(true), "seed {seed}");
 }
