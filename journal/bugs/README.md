@@ -141,9 +141,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
-| [Each forgotten job keeps 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Open |
-| [A small job ends `failed` because other jobs' plans fill the peers](innocent-job-set-aside.md) | Open |
-| [A peer that starts reads every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
@@ -155,12 +152,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
+| [Each forgotten job kept 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Fixed |
 | [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
 | [An import of 1 MB took a peer far past its memory](import-outgrows-memory.md) | Fixed |
 | [An upload that does not compress took a peer past its memory](incompressible-upload-outgrows-memory.md) | Fixed |
+| [A small job ended `failed` because other jobs' plans filled the peers](innocent-job-set-aside.md) | Fixed |
 | [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
 | [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
@@ -175,6 +174,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
+| [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
@@ -189,6 +189,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
+| [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
@@ -252,6 +253,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A rounded answer cost more than its start](rounding-worsens-the-start.md) | Fixed |
 | [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
+| [A peer that was told to stop before it served died of the signal](sigterm-kills-a-starting-peer.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |

@@ -88,6 +88,16 @@ impl Threads {
         }
     }
 
+    /// Returns what waits until the idle threads have freed their cursors.
+    pub fn await_idle(&self) -> impl FnOnce() + Send + use<> {
+        self.free_cursors();
+        let (busy, done) = channel::<()>();
+        for (thread, busy) in self.idle.iter().zip(std::iter::repeat(busy)) {
+            let _ = thread.tasks.send(Some(Box::new(move |_, _| drop(busy))));
+        }
+        move || _ = done.recv()
+    }
+
     pub fn ended(&mut self, id: WorkerId) {
         self.orders.remove(&id);
         self.idle.extend(self.running.remove(&id));

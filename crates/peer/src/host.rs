@@ -164,6 +164,7 @@ impl Host {
             Event::ShortOfMemory { .. } => {
                 self.memory_shortages += 1;
                 self.workers.threads.free_cursors();
+                self.library.let_go();
             }
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
@@ -182,12 +183,13 @@ impl Host {
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
             Question::IsForgotten(job, caller) => drop(caller.send(self.peer.is_forgotten(job))),
             Question::Orphans(caller) => {
-                let is_orphan =
-                    |settings| JobSettings::parent(settings).is_some_and(|job| self.peer.is_forgotten(job));
-                let orphans = self.peer.settings().filter(|&(_, settings)| is_orphan(settings));
+                let is_orphan = |settings: &str| {
+                    JobSettings::parent(settings).is_some_and(|job| self.peer.is_forgotten(job))
+                };
+                let orphans = self.peer.settings().filter(|(_, settings)| is_orphan(settings));
                 drop(caller.send(orphans.map(|(job, _)| job).collect()));
             }
-            Question::Options(job, caller) => drop(caller.send(self.peer.options(job).cloned())),
+            Question::Options(job, caller) => drop(caller.send(self.peer.options(job))),
             Question::Samples { except, caller } => drop(caller.send(self.peer.samples(&except))),
             Question::Health(caller) => {
                 let counters = &self.network.counters;
@@ -239,9 +241,19 @@ impl Host {
             Effect::Start(id, task) => self.workers.start(id, task),
             Effect::Order(id, order) => self.workers.threads.order(id, order),
             Effect::Load(load) => self.start_load(load),
+            Effect::Measure => self.measure(),
             Effect::Note(note) => self.note(note),
         }
         None
+    }
+
+    fn measure(&self) {
+        let (await_idle, events) = (self.workers.threads.await_idle(), self.events.clone());
+        let memory = self.library.memory().clone();
+        tokio::task::spawn_blocking(move || {
+            await_idle();
+            let _ = events.blocking_send(Event::Measured(memory.held_beyond_an_idle_peer()));
+        });
     }
 
     fn start_load(&self, load: Load) {

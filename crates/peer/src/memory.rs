@@ -87,6 +87,11 @@ impl Memory {
         self.lodgers.beside(resident())
     }
 
+    pub fn held_beyond_an_idle_peer(&self) -> Mib {
+        return_freed_memory();
+        mebibytes(self.held().saturating_sub(LEAST_BUDGET / 2))
+    }
+
     pub fn promised(&self) -> u64 {
         self.promised.load(Ordering::Relaxed)
     }

@@ -86,6 +86,7 @@ pub enum Ending {
 }
 
 pub fn run(mut options: Options) -> Result<Ending> {
+    let signals = Signals::catch()?;
     // Once caught, a limit on file sizes is an error of one write, like a full disk.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     options.fleet.revocations.extend(options.sites_handed_on.lines().map(String::from));
@@ -206,7 +207,6 @@ pub fn run(mut options: Options) -> Result<Ending> {
             () = has_wrong_address => {}
         }
     };
-    let signals = Signals::default();
     let restart = async {
         let socket = server.serve(must_restart).await?;
         let to_save = revocations.clone();

@@ -9,21 +9,27 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-#[derive(Default)]
 pub struct Signals {
     has_come: Arc<AtomicBool>,
     ends_at_once: Arc<AtomicBool>,
 }
 
 impl Signals {
+    /// Until the peer serves it has no work to hand on, so a signal ends it at once.
+    pub fn catch() -> io::Result<Self> {
+        let signals = Self { has_come: Arc::default(), ends_at_once: Arc::new(true.into()) };
+        for number in [SIGTERM, SIGINT] {
+            flag::register(number, signals.has_come.clone())?;
+            flag::register_conditional_shutdown(number, 0, signals.ends_at_once.clone())?;
+        }
+        Ok(signals)
+    }
+
     /// Returns at the second.
     pub async fn leave_at_first(&self, events: mpsc::Sender<Event>) -> io::Result<()> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        for number in [SIGTERM, SIGINT] {
-            flag::register(number, self.has_come.clone())?;
-            flag::register_conditional_shutdown(number, 0, self.ends_at_once.clone())?;
-        }
+        self.ends_at_once.store(false, Ordering::SeqCst);
         let mut next = async || {
             tokio::select! {
                 _ = terminate.recv() => {}

@@ -69,13 +69,14 @@ impl Change {
     /// A change that this peer's copy has already, or that an end has made moot, needs no canvass. So a lone survivor can be
     /// sent the file of its job again.
     fn begin(&mut self, id: RequestId, at: &mut Context) -> Handled {
+        at.jobs.wake(self.job);
         let (ticket, depends_on, is_moot) = match (&self.kind, at.jobs.get(self.job)) {
             (Kind::Submit { spec, .. }, _) if !spec.is_valid(at.out.config().sites) => return unacceptable(),
             (Kind::Submit { spec, .. }, job) => (&spec.ticket, None, job.is_some()),
             (_, None) => return unknown(),
             (Kind::Resume { .. }, Some(job)) => {
                 let successor = job.spec.options.next_in_line(job.id).map(Lineage::id);
-                (&job.spec.ticket, successor, successor.is_none_or(|next| at.jobs.get(next).is_some()))
+                (&job.spec.ticket, successor, successor.is_none_or(|next| at.jobs.knows(next)))
             }
             (Kind::Cancel, Some(job)) => (&job.spec.ticket, Some(job.id), !job.is_running()),
             (Kind::SetPriority { .. }, Some(job)) => (&job.spec.ticket, None, !job.is_running()),
@@ -140,7 +141,7 @@ fn submit(
     at: &mut Context,
 ) -> Handled {
     let job = spec.id();
-    let is_new = at.jobs.get(job).is_none();
+    let is_new = !at.jobs.knows(job);
     let handled = admit(id, spec, at);
     if let (Handled::Passed, Some(job)) = (&handled, at.jobs.wake(job)) {
         job.file.receive(file);
@@ -175,7 +176,7 @@ fn resume(
     let mut spec = stopped.spec.clone();
     spec.options = JobOptions { time_limit, gap_ppm, lineage, ..spec.options };
     let successor = spec.id();
-    let is_new = at.jobs.get(successor).is_none();
+    let is_new = !at.jobs.knows(successor);
     if is_new && was_resumed {
         return not_yet("this peer has yet to hear of the job that resumes it");
     }
@@ -187,7 +188,7 @@ fn resume(
 
 /// The job will answer the request once it is acknowledged.
 fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Context) -> Handled {
-    let is_new = jobs.get(spec.id()).is_none();
+    let is_new = !jobs.knows(spec.id());
     if is_new && jobs.running().filter(|job| !job.is_hollow()).count() >= MOST_RUNNING_JOBS {
         return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
     }

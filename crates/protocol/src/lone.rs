@@ -91,7 +91,7 @@ impl Lone {
         let (mut peer, id) = (Peer::boot(config, Time::ZERO, Vec::new()), spec.id());
         let Peer { jobs, out, requests, .. } = &mut peer;
         let job = jobs.learn(spec, out).expect("its spec is valid");
-        job.alone = Some(Alone { seed, last_search: None });
+        job.alone = Some(Box::new(Alone { seed, last_search: None }));
         job.file.receive(Bytes::default());
         job.take_up(instance.clone(), &verdict, progress, out);
         // The saved plan opens before the gap is looked at. A job that ended without it would save no progress.

@@ -6,6 +6,7 @@ use crate::base::outbox::Outbox;
 use crate::base::record::unseal;
 use crate::base::sweeps::Sweeps;
 use crate::base::tuning::CLOCK_OFFSET;
+use crate::base::verdict::Mark;
 use crate::base::version::{self, VERSION};
 use crate::overlay::{Overlay, Seeds};
 use crate::requests::{Context, Requests};
@@ -56,16 +57,18 @@ impl Peer {
                 _ => {}
             }
         }
+        jobs.dig_up_predecessors();
         let answers = Answers::boot(&records, &jobs, &mut out);
         if answers.has_fleet_grown(&out) {
             jobs.unsettle();
         }
-        let (spread, schedule, requests) = Default::default();
+        let (mut spread, schedule, requests): (Spread, _, _) = Default::default();
+        spread.catalog.notice_buried(&jobs, &out);
         let next_beat = out.now();
         let mut peer = Self {
             passes: Passes::default(),
             debts: Debts::default(),
-            scrub: Scrub::default(),
+            scrub: Scrub::new(&jobs),
             sweeps: Sweeps::default(),
             readiness: Readiness::new(is_filled, &out),
             out,
@@ -111,6 +114,7 @@ impl Peer {
                 overlay.seeds.on_resolved(name, addresses);
             }
             Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
+            Event::Measured(held) => schedule.on_measured(held, jobs, out),
             Event::Leave => schedule.leave(out),
         }
         self.advance(false, false);
@@ -167,7 +171,9 @@ impl Peer {
 
     /// Whether no job takes any of its memory.
     pub fn is_idle(&self) -> bool {
-        self.jobs.running().all(Job::is_hollow) && self.jobs.cache.bytes() == 0 && self.out.stats.busy == 0
+        self.jobs.running().all(Job::is_hollow)
+            && self.jobs.cache.bytes() + self.jobs.shelf.bytes() == 0
+            && self.out.stats.busy == 0
     }
 
     /// How each running job stood at the last event or tick.
@@ -184,7 +190,9 @@ impl Peer {
             nodes: job.nodes(),
             peers: job.holders(&self.out),
         });
-        let ended = self.jobs.all().filter_map(|job| Some(job.verdict().mark().end?.status()));
+        let marks =
+            self.jobs.all().map(|job| job.verdict().mark()).chain(self.jobs.buried().map(|(_, mark)| mark));
+        let ended = marks.filter_map(|mark| Some(mark.end?.status()));
         let ended = ended.filter(|&status| status != Status::Forgotten).collect();
         Census { is_leaf: self.overlay.is_leaf(), running: running.collect(), ended }
     }
@@ -210,18 +218,17 @@ impl Peer {
         rounds.flat_map(|(round, results)| results.after(0).iter().map(move |&(tile, _)| (round, tile)))
     }
 
-    pub fn options(&self, job: JobId) -> Option<&crate::JobOptions> {
-        self.jobs.get(job).map(|job| &job.spec.options)
+    pub fn options(&self, job: JobId) -> Option<crate::JobOptions> {
+        self.jobs.look_at(job, |job| job.spec.options.clone())
     }
 
     pub fn is_forgotten(&self, job: JobId) -> bool {
-        self.jobs.get(job).is_some_and(|job| job.verdict().mark().is_forgotten())
+        self.jobs.mark(job).is_some_and(Mark::is_forgotten)
     }
 
     /// The jobs that are not forgotten, with their settings.
-    pub fn settings(&self) -> impl Iterator<Item = (JobId, &str)> {
-        let jobs = self.jobs.all().filter(|job| !job.verdict().mark().is_forgotten());
-        jobs.map(|job| (job.id, &job.spec.options.settings[..]))
+    pub fn settings(&self) -> impl Iterator<Item = (JobId, String)> {
+        self.jobs.listed().map(|(job, options)| (job, options.settings))
     }
 
     /// The one that it writes its messages in.
@@ -277,7 +284,7 @@ impl Peer {
         } else if self.live_sites() < out.sites_to_store() {
             return Err(NotReady::OneSite);
         } else if self.passes.is_refilling() {
-            return Err(NotReady::Fetching(jobs.all().count()));
+            return Err(NotReady::Fetching(jobs.count()));
         }
         self.readiness.check(overlay, out)?;
         if !self.scrub.is_done() {
@@ -332,7 +339,7 @@ impl Peer {
         self.passes.advance(&spread.catalog, jobs, overlay, out);
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
-        spread.files.advance(jobs.cache.is_full(out), overlay, out);
+        spread.files.advance(jobs, overlay, out);
         if !self.sweeps.begin(is_tick, jobs.swept(), out) {
             return overlay.probes.advance(out);
         }

@@ -154,17 +154,14 @@ impl Task {
             Self::List(listing) => {
                 let listing = listing.get_or_insert_with(|| at.answers.begin_list());
                 match at.answers.list(listing, at.jobs, at.out) {
-                    Ok(listed) => list(listed.iter().filter_map(|&job| at.jobs.get(job)), at.out),
+                    Ok(listed) => list(listed.iter().copied(), at.jobs, at.out),
                     Err(Pending::Quorum) => Handled::NoQuorum(None),
                     Err(Pending::Job(job)) => Handled::NotYet(Reply::Unavailable(format!(
                         "job {job} is still on its way to this peer, or to the keepers"
                     ))),
                 }
             }
-            Self::OwnList => list(
-                at.jobs.all().filter(|job| !job.verdict().mark().is_forgotten() && !job.is_hollow()),
-                at.out,
-            ),
+            Self::OwnList => list(at.jobs.listed().map(|(job, _)| job), at.jobs, at.out),
             Self::Fleet => {
                 let members = at.overlay.detector(at.out).members();
                 Handled::Replied(Reply::Fleet(members, at.answers.view(at.overlay, at.out)))
@@ -187,12 +184,14 @@ impl Task {
             }
             Self::Change(change) => change.advance(id, at),
             // Once a change is on the disk, what is left of its request is a read.
-            &mut Self::Saving(job, change) => match at.jobs.get(job) {
-                Some(held) if held.has_saved_priority(change) => {
-                    at.read(job, Waiter::new(id, None, deadline))
+            &mut Self::Saving(job, change) => {
+                match at.jobs.look_at(job, |job| job.has_saved_priority(change)) {
+                    Some(true) => at.read(job, Waiter::new(id, None, deadline)),
+                    _ => Handled::NotYet(Reply::Unavailable(
+                        "this peer's disk has not stored the change".into(),
+                    )),
                 }
-                _ => Handled::NotYet(Reply::Unavailable("this peer's disk has not stored the change".into())),
-            },
+            }
         }
     }
 }
@@ -248,8 +247,9 @@ fn too_many() -> Reply {
     Reply::Unavailable("too many requests are waiting at this peer".into())
 }
 
-fn list<'a>(jobs: impl Iterator<Item = &'a Job>, out: &Outbox) -> Handled {
-    let mut listed: Vec<_> = jobs.collect();
-    listed.sort_by_key(|job| std::cmp::Reverse(out.since(job.submitted())));
-    Handled::Replied(Reply::List(listed.into_iter().map(|job| (job.id, job.options())).collect()))
+fn list(ids: impl Iterator<Item = JobId>, jobs: &Jobs, out: &Outbox) -> Handled {
+    let mut listed = Vec::from_iter(ids);
+    listed.sort_by_cached_key(|&id| std::cmp::Reverse(jobs.look_at(id, |job| out.since(job.submitted()))));
+    let with_options = |id| Some((id, jobs.look_at(id, Job::options)?));
+    Handled::Replied(Reply::List(listed.into_iter().filter_map(with_options).collect()))
 }

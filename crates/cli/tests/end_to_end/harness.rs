@@ -165,6 +165,11 @@ impl Fleet {
     }
 
     pub fn spawn(&mut self, peer: usize, words: &str) {
+        self.launch(peer, words);
+        eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
+    }
+
+    pub fn launch(&mut self, peer: usize, words: &str) {
         let own = Some(format!("machine-{peer}.toml")).filter(|own| self.desk.path(own).exists());
         let fleet = own.as_deref().unwrap_or("fleet.toml");
         let words = format!("{words} --fleet {fleet} --trace trace-{peer} --audit audit-{peer}");
@@ -175,7 +180,6 @@ impl Fleet {
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         tether(&mut command);
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
-        eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
     }
 
     pub fn start_all(&mut self) {

@@ -9,7 +9,7 @@ use rand::{RngCore, SeedableRng};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 
-fn start(fleet: &mut Fleet, peer: usize, mib: u64) {
+pub fn start(fleet: &mut Fleet, peer: usize, mib: u64) {
     fleet.spawn(peer, &format!("{} --join {} --memory {mib}M", fleet.peer_command(peer), fleet.address(0)));
 }
 
@@ -148,8 +148,9 @@ fn certificates_that_were_asked_for_hold_few_descriptors() {
 }
 
 #[test]
-fn stopped_jobs_stay_within_the_memory_at_a_boot() {
-    let mut fleet = peer_of(2048);
+fn stopped_jobs_stay_within_the_memory_at_a_boot_and_in_catching_up() {
+    let mut fleet = Fleet::stopped("aa");
+    start(&mut fleet, 0, 2048);
     for seed in 0..30 {
         let job = submit(
             &fleet,
@@ -161,8 +162,16 @@ fn stopped_jobs_stay_within_the_memory_at_a_boot() {
     }
     fleet.kill(0);
     start(&mut fleet, 0, 128);
-    std::thread::sleep(Duration::from_secs(5));
-    known::may_fail("stopped-jobs-outgrow-memory", "over its memory", || assert_within(&fleet, 0, 128));
+    start(&mut fleet, 1, 128);
+    for peer in 0..2 {
+        eventually("it has every plan", || {
+            let records = std::fs::read_dir(fleet.desk.path(format!("data-{peer}"))).into_iter().flatten();
+            let plans =
+                records.flatten().filter(|it| it.path().extension().is_some_and(|kind| kind == "plan"));
+            plans.count() == 30 && fleet.http(peer, "GET /readyz", b"").0 == 200
+        });
+        assert_within(&fleet, peer, 128);
+    }
 }
 
 #[test]
@@ -196,23 +205,21 @@ fn forgotten_jobs_take_no_memory() {
         peak_mib(&fleet, 0)
     };
     let (before, after) = (churn(50), churn(700));
-    known::may_fail("forgotten-jobs-fill-the-memory", "it grew", || {
-        assert!(after < before + 2, "it grew from {before} to {after} MiB")
-    });
+    assert!(after < before + 2, "it grew from {before} to {after} MiB");
 }
 
 #[test]
 fn a_small_job_is_not_failed_for_the_plans_of_others() {
     let fleet = peer_of(128);
-    let file = |seed| format!("SYNTHETIC nodes=1001 pace_us=5000 plan_bytes=5000000 seed={seed}");
-    (0..30).for_each(|seed| drop(fleet.http(0, "POST /v1/jobs", file(seed).as_bytes())));
-    let began = Instant::now();
-    known::may_fail("innocent-job-set-aside", "it was blamed", || {
-        while began.elapsed().as_secs() < 25 {
+    let file = |seed| format!("SYNTHETIC nodes=201 pace_us=5000 plan_bytes=5000000 seed={seed}");
+    let jobs = Vec::from_iter((0..30).map(|seed| submit(&fleet, &file(seed), "")));
+    for job in &jobs {
+        fleet.await_job(job, "it is proved", |answer| {
             assert!(!fleet.desk.read("log-0").contains("outgrew this peer"), "it was blamed");
-            std::thread::sleep(Duration::from_millis(200));
-        }
-    });
+            answer["status"] == "optimal"
+        });
+    }
+    assert_within(&fleet, 0, 128);
 }
 
 fn assert_easy_job_ends(fleet: &Fleet, padding: usize, page: &str) {

@@ -160,3 +160,15 @@ fn a_small_peer_that_has_not_met_the_fleet_does_not_refuse_a_file_for_good() {
         assert!(status == 503 && why.contains("memory"), "{status} {why}");
     }
 }
+
+#[test]
+fn a_peer_that_is_told_to_stop_while_it_reads_its_disk_exits_cleanly() {
+    let mut fleet = Fleet::stopped("a");
+    let record = fleet.desk.path("data-0/roster");
+    fs::create_dir(fleet.desk.path("data-0")).unwrap();
+    assert!(Command::new("mkfifo").arg(&record).status().unwrap().success());
+    fleet.launch(0, &fleet.peer_command(0));
+    // This returns once the peer has opened it too.
+    let _never_written = fs::File::create(record).unwrap();
+    assert_eq!(fleet.end(0, Signal::TERM), Some(0));
+}

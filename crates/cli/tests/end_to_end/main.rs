@@ -24,6 +24,7 @@ mod saves;
 mod shares;
 mod sick;
 mod sites;
+mod soak;
 mod solve;
 mod starting;
 mod tls;

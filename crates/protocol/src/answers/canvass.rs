@@ -41,9 +41,11 @@ struct Answer {
 impl Canvass {
     pub fn new(buckets: Buckets, marks: Marks, epochs: &Epochs, jobs: &Jobs, out: &mut Outbox) -> Self {
         let marks = if out.version() >= CANVASSES { marks } else { Marks::All };
-        let asked = jobs.all().take_while(|_| buckets != 0).filter(|job| Bucket::of(job.id).is_in(buckets));
-        let held = asked.filter(|job| !job.is_hollow()).map(|job| (job.id, job.verdict().mark()));
-        let own: JobSet<Mark> = held.filter(|&(_, mark)| marks.include(mark)).collect();
+        let all = jobs.all().take_while(|_| buckets != 0).filter(|job| !job.is_hollow());
+        let held =
+            all.map(|job| (job.id, job.verdict().mark())).chain(jobs.buried().take_while(|_| buckets != 0));
+        let own: JobSet<Mark> =
+            held.filter(|&(job, mark)| Bucket::of(job).is_in(buckets) && marks.include(mark)).collect();
         let digests = own.bucket_sums();
         let (answers, heard, quorate) = Default::default();
         Self {

@@ -35,8 +35,7 @@ impl Identities {
         let record = |wanted| records.iter().find(|(key, _)| *key == wanted).map(|(_, bytes)| bytes);
         let stored = record(Key::Identities).and_then(|bytes| unseal::<(Identity, Vec<Former>)>(bytes));
         let is_copy = record(Key::Copied).is_some();
-        let damaged =
-            || records.iter().filter(|(key, _)| key.job().is_some_and(|job| jobs.get(job).is_none()));
+        let damaged = || records.iter().filter(|(key, _)| key.job().is_some_and(|job| !jobs.knows(job)));
         let lost: BTreeSet<JobId> = damaged().filter_map(|(key, _)| key.job()).collect();
         let (noted, mut formers) = stored.clone().map_or((None, Vec::new()), |(one, all)| (Some(one), all));
         // The last boot may have given it up, and then have written the damaged record again.
@@ -85,7 +84,7 @@ impl Identities {
             // A job that is known again is written again.
             None if is_in_use => {
                 let unknown =
-                    self.evidence.drain(..).filter(|key| key.job().and_then(|job| jobs.get(job)).is_none());
+                    self.evidence.drain(..).filter(|key| key.job().is_none_or(|job| !jobs.knows(job)));
                 unknown.for_each(|key| out.emit(Effect::Delete(key)));
             }
             _ => {}

@@ -53,9 +53,9 @@ impl Listing {
         {
             self.looked = Some((self.looked.map_or(out.now(), |(first, _)| first), canvass.heard().len()));
             self.open.get_or_insert_with(|| canvass.jobs()).retain(|&id| {
-                let job = jobs.get(id);
-                match stage(canvass, id, job.is_some_and(|job| job.acknowledged.is_any())) {
-                    Some(Stage::Stored) if job.is_some() => !self.listed.insert(id),
+                let is_acknowledged = jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
+                match stage(canvass, id, is_acknowledged) {
+                    Some(Stage::Stored) if jobs.knows(id) => !self.listed.insert(id),
                     Some(Stage::Absent | Stage::Forgotten) => false,
                     Some(Stage::Stored) | None => true,
                 }

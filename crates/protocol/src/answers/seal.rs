@@ -74,7 +74,7 @@ impl Disks {
 
     /// The same for each epoch of a chain, by the verdicts that this peer has.
     pub fn can_take_over(&self, chain: &[&Epoch], present: &[Process], jobs: &Jobs) -> bool {
-        let is_final = |job| jobs.get(job).is_some_and(|job| job.verdict().mark().is_unbeatable());
+        let is_final = |job| jobs.mark(job).is_some_and(|mark| mark.is_unbeatable());
         !chain.is_empty() && chain.iter().all(|epoch| self.can_seal(epoch, present, is_final))
     }
 

@@ -35,12 +35,13 @@ pub fn listed(job: &Job, out: &Outbox) -> Option<Mark> {
 
 /// All that this peer answers for.
 pub fn on_disk(jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
-    keepers.arrears.floors().with(jobs.all().filter_map(|job| Some((job.id, listed(job, out)?))).collect())
+    let held = jobs.all().filter_map(|job| Some((job.id, listed(job, out)?)));
+    keepers.arrears.floors().with(held.chain(jobs.buried()).collect())
 }
 
 /// What can still be shown, which is all that a recovery keeps.
 pub fn with_files(jobs: &Jobs) -> JobSet<Mark> {
-    jobs.all().filter_map(|job| Some((job.id, job.on_disk()?))).collect()
+    jobs.all().filter_map(|job| Some((job.id, job.on_disk()?))).chain(jobs.buried()).collect()
 }
 
 /// The answer of the process `me`, which has these verdicts and `epochs` on its disk.

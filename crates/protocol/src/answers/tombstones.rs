@@ -31,7 +31,7 @@ impl Tombstones {
             {
                 let mut missed = canvass.jobs();
                 missed.retain(|&job| {
-                    !jobs.get(job).is_some_and(|job| job.verdict().mark().is_forgotten())
+                    !jobs.mark(job).is_some_and(Mark::is_forgotten)
                         && canvass.mark(job).is_some_and(Mark::is_forgotten)
                 });
                 *self = Self::Missed(missed);

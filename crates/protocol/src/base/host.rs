@@ -50,6 +50,8 @@ pub enum Event {
     ShortOfMemory {
         requests: Mib,
     },
+    /// What the process holds beyond an idle peer.
+    Measured(Mib),
     /// The process is about to stop: publish all progress and hand the work on. See [`Peer::has_left`].
     ///
     /// [`Peer::has_left`]: crate::Peer::has_left
@@ -83,6 +85,8 @@ pub enum Effect {
     Order(WorkerId, Order),
     /// Runs the load off the protocol's thread, and answers with [`Event::Loaded`].
     Load(Load),
+    /// Once the idle workers have freed all that they held, it answers with [`Event::Measured`].
+    Measure,
     Note(Note),
 }
 

@@ -418,6 +418,10 @@ pub const HINDSIGHT_MILLIS: u32 = 10_000;
 pub const HINDSIGHT_STEP_MILLIS: u32 = 10;
 /// Parsed jobs beside the largest may fill this fraction of the memory. So may requests, before a shortage is laid to them.
 pub const HELD_FRACTION: u32 = 4;
+/// No job is blamed for a shortage while other jobs and requests are known to hold over this fraction of the memory.
+pub const BYSTANDERS_FRACTION: u32 = 16;
+/// A trie in memory takes up to this many times its encoding.
+pub const LEDGER_MEMORY_FACTOR: usize = 64;
 /// A rest doubles up to 32 beats, so a machine that is mended is back at work within promise 5's minute.
 pub const MOST_DOUBLINGS: u32 = 5;
 /// A peer reports only its latest setbacks at a job, since every report is flooded.

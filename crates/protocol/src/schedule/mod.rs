@@ -82,6 +82,10 @@ impl Schedule {
         self.pool.on_short_of_memory(requests, jobs, out);
     }
 
+    pub fn on_measured(&mut self, held: Mib, jobs: &mut Jobs, out: &mut Outbox) {
+        self.pool.blame.on_measured(held, jobs, out);
+    }
+
     /// It ignores messages that are not about work.
     pub fn receive(
         &mut self,

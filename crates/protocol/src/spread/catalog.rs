@@ -25,14 +25,14 @@ pub struct Catalog {
     next_batch: Time,
 }
 
+/// A settled job has none, once its file is here and the neighbours have been told.
 #[derive(Default)]
 struct Entry {
-    state: Option<JobState>,
     /// What a parent last said. It need not be told the same.
-    from_above: Option<JobState>,
+    from_above: Option<Fingerprint>,
     spec_was_sent: bool,
     /// Set while a job that ended before this peer heard of it is being fetched. That is news to nobody else.
-    old_news: Option<JobState>,
+    old_news: Option<Box<JobState>>,
     /// When a neighbour may next be asked for its verdict.
     next_ask: Time,
 }
@@ -48,11 +48,18 @@ impl Catalog {
     }
 
     pub(super) fn on_parents_state(&mut self, job: JobId, state: JobState) {
-        self.entries.entry(job).or_default().from_above = Some(state);
+        self.entries.entry(job).or_default().from_above = Some(fingerprint(job, state));
     }
 
     pub(super) fn on_old_news(&mut self, job: JobId, state: JobState) {
-        self.entries.entry(job).or_default().old_news = Some(state);
+        self.entries.entry(job).or_default().old_news = Some(Box::new(state));
+    }
+
+    /// At a boot. They are no news to anyone who is not comparing.
+    pub fn notice_buried(&mut self, jobs: &Jobs, out: &Outbox) {
+        for (id, _) in jobs.buried() {
+            self.digests.set(id, jobs.look_at(id, |job| fingerprint(id, summary(job, false, out).state())));
+        }
     }
 
     /// After anything that may have changed the job.
@@ -62,13 +69,14 @@ impl Catalog {
         // A peer that does without the plan counts as having it, or its neighbours would repair that for ever.
         state.plan = job.plans.declined().or(state.plan);
         let was_old_news = entry.old_news.is_some();
-        entry.old_news.take_if(|theirs| !lacks(job, *theirs));
-        if entry.state.replace(state) == Some(state) {
-            return;
+        entry.old_news.take_if(|theirs| !lacks(job, **theirs));
+        let new = Some(fingerprint(job.id, state));
+        if self.digests.get(job.id) != new {
+            self.digests.set(job.id, new);
+            self.untold.extend((state != JobState::default() && !was_old_news).then_some(job.id));
         }
-        self.digests.set(job.id, Some(Fingerprint::of(&codec::encode(&(job.id, state)))));
-        if state != JobState::default() && !was_old_news {
-            self.untold.insert(job.id);
+        if is_complete(job) && !self.untold.contains(&job.id) {
+            self.entries.remove(&job.id);
         }
     }
 
@@ -81,8 +89,8 @@ impl Catalog {
         let gap = out.timing.announcement_gap() * untold.len() as u32;
         self.next_batch = out.now() + gap.min(out.timing.longest_announcement_gap());
         let (mut for_parents, mut for_others, mut for_fed) = (Vec::new(), Vec::new(), Vec::new());
-        for id in untold {
-            let Some((job, entry)) = jobs.get(id).zip(self.entries.get_mut(&id)) else { continue };
+        let mut tell = |job: &Job| {
+            let entry = self.entries.entry(job.id).or_default();
             let is_first = !std::mem::replace(&mut entry.spec_was_sent, true);
             for_others.push(summary(job, is_first, out));
             let blobs = job
@@ -93,10 +101,14 @@ impl Catalog {
             if blobs.map(|blob| blob.length as usize).max() > Some(CHUNK_BYTES) {
                 for_fed.push(summary(job, true, out));
             }
-            if entry.from_above != entry.state {
+            if entry.from_above != self.digests.get(job.id) {
                 for_parents.push(summary(job, is_first, out));
             }
-        }
+            if is_complete(job) {
+                self.entries.remove(&job.id);
+            }
+        };
+        untold.into_iter().for_each(|id| _ = jobs.look_at(id, &mut tell));
         let (parents, others): (Vec<_>, Vec<_>) =
             overlay.links().partition(|&peer| overlay.is_parent(peer, out));
         send_summaries(&others, for_others, out);
@@ -108,9 +120,12 @@ impl Catalog {
 
     /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.
     pub(super) fn listing(&self, job: &Job, out: &Outbox) -> Option<Summary> {
-        let &Entry { old_news, next_ask, .. } = self.entries.get(&job.id)?;
-        let is_on_its_way = job.hints.ended_at.is_some() || out.since(next_ask) < out.timing.silence();
-        (!(old_news.is_some() && job.is_running() && is_on_its_way)).then(|| summary(job, true, out))
+        let is_on_its_way = |Entry { old_news, next_ask, .. }: &Entry| {
+            old_news.is_some()
+                && (job.hints.ended_at.is_some() || out.since(*next_ask) < out.timing.silence())
+        };
+        (!(job.is_running() && self.entries.get(&job.id).is_none_or(is_on_its_way)))
+            .then(|| summary(job, true, out))
     }
 
     /// Asks for a neighbour's greater verdict, once it could be verified. Returns whether that is still to do.
@@ -157,6 +172,14 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
             || (plan.is_some() && plan != my_plan && job.plans.missing().is_some())
             || kept.is_some_and(|theirs| !job.is_running() && job.kept.could_gain_from(theirs))
             || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
+}
+
+fn is_complete(job: &Job) -> bool {
+    job.is_settled() && (job.file.is_held() || job.verdict().mark().is_forgotten())
+}
+
+fn fingerprint(job: JobId, state: JobState) -> Fingerprint {
+    Fingerprint::of(&codec::encode(&(job, state)))
 }
 
 fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {

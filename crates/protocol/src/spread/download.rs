@@ -59,6 +59,8 @@ struct Download {
     stalls_at: Time,
     offered: Time,
     need: Need,
+    /// It is a plan or a draft that nothing here will work on for now.
+    is_idle_plan: bool,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -112,6 +114,13 @@ impl Downloads {
         downloads.insert(key, Download { need, ..download });
     }
 
+    pub fn set_is_idle_plan(&mut self, job: JobId, blob: BlobId, is_idle_plan: bool) {
+        self.active
+            .get_mut(&(job, blob))
+            .into_iter()
+            .for_each(|download| download.is_idle_plan = is_idle_plan);
+    }
+
     pub fn cancel(&mut self, job: JobId, blob: BlobId) {
         self.active.remove(&(job, blob));
         self.put_aside.remove(&(job, blob));
@@ -150,7 +159,8 @@ impl Downloads {
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
-    pub fn advance(&mut self, is_cache_full: bool, overlay: &Overlay, out: &mut Outbox) {
+    /// None begins that `must_wait` for memory, given its need and whether it is an idle plan.
+    pub fn advance(&mut self, must_wait: impl Fn(Need, bool) -> bool, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
         self.feeder = feeder(overlay, out);
@@ -161,7 +171,7 @@ impl Downloads {
             }
         }
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.retain(|(_, download)| !(is_cache_full && download.need == Need::Copy && download.next == 0));
+        queue.retain(|(_, download)| download.next > 0 || !must_wait(download.need, download.is_idle_plan));
         queue.sort_by_key(|(_, download)| (download.need, download.due));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
@@ -215,7 +225,19 @@ impl Download {
         let (sources, chunks, in_flight, lost) = Default::default();
         let (waiting_since, stalls_at) = (out.now(), out.now());
         let (offered, need) = (out.now(), Need::Work);
-        Self { due, waiting_since, stalls_at, offered, need, sources, chunks, in_flight, next: 0, lost }
+        Self {
+            due,
+            waiting_since,
+            stalls_at,
+            offered,
+            need,
+            is_idle_plan: false,
+            sources,
+            chunks,
+            in_flight,
+            next: 0,
+            lost,
+        }
     }
 
     /// Another source at home is cheap to try. Across a slow link, asking again would lengthen a queue.
@@ -285,7 +307,7 @@ mod tests {
         }
         while !downloads.active.is_empty() {
             out.begin_tick();
-            downloads.advance(false, &Overlay::default(), &mut out);
+            downloads.advance(|_, _| false, &Overlay::default(), &mut out);
             let mut wake = out.next_tick();
             for effect in out.take_effects() {
                 if let Effect::Send { to, message, .. } = effect
@@ -311,7 +333,7 @@ mod tests {
             downloads.set_need(job, blob, Need::Copy);
         }
         for _ in 0..1000 {
-            downloads.advance(false, &Overlay::default(), &mut out);
+            downloads.advance(|_, _| false, &Overlay::default(), &mut out);
             assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
             let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
             let (&(job, _), _) = asked.unwrap();

@@ -4,7 +4,7 @@ use super::download::{Downloads, Need};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::overlay::Overlay;
-use crate::truth::Job;
+use crate::truth::{Job, Jobs};
 use crate::{BlobId, JobId, PeerId, Time};
 use std::collections::BTreeMap;
 
@@ -13,8 +13,8 @@ pub struct Files {
     downloads: Downloads,
     /// A client that was waiting for a job's file is likely to ask again until then.
     awaited_until: BTreeMap<JobId, Time>,
-    /// Asked for while the file was only on the disk. Unanswered, each would cost its asker a timeout.
-    chunks_owed: BTreeMap<JobId, Vec<(PeerId, u32)>>,
+    /// Asked for while the blob was only on the disk. Unanswered, each would cost its asker a timeout.
+    chunks_owed: BTreeMap<JobId, Vec<(PeerId, BlobId, u32)>>,
 }
 
 impl Files {
@@ -33,18 +33,16 @@ impl Files {
     }
 
     pub fn serve_chunk(&mut self, to: PeerId, job: &mut Job, blob: BlobId, index: u32, out: &mut Outbox) {
-        let bytes = if blob == job.spec.file {
+        if blob == job.spec.file {
             job.file.need_bytes(out);
-            if job.file.bytes().is_none() && job.file.is_held() {
-                let owed = self.chunks_owed.entry(job.id).or_default();
-                owed.extend((owed.len() < MOST_CHUNKS_OWED).then_some((to, index)));
-            }
-            job.file.bytes()
-        } else {
-            job.plans.bytes_of(blob).or(job.kept.plan(blob, out))
-        };
-        if let Some(bytes) = bytes {
-            Downloads::serve(to, job.id, blob, index, bytes, out);
+        } else if job.is_running() {
+            job.plans.need_bytes(out);
+        } else if is_stored(blob, job) {
+            job.kept.load(out);
+        }
+        if !serve(to, job, blob, index, out) {
+            let owed = self.chunks_owed.entry(job.id).or_default();
+            owed.extend((owed.len() < MOST_CHUNKS_OWED).then_some((to, blob, index)));
         }
     }
 
@@ -60,13 +58,12 @@ impl Files {
     /// Ranks or drops the job's downloads, and serves what it has just read.
     pub(super) fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) {
         let is_forgotten = job.verdict().mark().is_forgotten();
-        if is_forgotten {
-            self.chunks_owed.remove(&job.id);
-        }
+        let lacks_file = !job.file.is_held() && !is_forgotten;
         if job.is_asked_for() {
             self.awaited_until.insert(job.id, out.now() + out.timing.linger());
         }
-        let is_awaited = self.awaited_until.get(&job.id).is_some_and(|&until| out.now() < until);
+        let is_awaited =
+            lacks_file && self.awaited_until.get(&job.id).is_some_and(|&until| out.now() < until);
         if !is_awaited {
             self.awaited_until.remove(&job.id);
         }
@@ -76,23 +73,45 @@ impl Files {
             job.spec.file,
             if job.hints.is_history { Need::Copy } else { Need::Work },
         );
-        let draft = job.plans.missing().filter(|_| !job.plans.awaits_search()).map(|id| (id, Need::Draft));
-        if let Some((plan, need)) = draft.or(job.kept.wanted_plan().map(|id| (id, Need::Progress))) {
+        let need = if job.plans.awaits_search() { Need::Work } else { Need::Draft };
+        let running = job.plans.missing().map(|id| (id, need));
+        if let Some((plan, need)) = running.or(job.kept.wanted_plan().map(|id| (id, Need::Progress))) {
             self.downloads.set_need(job.id, plan, need);
+            self.downloads.set_is_idle_plan(job.id, plan, !job.is_in_work());
         }
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
         }
         self.downloads
             .keep_only(job.id, [Some(job.spec.file), job.plans.missing().or(job.kept.wanted_plan())]);
-        if let Some(bytes) = job.file.bytes() {
-            for (to, index) in self.chunks_owed.remove(&job.id).unwrap_or_default() {
-                Downloads::serve(to, job.id, job.spec.file, index, bytes, out);
-            }
+        if let Some(mut owed) = self.chunks_owed.remove(&job.id) {
+            owed.retain(|&(to, blob, index)| !serve(to, job, blob, index, out));
+            self.chunks_owed.extend((!owed.is_empty()).then_some((job.id, owed)));
         }
     }
 
-    pub fn advance(&mut self, is_cache_full: bool, overlay: &Overlay, out: &mut Outbox) {
-        self.downloads.advance(is_cache_full, overlay, out);
+    pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let (files, plans) = (jobs.cache.is_full(out), jobs.shelf.is_full(out));
+        let is_behind = jobs.shelf.is_behind(out);
+        // Plans that wait for their ledgers may fill the shelf for long, and must not keep a stopped job's from the disk.
+        let must_wait = |need, is_idle_plan| match need {
+            Need::Copy => files,
+            Need::Progress => is_behind,
+            Need::Work | Need::Draft => is_idle_plan && plans,
+        };
+        self.downloads.advance(must_wait, overlay, out);
     }
+}
+
+fn is_stored(blob: BlobId, job: &Job) -> bool {
+    let plan = job.plans.held().or(job.kept.offer().map(|offer| offer.plan));
+    (blob == job.spec.file && job.file.is_held()) || plan.is_some_and(|plan| plan.id == blob)
+}
+
+/// Returns false if the blob has yet to be read.
+fn serve(to: PeerId, job: &Job, blob: BlobId, index: u32, out: &mut Outbox) -> bool {
+    let file = job.file.bytes().filter(|_| blob == job.spec.file);
+    let bytes = file.or(job.plans.bytes_of(blob)).or(job.kept.plan(blob));
+    bytes.inspect(|bytes| Downloads::serve(to, job.id, blob, index, bytes, out)).is_some()
+        || !is_stored(blob, job)
 }

@@ -88,7 +88,7 @@ impl Spread {
         out: &mut Outbox,
     ) {
         let (id, state) = (summary.job, summary.state());
-        let is_old_news = summary.ended.is_some() && jobs.get(id).is_none();
+        let is_old_news = summary.ended.is_some() && !jobs.knows(id);
         self.on_summary(from, summary, jobs, overlay, out);
         if is_old_news && jobs.get(id).is_some() {
             self.catalog.on_old_news(id, state);

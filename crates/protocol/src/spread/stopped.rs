@@ -35,15 +35,15 @@ impl Stopped {
     ) {
         if job.kept.wanted_plan() == Some(offer.plan.id) {
             files.fetch_plan(from, job.id, offer.plan.id, out);
-            job.kept.load(out);
+            job.kept.await_plan(out);
         } else if job.kept.could_gain_from(offer) {
             self.0.entry(job.id).or_default().sources.insert(from, offer);
         }
     }
 
     pub fn on_asked(&mut self, by: PeerId, job: &mut Job, out: &mut Outbox) {
-        if let Some(progress) = job.plans.progress() {
-            out.send(by, Body::Kept(job.id, progress.ledgers));
+        if let Some(ledgers) = job.plans.ledgers() {
+            out.send(by, Body::Kept(job.id, ledgers));
         } else if job.kept.offer().is_some() {
             self.0.entry(job.id).or_default().askers.insert(by);
             job.kept.load(out);
@@ -65,7 +65,8 @@ impl Stopped {
         }) {
             return;
         }
-        if job.kept.on_ledgers(ledgers) && job.kept.wanted_plan() == Some(offer.plan.id) {
+        job.kept.on_ledgers(ledgers, out);
+        if job.kept.wanted_plan() == Some(offer.plan.id) {
             self.on_offer(from, offer, job, files, out);
         }
     }

@@ -4,16 +4,15 @@
 //! disk, and the one that serves it, go through a fleet's whole history in that time. So the files have a share of the
 //! memory. Beyond it the longest unused are let go, and no old job's download begins.
 
+use super::shelf::Sizes;
 use super::{Admission, Job};
 use crate::JobId;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::HELD_FRACTION;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Cache {
-    sizes: BTreeMap<JobId, u64>,
-    total: u64,
+    sizes: Sizes,
 }
 
 impl Cache {
@@ -24,25 +23,20 @@ impl Cache {
             job.fit.admission == Admission::Admitted || (is_parsed && job.hints.ended_at.is_none());
         let packed = job.file.bytes().map_or(0, |bytes| bytes.len() as u64);
         let size = packed.max(if is_parsed { u64::from(job.spec.options.needs.to_read) << 20 } else { 0 });
-        self.total -= self.sizes.remove(&job.id).unwrap_or(0);
-        if size > 0 && !(job.is_running() && is_in_work) {
-            self.sizes.insert(job.id, size);
-            self.total += size;
-        }
+        self.sizes.set(job.id, if job.is_running() && is_in_work { 0 } else { size });
     }
 
     pub fn bytes(&self) -> u64 {
-        self.total
+        self.sizes.total()
     }
 
-    /// One file may be of any size.
     pub fn is_full(&self, out: &Outbox) -> bool {
-        self.sizes.len() > 1 && self.total > u64::from(out.config().memory / HELD_FRACTION) << 20
+        self.sizes.is_over_share(out)
     }
 
-    pub fn shrink(&mut self, jobs: &mut BTreeMap<JobId, Job>, out: &Outbox) {
-        while self.is_full(out) {
-            let held = self.sizes.keys().filter_map(|job| jobs.get(job));
+    pub fn shrink(&mut self, to_nothing: bool, jobs: &mut BTreeMap<JobId, Box<Job>>, out: &Outbox) {
+        while to_nothing || self.is_full(out) {
+            let held = self.sizes.jobs().filter_map(|job| jobs.get(&job));
             let idle = held.filter(|job| job.hints.ended_at.is_none());
             let oldest = idle.filter_map(|job| Some((job.file.lingers_until()?, job.id))).min();
             let Some(job) = oldest.and_then(|(_, job)| jobs.get_mut(&job)) else { return };

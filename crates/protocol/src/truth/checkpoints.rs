@@ -41,6 +41,8 @@ enum State {
     Unread,
     Idle,
     ReadingLedgers,
+    /// The ledgers have said how large their plan is.
+    AwaitingRoom(Box<Checkpoint>),
     ReadingPlan(Box<Checkpoint>),
     Writing(Box<Writing>),
     Deleted,
@@ -62,9 +64,15 @@ pub struct Checkpoints {
     stored: Option<PlanOffer>,
     /// The plan that the ledgers named when they were last read, be it there or not.
     named: Option<BlobId>,
+    /// The last read or write has failed, and may do so for ever.
+    is_failing: bool,
 }
 
 impl Checkpoints {
+    pub fn deleted() -> Self {
+        Self { state: State::Deleted, ..Self::default() }
+    }
+
     pub fn stored(&self) -> Option<PlanOffer> {
         self.stored
     }
@@ -98,9 +106,39 @@ impl Checkpoints {
                 let (checkpoint, plan) = (writing.checkpoint.clone(), writing.plan.clone());
                 return Some(Found { checkpoint: Some(checkpoint), plan: Some(plan) });
             }
-            State::ReadingLedgers | State::ReadingPlan(_) | State::Deleted => {}
+            State::ReadingLedgers | State::AwaitingRoom(_) | State::ReadingPlan(_) | State::Deleted => {}
         }
         None
+    }
+
+    /// The size of the plan that is read next, once it is [let in](Self::let_in).
+    pub fn awaits_room(&self) -> Option<u64> {
+        let State::AwaitingRoom(checkpoint) = &self.state else { return None };
+        Some(checkpoint.ledgers.plan.id.length.into())
+    }
+
+    pub fn let_in(&mut self, out: &mut Outbox) {
+        self.state = match std::mem::take(&mut self.state) {
+            State::AwaitingRoom(checkpoint) => {
+                out.read(Key::Plan(checkpoint.job));
+                State::ReadingPlan(checkpoint)
+            }
+            state => state,
+        };
+    }
+
+    /// The size of the plan that a read or a write holds, if that is likely to end.
+    pub fn in_transit(&self) -> u64 {
+        match &self.state {
+            _ if self.is_failing => 0,
+            State::ReadingPlan(checkpoint) => checkpoint.ledgers.plan.id.length.into(),
+            State::Writing(writing) => writing.plan.len() as u64,
+            _ => 0,
+        }
+    }
+
+    pub fn on_unreadable(&mut self) {
+        self.is_failing = true;
     }
 
     /// A plan for which the peer has no room is left unread, and taken to be there.
@@ -111,14 +149,14 @@ impl Checkpoints {
         has_room_for: impl Fn(BlobId) -> bool,
         out: &mut Outbox,
     ) -> Option<Found> {
+        self.is_failing = false;
         match (std::mem::replace(&mut self.state, State::Idle), key) {
             (State::ReadingLedgers, Key::Ledgers(job)) => {
                 let saved = bytes.and_then(|it| unseal::<Checkpoint>(&it)).filter(|saved| saved.job == job);
                 self.named = saved.as_ref().map(|saved| saved.ledgers.plan.id);
                 match saved {
                     Some(checkpoint) if has_room_for(checkpoint.ledgers.plan.id) => {
-                        self.state = State::ReadingPlan(Box::new(checkpoint));
-                        out.read(Key::Plan(job));
+                        self.state = State::AwaitingRoom(Box::new(checkpoint));
                         None
                     }
                     checkpoint => {
@@ -191,6 +229,7 @@ impl Checkpoints {
 
     pub fn on_written(&mut self, synced: bool, out: &mut Outbox) {
         let State::Writing(writing) = &mut self.state else { return };
+        self.is_failing = !synced;
         writing.next_try = Some(if synced { Time::ZERO } else { out.now() + out.timing.back_off() });
         let Some(done) = writing.steps.pop_if(|_| synced).filter(|_| writing.steps.is_empty()) else {
             return;
@@ -204,7 +243,7 @@ impl Checkpoints {
     /// Deletions are not synced, so each boot repeats them.
     pub fn delete(&mut self, job: JobId, out: &mut Outbox) {
         if !self.is_deleted() {
-            *self = Self { state: State::Deleted, ..Self::default() };
+            *self = Self::deleted();
             for key in [Key::Ledgers(job), Key::Plan(job), Key::NextPlan(job)] {
                 out.emit(Effect::Delete(key));
             }

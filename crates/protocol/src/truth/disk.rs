@@ -27,6 +27,18 @@ pub struct JobRecord {
     pub unread: Since<10, ()>,
 }
 
+impl JobRecord {
+    pub(super) fn of(
+        spec: &Spec,
+        verdict: &HeldVerdict,
+        settled: bool,
+        priority: Option<PriorityChange>,
+    ) -> Self {
+        let unread = Since(verdict.is_unread().then_some(()));
+        Self { spec: spec.clone(), verdict: Verdict::clone(verdict), settled, priority, unread }
+    }
+}
+
 /// Tracks which version of one record is on the disk.
 struct Slot<Version> {
     stored: Option<Version>,
@@ -64,7 +76,7 @@ impl<Version: Copy + PartialEq> Slot<Version> {
 }
 
 /// The verdict, whether it is settled, and the priority.
-type RecordVersion = (Mark, bool, Option<PriorityChange>);
+pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>);
 
 #[derive(Default)]
 pub struct Disk {
@@ -85,6 +97,8 @@ pub struct Disk {
     /// The last checkpoint is not there any more.
     is_damaged: bool,
     next_checkpoint: Time,
+    /// The next checkpoint frees memory, so it waits for nothing.
+    pub(super) is_urgent: bool,
     deleted: Deleted,
 }
 
@@ -122,6 +136,20 @@ impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
         let stored = Some((record.verdict.mark(), record.settled, record.priority));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
+    }
+
+    /// This boot has deleted all that a job with this final mark does not need.
+    pub(super) fn take_as_swept(&mut self, mark: Mark) {
+        self.deleted = Deleted { age: true, file: mark.is_forgotten(), proof: mark.is_forgotten() };
+        self.progress = Checkpoints::deleted();
+    }
+
+    /// Whether that is the record, and no write is waiting for its answer.
+    pub(super) fn rests_at(&self, version: RecordVersion) -> bool {
+        self.record.stored == Some(version)
+            && self.record.writing.is_none()
+            && self.file.writing.is_none()
+            && self.age.writing.is_none()
     }
 
     /// The verdict in the job's record.
@@ -198,16 +226,7 @@ impl Disk {
             "a record never goes back (rule 9)"
         );
 
-        let unread = Since(verdict.is_unread().then_some(()));
-        let record = || {
-            seal(&JobRecord {
-                spec: spec.clone(),
-                verdict: Verdict::clone(verdict),
-                settled,
-                priority,
-                unread,
-            })
-        };
+        let record = || seal(&JobRecord::of(spec, verdict, settled, priority));
         let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
@@ -276,14 +295,16 @@ impl Disk {
         let plan = plans.plan_of_progress();
         self.taken_up = self.taken_up.filter(|&taken_up| Some(taken_up) == plan);
         let lacks_stored = self.progress.plan_of_ledgers() == plan && self.taken_up.is_none();
-        if elapsed < first || !is_wanted || out.now() < self.next_checkpoint {
-        } else if self.progress.is_unread() || lacks_stored {
+        let is_due = self.is_urgent || (elapsed >= first && out.now() >= self.next_checkpoint);
+        if !is_wanted || !is_due {
+        } else if self.progress.is_unread() || lacks_stored || plans.is_shelved() {
             // Progress can outlive its job's record.
             self.progress.read(job, out);
         } else if self.progress.is_idle()
             && let Some(progress) = plans.take_checkpoint()
         {
             (self.begun, self.is_damaged, self.taken_up) = (self.begun + 1, false, plan);
+            self.is_urgent = false;
             self.next_checkpoint = out.now() + every.mul_f64(out.rng.random_range(0.5..1.0));
             self.progress.write(job, elapsed, progress);
         }

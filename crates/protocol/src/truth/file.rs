@@ -26,7 +26,7 @@ pub struct File {
     on_disk: OnDisk,
     loading: bool,
     /// The greatest verdict that came while the file was not parsed.
-    unverified: Option<Verdict>,
+    unverified: Option<Box<Verdict>>,
     /// If the last try found no memory to parse it, when to try again.
     no_memory_until: Option<Time>,
     /// A file can outlive its job's record, so the disk is looked at once even if the job is new here.
@@ -52,6 +52,16 @@ impl File {
 
             requests: Vec::new(),
         }
+    }
+
+    /// One that this boot has written, or read back intact.
+    pub(super) fn checked() -> Self {
+        Self { on_disk: OnDisk::Yes, ..Self::new(true) }
+    }
+
+    /// Whether it is on the disk, as far as is known, and nowhere else.
+    pub(super) fn is_at_rest(&self) -> bool {
+        matches!(self.on_disk, OnDisk::Perhaps | OnDisk::Yes) && self.bytes.is_none() && !self.loading
     }
 
     /// Whether other peers may ask for it.
@@ -154,18 +164,18 @@ impl File {
         if self.instance.is_none()
             && self.unverified.as_ref().is_none_or(|held| !held.mark().covers(verdict.mark()))
         {
-            self.unverified = Some(verdict.clone());
+            self.unverified = Some(Box::new(verdict.clone()));
         }
     }
 
     pub fn unverified(&self) -> Option<&Verdict> {
-        self.unverified.as_ref()
+        self.unverified.as_deref()
     }
 
     /// That verdict, once it can be verified or never will be.
     pub(super) fn take_unverified(&mut self) -> Option<Verdict> {
         let may_merge = self.instance.is_some() || self.lacks_memory();
-        self.unverified.take_if(|_| may_merge)
+        self.unverified.take_if(|_| may_merge).map(|verdict| *verdict)
     }
 
     pub fn lacks_memory(&self) -> bool {

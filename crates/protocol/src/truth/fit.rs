@@ -1,11 +1,11 @@
 //! Which peers have the memory for a job (rule 11).
 //!
 //! Its [`Needs`] rule some out from the start. The rest is measured: a peer whose one worker outgrows its memory says
-//! so. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
+//! so, if nothing else held that memory. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
 
 use crate::base::message::{Capacity, Outgrown};
 use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
-use crate::{BlobId, Config, Mib, Needs};
+use crate::{BlobId, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,18 +24,24 @@ pub struct Fit {
     pub admission: Admission,
     /// Once set, this peer holds the job's progress even if it is too small to open it.
     pub keeps_a_spare: bool,
+    /// Its one worker ran short of memory beside other jobs. Only alone can it show whether it fits.
+    pub needs_the_whole_peer: bool,
 }
 
 impl Fit {
-    pub fn new(needs: Needs, config: &Config) -> Self {
-        let me = (config.memory, config.incarnation);
+    pub fn new(needs: Needs, me: Capacity) -> Self {
         Self {
             needs,
             me,
             outgrown: Outgrown::default(),
             admission: Admission::Unwanted,
             keeps_a_spare: false,
+            needs_the_whole_peer: false,
         }
+    }
+
+    pub(super) fn capacity(&self) -> Capacity {
+        self.me
     }
 
     pub fn outgrown(&self) -> Outgrown {
@@ -109,11 +115,10 @@ impl Fit {
 mod tests {
     use super::*;
     use crate::base::message::Outgrown;
-    use crate::base::outbox::Outbox;
 
     #[test]
     fn one_peers_word_rules_out_itself_and_a_second_all_that_are_no_larger() {
-        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, Outbox::for_test(0, 0).config());
+        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, (1000, 0));
         let suited =
             |fit: &Fit| [(99, 1), (200, 2), (200, 3), (300, 4), (300, 5)].map(|peer| fit.suits(peer));
         for _repeated in 0..2 {

@@ -55,11 +55,11 @@ pub struct Restrictions {
 }
 
 impl Hints {
-    pub(super) fn new(out: &Outbox) -> Self {
+    pub(super) fn new(now: Time) -> Self {
         Self {
             claims: [(None, Claims::default())].into(),
             round: None,
-            watched_since: out.now(),
+            watched_since: now,
             forecast: None,
             share: Share::default(),
             is_plan_new: false,

@@ -8,21 +8,23 @@ use super::checkpoints::{Checkpoint, Found, Progress};
 use super::disk::{Contents, Disk};
 use super::file::File;
 use super::fit::Fit;
+use super::graves::Remains;
 use super::held_verdict::{Basis, HeldVerdict};
 use super::hints::Hints;
 use super::kept::Kept;
 use super::plans::Plans;
+use super::unopened::Unopened;
 use super::{Admission, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
 use crate::base::load::Output;
-use crate::base::message::PlanOffer;
+use crate::base::message::{Capacity, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
 use crate::base::snapshot::Snapshot;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
-use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Note, Spec, Time};
+use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Mib, Note, Spec, Time};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Instance, Ledger, Plan, Round, Solution, Standing, Trie};
 use std::collections::BTreeSet;
@@ -39,11 +41,11 @@ pub struct Job {
     pub kept: Kept,
     pub acknowledged: Acknowledgement,
     pub hints: Hints,
-    pub alone: Option<Alone>,
+    pub alone: Option<Box<Alone>>,
     verdict: HeldVerdict,
     priority_change: Option<PriorityChange>,
     submitted: Time,
-    disk: Disk,
+    pub(super) disk: Disk,
     /// The disk has just turned out to lack something that it should have had.
     pub(super) has_lost: bool,
     /// This peer's own, until they are taken.
@@ -61,18 +63,22 @@ pub struct Alone {
 /// How it stands.
 impl Job {
     pub(super) fn new(spec: Spec, out: &Outbox) -> Self {
+        Self::blank(spec, (out.config().memory, out.config().incarnation), out.now())
+    }
+
+    fn blank(spec: Spec, me: Capacity, now: Time) -> Self {
         Self {
             id: spec.id(),
             file: File::new(false),
-            fit: Fit::new(spec.options.needs, out.config()),
+            fit: Fit::new(spec.options.needs, me),
             plans: Plans::default(),
             kept: Kept::default(),
             acknowledged: Acknowledgement::default(),
-            hints: Hints::new(out),
+            hints: Hints::new(now),
             alone: None,
             verdict: HeldVerdict::default(),
             priority_change: None,
-            submitted: out.now(),
+            submitted: now,
             disk: Disk::default(),
             has_lost: false,
             failures: Vec::new(),
@@ -152,6 +158,27 @@ impl Job {
     /// Whether this peer would take work on it. The file is parsed once there is some.
     pub fn is_ready(&self) -> bool {
         self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.hints.restrictions.resting
+    }
+
+    /// Whether it has its share of the memory for work. What the others hold is let go when memory is tight.
+    pub fn is_in_work(&self) -> bool {
+        self.is_running() && self.fit.admission == Admission::Admitted
+    }
+
+    /// What it takes while it is in work, apart from its workers. A plan is held both as it came and opened.
+    pub fn memory(&self) -> Mib {
+        let plans = [
+            self.plans.held().map(|plan| plan.id),
+            self.plans.missing(),
+            self.disk.progress.plan_of_ledgers(),
+        ];
+        let plan = plans.into_iter().flatten().map(|plan| plan.length).max().unwrap_or(0);
+        self.spec.options.needs.to_read.saturating_add(plan >> 19)
+    }
+
+    /// What must be kept free for it.
+    pub fn room(&self) -> Mib {
+        if self.fit.needs_the_whole_peer { self.fit.capacity().0 } else { self.memory() }
     }
 
     /// Whether to ask others for work on it. A peer that catches up holds many old jobs whose verdicts are on their way.
@@ -261,6 +288,7 @@ impl Job {
         if self.search().is_some() {
             out.note(Note::Replanned { job: self.id.to_string(), parts: search.part_count() });
         }
+        self.fit.needs_the_whole_peer &= self.search().is_some();
         self.hints.on_plan(search.part_count(), out);
         self.plans.adopt(search);
         true
@@ -327,8 +355,12 @@ impl Job {
             match (self.plans.end(), &mut self.alone) {
                 ((search @ Some(_), _), Some(alone)) => alone.last_search = search,
                 ((search, unopened), None) if end != EndKind::Optimal => {
-                    let progress = search.as_ref().map(Search::progress).into_iter().chain(unopened);
-                    progress.for_each(|progress| self.kept.keep(progress, out));
+                    search.into_iter().for_each(|search| self.kept.keep(search.progress(), out));
+                    if let Some(progress) = unopened.as_ref().and_then(Unopened::progress) {
+                        self.kept.keep(progress, out);
+                    } else if let Some(ledgers) = unopened.as_ref().and_then(Unopened::ledgers) {
+                        self.kept.on_ledgers(ledgers, out);
+                    }
                 }
                 _ => {}
             }
@@ -484,15 +516,8 @@ impl Job {
     pub(super) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
         let is_sound =
             |JobRecord { spec, .. }: &_| Key::Job(spec.id()) == key && spec.is_valid(out.config().sites);
-        let record = unseal(bytes).filter(is_sound)?;
-        let (disk, JobRecord { spec, verdict, settled, priority, unread }) =
-            (Disk::with_record(&record), record);
-        let verdict = HeldVerdict::new(verdict, unread.0.is_some());
-        let mut job = Self { file: File::new(true), verdict, disk, ..Self::new(spec, out) };
-        job.priority_change = priority;
-        if settled {
-            job.acknowledged.raise(job.verdict.mark());
-        }
+        let me = (out.config().memory, out.config().incarnation);
+        let mut job = Self::of_record(unseal(bytes).filter(is_sound)?, me, out.now());
         if job.is_running() {
             job.plans.awaits_disk = true;
             job.disk.progress.read(job.id, out);
@@ -500,11 +525,62 @@ impl Job {
             if job.disk.awaits_age {
                 out.read(Key::Age(job.id));
             }
-        } else {
-            job.plans.end();
-            job.hints.on_end();
         }
         Some(job)
+    }
+
+    fn of_record(record: JobRecord, me: Capacity, now: Time) -> Self {
+        let (disk, JobRecord { spec, verdict, settled, priority, unread }) =
+            (Disk::with_record(&record), record);
+        let verdict = HeldVerdict::new(verdict, unread.0.is_some());
+        let mut job = Self { file: File::new(true), verdict, disk, ..Self::blank(spec, me, now) };
+        job.priority_change = priority;
+        if settled {
+            job.acknowledged.raise(job.verdict.mark());
+        }
+        if !job.is_running() {
+            job.plans.end();
+            job.kept = Kept::unseen();
+            job.hints.on_end();
+        }
+        job
+    }
+
+    /// Whether it is settled, and the disk says so and has its file.
+    pub(super) fn can_be_buried(&self) -> bool {
+        let mark = self.verdict.mark();
+        self.is_settled()
+            && self.disk.rests_at((mark, true, self.priority_change))
+            && (mark.is_forgotten() || self.file.is_at_rest())
+    }
+
+    pub(super) fn remains(&self, is_swept: bool) -> Remains {
+        Remains {
+            record: JobRecord::of(&self.spec, &self.verdict, self.is_settled(), self.priority_change),
+            submitted: self.submitted,
+            was_polled: self.acknowledged.was_polled(),
+            is_file_checked: self.file.is_surely_on_disk(),
+            is_swept,
+        }
+    }
+
+    pub(super) fn dug_up(remains: Remains, me: Capacity) -> Self {
+        let mut job = Self::of_record(remains.record, me, remains.submitted);
+        let mark = job.verdict.mark();
+        if mark.is_forgotten() {
+            job.file.forget();
+        } else if remains.is_file_checked {
+            job.file = File::checked();
+        }
+        if remains.was_polled {
+            job.acknowledged.raise_by_poll(mark);
+        }
+        job.kept.check();
+        if remains.is_swept {
+            job.kept.release();
+            job.disk.take_as_swept(mark);
+        }
+        job
     }
 
     /// Concludes, loads and saves what is due. Returns whether there is more to wait for.
@@ -532,6 +608,9 @@ impl Job {
             && let Some(found) = self.disk.progress.read(self.id, out)
         {
             self.kept.on_found(found, true, out);
+        }
+        if self.plans.is_shelved() && (is_admitted || out.now() < self.plans.served_until()) {
+            self.disk.progress.read(self.id, out);
         }
         let instance = self.file.instance().filter(|_| is_admitted && may_load);
         self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
@@ -585,7 +664,7 @@ impl Job {
     pub fn has_saved(&self, point: SavePoint) -> bool {
         self.disk.has_reached(point, self.plans.is_unsaved().is_some())
             && self.file.unsaved().is_none()
-            && self.kept.unsaved().is_none()
+            && self.kept.is_saved()
     }
 
     /// Or a greater one, with ledgers.
@@ -670,6 +749,8 @@ impl Job {
                 self.has_lost = true;
             }
             self.on_found(found, out);
+        } else {
+            self.disk.progress.on_unreadable();
         }
     }
 
@@ -678,6 +759,10 @@ impl Job {
             return self.kept.on_found(found, false, out);
         }
         self.plans.awaits_disk = false;
+        let stored = self.disk.progress.stored().filter(|_| found.plan.is_some());
+        if stored.map(|plan| plan.id) != self.plans.held().map(|plan| plan.id) {
+            self.plans.give_up_if_shelved();
+        }
         let Some(Checkpoint { elapsed, ledgers, .. }) = found.checkpoint else { return };
         self.was_submitted_ago(elapsed, out);
         self.disk.taken_up = Some(ledgers.plan.id);

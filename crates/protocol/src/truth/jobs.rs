@@ -1,19 +1,24 @@
 //! The jobs that a peer knows.
 
 use super::cache::Cache;
+use super::graves::Graves;
 use super::lineage::Inheritances;
+use super::shelf::Shelf;
 use super::{Admission, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
-use crate::{Assignment, JobId, Key, Lineage, Mib, Note, Spec};
+use crate::base::verdict::Mark;
+use crate::{Assignment, JobId, JobOptions, Key, Lineage, Mib, Note, Spec};
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 #[derive(Default)]
 pub struct Jobs {
-    all: BTreeMap<JobId, Job>,
+    all: BTreeMap<JobId, Box<Job>>,
+    graves: Graves,
     running: BTreeSet<JobId>,
+    /// Those that are not buried yet.
     forgotten: BTreeSet<JobId>,
     /// Those that wait for a timer, and so are advanced at every tick. Old jobs cost nothing between requests.
     awake: BTreeSet<JobId>,
@@ -21,24 +26,61 @@ pub struct Jobs {
     touched: BTreeSet<JobId>,
     inheritances: Inheritances,
     pub cache: Cache,
+    pub shelf: Shelf,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
     has_lost: bool,
 }
 
 impl Jobs {
+    /// `None` for a [buried](super::graves) job too. Where that matters, ask for its [`mark`](Self::mark), or wake it.
     pub fn get(&self, job: JobId) -> Option<&Job> {
-        self.all.get(&job)
+        self.all.get(&job).map(Box::as_ref)
+    }
+
+    /// Of any job that this peer knows.
+    pub fn mark(&self, job: JobId) -> Option<Mark> {
+        let held = self.get(job).map(|job| job.verdict().mark());
+        held.or_else(|| self.graves.mark(job))
+    }
+
+    pub fn knows(&self, job: JobId) -> bool {
+        self.mark(job).is_some()
+    }
+
+    /// Each is settled, and the disk has this mark and the file that goes with it.
+    pub fn buried(&self) -> impl Iterator<Item = (JobId, Mark)> {
+        self.graves.marks()
+    }
+
+    /// Any job that this peer knows, for a moment.
+    pub fn look_at<T>(&self, job: JobId, look: impl FnOnce(&Job) -> T) -> Option<T> {
+        match self.get(job) {
+            Some(job) => Some(look(job)),
+            None => self.graves.view(job).as_ref().map(look),
+        }
     }
 
     pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
-        self.all.get_mut(&job).inspect(|_| _ = self.touched.insert(job))
+        self.all.extend(self.graves.dig_up(job).map(|dug_up| (job, Box::new(dug_up))));
+        self.all.get_mut(&job).map(Box::as_mut).inspect(|_| _ = self.touched.insert(job))
     }
 
-    /// In the order of their ids. `None` gives the first.
-    pub(super) fn after(&mut self, job: Option<JobId>) -> Option<&mut Job> {
+    /// Wakes the next that is not forgotten, in the order of their ids. `None` gives the first.
+    pub(super) fn wake_after(&mut self, job: Option<JobId>) -> Option<&mut Job> {
         let start = job.map_or(Bound::Unbounded, Bound::Excluded);
-        self.all.range_mut((start, Bound::Unbounded)).next().map(|(_, job)| job)
+        let mut onwards = self.all.range((start, Bound::Unbounded));
+        let next = onwards.find(|(_, job)| !job.verdict().mark().is_forgotten()).map(|(&job, _)| job);
+        let next = next.into_iter().chain(self.graves.first_proved(start, next)).min()?;
+        self.wake(next)
+    }
+
+    /// Those that are not forgotten or hollow, with the options that they were submitted with.
+    pub fn listed(&self) -> impl Iterator<Item = (JobId, JobOptions)> {
+        let above = self.all().filter(|job| !job.verdict().mark().is_forgotten() && !job.is_hollow());
+        let proved = self.buried().filter(|(_, mark)| mark.is_proved());
+        let below = proved.filter_map(|(job, _)| Some((job, self.graves.record(job)?.spec.options)));
+        above.map(|job| (job.id, job.spec.options.clone())).chain(below)
     }
 
     /// True once, after the disk has turned out to lack something that it should have had.
@@ -46,17 +88,18 @@ impl Jobs {
         std::mem::take(&mut self.has_lost)
     }
 
+    /// But for the buried.
     pub fn all(&self) -> impl Iterator<Item = &Job> {
-        self.all.values()
+        self.all.values().map(Box::as_ref)
     }
 
     pub fn running(&self) -> impl Iterator<Item = &Job> {
-        self.running.iter().filter_map(|job| self.all.get(job)).filter(|job| job.is_running())
+        self.running.iter().filter_map(|&job| self.get(job)).filter(|job| job.is_running())
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&mut Job)) {
         for job in &self.running {
-            self.all.get_mut(job).filter(|job| job.is_running()).map(&mut visit);
+            self.all.get_mut(job).map(Box::as_mut).filter(|job| job.is_running()).map(&mut visit);
         }
     }
 
@@ -67,22 +110,26 @@ impl Jobs {
 
     /// Only a submission is refused for that. A peer that refused another's jobs could never catch up.
     pub fn is_full(&self) -> bool {
-        self.all.len() - self.forgotten.len() >= MOST_JOBS
+        self.count() >= MOST_JOBS
+    }
+
+    /// Of those that are not forgotten.
+    pub fn count(&self) -> usize {
+        self.all.len() - self.forgotten.len() + self.graves.count_of_proved()
     }
 
     /// The job with this spec, which is added if it is new and valid.
     pub fn learn(&mut self, spec: Spec, out: &mut Outbox) -> Option<&mut Job> {
         let id = spec.id();
-        if !self.all.contains_key(&id) && spec.is_valid(out.config().sites) {
+        if !self.knows(id) && spec.is_valid(out.config().sites) {
             let mut job = Job::new(spec, out);
             // It must have its predecessor's tree before it can vote. Then no quorum can show it worse than one has
             // shown the predecessor.
             let predecessor = job.spec.options.predecessors().next_back();
-            if let Some(predecessor) = predecessor.and_then(|id| self.all.get(&id)) {
+            if let Some(predecessor) = predecessor.and_then(|id| self.wake(id)) {
                 job.take_verdict(predecessor, out);
             }
-            self.touched.extend(predecessor);
-            self.all.insert(id, job);
+            self.all.insert(id, Box::new(job));
             self.running.insert(id);
         }
         self.wake(id)
@@ -90,10 +137,11 @@ impl Jobs {
 
     pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
         match Job::from_record(key, bytes, out) {
+            Some(job) if job.can_be_buried() => self.graves.bury(&job, false),
             Some(job) => {
                 self.touched.insert(job.id);
                 self.running.extend(job.is_running().then_some(job.id));
-                self.all.insert(job.id, job);
+                self.all.insert(job.id, Box::new(job));
             }
             None => {
                 out.note(Note::Trouble { job: None, message: format!("ignored the damaged record {key}") })
@@ -101,22 +149,34 @@ impl Jobs {
         }
     }
 
+    /// After the last record. A forgotten job may hold progress that its successor has yet to store, and a proved one its tree.
+    pub fn dig_up_predecessors(&mut self) {
+        let successors = Vec::from_iter(self.all().map(|job| job.spec.options.predecessors()));
+        successors.into_iter().flatten().for_each(|job| _ = self.wake(job));
+    }
+
     /// For a boot whose records were acknowledged by fewer sites than it now takes.
     pub fn unsettle(&mut self) {
+        let proved = Vec::from_iter(self.buried().filter(|(_, mark)| mark.is_proved()));
+        proved.into_iter().for_each(|(job, _)| _ = self.wake(job));
         let kept = self.all.values_mut().filter(|job| !job.verdict().mark().is_forgotten());
         kept.for_each(|job| job.acknowledged = Default::default());
     }
 
-    /// Frees the files that were parsed only to verify a solution. Returns what they took to read.
-    pub fn drop_idle_instances(&mut self) -> Mib {
+    /// Frees the files and plans that no work needs. Returns about what they took, with those that it cannot free.
+    pub fn free_what_is_idle(&mut self, out: &mut Outbox) -> Mib {
         let mut freed: Mib = 0;
         for job in self.all.values_mut().filter(|job| job.file.instance().is_some()) {
             if !job.is_running() || job.fit.admission != Admission::Admitted {
                 job.file.drop_instance();
                 freed = freed.saturating_add(job.spec.options.needs.to_read);
+                self.cache.weigh(job);
             }
         }
-        freed
+        let held = (self.cache.bytes() + self.shelf.bytes()) >> 20;
+        self.cache.shrink(true, &mut self.all, out);
+        self.shelf.shrink(true, &mut self.all, out);
+        freed.saturating_add(Mib::try_from(held).unwrap_or(Mib::MAX))
     }
 
     pub fn take_failures(&mut self) -> Vec<(Assignment, Failure)> {
@@ -150,10 +210,13 @@ impl Jobs {
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
             // A forgotten job may be waiting for its successor's disk.
-            if turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released()) {
+            let is_waiting =
+                turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released());
+            if is_waiting {
                 self.awake.insert(id);
             }
             self.cache.weigh(job);
+            self.shelf.weigh(job, out);
             self.has_lost |= std::mem::take(&mut job.has_lost);
             self.failures.extend(job.take_failures());
             self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
@@ -166,8 +229,24 @@ impl Jobs {
             } else {
                 self.running.remove(&id);
             }
+            if !is_waiting && job.can_be_buried() {
+                self.bury(id);
+            }
         }
-        self.cache.shrink(&mut self.all, out);
+        self.cache.shrink(false, &mut self.all, out);
+        self.shelf.advance(&mut self.all, out);
+    }
+
+    fn bury(&mut self, id: JobId) {
+        let job = &self.all[&id];
+        // Its successor may yet need its file.
+        let is_needed = job.verdict().mark().is_proved()
+            && job.spec.options.next_in_line(id).is_some_and(|next| self.all.contains_key(&next.id()));
+        if job.has_deleted_progress() && !is_needed {
+            self.graves.bury(job, true);
+            self.forgotten.remove(&id);
+            self.all.remove(&id);
+        }
     }
 
     /// Returns the job's successor if that got anything.
@@ -178,7 +257,8 @@ impl Jobs {
         let got_any =
             successor.as_mut().is_some_and(|next| self.inheritances.hand_on(job, next, is_leaf, out));
         if !job.is_running() {
-            self.inheritances.release_if_useless(job, successor.as_ref(), out);
+            let is_next_buried = next.is_some_and(|next| self.graves.mark(next).is_some());
+            self.inheritances.release_if_useless(job, successor.as_deref(), is_next_buried, out);
         }
         self.all.extend(successor.map(|successor| (successor.id, successor)));
         next.filter(|_| got_any)

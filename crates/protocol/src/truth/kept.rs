@@ -11,7 +11,9 @@ use crate::{BlobId, Bytes, Digest, MAX_BLOB_BYTES, Time};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
-    /// The disk has not been looked at since the boot, or since the job stopped.
+    /// The disk has not been looked at since the boot. That waits for its turn, unless somebody needs it.
+    Unseen,
+    /// The disk is to be looked at now.
     #[default]
     Unknown,
     OnDisk,
@@ -26,13 +28,25 @@ pub struct Kept {
     stage: Stage,
     offer: Option<KeptOffer>,
     stored: Option<KeptOffer>,
-    progress: Option<Progress>,
-    /// Ledgers that wait for their plan.
-    planless: Option<Snapshot>,
+    progress: Option<Box<Progress>>,
+    /// Ledgers that wait for their plan, which may be on the disk.
+    planless: Option<Box<Snapshot>>,
     needed_until: Time,
+    /// Until when they wait.
+    awaited_until: Time,
 }
 
 impl Kept {
+    /// Of a job that had ended before the boot.
+    pub(super) fn unseen() -> Self {
+        Self { stage: Stage::Unseen, ..Self::default() }
+    }
+
+    /// Whether it has yet to learn what the disk holds.
+    pub(super) fn is_looking(&self) -> bool {
+        matches!(self.stage, Stage::Unknown | Stage::Reading)
+    }
+
     pub fn offer(&self) -> Option<KeptOffer> {
         self.offer
     }
@@ -44,12 +58,12 @@ impl Kept {
     }
 
     pub fn progress(&self) -> Option<&Progress> {
-        self.progress.as_ref().filter(|_| self.stage == Stage::InMemory)
+        self.progress.as_deref().filter(|_| self.stage == Stage::InMemory)
     }
 
     /// Whether the disk has been looked at, and nothing has been needed of it for a while.
     pub fn is_at_rest(&self) -> bool {
-        self.stage == Stage::OnDisk
+        self.stage == Stage::OnDisk && self.progress.is_none() && self.planless.is_none()
     }
 
     pub(super) fn release(&mut self) {
@@ -72,7 +86,7 @@ impl Kept {
                     held.plan = plan;
                 }
             }
-            None => self.progress = Some(Progress { ledgers, plan }),
+            None => self.progress = Some(Box::new(Progress { ledgers, plan })),
         }
         self.load(out);
         self.renew_offer();
@@ -91,13 +105,17 @@ impl Kept {
         self.stage == Stage::InMemory && out.now() < self.needed_until
     }
 
-    /// A neighbour's ledgers. Returns whether they were taken: any that come very late are asked for again.
-    pub fn on_ledgers(&mut self, ledgers: Snapshot) -> bool {
-        let is_taken = self.stage == Stage::InMemory && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES;
-        if is_taken {
+    /// Ledgers that come without their plan.
+    pub fn on_ledgers(&mut self, ledgers: Snapshot, out: &Outbox) {
+        if !self.is_released() && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES {
             self.merge(ledgers);
+            self.load(out);
+            self.await_plan(out);
         }
-        is_taken
+    }
+
+    pub fn await_plan(&mut self, out: &Outbox) {
+        self.awaited_until = out.now() + out.timing.linger();
     }
 
     pub fn wanted_plan(&self) -> Option<BlobId> {
@@ -105,19 +123,18 @@ impl Kept {
     }
 
     pub fn awaited_plan(&self) -> Option<PlanOffer> {
-        self.planless.as_ref().map(|ledgers| ledgers.plan)
+        let is_beyond =
+            |plan: &PlanOffer| self.offer.is_none_or(|own| own.plan.id != plan.id && own.plan < *plan);
+        self.planless.as_ref().map(|ledgers| ledgers.plan).filter(is_beyond)
     }
 
     pub fn on_plan(&mut self, id: BlobId, plan: Bytes, out: &Outbox) {
         if let Some(ledgers) = self.planless.take_if(|ledgers| ledgers.plan.id == id) {
-            self.keep(Progress { ledgers, plan }, out);
+            self.keep(Progress { ledgers: *ledgers, plan }, out);
         }
     }
 
-    /// For a neighbour that is fetching it.
-    pub fn plan(&mut self, id: BlobId, out: &Outbox) -> Option<&Bytes> {
-        self.offer.filter(|offer| offer.plan.id == id)?;
-        self.load(out);
+    pub fn plan(&self, id: BlobId) -> Option<&Bytes> {
         self.progress().filter(|held| held.ledgers.plan.id == id).map(|held| &held.plan)
     }
 
@@ -132,14 +149,16 @@ impl Kept {
             return;
         }
         let (mut stored, needed_until) = (None, self.needed_until);
-        if let Some(Checkpoint { ledgers, .. }) = checkpoint {
-            let found = KeptOffer::of(&ledgers);
-            self.merge(ledgers);
-            if let Some(plan) = plan {
-                self.on_plan(found.plan.id, plan, out);
-                stored = Some(found).filter(|_| !is_being_written);
+        let came_first = self.planless.take();
+        match (checkpoint, plan) {
+            (Some(Checkpoint { ledgers, .. }), Some(plan)) => {
+                stored = Some(KeptOffer::of(&ledgers)).filter(|_| !is_being_written);
+                self.keep(Progress { ledgers, plan }, out);
             }
+            (Some(Checkpoint { ledgers, .. }), None) => self.merge(ledgers),
+            (None, _) => {}
         }
+        came_first.into_iter().for_each(|ledgers| self.merge(*ledgers));
         // A boot only looks, and lets go again.
         (self.stage, self.stored, self.needed_until) = (Stage::InMemory, stored, needed_until);
         self.renew_offer();
@@ -147,15 +166,17 @@ impl Kept {
 
     /// Has the disk looked at again.
     pub(super) fn check(&mut self) {
-        if self.stage == Stage::OnDisk {
+        if matches!(self.stage, Stage::Unseen | Stage::OnDisk) {
             self.stage = Stage::Unknown;
         }
     }
 
     /// True once, when the disk is to be read.
     pub(super) fn begins_to_read(&mut self, out: &Outbox) -> bool {
-        let begins =
-            self.stage == Stage::Unknown || (self.stage == Stage::OnDisk && out.now() < self.needed_until);
+        if out.now() < self.needed_until {
+            self.check();
+        }
+        let begins = self.stage == Stage::Unknown;
         if begins {
             self.stage = Stage::Reading;
         }
@@ -167,18 +188,42 @@ impl Kept {
         self.offer.filter(|_| self.offer != self.stored).zip(self.progress())
     }
 
+    /// Whether the disk has all that is here. Until the disk has been read, nobody can tell.
+    pub(super) fn is_saved(&self) -> bool {
+        match self.stage {
+            Stage::InMemory => self.unsaved().is_none(),
+            Stage::OnDisk if self.awaited_plan().is_some() => self.progress.is_none(),
+            _ => self.progress.is_none() && self.planless.is_none(),
+        }
+    }
+
+    /// The size of the plan, if it is in memory.
+    pub(super) fn bytes(&self) -> u64 {
+        self.progress.as_ref().map_or(0, |held| held.plan.len() as u64)
+    }
+
+    /// `None` if it cannot be let go.
+    pub(super) fn lingers_until(&self) -> Option<Time> {
+        (self.stage == Stage::InMemory && self.is_saved()).then_some(self.needed_until)
+    }
+
+    pub(super) fn let_go(&mut self) {
+        (self.stage, self.progress, self.needed_until) = (Stage::OnDisk, None, Time::ZERO);
+    }
+
     pub(super) fn saved(&mut self, offer: KeptOffer) {
         self.stored = Some(offer);
     }
 
     /// For a job that has ended. Returns whether anything is still in memory or on its way.
     pub(super) fn advance(&mut self, out: &Outbox) -> bool {
-        if self.stage == Stage::InMemory && out.now() >= self.needed_until && self.unsaved().is_none() {
-            *self = Self { stage: Stage::OnDisk, offer: self.offer, stored: self.stored, ..Self::default() };
-            // Whoever waits for it to come to rest looks once more.
-            return true;
+        // Whoever waits for it to come to rest looks once more.
+        let was_busy = !self.is_at_rest() && !matches!(self.stage, Stage::Unseen | Stage::Released);
+        if self.lingers_until().is_some_and(|until| out.now() >= until) {
+            self.let_go();
         }
-        !matches!(self.stage, Stage::OnDisk | Stage::Released)
+        self.planless.take_if(|_| self.stage == Stage::OnDisk && out.now() >= self.awaited_until);
+        was_busy
     }
 
     pub fn could_gain_from(&self, theirs: KeptOffer) -> bool {
@@ -197,7 +242,7 @@ impl Kept {
             }
             (_, Some(planless)) if planless.plan.id == ledgers.plan.id => planless.merge(ledgers),
             // Without their plan, even the ledgers of a greater one are of no use.
-            (_, planless) => *planless = Some(ledgers),
+            (_, planless) => *planless = Some(Box::new(ledgers)),
         }
     }
 
@@ -221,7 +266,7 @@ mod tests {
             )
         };
         let mut kept = Kept { stage: Stage::InMemory, ..Kept::default() };
-        assert!(kept.on_ledgers(ledgers(2)) && kept.on_ledgers(ledgers(1)));
+        [2, 1].into_iter().for_each(|work| kept.on_ledgers(ledgers(work), &Outbox::for_test(0, 0)));
         assert_eq!(kept.wanted_plan(), Some(ledgers(1).plan.id));
     }
 }

@@ -57,19 +57,26 @@ impl Inheritances {
 
     /// A forgotten job's progress stays until its successor has stored it, and its proof fragments
     /// until the last of the line is forgotten too.
-    pub fn release_if_useless(&self, job: &mut Job, successor: Option<&Job>, out: &mut Outbox) {
+    pub fn release_if_useless(
+        &mut self,
+        job: &mut Job,
+        successor: Option<&Job>,
+        is_next_buried: bool,
+        out: &mut Outbox,
+    ) {
         let mark = job.verdict().mark();
         let is_useless = match successor {
             Some(successor) if successor.has_deleted_progress() => true,
             Some(successor) if mark.is_forgotten() => {
                 job.kept.is_at_rest() && self.has_stored(job, successor)
             }
-            _ => mark.is_final(),
+            _ => mark.is_final() || is_next_buried,
         };
         if is_useless {
             job.kept.release();
+            self.0.remove(&job.id);
         }
-        if mark.is_forgotten() && successor.is_none() {
+        if mark.is_forgotten() && successor.is_none() && !is_next_buried {
             job.discard_proofs(out);
         }
     }

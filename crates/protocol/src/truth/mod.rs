@@ -8,6 +8,7 @@ mod checkpoints;
 mod disk;
 mod file;
 mod fit;
+mod graves;
 mod held_verdict;
 mod hints;
 mod job;
@@ -18,6 +19,7 @@ mod plans;
 mod results;
 mod scrub;
 mod search;
+mod shelf;
 mod unopened;
 mod view;
 

@@ -34,6 +34,8 @@ pub struct Plans {
     pub(super) awaits_disk: bool,
     /// The plan that others are searching, if this peer has no memory for it.
     declined: Option<BlobId>,
+    /// Until when a neighbour is likely to ask for more of the plan.
+    served_until: Time,
     has_ended: bool,
 }
 
@@ -102,7 +104,49 @@ impl Plans {
 
     pub fn bytes_of(&self, plan: BlobId) -> Option<&Bytes> {
         let latest = self.latest().filter(|latest| latest.offer().id == plan).map(Search::plan_bytes);
-        latest.or(self.unopened.as_ref().filter(|held| held.offer().id == plan).map(Unopened::bytes))
+        latest.or(self.unopened.as_ref().filter(|held| held.offer().id == plan).and_then(Unopened::bytes))
+    }
+
+    /// For a neighbour that is fetching it.
+    pub fn need_bytes(&mut self, out: &Outbox) {
+        self.served_until = out.now() + out.timing.linger();
+    }
+
+    pub(super) fn served_until(&self) -> Time {
+        self.served_until
+    }
+
+    /// Whether the greatest plan or draft is only on the disk.
+    pub fn is_shelved(&self) -> bool {
+        self.unopened.as_ref().is_some_and(|unopened| unopened.bytes().is_none())
+    }
+
+    /// Of those that are in memory, and not searched.
+    pub(super) fn idle_bytes(&self) -> u64 {
+        let (draft, unopened) = (self.draft(), self.unopened.as_ref().and_then(Unopened::bytes));
+        draft.iter().map(|(_, bytes)| bytes).chain(unopened).map(|bytes| bytes.len() as u64).sum()
+    }
+
+    /// The greatest must be on the disk. A lesser draft is of no more use.
+    pub(super) fn shelve(&mut self) {
+        if let Some(draft) = self.latest.take_if(|latest| latest.offer().is_draft()) {
+            self.unopened.get_or_insert_with(|| {
+                let mut unopened = Unopened::new(draft.offer(), draft.plan_bytes().clone());
+                unopened.add(draft.snapshot());
+                if !draft.is_unsaved() {
+                    unopened.on_checkpoint();
+                }
+                unopened
+            });
+        }
+        self.unopened.iter_mut().for_each(Unopened::shelve);
+        self.served_until = Time::ZERO;
+    }
+
+    /// After the disk has been read. If it has lost a shelved plan, the ledgers wait for another copy.
+    pub(super) fn give_up_if_shelved(&mut self) {
+        let lost = self.unopened.take_if(|unopened| unopened.bytes().is_none());
+        lost.and_then(Unopened::into_ledgers).into_iter().for_each(|ledgers| self.add_ledgers(ledgers));
     }
 
     /// Whether what is on its way is to be searched.
@@ -114,9 +158,9 @@ impl Plans {
         self.take(PlanOffer::draft(id, self.latest().map(Search::offer)), bytes);
     }
 
-    /// That of the greatest plan whose ledgers are here.
-    pub fn progress(&self) -> Option<Progress> {
-        self.unopened.as_ref().and_then(Unopened::progress).or_else(|| self.latest().map(Search::progress))
+    /// Of the greatest plan that has any here.
+    pub fn ledgers(&self) -> Option<Snapshot> {
+        self.unopened.as_ref().and_then(Unopened::ledgers).or_else(|| self.latest().map(Search::snapshot))
     }
 
     pub(super) fn plan_of_progress(&self) -> Option<BlobId> {
@@ -130,14 +174,15 @@ impl Plans {
     }
 
     pub(super) fn take_checkpoint(&mut self) -> Option<Progress> {
+        debug_assert!(!self.is_shelved(), "ledgers are written only beside a plan that is known to be there");
         self.unopened.iter_mut().for_each(Unopened::on_checkpoint);
         self.latest.iter_mut().for_each(Search::on_checkpoint);
-        self.progress()
+        self.unopened.as_ref().and_then(Unopened::progress).or_else(|| self.latest().map(Search::progress))
     }
 
     /// Whether a plan is on its way or about to be opened, so that presolving again would be a waste.
     pub fn is_awaited(&self) -> bool {
-        self.wanted.is_some() || self.unopened.is_some() || self.awaits_disk
+        self.wanted.is_some() || self.unopened().is_some_and(|offer| !offer.is_draft()) || self.awaits_disk
     }
 
     pub fn declined(&self) -> Option<BlobId> {
@@ -219,9 +264,9 @@ impl Plans {
     }
 
     /// Returns what was searched, and what was never opened.
-    pub(super) fn end(&mut self) -> (Option<Search>, Option<Progress>) {
+    pub(super) fn end(&mut self) -> (Option<Search>, Option<Unopened>) {
         let last = std::mem::replace(self, Self { has_ended: true, ..Self::default() });
-        (last.latest, last.unopened.as_ref().and_then(Unopened::progress))
+        (last.latest, last.unopened)
     }
 
     /// A plan is opened with the `instance`, if the peer may do that now.
@@ -243,7 +288,9 @@ impl Plans {
         let Some(instance) = instance.filter(|_| may_open).cloned() else { return };
         let is_closed = self.round().is_some_and(|(_, results)| results.opened.is_none());
         let input = match (&self.unopened, self.draft()) {
-            (Some(plan), _) => Input::Plan { id: plan.offer().id, bytes: plan.bytes().clone(), instance },
+            (Some(plan), _) if let Some(bytes) = plan.bytes().cloned() => {
+                Input::Plan { id: plan.offer().id, bytes, instance }
+            }
             (None, Some((id, bytes))) if is_closed && runs_tiles => Input::Round { id, bytes, instance },
             _ => return,
         };
@@ -270,8 +317,18 @@ impl Plans {
     }
 
     fn take(&mut self, offer: PlanOffer, bytes: Bytes) {
-        if !self.is_news(offer) {
-        } else if offer.is_draft() {
+        if self.is_news(offer) {
+            self.take_new(offer, bytes);
+        } else if let Some(shelved) = self.unopened.as_mut().filter(|held| held.offer().id == offer.id) {
+            shelved.unshelve(bytes.clone());
+            if let Some(draft) = self.unopened().filter(|held| held.is_draft()) {
+                self.take_new(draft, bytes);
+            }
+        }
+    }
+
+    fn take_new(&mut self, offer: PlanOffer, bytes: Bytes) {
+        if offer.is_draft() {
             self.adopt(Search::of_draft(offer, bytes));
         } else {
             self.unopened = Some(Unopened::new(offer, bytes));

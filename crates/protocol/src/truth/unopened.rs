@@ -2,6 +2,8 @@
 //!
 //! Its ledgers merge without the file, so the peer can still store a copy of the search, and hand it to one that has
 //! lost its own. They are verified when the plan is opened (rule 2).
+//!
+//! Once it is on the disk it can be **shelved**: the ledgers stay in memory, and the plan is read back when it is needed.
 
 use super::checkpoints::Progress;
 use crate::Bytes;
@@ -10,7 +12,8 @@ use crate::base::snapshot::Snapshot;
 
 pub struct Unopened {
     offer: PlanOffer,
-    bytes: Bytes,
+    /// `None` while it is shelved.
+    bytes: Option<Bytes>,
     ledgers: Option<Snapshot>,
     nodes: u64,
     is_unsaved: bool,
@@ -18,7 +21,7 @@ pub struct Unopened {
 
 impl Unopened {
     pub fn new(offer: PlanOffer, bytes: Bytes) -> Self {
-        Self { offer, bytes, ledgers: None, nodes: 0, is_unsaved: false }
+        Self { offer, bytes: Some(bytes), ledgers: None, nodes: 0, is_unsaved: false }
     }
 
     pub fn offer(&self) -> PlanOffer {
@@ -29,8 +32,16 @@ impl Unopened {
         self.offer = self.offer.max(offer);
     }
 
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    pub fn bytes(&self) -> Option<&Bytes> {
+        self.bytes.as_ref()
+    }
+
+    pub fn shelve(&mut self) {
+        self.bytes = None;
+    }
+
+    pub fn unshelve(&mut self, bytes: Bytes) {
+        self.bytes.get_or_insert(bytes);
     }
 
     pub fn reach(&self) -> Reach {
@@ -46,10 +57,14 @@ impl Unopened {
         (self.nodes, self.ledgers) = (ledgers.nodes(), Some(ledgers));
     }
 
-    pub fn progress(&self) -> Option<Progress> {
+    pub fn ledgers(&self) -> Option<Snapshot> {
         let mut ledgers = self.ledgers.clone()?;
         ledgers.plan = self.offer;
-        Some(Progress { ledgers, plan: self.bytes.clone() })
+        Some(ledgers)
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        Some(Progress { plan: self.bytes.clone()?, ledgers: self.ledgers()? })
     }
 
     pub fn into_ledgers(self) -> Option<Snapshot> {

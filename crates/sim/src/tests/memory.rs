@@ -1,6 +1,7 @@
 //! Tests of fleets whose peers differ in memory.
 
 use super::stage::{Stage, job};
+use crate::clients::Intent;
 use crate::dice::Dice;
 use crate::parallel::in_parallel;
 use crate::run::{Onlooker, Run};
@@ -8,6 +9,7 @@ use crate::setup::{Setup, options};
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Damage, Sighting, World};
 use protocol::{JobId, JobOptions, JobView, Key, Mib, Needs, Note, Reply, Request, Status, inspect};
+use search::synthetic::Synthetic;
 use std::time::Duration;
 
 const SMALL: Mib = 100;
@@ -100,6 +102,18 @@ fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
 }
 
 #[test]
+fn a_job_is_not_blamed_for_memory_that_stays_taken_once_its_worker_has_stopped() {
+    let mut fleet = small_but_for(&[], vec![growing(101, SMALL / 2)]);
+    fleet.world.machines.iter_mut().for_each(|machine| machine.ballast = SMALL * 2 / 3);
+    let job = fleet.submit_needing(0, Needs::default());
+    fleet.wait(30.0);
+    assert_eq!(fleet.status_of(job).failure, None);
+    fleet.world.machines.iter_mut().for_each(|machine| machine.ballast = 0);
+    fleet.wait(15.0);
+    assert_eq!(fleet.status_of(job).status, Status::Optimal);
+}
+
+#[test]
 fn a_small_peer_whose_plan_is_torn_writes_no_less_over_its_ledgers() {
     let mut fleet = small_but_for(&[11], vec![job(4001, 0)]);
     let job = fleet.submit_needing(0, UNREADABLE);
@@ -162,6 +176,24 @@ fn small_peers_that_are_cut_off_for_long_do_not_end_a_job_that_others_work_on() 
 }
 
 #[test]
+fn a_job_that_fits_nowhere_is_set_aside_beside_a_peer_of_the_previous_version() {
+    let mut fleet = small_but_for(&[], vec![job(101, 0)]);
+    let (world, old) = (&mut fleet.world, fleet.ranked[11]);
+    world.physics.mixes_versions = true;
+    resize(world, old, SMALL);
+    while world.physics.version_of(world.machines[old].incarnation) == protocol::VERSION {
+        resize(world, old, SMALL);
+    }
+    fleet.wait(20.0);
+    let job = fleet.submit_needing(0, UNREADABLE);
+    fleet.wait(90.0);
+    let status = fleet.status_of(job).status;
+    known::fails("nothing-is-set-aside-during-an-upgrade", "it waits", || {
+        assert!(status == Status::Failed, "it waits")
+    });
+}
+
+#[test]
 fn keepers_that_are_leaves_agree_that_a_job_fits_nowhere() {
     let mut fleet = Stage::new(3, 20, Duration::from_millis(50), vec![job(101, 0)]);
     let job = fleet.submit_needing(0, Needs { to_read: 1, to_work: 2 * AMPLE_MEMORY });
@@ -219,5 +251,49 @@ fn play_with_uneven_memory(seed: u64) -> Option<String> {
 fn promises_hold_under_faults_when_peers_differ_in_memory() {
     let mut broken = Vec::new();
     in_parallel(0..300, 2, play_with_uneven_memory, |breach| broken.extend(breach));
+    assert!(broken.is_empty(), "{} {broken:#?}", broken.len());
+}
+
+/// A random run with more jobs, which stop and are resumed, on peers that keep only one idle plan in memory.
+fn play_with_no_room_for_plans(seed: u64) -> Option<String> {
+    let mut dice = Dice::new(seed);
+    let mut setup = Setup::random(&mut dice)
+        .with_long_presolves(Dice::new(!seed))
+        .with_failing_disks(Dice::new(seed + 1));
+    if setup.intents[0].endless || setup.has_large_site() {
+        return None;
+    }
+    let nodes = setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() / 3;
+    for _ in 0..3 {
+        let (index, calm_at) = (setup.intents.len(), setup.calm_at);
+        let tree =
+            Synthetic { plan_bytes: dice.pick(&[9, 9, 150_000]), ..Synthetic::new(nodes, dice.number()) };
+        let submit_at = dice.up_to(calm_at / 3);
+        let cancel_at = submit_at + dice.up_to(calm_at / 3);
+        let forget = dice.percent(30);
+        let stopped = Intent {
+            options: options(index),
+            submit_at,
+            cancel_at: Some(cancel_at),
+            forget,
+            ..Intent::default()
+        };
+        let submit_at = cancel_at + dice.up_to(calm_at / 3);
+        let resumed =
+            Intent { options: options(index), submit_at, resumes: Some(index), ..Intent::default() };
+        setup.intents.extend([stopped, resumed]);
+        setup.subjects.extend(vec![Subject::synthetic(tree, 1, 0); 2]);
+    }
+    setup.intents.iter_mut().for_each(|intent| intent.options.needs = Needs { to_read: 1, to_work: 1 });
+    let mut nobody = Nobody;
+    let mut run = Run::new(setup, &mut nobody, &mut dice);
+    (0..run.world.machines.len()).for_each(|machine| resize(&mut run.world, machine, 3));
+    run.play().err().map(|breach| format!("seed {seed}: {breach:?}"))
+}
+
+#[test]
+fn promises_hold_under_faults_when_plans_are_left_on_the_disk() {
+    let mut broken = Vec::new();
+    in_parallel(0..100, 2, play_with_no_room_for_plans, |breach| broken.extend(breach));
     assert!(broken.is_empty(), "{} {broken:#?}", broken.len());
 }

@@ -184,7 +184,7 @@ impl World {
     fn carry_out_effects(&mut self, machine: usize) {
         let Some(process) = &mut self.machines[machine].process else { return };
         let has_left = process.leaving && process.peer.has_left();
-        let mut authorized = Vec::new();
+        let mut answers = Vec::new();
         for effect in process.peer.take_effects() {
             match effect {
                 Effect::Send { to, lane, message } => self.send(machine, to, lane, message),
@@ -192,12 +192,13 @@ impl World {
                 Effect::Authorize(id) => {
                     let is_refused =
                         (REVOKING..RequestId::MAX).contains(&id) && self.machines[machine].has_revocation;
-                    authorized.push(Event::Authorized(id, !is_refused));
+                    answers.push(Event::Authorized(id, !is_refused));
                 }
                 Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
                 Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
                 Effect::DiscardProof(_) => {}
+                Effect::Measure => answers.push(Event::Measured(self.machines[machine].ballast)),
                 Effect::Start(worker, task) => self.start(machine, worker, task),
                 Effect::Order(worker, order) => self.order(machine, worker, order),
                 Effect::Load(load) => {
@@ -212,7 +213,7 @@ impl World {
         } else {
             self.schedule_tick(machine)
         }
-        authorized.into_iter().for_each(|event| self.tell(machine, event));
+        answers.into_iter().for_each(|event| self.tell(machine, event));
     }
 
     fn complain(&mut self, machine: usize, complaint: String) {

@@ -63,6 +63,7 @@ impl World {
             .flat_map(|process| &process.threads)
             .filter(|thread| thread.task.is_some());
         running.filter_map(|thread| self.worker_memory.get(&thread.assignment.as_ref()?.job)).sum::<Mib>()
+            + machine.ballast
             > machine.memory
     }
 }

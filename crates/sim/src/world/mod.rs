@@ -60,6 +60,8 @@ pub(crate) struct Machine {
     pub id: PeerId,
     pub threads: usize,
     pub memory: Mib,
+    /// What it holds that its peer knows nothing of.
+    pub ballast: Mib,
     /// How many files it has parsed.
     pub parses: usize,
     pub disk: Disk,
@@ -193,6 +195,7 @@ impl World {
             id,
             threads,
             memory: AMPLE_MEMORY,
+            ballast: 0,
             parses: 0,
             disk,
             process: None,

@@ -2,8 +2,9 @@
 //!
 //! It parses only the jobs that it has something to do for, as far as they fit. What a worker will grow to cannot be
 //! foreseen, so the host measures it. When memory runs short all workers stop, and half as many start again.
-//! A job that is too much for one thread alone has outgrown this peer.
+//! A job that is too much for one thread alone may be to [blame](super::blame).
 
+use super::blame::{Blame, CROWDED};
 use super::presolves::Presolves;
 use super::workers::{State, Workers};
 use crate::base::outbox::Outbox;
@@ -33,46 +34,47 @@ impl Throttle {
         self.pause.is_some()
     }
 
-    /// The presolves of the `paused` jobs have been dropped, and so have other things if it `had_more`.
+    /// The presolves of the `paused` jobs have been dropped, and so have other things if it `had_more`. So much
+    /// is `loose`: requests hold it, or idle files and plans did. Returns the job if only one worker was running.
     pub fn on_shortage(
         &mut self,
-        requests: Mib,
+        loose: Mib,
         paused: Vec<JobId>,
         had_more: bool,
         workers: &mut Workers,
-        jobs: &mut Jobs,
         out: &mut Outbox,
-    ) {
-        let is_crowded =
-            requests.saturating_add(jobs.drop_idle_instances()) > out.config().memory / HELD_FRACTION;
-        let Some(first) = workers.iter().next() else { return };
+    ) -> Option<JobId> {
+        let first = workers.iter().next()?;
         let is_needless = first.task.is_spare() && !first.task.holds_a_presolver();
         let is_alone =
             workers.len() == 1 && paused.is_empty() && out.threads() == 1 && !is_needless && !had_more;
-        let message = if is_crowded {
-            "short of memory because of requests, so the workers start again".into()
-        } else if let Some(job) = jobs.wake(first.job).filter(|_| is_alone) {
-            job.fit.outgrew_this_peer();
-            format!("the job outgrew this peer's {} MiB, and is left to others", out.config().memory)
+        let job = first.job;
+        if is_alone {
+        } else if loose > out.config().memory / HELD_FRACTION {
+            out.note(Note::trouble(job, CROWDED));
         } else {
             let most = (workers.len() / 2).clamp(1, out.config().threads.max(1));
             let paused = paused.into_iter().map(|job| (job, None));
             self.limit =
                 Some((most, workers.iter().map(|slot| (slot.job, slot.plan)).chain(paused).collect()));
-            format!("short of memory, so only {most} of the threads work for now")
-        };
-        out.note(Note::trouble(first.job, message));
+            out.note(Note::trouble(
+                job,
+                format!("short of memory, so only {most} of the threads work for now"),
+            ));
+        }
         for slot in workers.iter_mut() {
             let is_wanted = !slot.task.is_spare() && !slot.is_dismissed();
             slot.stop(Order::Abort, if is_wanted { State::Stopping } else { State::Dismissed }, out);
         }
         self.pause = Some(out.timer(out.timing.memory_pause()));
+        is_alone.then_some(job)
     }
 
-    pub fn advance(&mut self, workers: &Workers, jobs: &Jobs, out: &mut Outbox) {
+    pub fn advance(&mut self, blame: &mut Blame, workers: &Workers, jobs: &Jobs, out: &mut Outbox) {
         let have_stopped =
             |out: &Outbox| workers.iter().all(|slot| out.since(slot.heard) > out.timing.wedged());
-        self.pause.take_if(|until| out.is_due(*until) && have_stopped(out));
+        let is_decided = self.pause.is_some() && have_stopped(out) && blame.is_decided(out);
+        self.pause.take_if(|until| out.is_due(*until) && is_decided);
         let goes_on = |&(job, plan): &_| {
             jobs.get(job)
                 .is_some_and(|job| job.is_running() && job.plan() == plan && job.fit.suits_this_peer())
@@ -108,7 +110,7 @@ impl Throttle {
 pub fn admit_jobs(has_use_for: impl Fn(&Job) -> bool, jobs: &mut Jobs, out: &mut Outbox) {
     // The largest job, and the sum of the others.
     let add = |(largest, rest): (Mib, Mib), job: &Job| {
-        let size = job.spec.options.needs.to_read;
+        let size = job.room();
         (largest.max(size), rest.saturating_add(largest.min(size)))
     };
     let mut held = jobs.running().filter(|job| job.fit.admission == Admission::Admitted).fold((0, 0), add);

@@ -3,6 +3,7 @@
 //! The rest of `schedule` puts subtrees in and takes them out. Which [`Task`] runs on which thread is decided in
 //! `scheduler` alone. `presolves`, `challenges`, `outlooks` and `memory` each keep what their own concern needs.
 
+mod blame;
 mod challenges;
 mod memory;
 mod outlooks;
@@ -20,6 +21,7 @@ use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Mib, Note, Order, Time};
+use blame::Blame;
 use challenges::Challenges;
 use memory::Throttle;
 use outlooks::Outlooks;
@@ -44,6 +46,7 @@ pub struct Pool {
     challenges: Challenges,
     outlooks: Outlooks,
     throttle: Throttle,
+    pub blame: Blame,
     /// How long the search that ended last had run, until the thief takes note of it.
     last_task_time: Option<Duration>,
     is_leaving: bool,
@@ -163,13 +166,16 @@ impl Pool {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
             let had_more = self.challenges.drop_all() | self.outlooks.give_up(jobs);
-            self.throttle.on_shortage(requests, paused, had_more, &mut self.workers, jobs, out);
+            let loose = requests.saturating_add(jobs.free_what_is_idle(out));
+            if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {
+                self.blame.consider(job, loose, jobs, out);
+            }
         }
     }
 
     /// Sets the threads that the rest of the protocol may count on.
     pub fn throttle(&mut self, jobs: &Jobs, out: &mut Outbox) {
-        self.throttle.advance(&self.workers, jobs, out);
+        self.throttle.advance(&mut self.blame, &self.workers, jobs, out);
     }
 
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
@@ -200,10 +206,11 @@ impl Pool {
         self.queue.drop_all_stale(jobs);
         self.reserve.drop_all_stale(jobs);
         for slot in self.workers.iter_mut().filter(|slot| !(slot.is_dismissed() && slot.is_aborted())) {
-            let Some(job) = jobs.get(slot.job) else { continue };
-            if !job.is_running() || !slot.is_current(job) {
+            let Some(job) = jobs.get(slot.job).filter(|job| job.is_running() && slot.is_current(job)) else {
                 slot.stop(Order::Abort, State::Dismissed, out);
-            } else if slot.is_active() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
+                continue;
+            };
+            if slot.is_active() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
                 // A presolve that was taken for dead may go on as a racer.
                 let order = if job.plans.draft().is_some() && slot.task.holds_a_presolver() {
                     Order::Yield

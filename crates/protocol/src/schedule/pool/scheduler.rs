@@ -76,7 +76,7 @@ impl Pool {
 
     /// The most deserving job that a worker can start on.
     fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
-        for id in self.most_deserving_first(jobs) {
+        for id in self.most_deserving_first(jobs, out) {
             match self.part_from_suspects(jobs.get(id)?, jobs, out) {
                 Way::Clear if self.make_room(id, jobs, out) => return Some(id),
                 Way::Clear | Way::Taken => {}
@@ -155,12 +155,15 @@ impl Pool {
     }
 
     /// The queued jobs, by their share of this peer and then by how long they have waited.
-    fn most_deserving_first(&self, jobs: &Jobs) -> Vec<JobId> {
+    fn most_deserving_first(&self, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
+        // A presolve needs its draft, and makes one more plan for the disk.
+        let is_behind = jobs.shelf.is_behind(out);
         let mut ready: Vec<&Job> =
             self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
         ready.retain(|job| {
             !job.hints.is_left_to_others
                 && job.file.instance().is_some()
+                && (job.search().is_some() || !(job.plans.is_shelved() || is_behind))
                 && (job.open_round().is_some() || !self.queue.has_tiles(job))
         });
         let wait = |job: &Job| (job.hints.last_served, job.submitted());

@@ -131,7 +131,8 @@ impl Setbacks {
         if on_beat {
             self.cases.retain(|&id, case| {
                 case.evidence.forget_before(out.now() - out.timing.setback_memory());
-                let is_open = !case.evidence.is_empty() && jobs.get(id).is_none_or(Job::is_running);
+                let is_open =
+                    !case.evidence.is_empty() && jobs.mark(id).is_none_or(|mark| mark.end.is_none());
                 is_open || jobs.get(id).is_some_and(|job| job.hints.restrictions != Restrictions::default())
             });
         }

@@ -79,7 +79,7 @@ impl Debts {
         }
         let first = account.owed.take();
         first.iter().for_each(|first| outcome.narrow_to(first));
-        outcome.reach.retain(|&job, reach| !self.was_leaf && !has_reached(jobs.get(job), *reach, out));
+        outcome.reach.retain(|&job, reach| !self.was_leaf && !has_reached(job, jobs, *reach, out));
         self.asked.retain(|_, &mut at| out.since(at) < out.timing.stopped_ledgers_gap());
         for job in outcome.reach.keys().filter_map(|&job| jobs.get(job)) {
             // Gossip gets a beat to bring an open search level. But two that are level may count differently.
@@ -147,7 +147,7 @@ impl Account {
         while let Some((&id, &reach)) = owed.reach.first_key_value()
             && let job = jobs.get(id)
             && (overlay.is_leaf()
-                || has_reached(job, reach, out)
+                || has_reached(id, jobs, reach, out)
                 || job.is_some_and(|it| is_excused(it, overlay)))
         {
             owed.reach.pop_first();
@@ -186,8 +186,8 @@ fn is_excused(job: &Job, overlay: &Overlay) -> bool {
     !job.fit.suits_peers_like_this() && two_suit(job, overlay)
 }
 
-fn has_reached(job: Option<&Job>, theirs: Reach, out: &Outbox) -> bool {
-    let Some(job) = job else { return false };
+fn has_reached(job: JobId, jobs: &Jobs, theirs: Reach, out: &Outbox) -> bool {
+    let Some(job) = jobs.get(job) else { return jobs.knows(job) };
     // A draft's nodes are tiles, whose results stay with the presolve.
     let has_no_ledgers =
         theirs.plan.is_draft() || (job.plans.unopened().is_some() && out.version() < UNOPENED_COPIES);

@@ -94,7 +94,8 @@ impl Passes {
         match catalog.digests().compare(span, sketch) {
             Difference::Parts(bits) => parts = bits,
             Difference::Jobs(differing) => {
-                let mut listed = differing.filter_map(|job| catalog.listing(jobs.get(job)?, out));
+                let mut listed =
+                    differing.filter_map(|job| jobs.look_at(job, |job| catalog.listing(job, out))?);
                 summaries.extend(listed.by_ref().take(PASS_PAGE));
                 more = listed.next().map(|summary| summary.job);
             }
@@ -173,7 +174,7 @@ impl Passes {
         while self
             .fetching
             .pop_front_if(|(job, state, until)| {
-                out.now() > *until || jobs.get(*job).is_some_and(|job| !lacks(job, *state))
+                out.now() > *until || jobs.look_at(*job, |job| !lacks(job, *state)) == Some(true)
             })
             .is_some()
         {}

@@ -1,0 +1,97 @@
+//! Jobs that nothing can change but a client's `forget`. A fleet holds very many, and the forgotten ones for good, or an
+//! old disk would bring them back (rule 7).
+//!
+//! Once one is settled and there is nothing left to do for it, it is **buried**: little more than its record stays in
+//! memory. It is dug up for as long as a message or a request is about it.
+
+use super::{Job, JobRecord};
+use crate::base::message::Capacity;
+use crate::base::verdict::{EndKind, Mark};
+use crate::base::version::{self, VERSION};
+use crate::{JobId, Time};
+use search::{Cost, Solution};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Graves {
+    each: BTreeMap<JobId, Grave>,
+    proved: usize,
+    me: Capacity,
+}
+
+struct Grave {
+    end: EndKind,
+    best: Option<Arc<Solution>>,
+    /// The rest of its [`Remains`].
+    encoded: Box<[u8]>,
+}
+
+/// Its record, which is also on the disk, and what this boot has learnt.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Remains {
+    pub record: JobRecord,
+    pub submitted: Time,
+    pub was_polled: bool,
+    pub is_file_checked: bool,
+    /// Whether this boot has deleted all that the job no longer needs.
+    pub is_swept: bool,
+}
+
+impl Grave {
+    fn mark(&self) -> Mark {
+        Mark { end: Some(self.end), ..Mark::of_cost(self.best.as_ref().map_or(Cost::MAX, |best| best.cost)) }
+    }
+
+    fn remains(&self) -> Remains {
+        let mut remains: Remains =
+            version::decode(VERSION, &self.encoded).expect("this process has encoded it");
+        remains.record.verdict.best.clone_from(&self.best);
+        remains
+    }
+}
+
+impl Graves {
+    pub fn mark(&self, job: JobId) -> Option<Mark> {
+        self.each.get(&job).map(Grave::mark)
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = (JobId, Mark)> {
+        self.each.iter().map(|(&job, grave)| (job, grave.mark()))
+    }
+
+    pub fn count_of_proved(&self) -> usize {
+        self.proved
+    }
+
+    pub fn first_proved(&self, start: Bound<JobId>, before: Option<JobId>) -> Option<JobId> {
+        let mut span = self.each.range((start, before.map_or(Bound::Unbounded, Bound::Excluded)));
+        span.find(|(_, grave)| grave.end != EndKind::Forgotten).map(|(&job, _)| job)
+    }
+
+    pub fn record(&self, job: JobId) -> Option<JobRecord> {
+        self.each.get(&job).map(|grave| grave.remains().record)
+    }
+
+    pub fn bury(&mut self, job: &Job, is_swept: bool) {
+        let (mut remains, mark) = (job.remains(is_swept), job.verdict().mark());
+        let (best, end) = (remains.record.verdict.best.take(), mark.end.expect("a settled job has ended"));
+        let grave = Grave { end, best, encoded: version::encode(VERSION, &remains)[..].into() };
+        debug_assert_eq!(grave.mark(), mark, "a mark that cannot be beaten has only a cost and an end");
+        (self.me, self.proved) = (job.fit.capacity(), self.proved + usize::from(mark.is_proved()));
+        self.each.insert(job.id, grave);
+    }
+
+    /// As it would be if it were dug up.
+    pub fn view(&self, job: JobId) -> Option<Job> {
+        self.each.get(&job).map(|grave| Job::dug_up(grave.remains(), self.me))
+    }
+
+    pub fn dig_up(&mut self, job: JobId) -> Option<Job> {
+        let grave = self.each.remove(&job)?;
+        self.proved -= usize::from(grave.mark().is_proved());
+        Some(Job::dug_up(grave.remains(), self.me))
+    }
+}
