@@ -58,6 +58,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
 | [Two coordinate systems were still misplaced, and those on a sphere were refused](two-systems-were-still-misplaced.md) | Fixed |
+| [After the upgrade, a stored job's edges did not add up to its cost, or could not be read](upgrade-reads-old-jobs-otherwise.md) | Fixed |
 | [A variant rewrote dear edges that nobody had asked it to touch](what-if-clamps-dear-edges.md) | Fixed |
 | [Forbidding a road "cost less, and that is proved"](what-if-forbidding-a-road-saves-money.md) | Fixed |
 | [An exchange that a variant put on an island did not have the island's roads](what-if-lacks-the-islands.md) | Fixed |

@@ -10,4 +10,4 @@ Class 5. Fixed.
 
 **Test.** `a_gap_is_never_rounded_up_and_a_whole_millionth_is_kept` there.
 
-**Cost.** None.
+**Cost.** The gap goes into a job's id. So if 0.2 would round it up, a submission that is retried across the upgrade makes a second job.

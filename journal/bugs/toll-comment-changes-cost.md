@@ -10,6 +10,6 @@ Class 1. Fixed.
 
 **Test.** `a_toll_counts_only_in_a_file_that_the_last_release_wrote` in `cli/tests/end_to_end/numbers.rs`.
 
-**Cost.** `check` reads the file once more, or twice with a certificate. A job that an earlier build accepted with such a comment keeps that build's offset in its settings, and should be submitted again.
+**Cost.** `check` reads the file once more, or twice with a certificate. A job that an earlier build accepted with such a comment [keeps its costs](upgrade-reads-old-jobs-otherwise.md).
 
 **Tried.** Going by `#map` lines alone would have changed the cost of jobs from 0.2's Python, whose files have none.

@@ -81,7 +81,8 @@ impl Library {
         if let Some(loaded) = self.find(key) {
             return Ok((loaded, look(&text)));
         }
-        let loaded = Loaded::parse(&text, key.1).map_err(|failure| ErrorKind::BadInput.because(failure))?;
+        let loaded =
+            Loaded::parse_accepted(&text, key.1).map_err(|failure| ErrorKind::BadInput.because(failure))?;
         if let Loaded::Steiner(instance) = &loaded {
             self.add(Parsed { key, bytes, instance: Arc::downgrade(instance), kept: Some(instance.clone()) });
         }

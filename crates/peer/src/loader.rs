@@ -17,6 +17,12 @@ pub enum Loaded {
 impl Loaded {
     /// A failure names the line and the fault.
     pub fn parse(file: &[u8], settings: Settings) -> Result<Self, Failure> {
+        let loaded = Self::parse_accepted(file, settings)?;
+        loaded.ensure_whole().map(|()| loaded)
+    }
+
+    /// For a job's file. What an earlier release has accepted stays readable.
+    pub fn parse_accepted(file: &[u8], settings: Settings) -> Result<Self, Failure> {
         if Synthetic::is_synthetic(file) {
             if settings.assurance == steiner::Assurance::Certify {
                 return Err(Failure("a synthetic tree cannot be certified".into()));
@@ -26,6 +32,11 @@ impl Loaded {
         let instance =
             steiner::Instance::parse(file, settings).map_err(|error| Failure(error.to_string()))?;
         Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
+    }
+
+    pub fn ensure_whole(&self) -> Result<(), Failure> {
+        let Self::Steiner(instance) = self else { return Ok(()) };
+        instance.ensure_whole().map_err(|error| Failure(error.to_string()))
     }
 
     pub fn instance(&self) -> Arc<dyn Instance> {
@@ -312,6 +323,7 @@ impl JobSettings {
             Assurance::Verify => steiner::Assurance::Verify,
             Assurance::Certify => steiner::Assurance::Certify,
         });
+        settings.has_tolls = self.units.offset > 0 && !self.is_new_kind;
         settings.rounding = self.round.as_deref().map(str::parse).transpose().map_err(Failure)?;
         settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
     }

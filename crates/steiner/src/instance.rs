@@ -29,6 +29,7 @@ pub struct Instance {
     costs: Costs,
     tolls: Tolls,
     notes: Vec<String>,
+    cut: Option<ParseError>,
     coordinates: Vec<(Vertex, [f64; 2])>,
     is_new_kind: bool,
     settings: Settings,
@@ -70,12 +71,15 @@ impl Instance {
             numbering,
             costs,
             doubts: mut notes,
+            cut,
             coordinates,
             has_new_lines,
         } = format::parse(bytes, settings.rounding)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
         let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
-        let tolls = sites.are_plain().then(|| Tolls::read(bytes, &graph, &numbering, costs.scale));
+        let tolls = sites
+            .are_plain()
+            .then(|| Tolls::read(bytes, settings.has_tolls, &graph, &numbering, costs.scale));
         let tolls = tolls.unwrap_or_default();
         let is_new_kind =
             has_new_lines || tolls.differ_from_release_0_2(bytes, &graph, &numbering, costs.scale);
@@ -91,6 +95,7 @@ impl Instance {
             costs,
             tolls,
             notes,
+            cut,
             coordinates,
             is_new_kind,
             settings,
@@ -122,6 +127,11 @@ impl Instance {
     /// What an answer must say of how the file was made and read (rule 12).
     pub fn notes(&self) -> &[String] {
         &self.notes
+    }
+
+    /// For a file that no job has yet.
+    pub fn ensure_whole(&self) -> Result<(), &ParseError> {
+        self.cut.as_ref().map_or(Ok(()), Err)
     }
 
     /// Whether release 0.2 refuses the file, or shows other costs for it.

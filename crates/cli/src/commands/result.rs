@@ -44,7 +44,7 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
             let file = session.file(&job).await?;
             atlas = args.plan_files.atlas(
                 &file,
-                &Loaded::parse(&file, crate::input::any_rounding())?,
+                &Loaded::parse_accepted(&file, crate::input::any_rounding())?,
                 args.remote.json,
             )?;
         }

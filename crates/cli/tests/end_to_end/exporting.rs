@@ -69,6 +69,28 @@ fn the_exports_of_a_job_and_of_its_copy_make_one_job() {
     }
 }
 
+/// It took tolls off the costs of any file, and asked for no `EOF`.
+#[test]
+fn a_job_of_the_last_release_keeps_its_costs_though_its_file_would_now_be_read_otherwise() {
+    let fleet = Fleet::of("ab");
+    let graph =
+        "SECTION Graph\nNodes 2\nEdges 1\nE 1 2 105\nEND\nSECTION Terminals\nTerminals 2\nT 1\nT 2\nEND";
+    let job = fleet.submit(&format!("#toll 2 100\n{graph}\nEOF"));
+    let answer = fleet.ask(&format!("result {job} --wait")).exits(0).answer();
+    assert_eq!(answer["cost"], 5);
+    fleet.ask(&format!("export {job} -o saved")).exits(0);
+    fleet.ask(&format!("forget {job}")).exits(0);
+    let (export, _) =
+        api::Export::unpack(&fs::read(fleet.desk.path(format!("saved/{job}.tar"))).unwrap()).unwrap();
+    let file = format!("#toll 2 100\nSECTION Comment\nCreator \"gridwise\"\nEND\n{graph}\n");
+    assert_eq!(fleet.http(0, "POST /v1/jobs", file.as_bytes()).0, 400);
+    let instance = api::Upload::new(file.as_bytes()).unwrap().0.to_vec();
+    fleet.desk.write("old.tar", api::Export { instance, ..export }.pack().unwrap());
+    let restored = fleet.ask("restore old.tar").exits(0).answer();
+    let read = fleet.ask_at(&fleet.api(1), &format!("result {} --wait", id(&restored))).exits(0).answer();
+    assert_eq!((&read["cost"], &read["edges"]), (&answer["cost"], &answer["edges"]));
+}
+
 #[test]
 fn rounded_infeasible_and_certified_jobs_come_back_too() {
     let fleet = Fleet::of("ab");

@@ -114,8 +114,9 @@ pub async fn restore(
     let unpack = move || unpack(&body).map_err(|error| bad_input(format!("not an export: {error}")).0);
     let (Record { job, name, priority, settings, outcome, .. }, answer, file) = state.offload(unpack).await?;
 
-    // Only what a submitter could have chosen is taken over, and whose job it was since when.
-    let JobSettings { without, round, assurance, owner, submitted, earlier, .. } = settings;
+    // Only what a submitter could have chosen is taken over, whose job it was since when, and how its costs were shown.
+    let JobSettings { without, round, assurance, owner, submitted, earlier, units, is_new_kind, .. } =
+        settings;
     let (vouched_by, assurance, outcome) = match parameters.trust {
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
         _ => (None, assurance, outcome.unproved()),
@@ -129,6 +130,8 @@ pub async fn restore(
         submitted,
         earlier,
         origin,
+        units,
+        is_new_kind,
         ..JobSettings::default()
     };
     let options = JobOptions {

@@ -91,7 +91,7 @@ impl Job {
         let (answer, settings): (Answer, JobSettings) = from_json(&mut inputs)?;
         let trees = postcard::from_bytes(&inputs.next().unwrap_or_default()).map_err(unavailable)?;
         let file = Upload::unpack(&inputs.next().unwrap_or_default())?;
-        let loaded = settings.solver().and_then(|settings| Loaded::parse(&file, settings));
+        let loaded = settings.solver().and_then(|settings| Loaded::parse_accepted(&file, settings));
         let loaded = loaded.map_err(|failure| bad_input(failure).0)?;
         let answer = with_trees(answer, &trees, &loaded);
         let answer = answer.ok_or_else(|| unavailable("this peer's copy of the solution is not valid"))?;

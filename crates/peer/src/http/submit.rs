@@ -114,6 +114,7 @@ impl Draft {
             let (mut loaded, notes) = library.read(&file, bytes, &settings, maps::brief_notes)?;
             // A restored job's tree and bound count in the decimals that it had.
             if settings.origin.is_none() {
+                loaded.ensure_whole().map_err(|failure| ErrorKind::BadInput.because(failure))?;
                 loaded = settings.keep_prizes(loaded, |finer| match library.open(&file, finer) {
                     Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
                     read => read.map(Some),

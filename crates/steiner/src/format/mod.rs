@@ -40,6 +40,8 @@ pub struct File {
     pub costs: Costs,
     /// Signs that the problem may not be the one that was meant.
     pub doubts: Vec<String>,
+    /// A sure sign of that. Earlier releases took such files, so it is for the caller to refuse a new one.
+    pub cut: Option<ParseError>,
     /// Sorted by the file's vertex numbers, less one. Not every vertex need have any.
     pub coordinates: Vec<(Vertex, [f64; 2])>,
     /// Whether it has any that release 0.2 refuses, even if they change nothing.

@@ -271,9 +271,7 @@ impl<'a> Parser<'a> {
             return Err(at_end(Fault::Missing("the Terminals section")));
         }
         // Its groups come last, and the rest is a problem without them.
-        if self.is_ours && !self.has_eof {
-            return Err(at_end(Fault::NoEof));
-        }
+        let cut = (self.is_ours && !self.has_eof).then(|| at_end(Fault::NoEof));
         let checked = |line, vertex| in_range(vertex, vertices).map_err(|fault| ParseError { line, fault });
         let terminals = self.terminals.iter().map(|&(line, vertex)| checked(line, vertex));
         let terminals = terminals.collect::<Result<_, _>>()?;
@@ -297,7 +295,7 @@ impl<'a> Parser<'a> {
         let numbering = Numbering::of(&mut stated);
         let (Counted { graph, sites, model }, costs) = stated.in_integers(rounding)?;
         let (name, doubts) = (self.name, self.doubts);
-        Ok(File { name, graph, sites, model, numbering, costs, doubts, coordinates, has_new_lines })
+        Ok(File { name, graph, sites, model, numbering, costs, doubts, cut, coordinates, has_new_lines })
     }
 
     fn roots(&self, vertices: u64, groups: &[Vertex]) -> Result<Vec<Vertex>, ParseError> {

@@ -64,7 +64,7 @@ fn a_truncated_file_is_refused() {
 #[test]
 fn a_file_of_our_own_needs_its_eof_and_any_other_is_doubted_without() {
     let (ours, cut) = ("SECTION Comment\nCreator \"gridwise\"\nEND\n", PLAIN.replace("EOF", ""));
-    assert_eq!(parse([ours, &cut].concat().as_bytes()).unwrap_err().fault, Fault::NoEof);
+    assert_eq!(parse([ours, &cut].concat().as_bytes()).unwrap().cut.unwrap().fault, Fault::NoEof);
     let doubts = |file: &str| parse(file.as_bytes()).unwrap().doubts.concat();
     assert_eq!(doubts(&[ours, PLAIN].concat()), "");
     assert!(doubts(&cut).contains("no EOF"));

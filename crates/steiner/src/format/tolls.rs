@@ -21,7 +21,13 @@ pub struct Tolls {
 
 impl Tolls {
     /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
-    pub(crate) fn read(file: &[u8], graph: &Graph, numbering: &Numbering, scale: Scale) -> Self {
+    pub(crate) fn read(
+        file: &[u8],
+        are_known: bool,
+        graph: &Graph,
+        numbering: &Numbering,
+        scale: Scale,
+    ) -> Self {
         let tolls = Self::listed(file);
         let has = |start: &[u8]| head(file).any(|line| line.starts_with(start));
         let is_imported = || has(br#"#map {"site""#) && !has(br#"#map {"recipe""#);
@@ -33,7 +39,7 @@ impl Tolls {
         let is_of_python = file.starts_with(TOLL_PREFIX.as_bytes())
             && file.ends_with(b"\nEND\nEOF")
             && tolls.by_vertex.keys().all(is_added);
-        let are_meant = tolls.total > 0 && (is_of_python || is_imported());
+        let are_meant = tolls.total > 0 && (are_known || is_of_python || is_imported());
         if are_meant && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
     }
 
