@@ -250,3 +250,5 @@ By a reviewer who wrote none of those changes.
 | Peers of many threads are timed on twelve seeds, not six, against the same limit | Yes. The mean of six strayed over it by chance | To be checked |
 | `the_size_of_a_plan_alone_fails_no_job`, an expected failure, is now `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` | Yes. Its plan was 256 MiB of zeros for a synthetic tree, which has no proof to leave out | The plan is as large. It must be sent, and the whole must reach the shelf. A plan that is too large without its proof still fails |
 | `certificates_that_were_asked_for_hold_few_descriptors` demands that no thread is left for finished certificates, where it demanded one | The behaviour changed: a task of the API looks after them | Stricter |
+| Three tests of `access.rs` and `a_peer_of_another_fleet` saw what a peer that is cut off holds through the list that it gave `shared`. Three now look at its disk, and `the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked` allows stale revocations | The behaviour changed: [that list was a hole](bugs/revoked-shared-token-reads-at-a-cut-off-peer.md) | Yes. The same jobs must be there, or not be |
+| `a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it` was an expected failure, and now does the host's part when the peer rejoins | The simulator has no host, where [the fix](bugs/revoked-machine-submits-through-one-peer.md) begins | Stricter: it also tries a priority and a resumption. `end_to_end/late.rs` has the real host |

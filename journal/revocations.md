@@ -43,24 +43,18 @@ The same attack cancelled anyone's job that way. Such a peer cannot tell a thief
 | Wait for a second machine | Two sites of three could no longer restart without the third |
 | Wait for one for some seconds | Every such restart pays them, and a thief who can delay the others for longer wins |
 | Sign each order with the user's key | Tokens are bearer tokens, which the thief has seen. It could still falsify a search |
-| **Listen, and take it back** | One small write at a start. A misled peer costs the fleet a wipe, which it is built to survive |
+| Listen, and wipe the disk if the first machine that was heard turns out to be revoked | It was a guess, with many ways round it, and [the wipe lost acknowledged ends](bugs/revoking-a-machine-undoes-acknowledged-ends.md) |
+| **Listen, and keep only what a quorum holds** | One restart of each peer that was away, and the work that it did meanwhile |
 
-The peer notes on its disk the machine that it heard first, until it has heard a second. If that one brings the first's revocation, the peer sets its records
-aside and starts again. Until then nobody who holds the revocation takes its messages, since its fingerprint shows that it lacks it.
-In a fleet of two machines there is no second, and revoking one must not empty the other. So the note lapses after five minutes, or when the operator revokes at that very peer.
-
-Our first version set the jobs aside too. A separate check then lost an acknowledged one: its only other copy was on the revoked machine. So the peer keeps what
-needs nobody's word, which is the file and the trees, and a job whose end nobody else knows is proved again. One that the thief submitted stays too, until an admin cancels it.
+A cancellation or a deletion [waits for a quorum](bugs/revoked-machine-deletes-a-job.md). All else is taken, and [dropped again](bugs/revoked-machine-submits-through-one-peer.md) by a peer that learns of a machine's
+revocation after it has succeeded, unless a quorum holds it too.
 
 ## What is left
 
-Two peers that both lack the revocation are each other's second machine, if they meet before either meets the fleet. So a thief can still
-get through a whole site that is wiped and started from old files. To close that, a witness would have to show that it is sure itself, and after a blackout nobody is.
+Peers that have all missed a revocation [cannot tell a thief from the last of the fleet](bugs/a-thief-passes-for-an-operator.md).
 
-A peer that is cut off at first refused named users everything. So a site that had lost its uplink could not read last quarter's answers, just when nobody else could
-serve them. A read harms nobody but by what it shows, and such a peer has nothing from the fleet that is newer than the revocations it holds. So it now serves reads, for a
-day or for what `--stale-revocations` says, and still changes nothing. The time is kept on its disk, since a restart must neither end nor renew it.
+A peer that is cut off refuses every user. So a site that has lost its uplink cannot read last quarter's answers, unless `--stale-revocations` allows that for a while.
+The time is kept on its disk, since a restart must neither end nor renew it.
 
-Peers of two sites that all missed a revocation, and are cut off together, accept the credential. Closing that would take a quorum
+Peers of two sites that all missed a revocation, and are cut off together, accept the credential for reads. Closing that would take a quorum
 of the keepers for every user, and then `recover` and `--without-quorum` could not be used when they are needed.
-The shared token is excused altogether, so that a trial's lone peer still says what it is waiting for.

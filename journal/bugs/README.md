@@ -47,6 +47,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
 | [Python reported a negative optimal cost for weights of int32](python-cost-overflows.md) | Fixed |
 | [In a study of a multigraph, a change to one parallel edge hit all, or the wrong one](python-study-ignores-edge-keys.md) | Fixed |
+| [A revoked machine gave the fleet a job or a false proof, through a peer that had missed the revocation](revoked-machine-submits-through-one-peer.md) | Fixed |
 | [A road with a `layer`, or a `bridge` of "none", got no drops](road-on-a-layer-gets-no-drops.md) | Fixed |
 | [A road passed between two areas to avoid, and through a narrow one](road-passes-between-areas.md) | Fixed |
 | [`check` passed a tree of 1,000 as `optimal_rounded` where the optimum is 2](rounded-parallel-edge.md) | Fixed |
@@ -118,9 +119,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [`revoke` from a backup misses a credential that follows a revocation which nobody has seen](a-token-follows-an-unseen-revocation.md) | Open |
-| [A revoked machine can put the fleet to work on a job of its own, through a peer that has missed the revocation](revoked-machine-submits-through-one-peer.md) | Open |
-| [The revoked shared token still reads at a peer that missed the revocation and is cut off](revoked-shared-token-reads-at-a-cut-off-peer.md) | Open |
+| [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Cannot be fixed |
+| [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
 | [With the default flags, a revoked user downloaded every job from a peer that was cut off](cut-off-peer-serves-a-revoked-reader.md) | Fixed |
 | [A peer whose disk hung never learnt of a revocation, dropped out of the fleet, and went on serving the revoked user](hung-disk-deafens-a-peer-to-revocations.md) | Fixed |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
@@ -131,6 +131,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In a fleet of one site, a revoked admin ran `recover` at a peer that was cut off, and then deleted a job everywhere](revoked-admin-recovers-and-deletes.md) | Fixed |
 | [A revoked machine deleted proved jobs from the whole fleet, through any peer that had missed its revocation](revoked-machine-deletes-a-job.md) | Fixed |
 | [A revoked machine added an address of its own to every peer's list of machines, and so to Prometheus' targets](revoked-machine-edits-the-list.md) | Fixed |
+| [The revoked shared token still read at a peer that missed the revocation and was cut off](revoked-shared-token-reads-at-a-cut-off-peer.md) | Fixed |
 | [A revoked user cancelled, deleted and submitted jobs, at peers that had missed the revocation](revoked-user-changes-a-job.md) | Fixed |
 | [`user revoke shared` succeeded, and a shared token that had been changed went on working](revoking-shared-misses-a-changed-token.md) | Fixed |
 | [A peer whose machine had been suspended did not know that it had stood still, and obeyed a user who was revoked meanwhile](suspended-peer-obeys-a-revoked-user.md) | Fixed |
@@ -203,6 +204,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A blackout started a job's time limit again, if it had no checkpoint](blackout-starts-a-time-limit-again.md) | Fixed |
 | [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
+| [A peer whose audit log was full went on making changes](change-goes-on-without-its-audit-line.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
 | [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |

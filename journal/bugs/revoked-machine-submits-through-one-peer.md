@@ -1,17 +1,23 @@
-# A revoked machine can put the fleet to work on a job of its own, through a peer that has missed the revocation
+# A revoked machine gave the fleet a job or a false proof, through a peer that had missed the revocation
 
-Class 3. Open.
+Class 1. Fixed.
 
-**Seen.** A wiped peer heard only the thief, founded a fleet with it, and took its endless job. After the heal all peers searched that job, and nobody could read it.
+**Seen.** A peer that was wiped, down or cut off heard only the thief. It took an endless job, and after the heal all peers searched that. With a record that the thief had forged, every peer
+showed a running job as `optimal`. A priority, a resumption and a ledger went the same way. So did a deletion, once the thief had run `recover` at its own peer, since the keepers that screen [orders](revoked-machine-deletes-a-job.md) were then its own.
 
-**Cause.** A peer takes a job, a tree, a proof or a priority from any machine that it does not know to be revoked, and passes it on.
+**Cause.** A peer takes all that from any machine that it does not know to be revoked. It must: a lone site shares its ledgers, and an empty peer carries on the last survivor's search. When it learnt better, it passed everything on all the same.
 
-**Fix.** That scene is mended: [no fleet is founded](rival-founding-strands-a-job.md) with a peer that waits for its `--join`, and a peer of this release [submits nothing without a quorum](cancel-rewrites-an-ended-job.md).
-But a thief with a ticket from before, and a build that skips that step, still gets a job to any peer that is cut off with it. The job is then a job like any other, which an admin can read, cancel and forget.
+**Fix.** A peer now knows when it has learnt too late, and needs no guess or clock for that. `revoke` signs [a second and a third line](a-token-follows-an-unseen-revocation.md) only once a quorum has stored the first. A peer that gets them together,
+from another peer, from the operator or in a new file, is *late*, and notes that with its revocations. It inverts the fingerprint on its messages, so that only other late peers hear it.
+It asks one that was in time what a quorum holds of every job, starts again, and keeps no more than that (`peer/http/late.rs`, `protocol/vouched.rs`). It drops its ledgers, its priorities, every end and bound that the quorum lacks, and every job that it lacks.
+Files and verified trees stay. It need not know whom it has heard, so a word that came through other peers goes too.
 
-**Test.** `a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it` in `crates/sim/src/tests/quorum.rs`, which is expected to fail.
+[The wipe of an earlier build](revoking-a-machine-undoes-acknowledged-ends.md) lost acknowledged ends. This cannot, since whatever was acknowledged is at one keeper of every quorum. Where no quorum answers without the late peers, they keep all.
+That and [one more case](a-thief-passes-for-an-operator.md) are left.
 
-**Cost.** None so far.
+**Test.** `end_to_end/late.rs`, on real peers. `crates/sim/src/tests/late.rs` has the job, the priority, the resumption, the proof and the deletion.
 
-**Tried.** Only on paper. To screen new jobs as [orders](revoked-machine-deletes-a-job.md) are would stop an empty peer from carrying on the last survivor's search, which has no quorum to ask.
-To drop them afterwards is the wipe that [lost acknowledged ends](revoking-a-machine-undoes-acknowledged-ends.md). What might do: the keepers sign their answers to a submission's canvass, and the job carries those. Release 0.2 signs nothing, so that takes two releases.
+**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. A site that was cut off then loses what it had searched meanwhile. A fleet that needs a late peer for its quorum waits 7 s longer for it.
+
+**Tried.** On paper. To screen new jobs as orders are would stop an empty peer from carrying on the last survivor's search. To hold them apart until a quorum is heard does nothing for ledgers, which a lone site must merge.
+And any test of whether the peer hears a quorum can be passed by a thief that chooses its keepers.

@@ -1,13 +1,17 @@
-# The revoked shared token still reads at a peer that missed the revocation and is cut off
+# The revoked shared token still read at a peer that missed the revocation and was cut off
 
-Class 3. Open.
+Class 3. Fixed.
 
-**Seen.** In the check of the promises, `revocations` with seed 522992089, the revoked user `shared` asked such a peer to forget a job that was forgotten already. It got 200, with the job's name and owner. It can also read final answers and files there with `without_quorum`. It can change nothing.
+**Seen.** In the check of the promises, `revocations` with seed 522992089, the revoked user `shared` asked such a peer to forget a job that was forgotten already. It got 200, with the job's name and owner. It could also read final answers, files and the page there.
 
-**Cause.** `has_news` in `http/news.rs` excuses `shared`, so that a lone survivor still serves the one credential of a simple fleet (P10). And a change that is moot asks no quorum.
+**Cause.** `shared` was excused from the rule that a peer must be sure of its revocations, so that a lone survivor would still tell the user of a simple fleet what it waits for.
 
-**Fix.** A repeated `forget` now waits for a quorum. The reads are not mended: such a peer cannot tell a revoked token from a good one, so refusing them costs a lone site its `awaiting_second_site`. That trade has not been tried.
+**Fix.** That user needs only the refusal. So its request is handled, and any reply but a 503 is given out only if the peer is sure (`http/gate.rs`). A lone site still says `awaiting_second_site`. The same check now ends every user's
+request, so a long poll that began before a cut gives nothing out after it. The special case for a repeated `forget` is gone.
 
-**Test.** `a_peer_that_missed_the_revocation_of_the_shared_token_tells_it_nothing`, in `crates/cli/tests/end_to_end/keys.rs`. Its read is expected to fail.
+Two siblings went with it. Taking a machine off the list was the one change that heard no quorum. And in a fleet of one site, `shared` could `recover` at a peer that was cut off, and then delete jobs. That now takes the authority's word,
+except in a trial: at a peer that runs on `fleet.toml` and holds no revocation at all.
 
-**Cost.** A repeated `forget` takes a round trip.
+**Test.** `a_peer_that_missed_the_revocation_of_the_shared_token_tells_it_nothing` in `end_to_end/keys.rs`, and `no_machine_is_taken_off_the_list_without_a_quorum` and `one_site_without_a_quorum_recovers_only_on_the_authoritys_word` in `end_to_end/access.rs`.
+
+**Cost.** A peer that is cut off shows `shared` no final answer either, unless `--stale-revocations` allows it.

@@ -9,8 +9,7 @@ so one revocation took two keepers of three.
 
 **Fix.** The note and the wipe are gone. What they were meant to undo [no longer gets in](revoked-machine-deletes-a-job.md).
 
-**Test.** A restarted peer and one other of three [no longer make a quorum](old-disk-takes-a-read-back.md), so the first scene cannot be set now. It held before that change too.
-`a_peer_that_has_heard_only_a_machine_that_is_then_revoked_keeps_its_answers` in `crates/cli/tests/end_to_end/access.rs`.
+**Test.** `revoking_a_machine_undoes_no_end_that_it_helped_to_acknowledge` in `crates/cli/tests/end_to_end/access.rs`. A restarted peer and one other of three [no longer make a quorum](old-disk-takes-a-read-back.md),
+so it plays the scene once without the restart, and once with a `recover` after it. Also `a_peer_that_has_heard_only_a_machine_that_is_then_revoked_keeps_its_answers`.
 
-**Cost.** The wipe also dropped a proof that a revoked machine had handed to an empty peer, in the one case in which the peer heard nobody else. That now stays, as it did in every other case.
-An empty peer must take the proof of a fleet's last survivor without a quorum, and cannot tell the two apart.
+**Cost.** The wipe also dropped a proof that a revoked machine had handed to an empty peer. That is now dropped [only where a quorum lacks it](revoked-machine-submits-through-one-peer.md).

@@ -5,13 +5,15 @@ use crate::remote::{address, revoked_machines, warn_if_exposed};
 use crate::show;
 use anyhow::{Context, Result, ensure};
 use api::{Client, Credential, ErrorKind, Revoked};
-use peer::access::{Authority, Issued, Kind};
+use peer::access::{Authority, Issued, Kind, Step};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tokio::time::timeout;
 
 /// Enough to look for them.
 const PEERS_SHOWN: usize = 8;
+/// A lost copy of the authority may be one era ahead of the fleet.
+const LONG_STEPS: usize = 2;
 const WAIT_FOR_REFUSAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -127,16 +129,22 @@ impl Audience {
     /// `is_all_listed` is false if the name may have credentials that the authority has no record of.
     pub fn revoke(&self, keys: &Keys, kind: Kind, name: &str, mut is_all_listed: bool) -> Result<()> {
         self.require_peers()?;
-        let revoked = loop {
-            let revocations = keys.change(|authority| authority.revoke(kind, name))?;
+        // Returns whether the fleet has a revocation that this copy of the authority lacked.
+        let take = |step| {
+            let revocations = keys.change(|authority| authority.revoke(kind, name, step))?;
             let mut revoked =
                 self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
-            // A lost copy of the authority may have issued a credential after a revocation that this one lacked.
-            if !keys.change(|authority| authority.learn(&std::mem::take(&mut revoked.others)))? {
-                break revoked;
-            }
-            is_all_listed = false;
+            let is_behind = keys.change(|authority| authority.learn(&std::mem::take(&mut revoked.others)))?;
+            anyhow::Ok((revoked, is_behind))
         };
+        let (mut revoked, mut long_steps) = (Revoked::default(), 0..LONG_STEPS);
+        let mut next = Some(Step::Short);
+        while let Some(step) = next {
+            let is_behind;
+            (revoked, is_behind) = take(step)?;
+            is_all_listed &= !is_behind;
+            next = if is_behind { Some(Step::Short) } else { long_steps.next().map(|_| Step::Long) };
+        }
         if revoked.outdated.as_ref().is_none_or(|peers| !peers.is_empty()) {
             let peers = revoked.outdated.as_deref().map_or("the one that was asked".into(), some);
             let fault =

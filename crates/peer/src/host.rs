@@ -170,6 +170,7 @@ impl Host {
             _ => {}
         }
         self.peer.handle(self.now(), event);
+        self.network.revocations.has_jobs.fetch_or(self.peer.has_jobs(), Ordering::Relaxed);
     }
 
     fn answer(&mut self, question: Question) {

@@ -12,6 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+pub const FILE: &str = "machines";
 /// A removal is remembered for at least this many seconds. A disk that is older may bring its machine back, as dead.
 const REMOVAL_LASTS: u64 = 90 * 86_400;
 /// They must fit in one of the network's questions.
@@ -69,7 +70,7 @@ impl Entry {
 impl Machines {
     /// A damaged file costs nothing that other peers have.
     pub fn open(data: &Path) -> Self {
-        let path = data.join("machines");
+        let path = data.join(FILE);
         let stored =
             crate::store::read_at_start(&path).and_then(|text| serde_json::from_slice::<Vec<_>>(&text).ok());
         Self { path, entries: Mutex::new(stored.into_iter().flatten().collect()), saving: Mutex::default() }

@@ -76,7 +76,7 @@ pub struct Options {
 pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
-    /// The process must start again: its address was a wrong guess, or the sites have changed. With the API's socket as its standard input, no client
+    /// The process must start again: its address was a wrong guess, the sites have changed, or it is late. With the API's socket as its standard input, no client
     /// is refused meanwhile.
     Restart {
         socket: OwnedFd,
@@ -92,10 +92,12 @@ pub fn run(mut options: Options) -> Result<Ending> {
     options.fleet.revocations.extend(options.sites_handed_on.lines().map(String::from));
     options.fleet.check_site(&options.site)?;
     let (store, records, revocations, site) = once_there_is_room(|| {
-        let (store, records) = Store::open(&options.data, &options.fleet.id)?;
-        let revocations = Revocations::open(&options.fleet, Some(&options.data));
+        let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
+        let has_jobs = records.iter().any(|(key, _)| key.job().is_some());
+        let revocations = Revocations::open(&options.fleet, Some(&options.data), has_jobs);
         let site = revocations.sites.find(&options.site)?;
         store.claim_for_site(&options.site, &revocations.sites.names, &records)?;
+        store.keep_only_vouched(&mut records, &revocations).context("cannot write to the disk")?;
         Ok((store, records, revocations, site))
     })?;
     let sites = &revocations.sites;
@@ -142,6 +144,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     api_runtime.spawn(http::keep_machines(state.clone()));
     api_runtime.spawn(http::forget_orphans(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
+    let is_vouched_for = http::until_vouched_for(state.clone(), options.data.clone());
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 
@@ -205,6 +208,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
         tokio::select! {
             _ = revocations.until(|| revocations.have_sites_changed().then_some(())) => {}
             () = has_wrong_address => {}
+            () = is_vouched_for => {}
         }
     };
     let restart = async {

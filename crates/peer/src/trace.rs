@@ -7,8 +7,9 @@ use serde::Serialize;
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 use tokio::sync::Semaphore;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
@@ -17,15 +18,36 @@ pub const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
 /// Lines beyond this many are dropped while the disk is stalled.
 const MOST_UNWRITTEN: usize = 8192;
-/// A disk that hangs takes no more threads than this.
-const SYNCS_AT_ONCE: usize = 32;
+/// A disk that hangs takes no more threads than this, for writes and again for syncs.
+const AT_ONCE: usize = 16;
 
 /// Written by a thread of its own: an append can block for seconds while the disk is busy syncing.
 pub struct Trace {
     lines: NonBlocking,
-    file: Arc<File>,
+    file: Lines,
+    writes: Arc<Semaphore>,
     syncs: Arc<Semaphore>,
     _flushes_on_drop: WorkerGuard,
+}
+
+/// A file that says when it loses lines. One that a full disk has cut short does not spoil the next.
+#[derive(Clone)]
+struct Lines(Arc<(File, PathBuf, AtomicBool)>);
+
+impl Write for Lines {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let (file, path, has_failed) = &*self.0;
+        let start: &[u8] = if has_failed.load(Ordering::Relaxed) { b"\n" } else { b"" };
+        let outcome = (&*file).write_all(&[start, line].concat());
+        if let (false, Err(error)) = (has_failed.swap(outcome.is_err(), Ordering::Relaxed), &outcome) {
+            tracing::error!(%error, "{} is losing lines", path.display());
+        }
+        outcome.map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The lines that are not one of the protocol's notes.
@@ -47,10 +69,12 @@ struct Stamped<T> {
 impl Trace {
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(path);
-        let file = Arc::new(file.with_context(|| path.display().to_string())?);
+        let file = file.with_context(|| path.display().to_string())?;
+        let file = Lines(Arc::new((file, path.into(), false.into())));
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MOST_UNWRITTEN).thread_name("trace");
         let (lines, guard) = builder.finish(file.clone());
-        Ok(Self { lines, file, syncs: Semaphore::new(SYNCS_AT_ONCE).into(), _flushes_on_drop: guard })
+        let [writes, syncs] = [(); 2].map(|()| Semaphore::new(AT_ONCE).into());
+        Ok(Self { lines, file, writes, syncs, _flushes_on_drop: guard })
     }
 
     /// Written at once, so that a kill loses almost nothing. A trace that cannot be written must not stop the peer.
@@ -58,20 +82,26 @@ impl Trace {
         let _ = line(entry).and_then(|line| self.lines.clone().write_all(&line));
     }
 
-    /// The line is written even if the caller stops waiting.
-    pub async fn record_and_sync(&self, entry: impl Serialize) -> io::Result<()> {
-        let (line, file) = (line(entry)?, self.file.clone());
-        let Ok(turn) = self.syncs.clone().try_acquire_owned() else {
-            return self.lines.clone().write_all(&line).and(Err(io::ErrorKind::ResourceBusy.into()));
-        };
-        let write = move || {
-            let _turn = turn;
-            (&*file).write_all(&line)?;
-            // A pipe or a terminal cannot be synced.
-            if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
-        };
-        tokio::task::spawn_blocking(write).await?
+    /// Returns once the line is in the file.
+    pub async fn record_now(&self, entry: impl Serialize) -> io::Result<()> {
+        let (line, mut file) = (line(entry)?, self.file.clone());
+        in_turn(&self.writes, move || file.write_all(&line)).await
     }
+
+    pub async fn sync(&self) -> io::Result<()> {
+        let Lines(file) = self.file.clone();
+        // A pipe or a terminal cannot be synced.
+        in_turn(&self.syncs, move || if file.0.metadata()?.is_file() { file.0.sync_data() } else { Ok(()) })
+            .await
+    }
+}
+
+async fn in_turn(
+    turns: &Arc<Semaphore>,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+    tokio::task::spawn_blocking(move || (work(), turn).0).await?
 }
 
 fn line(entry: impl Serialize) -> io::Result<Vec<u8>> {

@@ -1,7 +1,7 @@
 //! The transport, over real sockets on loopback.
 
 use gridwise_peer::FleetFile;
-use gridwise_peer::access::{Authority, Kind, Revocations};
+use gridwise_peer::access::{Authority, Kind, Revocations, Step};
 use gridwise_peer::network::Network;
 use protocol::{Bytes, Event, Lane};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -38,7 +38,7 @@ impl Node {
         let network = runtime.block_on(async {
             Network::open(
                 fleet,
-                Revocations::open(fleet, None),
+                Revocations::open(fleet, None, false),
                 version - 1..=version,
                 socket,
                 address,
@@ -196,7 +196,7 @@ fn no_message_overtakes_a_revocation() {
     let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
     for count in 1..20 {
         authority.add_user(&format!("user{count}"), api::Role::Reader, None).unwrap();
-        sender.network.revocations.learn(&authority.revoke(Kind::User, &format!("user{count}")).unwrap()[0]);
+        sender.network.revocations.learn(&authority.revoke(Kind::User, &format!("user{count}"), Step::Short).unwrap()[0]);
         sender.send(receiver.address, Lane::Urgent, b"news");
         assert_eq!(*receiver.receive(), *b"news");
         assert_eq!(receiver.network.revocations.count(), count);
@@ -209,7 +209,7 @@ fn a_message_that_has_waited_since_before_a_revocation_is_no_news() {
     let (sender, socket) = (Node::new(&fleet), UdpSocket::bind("127.0.0.1:0").unwrap());
     let address = socket.local_addr().unwrap();
     sender.send(address, Lane::Urgent, b"before");
-    sender.network.revocations.learn(&authority.revoke(Kind::User, "ann").unwrap()[0]);
+    sender.network.revocations.learn(&authority.revoke(Kind::User, "ann", Step::Short).unwrap()[0]);
     let mut receiver = Node::advertising(&fleet, 1, socket, address);
     eventually(|| receiver.network.counters.connections.load(Ordering::Relaxed) > 0);
     eventually(|| {
@@ -229,7 +229,7 @@ fn a_revoked_machine_is_cut_off_in_both_directions_by_a_peer_that_only_heard_of_
         node.send(other.address, Lane::Urgent, b"hello");
         other.receive();
     }
-    told.network.revocations.learn(&authority.revoke(Kind::Machine, "stolen").unwrap()[0]);
+    told.network.revocations.learn(&authority.revoke(Kind::Machine, "stolen", Step::Short).unwrap()[0]);
     eventually(|| stolen.network.counters.connections.load(Ordering::Relaxed) == 0);
     other.send(stolen.address, Lane::Urgent, b"secret");
     stolen.send(other.address, Lane::Urgent, b"lie");

@@ -51,21 +51,25 @@ pub fn message(bytes: &[u8]) -> String {
         .map_or_else(|| "not a message".into(), |Envelope { body, .. }| format!("{body:?}"))
 }
 
-/// A job's record as a thief would forge it.
-pub fn cancelled(record: &[u8]) -> Option<crate::Bytes> {
+/// A job's record as a thief would forge it, with its best tree so far.
+pub fn ended(record: &[u8], status: Status) -> Option<crate::Bytes> {
     let mut record: JobRecord = unseal(record)?;
-    record.verdict.end = Some(bare_end(EndKind::Cancelled));
+    record.verdict.end = Some(bare_end(status));
     Some(seal(&record))
 }
 
-/// A thief's word that the job is cancelled, or else forgotten.
+/// A thief's word that the job has ended so.
 pub fn forged_end(from: crate::PeerId, job: crate::JobId, status: Status) -> crate::Bytes {
-    let end = bare_end(if status == Status::Cancelled { EndKind::Cancelled } else { EndKind::Forgotten });
-    let body = Body::Verdict(job, Verdict { end: Some(end), ..Verdict::default() });
+    let body = Body::Verdict(job, Verdict { end: Some(bare_end(status)), ..Verdict::default() });
     version::encode(crate::PREVIOUS_VERSION, &Envelope { from, body }).into()
 }
 
-fn bare_end(kind: EndKind) -> End {
+fn bare_end(status: Status) -> End {
+    let kind = match status {
+        Status::Cancelled => EndKind::Cancelled,
+        Status::Optimal => EndKind::Optimal,
+        _ => EndKind::Forgotten,
+    };
     End { kind, lower_bound: 0, nodes: 0, elapsed: Default::default(), failure: None, by: None, plan: None }
 }
 

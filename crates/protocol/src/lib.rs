@@ -31,6 +31,7 @@ mod requests;
 mod schedule;
 mod spread;
 mod truth;
+mod vouched;
 
 pub use answers::DiskPast;
 pub use base::activity::{Assignment, Death};
@@ -55,3 +56,4 @@ pub use lone::{Found, Lone};
 pub use peer::Peer;
 pub use schedule::worker::Worker;
 pub use spread::catch_up::NotReady;
+pub use vouched::keep_only;

@@ -222,6 +222,11 @@ impl Peer {
         self.jobs.look_at(job, |job| job.spec.options.clone())
     }
 
+    /// Whether it knows of any job, and so may have been told something false.
+    pub fn has_jobs(&self) -> bool {
+        self.jobs.all().next().is_some()
+    }
+
     pub fn is_forgotten(&self, job: JobId) -> bool {
         self.jobs.mark(job).is_some_and(Mark::is_forgotten)
     }

@@ -1,13 +1,16 @@
 //! Clients' requests. Whatever speaks for the fleet waits for a quorum: a job's own for a poll, and the rest for a canvass.
 
 use crate::answers::{Answers, Listing, Pending, Share, Waiter};
+use crate::base::message::Buckets;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
+use crate::base::record::seal;
 use crate::base::tuning::MOST_WAITING_REQUESTS;
 use crate::changes::{Change, Kind};
 use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
+use crate::vouched::Vouched;
 use crate::{BlobId, Effect, Founding, JobId, PeerId, Reply, Request, RequestId, Spec, Time};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};
@@ -31,6 +34,7 @@ enum Task {
     Margin,
     Recover,
     AreQuorum(Vec<PeerId>, Option<Share>),
+    Vouch(Option<Share>),
     Change(Box<Change>),
     Saving(JobId, PriorityChange),
 }
@@ -87,6 +91,7 @@ impl From<Request> for Task {
             Request::Margin => Self::Margin,
             Request::Recover => Self::Recover,
             Request::AreQuorum(peers) => Self::AreQuorum(peers, None),
+            Request::Vouch => Self::Vouch(None),
         }
     }
 }
@@ -181,6 +186,15 @@ impl Task {
                     true => Handled::Replied(Reply::Quorum),
                     false => Handled::NoQuorum(None),
                 }
+            }
+            Self::Vouch(share) => {
+                let share = share.get_or_insert_with(|| at.answers.join_canvass(Buckets::MAX, None, at.out));
+                let Some(canvass) = at.answers.canvass(share).filter(|it| it.has_all_quorums()) else {
+                    return Handled::NoQuorum(None);
+                };
+                let marks = canvass.jobs().into_iter().filter_map(|job| Some((job, canvass.mark(job)?)));
+                let vouched = Vouched { epochs: canvass.epochs().clone(), marks: marks.collect() };
+                Handled::Replied(Reply::Vouched(seal(&vouched)))
             }
             Self::Change(change) => change.advance(id, at),
             // Once a change is on the disk, what is left of its request is a read.

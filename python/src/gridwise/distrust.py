@@ -72,7 +72,9 @@ def _has_signed(verifier: str, line: str) -> bool:
     statement, _, signature = line.rpartition(".")
     try:
         key, signed = bytes.fromhex(verifier), base64.urlsafe_b64decode(signature + "==")
-        return is_signed(key, statement.encode(), signed)
+        # The decoder skips stray characters, so one line could be spelt in endless ways.
+        is_plain = base64.urlsafe_b64encode(signed).decode().rstrip("=") == signature
+        return is_plain and is_signed(key, statement.encode(), signed)
     except ValueError:
         return False
 

@@ -1,4 +1,8 @@
-"""What the standard library lacks to check a revocation. Nothing here touches a secret key."""
+"""What the standard library lacks to check a revocation. Nothing here touches a secret key.
+
+The libraries for these two are compiled, and the package needs only pure Python. tests/test_primitives.py has the
+published vectors.
+"""
 
 import hashlib
 import struct
@@ -53,12 +57,14 @@ CHUNK_START, CHUNK_END, ROOT, CONTEXT, MATERIAL = 1, 2, 8, 32, 64
 
 
 def derive_key(context: str, material: bytes) -> bytes:
-    """BLAKE3's, for 1 to 1,024 bytes."""
+    """BLAKE3's, for up to 1,024 bytes."""
     return struct.pack("<8I", *_chunk(_chunk(FIRST_WORDS, context.encode(), CONTEXT), material, MATERIAL))
 
 
 def _chunk(chain: tuple[int, ...], data: bytes, mode: int) -> tuple[int, ...]:
-    for start in range(0, len(data), 64):
+    if len(data) > 1024:
+        raise ValueError("more than one chunk of BLAKE3")
+    for start in range(0, len(data) or 1, 64):
         block = data[start : start + 64]
         flags = mode | CHUNK_START * (start == 0) | (CHUNK_END | ROOT) * (start + 64 >= len(data))
         state = [*chain, *FIRST_WORDS[:4], 0, 0, len(block), flags]

@@ -2,15 +2,17 @@
 
 use crate::harness::{Desk, ENDLESS, Fleet, eventually, reply, request};
 use crate::solve::PATH_OF_THREE;
+use protocol::Status;
+use protocol::inspect::ended;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-/// Each machine has its own credential, issued before any revocation, so that only the fleet can tell it of one.
 const OWN_LIST: &str = "GET /v1/jobs?without_quorum=true";
 
-fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
+/// Each machine has its own credential, issued before any revocation, so that only the fleet can tell it of one.
+pub fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
     let mut fleet = Fleet::stopped(sites);
     for (peer, site) in sites.chars().enumerate() {
         fleet
@@ -28,14 +30,14 @@ fn fleet(sites: &str, users: &[(&str, &str)]) -> Fleet {
     fleet
 }
 
-fn submit(fleet: &Fleet, user: &str, file: &str) -> String {
+pub fn submit(fleet: &Fleet, user: &str, file: &str) -> String {
     fleet.desk.write("job.stp", file);
     let answer = fleet.ask_as(user, &fleet.every(Fleet::api), "submit job.stp").exits(0).answer();
     assert_eq!(answer["owner"], user);
     answer["job"].as_str().unwrap().to_owned()
 }
 
-fn revoke(fleet: &Fleet, what: &str, peer: usize) -> Value {
+pub fn revoke(fleet: &Fleet, what: &str, peer: usize) -> Value {
     let words = format!("{what} --keys . --json --peer {}", fleet.api(peer));
     fleet.desk.run(&words).exits(0).answer()
 }
@@ -234,7 +236,7 @@ fn one_site_without_a_quorum_recovers_only_on_the_authoritys_word() {
     (1..3).for_each(|peer| fleet.signal(peer, Signal::STOP));
     (1..3).for_each(|peer| fleet.kill(peer));
     let (code, refusal) = fleet.http_as("ann", 0, "POST /v1/recover", b"");
-    assert_eq!(code, 503, "{refusal}");
+    assert_eq!([code, fleet.http(0, "POST /v1/recover", b"").0], [503; 2], "{refusal}");
     let advice = refusal.split('`').nth(1).unwrap().strip_prefix("gridwise ").unwrap();
     fleet.desk.run(&advice.replace("DIR", ".").replace("FILE", "once.toml")).exits(0);
     assert_eq!(fleet.ask_as("once", &fleet.api(0), "recover").exits(0).answer()["was_needed"], true);
@@ -277,7 +279,7 @@ fn a_revoked_machine_gets_no_more_jobs_while_the_rest_run_on() {
     let ask = |words: String| fleet.ask_as("ann", &fleet.api(1), &words).exits(0).answer();
     assert_eq!(ask(format!("result {job} --wait"))["status"], "optimal");
     assert_eq!(ask(format!("status {endless}"))["status"], "running");
-    assert!(!fleet.http(0, OWN_LIST, b"").1.contains(r#""job""#));
+    assert!(![job, endless].iter().any(|job| fleet.desk.path(format!("data-0/{job}.job")).exists()));
 }
 
 #[test]
@@ -288,7 +290,7 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
     fleet.kill(stolen);
     revoke(&fleet, "machine revoke m3", 0);
     let record = fleet.desk.path(format!("data-{stolen}/{job}.job"));
-    fs::write(&record, protocol::inspect::cancelled(&fs::read(&record).unwrap()).unwrap()).unwrap();
+    fs::write(&record, ended(&fs::read(&record).unwrap(), Status::Cancelled).unwrap()).unwrap();
     let sighting = r#"{"at":1,"peer":{"site":0,"address":"127.0.9.9:7400"},"api_port":7401,"protocol":10}"#;
     let standing = r#"{"generation":1,"removed":null,"own_word":{"name":"forged"}}"#;
     let forged = format!(r#"[[[7,7,7,7,7,7,7,7],{{"standing":{standing},"sighting":{sighting}}}]]"#);
@@ -298,7 +300,7 @@ fn what_a_revoked_machine_tells_an_empty_disk_goes_no_further() {
     fleet.wipe(wiped);
     (0..2).for_each(|peer| fleet.signal(peer, Signal::STOP));
     fleet.start(wiped);
-    eventually("the empty disk hears of it", || fleet.http(wiped, OWN_LIST, b"").1.contains(&job));
+    eventually("the empty disk hears of it", || fleet.desk.path(format!("data-{wiped}/{job}.job")).exists());
     // Lists are compared once a second, and this waits for three.
     assert_eq!(fleet.http(wiped, "GET /v1/jobs", b"").0, 503);
     (0..2).for_each(|peer| fleet.signal(peer, Signal::CONT));
@@ -328,6 +330,62 @@ fn a_peer_that_has_heard_only_a_machine_that_is_then_revoked_keeps_its_answers()
 }
 
 #[test]
+fn revoking_a_machine_undoes_no_end_that_it_helped_to_acknowledge() {
+    for has_restarted in [false, true] {
+        let mut fleet = fleet("abc", &[("ann", "admin")]);
+        let [stopped, deleted] = [ENDLESS, PATH_OF_THREE].map(|file| submit(&fleet, "ann", file));
+        let ask = |fleet: &Fleet, words: String| fleet.ask_as("ann", &fleet.api(1), &words).exits(0).answer();
+        ask(&fleet, format!("result {deleted} --wait"));
+        fleet.signal(0, Signal::STOP);
+        // It has then heard only the machine that will be stolen. The two are a quorum only on an operator's word.
+        if has_restarted {
+            fleet.kill(1);
+            fleet.start(1);
+            ask(&fleet, "recover".into());
+        }
+        let ends = [format!("cancel {stopped}"), format!("forget {deleted}")].map(|words| ask(&fleet, words));
+        assert_eq!(ends.map(|answer| answer["status"].clone()), ["cancelled", "forgotten"]);
+        fleet.kill(2);
+        fleet.signal(0, Signal::CONT);
+        let revoke = format!("machine revoke m2 --keys . --peer {}", fleet.api(0));
+        // The first may have lost its weight meanwhile.
+        eventually("it is revoked", || {
+            fleet.desk.run(&revoke).code == Some(0) || ask(&fleet, "recover".into()).is_null()
+        });
+        let ends = [stopped, deleted].map(|job| ask(&fleet, format!("status {job}"))["status"].clone());
+        assert_eq!(ends, ["cancelled", "forgotten"]);
+    }
+}
+
+#[test]
+fn a_peer_whose_audit_log_is_full_changes_nothing_but_its_revocations() {
+    let mut fleet = Fleet::stopped("aa");
+    std::os::unix::fs::symlink("/dev/full", fleet.desk.path("audit-0")).unwrap();
+    fleet.start_all();
+    let job = fleet.submit(ENDLESS);
+    let (status, refusal) = fleet.http(0, &format!("POST /v1/jobs/{job}/cancel"), b"");
+    assert!(status == 503 && refusal.contains("audit log"), "{refusal}");
+    assert_ne!(fleet.ask(&format!("status {job}")).exits(0).answer()["status"], "cancelled");
+    revoke(&fleet, "user revoke ann --unlisted", 0);
+    assert!(fleet.desk.read("log-0").contains("is losing lines"));
+}
+
+#[test]
+fn no_machine_is_taken_off_the_list_without_a_quorum() {
+    let mut fleet = fleet("aabbcc", &[("ann", "admin")]);
+    submit(&fleet, "ann", PATH_OF_THREE);
+    eventually("it is listed", || fleet.http(0, "GET /v1/peers", b"").1.contains("m5"));
+    [1, 3, 4, 5].into_iter().for_each(|peer| fleet.signal(peer, Signal::STOP));
+    [1, 3, 4, 5].into_iter().for_each(|peer| fleet.kill(peer));
+    let mut status = 409;
+    eventually("it is dead", || {
+        status = fleet.http_as("ann", 0, "DELETE /v1/peers/m5", b"").0;
+        status != 409
+    });
+    assert_eq!(status, 503);
+}
+
+#[test]
 fn the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked() {
     let mut fleet = fleet("ab", &[]);
     let job = fleet.submit(ENDLESS);
@@ -337,8 +395,8 @@ fn the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked() {
         .run(&format!("machine revoke m1 --keys . --peer {}", fleet.api(0)))
         .complains(4, "no quorum has stored it");
     fleet.kill(0);
-    fleet.start(0);
-    assert!(fleet.http(0, OWN_LIST, b"").1.contains(&job));
+    fleet.spawn(0, &format!("{} --stale-revocations 1h", fleet.peer_command(0)));
+    eventually("it lists the job", || fleet.http(0, OWN_LIST, b"").1.contains(&job));
 }
 
 #[test]

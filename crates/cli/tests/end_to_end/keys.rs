@@ -148,8 +148,12 @@ fn a_peer_that_missed_the_revocation_of_the_shared_token_tells_it_nothing() {
     (1..3).for_each(|peer| fleet.kill(peer));
     fleet.start(0);
     assert_eq!(fleet.http(0, &format!("DELETE /v1/jobs/{forgotten}"), b"").0, 503);
-    let (code, _) = fleet.http(0, &format!("GET /v1/jobs/{kept}/file?without_quorum=true"), b"");
-    known::may_fail("revoked-shared-token-reads-at-a-cut-off-peer", "it read", || {
-        assert!(code != 200, "it read a file")
-    });
+    let reads =
+        ["", &format!("/{kept}"), &format!("/{kept}/file")].map(|it| format!("jobs{it}?without_quorum=true"));
+    let header = format!("Authorization: Bearer {}", fleet.token());
+    let ask =
+        |route: &str| (route.to_owned(), request(&fleet.api(0), &format!("GET /v1/{route}"), &header, b""));
+    for (route, asked) in Vec::from_iter(reads.iter().map(String::as_str).chain(["watch"]).map(ask)) {
+        assert_eq!(reply(asked).0, 503, "{route}");
+    }
 }

@@ -9,6 +9,7 @@ mod harness;
 mod http;
 mod jobs;
 mod keys;
+mod late;
 mod limits;
 mod machine;
 mod memory;

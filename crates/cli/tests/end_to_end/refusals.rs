@@ -54,8 +54,9 @@ fn a_peer_of_another_fleet() {
             !fleet.http(0, "GET /metrics", b"").1.contains("refused_handshakes_total 0")
         });
         assert!(!fleet.http(0, "GET /v1/fleet", b"").1.contains(&other.address(1)));
-        let heard = other.http(1, "GET /v1/jobs?without_quorum=true", b"");
-        assert_eq!(heard.1, r#"{"jobs":[],"without_quorum":true}"#);
+        assert_eq!(other.http(1, "GET /v1/jobs?without_quorum=true", b"").0, 503);
+        let mut records = std::fs::read_dir(other.desk.path("data-1")).unwrap().flatten();
+        assert!(!records.any(|record| record.path().extension().is_some_and(|kind| kind == "job")));
         other.ask_at(&fleet.api(0), "status").complains(4, "not of this credential's fleet");
 
         other.kill(1);

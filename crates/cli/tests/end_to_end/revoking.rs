@@ -1,7 +1,7 @@
 //! `revoke` does all that it says, and clients then keep their tokens from the machine.
 
 use crate::harness::{Fleet, Ran, eventually, reply, request};
-use peer::access::{Authority, Holder, Kind, Statement};
+use peer::access::{Authority, Holder, Kind, Statement, Step};
 use rustix::process::Signal;
 use std::fs;
 
@@ -60,17 +60,27 @@ fn a_backup_that_is_given_peers_can_add_a_name_whose_revocation_it_lacks() {
 
 #[test]
 fn a_backup_revokes_a_token_that_follows_a_revocation_which_nobody_has_seen() {
-    known::fails("a-token-follows-an-unseen-revocation", "the token is still taken", || {
-        let fleet = Fleet::of("a");
-        let restore = back_up(&fleet, &BOTH);
-        // As if `revoke` had failed, on a machine whose clock says 2096.
-        let holder = Holder { kind: Kind::User, name: "ann".into(), serial: api::Serial(4_000_000_000_000) };
-        Authority::change(&fleet.desk.path("."), |lost| lost.record(&Statement::Revoked(holder))).unwrap();
-        run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
-        restore(&fleet);
-        tell(&fleet, "user revoke ann --unlisted").exits(0);
-        assert_eq!(status(&fleet, "ann"), 401, "the token is still taken");
-    });
+    let fleet = Fleet::of("a");
+    let restore = back_up(&fleet, &BOTH);
+    let lost = |change: &dyn Fn(&mut Authority) -> anyhow::Result<Vec<String>>| {
+        Authority::change(&fleet.desk.path("."), change).unwrap()
+    };
+    // As if `revoke` had failed, in an earlier build and on a machine whose clock says 2096.
+    let holder = Holder { kind: Kind::User, name: "ann".into(), serial: api::Serial(4_000_000_000_000) };
+    lost(&|lost| Ok(vec![lost.record(&Statement::Revoked(holder.clone()))?]));
+    // And as if it had failed at each of its steps in turn.
+    let names = ["ann", "first", "second", "third"];
+    for (name, steps) in names.into_iter().zip(0..) {
+        for (index, step) in [Step::Short, Step::Long, Step::Long].into_iter().take(steps).enumerate() {
+            let lines = lost(&|lost| lost.revoke(Kind::User, name, step)).join("\n");
+            assert!(index + 1 == steps || fleet.http(0, "POST /v1/revocations", lines.as_bytes()).0 == 200);
+        }
+        run(&fleet, &format!("user add {name} --role admin -o {name}.toml")).exits(0);
+    }
+    assert_eq!(names.map(|name| status(&fleet, name)), [200; 4]);
+    restore(&fleet);
+    names.iter().for_each(|name| _ = tell(&fleet, &format!("user revoke {name} --unlisted")).exits(0));
+    assert_eq!(names.map(|name| status(&fleet, name)), [401; 4]);
 }
 
 #[test]

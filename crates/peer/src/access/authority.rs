@@ -1,6 +1,7 @@
 //! `authority.toml`: the keys that no peer needs, and a list of all that they have issued.
 
 use super::certificates::{self, Name, Pem};
+use super::eras::Step;
 use super::fleet_file::check_fleet;
 use super::key_folder::KeyFolder;
 use super::revocations::OF_A_MACHINE;
@@ -14,9 +15,6 @@ use std::path::Path;
 
 /// A name that was never revoked gets numbers below any date since 2004, and so below every revocation.
 const FIRST_NUMBERS: std::ops::Range<u64> = 1..1 << 40;
-/// A revocation passes its name's last number by this much. That clears what a lost copy of the authority has issued
-/// since, and two copies hardly draw the same.
-const LEAP: std::ops::Range<u64> = 1 << 10..1 << 16;
 
 /// Not `Debug`, so that it cannot be logged.
 #[derive(Serialize, Deserialize)]
@@ -323,17 +321,18 @@ impl Authority {
 
 /// What it declares.
 impl Authority {
-    /// The first revocation ends all that was issued in that name, even what this file has no record of, unless that
-    /// follows a revocation which this file has yet to [learn](Self::learn). The others name each credential that it
-    /// knows, oldest first, which is all that a peer of 0.2 can go by.
-    pub fn revoke(&mut self, kind: Kind, name: &str) -> Result<Vec<String>> {
+    /// The first line ends all that was issued in that name, unless that follows a revocation which this file has yet
+    /// to [learn](Self::learn). A short step also repeats the revocation before it, by which a peer sees that it has missed
+    /// that. And it names each credential that it knows, oldest first, which is all that a peer of 0.2 can go by.
+    pub fn revoke(&mut self, kind: Kind, name: &str, step: Step) -> Result<Vec<String>> {
         check_name(name)?;
-        let ended = self.ended();
+        let (ended, holder) = (self.ended(), |serial| Holder { kind, name: name.into(), serial });
         let last = self.issued_to(kind, name).filter_map(Issued::number).chain(ended.last(kind, name)).max();
-        // Never below the date, by which earlier builds numbered their credentials.
-        let least = (last.unwrap_or(0) + rand::random_range(LEAP)).max(now()).max(FIRST_NUMBERS.end);
-        let mut holders = vec![Holder { kind, name: name.into(), serial: self.unused(least, &ended) }];
-        holders.extend(self.issued_to(kind, name).map(|one| one.holder.clone()));
+        let mut holders = vec![holder(self.unused(step.after(last), &ended))];
+        if step == Step::Short {
+            holders.extend(ended.last(kind, name).map(Serial).map(holder));
+            holders.extend(self.issued_to(kind, name).map(|one| one.holder.clone()));
+        }
         holders.into_iter().map(|holder| self.record(&Statement::Revoked(holder))).collect()
     }
 

@@ -5,6 +5,7 @@
 
 mod authority;
 mod certificates;
+mod eras;
 pub(crate) mod files;
 mod fleet_file;
 mod key_folder;
@@ -16,6 +17,7 @@ mod statement;
 pub use api::{Holder, Kind};
 pub use authority::{Authority, Issued};
 pub use certificates::Name;
+pub use eras::Step;
 pub use fleet_file::FleetFile;
 pub use rekey::{Rekeyed, rekey};
 pub use revocations::{Fingerprint, Revocations};

@@ -1,7 +1,11 @@
 //! The revocations that a peer holds. The set only grows, and each is signed, so they can be taken from anyone.
 //!
 //! Changes of the sites are in the same set, since no news may overtake those either.
+//!
+//! A peer is **late** if it learns of a machine's revocation only after that has succeeded. No other peer takes its word
+//! until `http/late.rs` has seen to what it may have had from that machine.
 
+use super::eras::era;
 use super::statement::{Statement, User, Verifier};
 use super::{FleetFile, Sites, files};
 use crate::lock;
@@ -10,17 +14,20 @@ use rustls::pki_types::CertificateDer;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 
 const FILE: &str = "revocations";
 pub(super) const OF_A_MACHINE: &str = "revoked-machine.";
+/// The line of that file which says so. It is saved with the revocations that made it true.
+const LATE: &str = "late";
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
 /// Forgetting that a set is held costs only a question.
 const MOST_SUBSETS: usize = 1024;
 
-/// Of a set of revocations.
+/// Of a set of revocations. A late peer inverts its own.
 pub type Fingerprint = [u8; 8];
 
 pub struct Revocations {
@@ -30,8 +37,10 @@ pub struct Revocations {
     pub sites: Sites,
     held: watch::Sender<Held>,
     path: Option<PathBuf>,
-    /// How many are on the disk. It is locked for the whole of a write.
-    saved: Mutex<usize>,
+    /// How many are on the disk, and whether that says that the peer is late. It is locked for the whole of a write.
+    saved: Mutex<(usize, bool)>,
+    /// A peer with no jobs has been told nothing, and is never late.
+    pub has_jobs: AtomicBool,
 }
 
 #[derive(Default)]
@@ -46,6 +55,7 @@ struct Held {
     /// Sets that these are known to include, and how many lines of each concern peers.
     subsets: HashMap<Fingerprint, usize>,
     machines: usize,
+    is_late: bool,
 }
 
 impl Held {
@@ -54,6 +64,24 @@ impl Held {
             Statement::Revoked(holder) => self.ended.add(holder),
             _ => self.site_changes.push(statement.clone()),
         }
+    }
+
+    /// A revocation that opens an era says that the one before has succeeded. So in time they come one by one.
+    fn has_missed(&self, new: &[(&str, Statement)]) -> bool {
+        let mut names: HashMap<&str, Vec<Serial>> = HashMap::new();
+        for (_, statement) in new {
+            if let Statement::Revoked(Holder { kind: Kind::Machine, name, serial }) = statement {
+                names.entry(name).or_default().push(*serial);
+            }
+        }
+        names.iter().any(|(name, serials)| {
+            let last = serials.iter().filter_map(|serial| serial.number()).max();
+            serials.len() > 1 && era(last) > era(self.ended.last(Kind::Machine, name))
+        })
+    }
+
+    fn state(&self) -> (usize, bool) {
+        (self.lines.len(), self.is_late)
     }
 
     fn revoked(&self, serial: Serial) -> Option<&Holder> {
@@ -70,14 +98,20 @@ impl Held {
 
 impl Revocations {
     /// Starts from the file's and the disk's. A damaged line is left out, and comes back from other peers.
-    pub fn open(fleet: &FleetFile, data: Option<&Path>) -> Arc<Self> {
+    pub fn open(fleet: &FleetFile, data: Option<&Path>, has_jobs: bool) -> Arc<Self> {
         let path = data.map(|data| data.join(FILE));
         let stored = path.as_deref().and_then(crate::store::read_at_start).unwrap_or_default();
-        let held = watch::Sender::default();
-        let (verifier, first_sites, sites) = (fleet.verifier.clone(), fleet.sites.clone(), Sites::default());
-        let mut revocations = Self { verifier, first_sites, sites, held, path, saved: Mutex::new(0) };
+        let stored = String::from_utf8_lossy(&stored);
+        let held =
+            watch::Sender::new(Held { is_late: stored.lines().any(|line| line == LATE), ..Held::default() });
+        let (verifier, first_sites) = (fleet.verifier.clone(), fleet.sites.clone());
+        let (sites, saved) = Default::default();
+        let mut revocations =
+            Self { verifier, first_sites, sites, held, path, saved, has_jobs: false.into() };
         revocations.merge("");
-        *lock(&revocations.saved) = revocations.merge(&String::from_utf8_lossy(&stored)).len();
+        revocations.merge(&stored);
+        revocations.saved = Mutex::new(revocations.held.borrow().state());
+        revocations.has_jobs = has_jobs.into();
         revocations.merge(&fleet.revocations.join("\n"));
         revocations.sites = revocations.held.borrow().sites.clone();
         fleet.subject().into_iter().for_each(|own| revocations.meet(own.holder, own.number));
@@ -136,18 +170,30 @@ impl Revocations {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        self.held.borrow().fingerprint
+        let held = self.held.borrow();
+        if held.is_late { inverted(held.fingerprint) } else { held.fingerprint }
     }
 
     pub fn includes(&self, set: Fingerprint) -> bool {
         let held = self.held.borrow();
-        held.fingerprint == set || held.subsets.contains_key(&set)
+        [set, inverted(set)].iter().any(|set| held.subsets.contains_key(set))
     }
 
-    /// Whether the holder of that set refuses every machine that this peer does, and has the same sites.
-    pub fn has_all_machines(&self, set: Fingerprint) -> bool {
+    /// `None` unless the holder of that set refuses every machine that this peer does, and has the same sites.
+    pub fn is_holder_late(&self, set: Fingerprint) -> Option<bool> {
         let held = self.held.borrow();
-        held.subsets.get(&set).copied().unwrap_or(0) == held.machines
+        let count = |set| held.subsets.get(&set).copied();
+        let late = count(inverted(set)).map(|machines| (machines, true));
+        let (machines, is_late) = late.unwrap_or((count(set).unwrap_or(0), false));
+        (machines == held.machines).then_some(is_late)
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.held.borrow().is_late
+    }
+
+    pub fn end_lateness(&self) {
+        self.held.send_modify(|held| held.is_late = false);
     }
 
     /// The protocol must then be silent until the process has started again.
@@ -203,6 +249,7 @@ impl Revocations {
         let machines = offered.iter().filter(|line| Statement::concerns_peers(line)).count();
         self.held.send_if_modified(|held| {
             new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
+            held.is_late |= self.has_jobs.load(Ordering::Relaxed) && held.has_missed(&new);
             new.iter().for_each(|(_, statement)| held.add(statement));
             held.sites = Sites::new(&self.first_sites, held.site_changes.clone());
             if held.subsets.len() >= MOST_SUBSETS {
@@ -230,23 +277,32 @@ impl Revocations {
 
     /// Blocks until all that are held are synced.
     pub fn save(&self) -> io::Result<()> {
-        let (mut saved, count) = (lock(&self.saved), self.count());
-        if let Some(path) = self.path.as_ref().filter(|_| *saved < count) {
-            files::replace(path, &self.text(), files::PRIVATE)?;
+        let mut saved = lock(&self.saved);
+        let (state, text) = {
+            let held = self.held.borrow();
+            let lines = held.is_late.then_some(LATE).into_iter().chain(held.lines.iter().map(String::as_str));
+            (held.state(), String::from_iter(lines.flat_map(|line| [line, "\n"])))
+        };
+        if let Some(path) = self.path.as_ref().filter(|_| *saved != state) {
+            files::replace(path, &text, files::PRIVATE)?;
         }
-        *saved = count;
+        *saved = state;
         Ok(())
     }
 
     pub async fn keep_saved(self: Arc<Self>) {
         loop {
-            let (count, revocations) = (self.count(), self.clone());
+            let (state, revocations) = (self.held.borrow().state(), self.clone());
             match tokio::task::spawn_blocking(move || revocations.save()).await {
-                Ok(Ok(())) => self.more_than(count).await,
+                Ok(Ok(())) => _ = self.held.subscribe().wait_for(|held| held.state() != state).await,
                 _ => tokio::time::sleep(AFTER_FAILED_WRITE).await,
             }
         }
     }
+}
+
+fn inverted(set: Fingerprint) -> Fingerprint {
+    set.map(|byte| !byte)
 }
 
 fn fingerprint<'a>(sorted: impl Iterator<Item = &'a str>) -> Fingerprint {
@@ -259,13 +315,13 @@ fn fingerprint<'a>(sorted: impl Iterator<Item = &'a str>) -> Fingerprint {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::access::{Authority, Kind};
+    use crate::access::{Authority, Kind, Step};
 
     fn revoked(names: [&str; 2]) -> (FleetFile, [String; 2]) {
         let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
         let lines = names.map(|name| {
             authority.add_user(name, api::Role::Reader, None).unwrap();
-            authority.revoke(Kind::User, name).unwrap().remove(0)
+            authority.revoke(Kind::User, name, Step::Short).unwrap().remove(0)
         });
         (fleet, lines)
     }
@@ -273,7 +329,7 @@ mod tests {
     #[test]
     fn sets_merge_in_any_order_and_take_nothing_from_another_authority() {
         let ((fleet, [ann, bob]), (_, [forged, _])) = (revoked(["ann", "bob"]), revoked(["cy", "di"]));
-        let [one, other] = [(); 2].map(|()| Revocations::open(&fleet, None));
+        let [one, other] = [(); 2].map(|()| Revocations::open(&fleet, None, true));
         one.learn(&ann);
         other.learn(&format!("{bob}\n{forged}\n"));
         assert!(other.count() == 1 && !one.includes(other.fingerprint()));
@@ -286,7 +342,7 @@ mod tests {
     #[test]
     fn damage_to_the_disk_costs_one_line() {
         let ((fleet, lines), data) = (revoked(["ann", "bob"]), tempfile::tempdir().unwrap());
-        let open = || Revocations::open(&fleet, Some(data.path()));
+        let open = || Revocations::open(&fleet, Some(data.path()), true);
         let revocations = open();
         revocations.learn(&lines.join("\n"));
         revocations.save().unwrap();

@@ -1,16 +1,18 @@
 //! The audit log: every change that a client asks for and every refusal, with who asked and from where.
 
-use super::Shared;
 use super::gate::Caller;
+use super::{Outcome, Shared};
 use crate::access::{Statement, User};
 use crate::lock;
 use crate::trace::Trace;
+use api::ErrorKind;
 use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, RequestExt};
 use serde::Serialize;
 use std::collections::HashMap;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -20,8 +22,9 @@ use std::time::Duration;
 const REFUSALS_OF_ONE: u64 = 20;
 const REFUSALS_OF_STRANGERS: u64 = 100;
 const PERIOD: Duration = Duration::from_secs(1);
-/// A change waits so long for its line to be synced. The log has it in any case, and a bad disk must not stop a revocation.
-const WAIT_FOR_DISK: Duration = Duration::from_secs(1);
+/// A change waits so long for its line. The first is as long as the protocol takes to call a disk stuck.
+const WAIT_FOR_WRITE: Duration = Duration::from_secs(3);
+const WAIT_FOR_SYNC: Duration = Duration::from_secs(1);
 const MOST_TEXT_BYTES: usize = 200;
 
 pub struct Audit {
@@ -142,6 +145,10 @@ pub fn record_malformed(audit: &Arc<Audit>, from: SocketAddr, error: &hyper::Err
     let _ = Entry::new(audit, from, None, "malformed", "").reply.set((status, Some(reason)));
 }
 
+async fn within(time: Duration, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    tokio::time::timeout(time, work).await?
+}
+
 fn brief(text: &str) -> String {
     text[..text.floor_char_boundary(MOST_TEXT_BYTES)].to_owned()
 }
@@ -198,18 +205,22 @@ impl Entry {
         let _ = self.priority.set(priority);
     }
 
-    /// Just before the change is made.
-    pub async fn begin(&self) {
+    /// Just before the change is made. It must not be if the file lacks its line, and another peer's may have room.
+    pub async fn begin(&self) -> Outcome<()> {
         self.is_under_way.store(true, Ordering::Relaxed);
         let (change, facts) = (self.change.unwrap_or(&self.method), self.facts());
         let Facts { user, from, job, machine, revoked, priority, .. } = facts;
         tracing::info!(change, user, %from, job, machine, revoked, priority, "audit: begun");
-        let Some(file) = &self.audit.file else { return };
-        let synced = file.record_and_sync(Line::Begun { action: "begin", change, facts });
-        let outcome = tokio::time::timeout(WAIT_FOR_DISK, synced).await;
-        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.into())) {
-            tracing::error!(%error, change, user, %from, job, machine, revoked, "audit: the file may lack this change");
-        }
+        let Some(file) = &self.audit.file else { return Ok(()) };
+        let complain = |error: &io::Error| tracing::error!(%error, change, user, %from, job, machine, revoked, "audit: the file may lack this change");
+        let written =
+            within(WAIT_FOR_WRITE, file.record_now(Line::Begun { action: "begin", change, facts })).await;
+        written.inspect_err(complain).map_err(|error| {
+            ErrorKind::Unavailable.because(format!("cannot write to the disk of the audit log: {error}"))
+        })?;
+        // Only a power cut can lose it now, and a slow disk must not stop the fleet.
+        _ = within(WAIT_FOR_SYNC, file.sync()).await.inspect_err(complain);
+        Ok(())
     }
 
     /// The job that the request makes.

@@ -149,7 +149,7 @@ pub async fn restore(
     let outcome = Box::new(state.offload(verify).await?);
 
     let ticket = ticket::or_fresh(&state, ticket).await?.ticket;
-    let (options, file) = draft.finish(&ticket, &entry).await;
+    let (options, file) = draft.finish(&ticket, &entry).await?;
     let view = view(&state, Request::Restore { ticket, options, file, outcome }).await?;
     describe(&state, &view, Edges::Always).await
 }

@@ -10,8 +10,8 @@ use crate::lock;
 use api::{ErrorKind, Role, Serial};
 use axum::Extension;
 use axum::extract::{MatchedPath, Request};
-use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use protocol::JobId;
@@ -134,10 +134,13 @@ pub async fn require_token(
         let fault = format!("this takes the role {least}, and {} has the role {}", user.name, user.role);
         return Err(ErrorKind::Forbidden.because(fault).into());
     }
+    let (is_read, mut needs_news) = (least == Role::Reader, !is_for_emergencies(route.as_str()));
     if route.as_str() == "/v1/recover" && state.sites.names.len() == 1 {
         require_news_or_authority(&state, &user).await?;
-    } else if !is_for_emergencies(route.as_str()) {
-        require_news(&state, &user, least == Role::Reader).await?;
+        needs_news = false;
+    } else if needs_news && user.name != SHARED {
+        // The one user of a trial is first told what the fleet lacks, as `awaiting_second_site`. That gives out no job.
+        require_news(&state, is_read).await?;
     }
     request.extensions_mut().insert(user.clone());
     // A long poll or an upload ends with its credential.
@@ -147,6 +150,9 @@ pub async fn require_token(
         () = tokio::time::sleep(user.time_left().unwrap_or(Duration::MAX)) => return Err(expired(&user)),
         response = CREDENTIAL.scope(user.serial, next.run(request)) => response,
     };
+    if needs_news && response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        require_news(&state, is_read).await?;
+    }
     lock(&caller.served).insert(user.serial);
     require_valid(&state, &user)?;
     unsent::admit(&state, &user, &caller, response).await

@@ -130,7 +130,7 @@ pub async fn cancel(
     Parameters(parameters): Parameters<ReadParameters>,
 ) -> Outcome<Json<Answer>> {
     require_owner(&state, &user, job).await?;
-    entry.begin().await;
+    entry.begin().await?;
     let view = view(&state, Request::Cancel { job }).await?;
     reply(&state, view, &parameters).await
 }
@@ -150,7 +150,7 @@ pub async fn set_priority(
     let priority = super::submit::priority(parameters.priority)?;
     entry.set_priority(priority);
     require_owner(&state, &user, job).await?;
-    entry.begin().await;
+    entry.begin().await?;
     let clock = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
     let view = view(&state, Request::SetPriority { job, priority, clock }).await?;
     describe(&state, &view, parameters.edges.unwrap_or_default()).await
@@ -168,16 +168,7 @@ pub async fn forget(
     JobPath(job): JobPath,
 ) -> Outcome<Json<Answer>> {
     require_owner(&state, &user, job).await?;
-    // There is then nothing to change, so no canvass would bring a revocation that this peer has missed.
-    if state.is_forgotten(job).await? && !super::news::hears_quorum(&state).await {
-        let why = "this peer hears no quorum, so it cannot know whether the credential is revoked";
-        return Err(api::Error {
-            reason: Some(api::Reason::NoQuorum),
-            ..ErrorKind::Unavailable.because(why)
-        }
-        .into());
-    }
-    entry.begin().await;
+    entry.begin().await?;
     let view = view(&state, Request::Forget { job }).await?;
     describe(&state, &view, Edges::Never).await
 }

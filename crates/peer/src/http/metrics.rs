@@ -2,16 +2,15 @@
 
 use super::answer::settings;
 use super::{Outcome, Shared, State, news, operations, peers};
-use crate::access::User;
 use crate::answer::status;
 use crate::host::{Health, Question};
 use crate::memory::MIB;
 use api::{ErrorKind, Machine};
+use axum::Json;
 use axum::extract::{MatchedPath, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -61,14 +60,14 @@ pub async fn count(state: Shared, request: Request, next: Next) -> Response {
 
 /// Counters and gauges for Prometheus
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "application/openmetrics-text")))]
-pub async fn metrics(state: Shared, Extension(user): Extension<User>) -> Outcome<impl IntoResponse> {
+pub async fn metrics(state: Shared) -> Outcome<impl IntoResponse> {
     let mut registry = Registry::with_prefix("gridwise");
     let health = state.health().await?;
     of_work(&mut registry, &health);
     of_process(&mut registry, &state);
     let census = state.question(Question::Census).await?;
     of_readiness(&mut registry, &health.readiness, &census);
-    if news::may_read(&state, &user) {
+    if news::may_read(&state) {
         of_jobs(&mut registry, &census);
     }
     of_machines(&mut registry, &state, &peers::listed(&state).await?);

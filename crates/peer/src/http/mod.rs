@@ -8,6 +8,7 @@ mod gap_jobs;
 mod gate;
 mod import;
 mod jobs;
+mod late;
 mod listing;
 mod map_work;
 mod metrics;
@@ -28,6 +29,7 @@ mod watch;
 mod what_if;
 
 pub use gap_jobs::forget_orphans;
+pub use late::until_vouched_for;
 pub use map_work::serve_if_child;
 pub use news::{News, ask_after_pauses, note_news};
 pub use peers::keep_machines;

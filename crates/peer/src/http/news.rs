@@ -62,16 +62,14 @@ impl News {
 
 fn is_sure(state: &State) -> bool {
     let touch = *state.touch.borrow();
-    touch.holds() && touch.pauses == state.news.pauses_made_good.load(Ordering::Relaxed)
+    // A late peer that has found the fleet is about to drop what no quorum holds.
+    !(state.revocations.is_late() && state.network.in_time.borrow().is_some())
+        && touch.holds()
+        && touch.pauses == state.news.pauses_made_good.load(Ordering::Relaxed)
 }
 
-/// The shared token is excused, as it is of a fleet that has never needed any.
-fn has_news(state: &State, user: &User) -> bool {
-    user.name == SHARED || is_sure(state)
-}
-
-pub fn may_read(state: &State, user: &User) -> bool {
-    has_news(state, user) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(LOOK_FOR_FLEET))
+pub fn may_read(state: &State) -> bool {
+    is_sure(state) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(LOOK_FOR_FLEET))
 }
 
 /// A write that is lost or torn only makes the news seem older, so none is synced.
@@ -91,10 +89,10 @@ pub async fn note_news(state: Arc<State>) {
     }
 }
 
-pub async fn require_news(state: &State, user: &User, is_read: bool) -> Outcome<()> {
+pub async fn require_news(state: &State, is_read: bool) -> Outcome<()> {
     let deadline = Instant::now() + WAIT_FOR_FLEET;
-    let may_ask = if is_read { may_read } else { has_news };
-    while !may_ask(state, user) {
+    let may_ask = if is_read { may_read } else { is_sure };
+    while !may_ask(state) {
         if Instant::now() > deadline {
             let error = ErrorKind::Unavailable.because(format!(
                 "this peer is cut off from the fleet, so it cannot know whether the credential is revoked{}",
@@ -127,7 +125,9 @@ pub async fn hears_quorum(state: &State) -> bool {
 pub async fn require_news_or_authority(state: &State, user: &User) -> Outcome<()> {
     let epoch = state.members().await?.1.map_or(0, |keepers| keepers.epoch);
     let name = format!("recover-{:08x}-{epoch}", state.news.challenge);
-    if user.name == name || user.name == SHARED || hears_quorum(state).await {
+    // A trial has one file for all peers, one token and no revocation. Its user may not have the authority at hand.
+    let is_trial = user.name == SHARED && state.fleet.machine == SHARED && state.revocations.count() == 0;
+    if user.name == name || is_trial || hears_quorum(state).await {
         return Ok(());
     }
     let error = ErrorKind::Unavailable.because(format!(

@@ -51,7 +51,7 @@ pub fn describe(view: KeepersView) -> Keepers {
 /// Declare that the keepers which do not answer are gone for good. It changes nothing while a quorum answers
 #[utoipa::path(post, path = "/v1/recover", responses((status = 200, body = Recovery), (status = "default", body = api::Error)))]
 pub async fn recover(state: Shared, Extension(entry): Extension<Arc<Entry>>) -> Outcome<Json<Recovery>> {
-    entry.begin().await;
+    entry.begin().await?;
     tracing::warn!("an operator declares the missing keepers gone");
     match state.ask(Request::Recover).await? {
         Reply::Recovered { was_needed, keepers } => {

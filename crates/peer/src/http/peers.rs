@@ -50,7 +50,13 @@ pub async fn remove_peer(
     } else if named.is_empty() {
         return Err(bad_input(format!("no machine is called `{name}`")));
     }
-    audit.begin().await;
+    // As for any change, that brings the revocations, and the gate then ends a request whose credential is among them.
+    if !super::news::hears_quorum(&state).await {
+        let error =
+            ErrorKind::Unavailable.because("this peer hears no quorum: mend that first, or `recover`");
+        return Err(api::Error { reason: Some(api::Reason::NoQuorum), ..error }.into());
+    }
+    audit.begin().await?;
     named
         .values_mut()
         .for_each(|entry| _ = entry.standing.removed.get_or_insert(crate::since_1970().as_secs()));

@@ -74,7 +74,8 @@ pub async fn revoke(
     };
     if !new.is_empty() {
         caller.set_operator();
-        entry.begin().await;
+        // No disk may stop a revocation. The peer's own log then has it.
+        _ = entry.begin().await;
         state.revocations.learn(&new.join("\n"));
     }
     let revoked = state.rounds.join(lines.iter().map(|&line| line.to_owned()).collect()).await?;

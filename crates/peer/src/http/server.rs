@@ -194,7 +194,7 @@ mod tests {
             (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
         let network = Network::open(
             &fleet,
-            Revocations::open(&fleet, None),
+            Revocations::open(&fleet, None, false),
             0..=0,
             socket,
             me.address,

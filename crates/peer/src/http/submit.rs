@@ -70,7 +70,7 @@ pub async fn submit(
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
     let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
-    let (options, file) = draft.finish(&ticket, &entry).await;
+    let (options, file) = draft.finish(&ticket, &entry).await?;
     let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(&state, &view, Edges::Always).await
@@ -154,11 +154,11 @@ impl Draft {
     }
 
     /// From here on the job may come to exist, so the audit log is told.
-    pub async fn finish(self, ticket: &Ticket, entry: &Entry) -> (JobOptions, Bytes) {
+    pub async fn finish(self, ticket: &Ticket, entry: &Entry) -> Outcome<(JobOptions, Bytes)> {
         let options = JobOptions { settings: self.settings.encode(), ..self.options };
         entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: self.blob }.id());
-        entry.begin().await;
-        (options, self.file)
+        entry.begin().await?;
+        Ok((options, self.file))
     }
 }
 
@@ -178,7 +178,7 @@ pub async fn resume(
     require_owner(&state, &user, job).await?;
     let mut view = answer::view(&state, Request::Status { job, seen: None }).await?;
     if matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed) {
-        entry.begin().await;
+        entry.begin().await?;
         view = answer::view(&state, Request::Resume { job, time_limit, gap_ppm }).await?;
         tracing::info!(job = %view.job, resumes = %job, "job acknowledged");
     }

@@ -3,11 +3,12 @@
 //! Every message begins with a fingerprint of its sender's revocations, and is held back until the receiver has
 //! them all. So no news of the fleet ever overtakes a revocation: not at an empty disk, and not after a partition.
 //! A message is dropped if its sender still admits a machine that is revoked, since it may be passing on that one's word.
-//! So is one whose sender counts the sites differently.
+//! So is one whose sender counts the sites differently, or is [late](crate::access::Revocations::is_late).
 
 use super::Network;
 use super::questions::{Topic, exchange};
 use crate::access::{Fingerprint, Revocations};
+use crate::lock;
 use api::Serial;
 use protocol::{Bytes, Lane};
 use quinn::{Connection, ConnectionError, VarInt};
@@ -15,10 +16,14 @@ use rustls::pki_types::CertificateDer;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 
 /// Why a connection was closed.
 const REVOKED: VarInt = VarInt::from_u32(1);
+
+/// Late peers that are a quorum each find that out by themselves, within a canvass or two.
+const TIME_TO_FOLLOW: Duration = Duration::from_secs(7);
 
 /// The other end of a connection.
 pub struct Machine {
@@ -89,14 +94,32 @@ impl Network {
                 self.learn(exchange(&machine.connection, Topic::Revocations, &[]).await?).await?;
             }
         }
-        if message.is_empty() || !self.admits(machine) || self.revocations.have_sites_changed() {
+        if !self.admits(machine) || self.revocations.have_sites_changed() {
             return None;
         }
-        if !self.revocations.has_all_machines(theirs) {
+        let (is_sender_late, is_late) = (self.revocations.is_holder_late(theirs), self.revocations.is_late());
+        if is_late && is_sender_late == Some(false) {
+            self.in_time.send_replace(Some(machine.address()));
+        }
+        if message.is_empty() {
+            return None;
+        }
+        if !is_sender_late.is_some_and(|is_sender_late| !is_sender_late || is_late || self.is_excusing()) {
             self.send(machine.address(), Lane::Urgent, Bytes::default());
             return None;
         }
         Some(message.into())
+    }
+
+    /// For a late peer that keeps all that it has. It goes on hearing those that are about to do the same.
+    pub fn excuse(&self) {
+        *lock(&self.excused) = Some(Instant::now());
+        self.revocations.end_lateness();
+        self.in_time.send_replace(None);
+    }
+
+    pub fn is_excusing(&self) -> bool {
+        lock(&self.excused).is_some_and(|since| since.elapsed() < TIME_TO_FOLLOW)
     }
 
     /// `None` if that peer does not answer.

@@ -24,7 +24,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,6 +50,9 @@ pub struct Network {
     answerers: Mutex<Vec<(Topic, questions::Answerer)>>,
     peer_name: String,
     pub revocations: Arc<Revocations>,
+    /// While this peer is late: the last one that it has heard which is not.
+    pub in_time: watch::Sender<Option<SocketAddr>>,
+    excused: Mutex<Option<std::time::Instant>>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
     pub counters: Counters,
@@ -87,6 +90,8 @@ impl Network {
             answerers: Mutex::default(),
             peer_name: fleet.peer_name(),
             revocations,
+            in_time: watch::Sender::default(),
+            excused: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),
         });

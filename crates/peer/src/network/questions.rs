@@ -24,12 +24,14 @@ pub enum Topic {
     Machines,
     /// Whether it heeds the revocation of a whole name. A peer of 0.2 does not answer.
     EndsNames,
+    /// What a quorum holds. The answer is empty if none is heard, and from a peer of 0.2.
+    Vouch,
 }
 
 impl Topic {
     /// Proofs and lists yield to all of the protocol's messages. The rest are small, and messages may be waiting for them.
     fn priority(self) -> i32 {
-        if matches!(self, Self::Proofs | Self::Machines) { i32::MIN } else { i32::MAX }
+        if matches!(self, Self::Proofs | Self::Machines | Self::Vouch) { i32::MIN } else { i32::MAX }
     }
 }
 
@@ -76,7 +78,11 @@ pub async fn exchange(connection: &Connection, topic: Topic, question: &[u8]) ->
         let (sender, mut receiver) = connection.open_bi().await.ok()?;
         say(sender, topic, &[&[topic as u8], question].concat()).await?;
         receiver
-            .read_to_end(if topic == Topic::Revocations { MAX_MESSAGE_BYTES } else { MOST_BYTES })
+            .read_to_end(if matches!(topic, Topic::Revocations | Topic::Vouch) {
+                MAX_MESSAGE_BYTES
+            } else {
+                MOST_BYTES
+            })
             .await
             .ok()
     };

@@ -6,9 +6,11 @@ mod copies;
 mod queue;
 mod reading;
 mod spare_room;
+mod vouched;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
 pub(crate) use reading::read_at_start;
+pub(crate) use vouched::note_vouched;
 
 use anyhow::{Context, Result, bail};
 use copies::Provenance;

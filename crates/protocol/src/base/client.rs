@@ -59,6 +59,8 @@ pub enum Request {
     OwnList,
     /// Waits until these peers are seen to be a quorum of the keepers. What they have stored then reaches every change.
     AreQuorum(Vec<PeerId>),
+    /// What a quorum holds of every job, for a peer that has missed a machine's revocation.
+    Vouch,
     /// The submitted file, to turn a solution into edges. Only a `Status` says whether a client may have it.
     File {
         job: JobId,
@@ -79,6 +81,8 @@ pub enum Reply {
     File(JobOptions, Bytes),
     /// The answer to `AreQuorum`.
     Quorum,
+    /// For [`keep_only`](crate::keep_only).
+    Vouched(Bytes),
     /// A fleet has no keepers until the first request that needs them.
     Fleet(Vec<MemberView>, Option<KeepersView>),
     Recovered {

@@ -8,6 +8,7 @@ mod founding;
 mod handovers;
 mod health;
 mod keepers;
+mod late;
 mod leaves;
 mod majorities;
 mod maps;

@@ -20,7 +20,7 @@ fn fleet(sizes: &[u64]) -> (Stage, Vec<JobId>) {
 }
 
 impl Stage {
-    fn listed(&mut self, machine: usize) -> Option<Vec<JobId>> {
+    pub fn listed(&mut self, machine: usize) -> Option<Vec<JobId>> {
         let Reply::List(jobs) = self.ask(machine, Request::List) else { return None };
         Some(jobs.into_iter().map(|(job, _)| job).collect())
     }
@@ -29,7 +29,7 @@ impl Stage {
         if let Reply::Job(view) = self.ask(machine, request) { Some(view.status) } else { None }
     }
 
-    fn heal_for(&mut self, seconds: f64) {
+    pub fn heal_for(&mut self, seconds: f64) {
         self.world.network.heal();
         self.wait(seconds);
     }
@@ -213,24 +213,6 @@ fn no_peer_obeys_a_revoked_machine() {
         fleet.world.tell(2, Event::Received(inspect::forged_end(thief, job, status)));
     };
     assert_eq!(intruded(order), [Status::Running, Status::Optimal].map(Some));
-}
-
-#[test]
-fn a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it() {
-    known::fails("revoked-machine-submits-through-one-peer", "the thief's job", || {
-        let mut fleet = Stage::new(3, 2, Duration::from_millis(200), vec![job(1, 0), job(ENDLESS, 0)]);
-        let (jobs, misled, thief) = (fleet.submit(0, 0..1), 4, 5);
-        fleet.wait(5.0);
-        fleet.cut_off(&[misled, thief]);
-        (0..4).for_each(|machine| fleet.world.machines[machine].has_revocation = true);
-        plant(Some(Flaw::ChangesUnasked));
-        fleet.submit_with(fleet.ticket.clone().unwrap(), thief, 1..2);
-        plant(None);
-        fleet.wait(2.0);
-        fleet.world.crash(thief, Damage::None);
-        fleet.heal_for(15.0);
-        assert_eq!(fleet.listed(0).expect("a list"), jobs, "the thief's job is in the fleet");
-    });
 }
 
 #[test]

@@ -1,0 +1,116 @@
+//! A peer that has missed a machine's revocation brings the fleet nothing of that machine's, and loses nothing else.
+
+use crate::access::{fleet, revoke, submit};
+use crate::harness::{ENDLESS, Fleet, eventually};
+use crate::solve::PATH_OF_THREE;
+use protocol::Status;
+use protocol::inspect::{ended, job_record};
+use std::fs;
+
+const KEPT_VOUCHED: &str = "has kept only what a quorum holds";
+
+fn stored(fleet: &Fleet, peer: usize, job: &str) -> Option<protocol::inspect::Stored> {
+    job_record(&fs::read(fleet.desk.path(format!("data-{peer}/{job}.job"))).ok()?)
+}
+
+fn end_at(fleet: &Fleet, peer: usize, job: &str) -> Option<Status> {
+    stored(fleet, peer, job)?.end
+}
+
+fn await_ready(fleet: &Fleet, peers: std::ops::Range<usize>) {
+    eventually("all are ready", || peers.clone().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+}
+
+/// Peers 0 to 3 store the revocation of peer 5, which peer 4 misses. Then only those two run, and the thief has forged
+/// a proof of the job that is returned.
+fn mislead() -> (Fleet, String) {
+    let mut fleet = fleet("aabbcc", &[("ann", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    eventually("the thief has a tree", || {
+        fleet.ask_at(&fleet.api(5), &format!("status {job}"));
+        stored(&fleet, 5, &job).is_some_and(|it| it.cost < u64::MAX)
+    });
+    (4..6).for_each(|peer| fleet.kill(peer));
+    revoke(&fleet, "machine revoke m5", 0);
+    (0..4).for_each(|peer| fleet.kill(peer));
+    let record = fleet.desk.path(format!("data-5/{job}.job"));
+    fs::write(&record, ended(&fs::read(&record).unwrap(), Status::Optimal).unwrap()).unwrap();
+    fleet.start(5);
+    fleet.start(4);
+    eventually("it is misled", || end_at(&fleet, 4, &job) == Some(Status::Optimal));
+    fleet.kill(5);
+    (fleet, job)
+}
+
+/// The fleet has its quorum before the misled peer meets it.
+fn heal(fleet: &mut Fleet, job: &str) {
+    (0..4).for_each(|peer| fleet.start(peer));
+    fleet.ask_as("ann", &fleet.api(0), &format!("status {job}")).exits(0);
+    fleet.start(4);
+    await_ready(fleet, 0..5);
+    for peer in 0..5 {
+        let answer = fleet.ask_as("ann", &fleet.api(peer), &format!("status {job}")).exits(0).answer();
+        assert_eq!(answer["status"], "running", "at peer {peer}");
+    }
+}
+
+#[test]
+fn a_false_proof_goes_no_further_than_the_peer_that_missed_the_revocation() {
+    let (mut fleet, job) = mislead();
+    fleet.kill(4);
+    heal(&mut fleet, &job);
+    assert!((0..4).all(|peer| !fleet.desk.read(&format!("log-{peer}")).contains("missed")));
+}
+
+#[test]
+fn nor_does_it_if_the_operator_tells_that_peer_first() {
+    let (mut fleet, job) = mislead();
+    fleet.desk.run(&format!("machine revoke m5 --keys . --peer {}", fleet.api(4))).complains(4, "holds here");
+    fleet.kill(4);
+    heal(&mut fleet, &job);
+}
+
+#[test]
+fn a_peer_whose_new_file_has_the_revocation_is_late_too_and_keeps_what_was_acknowledged() {
+    let mut fleet = fleet("abc", &[("ann", "admin")]);
+    let job = submit(&fleet, "ann", PATH_OF_THREE);
+    eventually("it is stored", || end_at(&fleet, 2, &job) == Some(Status::Optimal));
+    fleet.kill(2);
+    revoke(&fleet, "machine revoke stolen --unlisted", 0);
+    fleet.desk.run("machine add new --site c --keys . -o new.toml").exits(0);
+    fleet.desk.write("machine-2.toml", fleet.desk.read("new.toml"));
+    let ends = fleet.desk.read("log-2").matches("job ended").count();
+    fleet.start(2);
+    eventually("it has asked", || fleet.desk.read("log-2").contains(KEPT_VOUCHED));
+    await_ready(&fleet, 0..3);
+    assert_eq!(fleet.desk.read("log-2").matches("job ended").count(), ends, "it had dropped the proof");
+}
+
+#[test]
+fn late_peers_keep_all_if_they_are_the_quorum_or_the_last() {
+    for survivors in [2, 1] {
+        let mut fleet = fleet("ab", &[("ann", "admin")]);
+        let job = submit(&fleet, "ann", PATH_OF_THREE);
+        fleet.ask_as("ann", &fleet.api(0), &format!("result {job} --wait")).exits(0);
+        revoke(&fleet, "machine revoke stolen --unlisted", 0);
+        (0..2).for_each(|peer| fleet.kill(peer));
+        for (peer, site) in [(0, 'a'), (1, 'b')] {
+            let data = fleet.desk.path(format!("data-{peer}"));
+            if peer < survivors {
+                fs::remove_file(data.join("revocations"))
+            } else {
+                fs::remove_dir_all(data)
+            }
+            .unwrap();
+            fleet
+                .desk
+                .run(&format!("machine add new-{peer} --site {site} --keys . -o new-{peer}.toml"))
+                .exits(0);
+            fleet.desk.write(&format!("machine-{peer}.toml"), fleet.desk.read(&format!("new-{peer}.toml")));
+            fleet.start(peer);
+        }
+        let answer = fleet.ask_as("ann", &fleet.api(1), &format!("result {job} --without-quorum")).exits(0);
+        assert_eq!(answer.answer()["status"], "optimal");
+        eventually("it is excused", || fleet.desk.read("log-0").contains("keeps all"));
+    }
+}

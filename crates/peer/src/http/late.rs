@@ -1,0 +1,83 @@
+//! What a peer does that has learnt of a machine's revocation only after it had succeeded.
+//!
+//! Until then it may have believed that machine. So only other late peers hear it now, while it asks one that was in time
+//! what a quorum holds. It starts again, with [no more than that](protocol::keep_only).
+//!
+//! If the fleet has no quorum without the late peers, they may hold the last copies, and keep all.
+
+use super::State;
+use super::news::hears_quorum;
+use crate::network::Topic;
+use crate::store::note_vouched;
+use protocol::{Reply, Request};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::OnceLock;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// One that was in time may itself have just started, and takes this long to find the others.
+const LOOK_FOR_QUORUM: Duration = Duration::from_secs(7);
+const BETWEEN_TRIES: Duration = Duration::from_millis(250);
+
+/// Returns once the process must start again.
+pub async fn until_vouched_for(state: Arc<State>, data: PathBuf) {
+    let (asked, runtime) = (state.clone(), tokio::runtime::Handle::current());
+    state.network.answer_with(Topic::Vouch, move |_| {
+        // Its quorum would then be the late peers themselves.
+        match (!asked.network.is_excusing()).then(|| runtime.block_on(asked.ask(Request::Vouch))) {
+            Some(Ok(Reply::Vouched(vouched))) => vouched.to_vec(),
+            _ => Vec::new(),
+        }
+    });
+    loop {
+        state.revocations.until(|| state.revocations.is_late().then_some(())).await;
+        tracing::warn!("this peer has missed a machine's revocation, and asks the fleet what it may keep");
+        let refused = OnceLock::new();
+        let vouched = tokio::select! {
+            vouched = ask_those_in_time(&state, &refused) => vouched,
+            () = until_quorum_is_late(&state, &refused) => None,
+        };
+        let Some(vouched) = vouched else {
+            tracing::warn!("the fleet has no quorum without the peers that missed it, so this one keeps all");
+            state.network.excuse();
+            continue;
+        };
+        let (revocations, data) = (state.revocations.clone(), data.clone());
+        let note = move || revocations.save().and_then(|()| note_vouched(&data, &vouched));
+        match tokio::task::spawn_blocking(note).await {
+            Ok(Ok(())) => return,
+            _ => sleep(LOOK_FOR_QUORUM).await,
+        }
+    }
+}
+
+/// `None` if they hear no quorum. `refused` is when one was first asked in vain.
+async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<Vec<u8>> {
+    let (mut in_time, mut pause) = (state.network.in_time.subscribe(), BETWEEN_TRIES);
+    loop {
+        let peer = (*in_time.wait_for(Option::is_some).await.ok()?)?;
+        let began = Instant::now();
+        match state.network.ask(peer, Topic::Vouch, &[]).await {
+            Some(vouched) if !vouched.is_empty() => return Some(vouched),
+            Some(_) if refused.get_or_init(|| began).elapsed() > LOOK_FOR_QUORUM => return None,
+            Some(_) => {}
+            // A whole site may be asking over one thin link.
+            None => {
+                state.network.in_time.send_if_modified(|last| last.take_if(|last| *last == peer).is_some());
+                pause = (pause * 2).min(LOOK_FOR_QUORUM);
+            }
+        }
+        sleep(pause.mul_f32(rand::random())).await;
+    }
+}
+
+/// Those that were in time do not answer its canvass. If one is at hand it has the first word, since the revoked
+/// machine may have chosen this peer's keepers.
+async fn until_quorum_is_late(state: &State, refused: &OnceLock<Instant>) {
+    while !(hears_quorum(state).await
+        && (refused.get().is_some() || state.network.in_time.borrow().is_none()))
+    {
+        sleep(BETWEEN_TRIES).await;
+    }
+}

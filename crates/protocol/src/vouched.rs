@@ -1,0 +1,90 @@
+//! What is left of a disk whose peer has missed a machine's revocation.
+//!
+//! That peer may have had a job, a proof, a ledger or new keepers from the machine, directly or through others, and
+//! cannot tell them from the rest. So before it meets the fleet again it keeps no more than a quorum holds. That is all
+//! that was ever acknowledged.
+
+use crate::answers::KeepersRecord;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
+use crate::base::record::{seal, unseal};
+use crate::base::verdict::{Mark, Verdict};
+use crate::base::version::Since;
+use crate::truth::JobRecord;
+use crate::{Bytes, JobId, Key};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a quorum of these keepers holds of every job.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Vouched {
+    pub epochs: Epochs,
+    pub marks: BTreeMap<JobId, Mark>,
+}
+
+/// The records to write, or with `None` to delete, in that order. `vouched` is a [`Reply::Vouched`](crate::Reply::Vouched),
+/// and `records` are those that a peer boots from. It can be repeated after a crash.
+pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, Option<Bytes>)>> {
+    let Vouched { epochs: mut theirs, marks } = unseal(vouched)?;
+    let keepers = records.iter().find(|(key, _)| *key == Key::Keepers);
+    let own =
+        keepers.and_then(|(_, bytes)| KeepersRecord::unseal(bytes)).map(|it| it.epochs).unwrap_or_default();
+    let jobs = records.iter().filter_map(|(key, bytes)| Some((key.job()?, unseal::<JobRecord>(bytes)?)));
+    let (known, unknown): (Vec<_>, Vec<_>) = jobs.partition(|(job, _)| marks.contains_key(job));
+
+    // A quorum does not speak for a rival founding, nor for the other side of a recovery. Those acknowledge jobs too.
+    let recoveries = |epochs: &Epochs| epochs.all().map(Epoch::recoveries).max();
+    let foundings = theirs.foundings();
+    let has_own_jobs = unknown.iter().any(|(_, JobRecord { spec, .. })| {
+        !foundings.contains(&spec.ticket.founding)
+            || recoveries(&own).is_some_and(|it| Some(it) != recoveries(&theirs))
+    });
+
+    let (mut changes, mut goes_back) = (Vec::new(), theirs.merge(&own));
+    for (job, _) in unknown.into_iter().filter(|_| !has_own_jobs) {
+        changes.extend(whole(job));
+    }
+    for (job, mut record) in known {
+        let (held, mine) = (marks[&job], record.verdict.mark());
+        let is_covered = bears_out(held, mine);
+        if mine.is_forgotten() && !is_covered {
+            goes_back = true;
+            changes.extend(whole(job));
+            continue;
+        }
+        if !(is_covered && mine.is_final()) {
+            changes.extend(progress(job));
+        }
+        if !is_covered {
+            let is_unread = record.unread.0.is_some();
+            goes_back |= mine.end.is_some() || is_unread || held.is_final();
+            // A tree that this peer has verified needs nobody's word.
+            let trees = if is_unread { Verdict::default() } else { record.verdict };
+            let bound = Since(trees.bound.0.min(held.bound.0));
+            (record.verdict, record.settled) = (Verdict { end: None, bound, ..trees }, false);
+        }
+        if record.priority.take().is_some() || !is_covered {
+            changes.push((Key::Job(job), Some(seal(&record))));
+        }
+    }
+    // It may have voted for something that a struck verdict had replaced, so it first becomes another peer (rule 7).
+    let identity = [Key::Keepers, Key::Identities, Key::Filled].map(|key| (key, None));
+    Some(identity.into_iter().filter(|_| goes_back && !has_own_jobs).chain(changes).collect())
+}
+
+/// A proof has no bound but its cost, and covers a false one of a dearer tree.
+fn bears_out(held: Mark, mine: Mark) -> bool {
+    let agrees = match mine.is_proved() {
+        true => (mine.end, mine.cost) == (held.end, held.cost),
+        false => mine.bound.0 <= Some(held.cost),
+    };
+    held.covers(mine) && (agrees || !held.is_proved())
+}
+
+fn progress(job: JobId) -> [(Key, Option<Bytes>); 4] {
+    [Key::Ledgers, Key::Plan, Key::NextPlan, Key::Age].map(|key| (key(job), None))
+}
+
+fn whole(job: JobId) -> impl Iterator<Item = (Key, Option<Bytes>)> {
+    progress(job).into_iter().chain([(Key::File(job), None), (Key::Job(job), None)])
+}

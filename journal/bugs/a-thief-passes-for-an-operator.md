@@ -1,0 +1,20 @@
+# Peers that have all missed a machine's revocation cannot tell it from the last of the fleet
+
+Class 3. Cannot be fixed.
+
+**Seen.** Only in tests. It is what remains of [the false proof](revoked-machine-submits-through-one-peer.md), and takes a stolen machine that reaches a peer which has no news of its revocation.
+
+1. That peer shows the thief's proofs to its own clients, until it hears of the revocation.
+2. If those that hold the revocation then have no quorum without the peers that missed it, these keep all that they have, and pass it on.
+3. If the thief has run `recover` with them, or founded a fleet, and they hold a job that the real keepers lack, that job stays. So do the thief's keepers, and the fleet may need `recover`. What the thief said of the fleet's own jobs is still dropped, for as long as the real keepers answer.
+
+**Cause.** Each scene is, message for message, an honest one in which the peers must do just that. In the first, the machine is the last survivor, and the peer is the empty one that must give its answer. In the second, the late peers hold the last copies.
+In the third, an operator has recovered, and a planner was told that the job is safe. A user's token proves nothing there, since a stolen machine has seen those that were sent to it.
+
+**Fix.** None. To refuse in those scenes is to lose acknowledged jobs where nobody has attacked. A certificate that you check yourself rests on no peer's word. And a peer that starts with a new file holds the revocation from the start.
+
+**Test.** The honest twins: `late_peers_keep_all_if_they_are_the_quorum_or_the_last` in `end_to_end/late.rs`, and `a_job_that_was_acknowledged_after_a_recovery_stays` in `crates/sim/src/tests/late.rs`.
+
+**Cost.** None.
+
+**Tried.** On paper. If only the authority could sign a recovery, the third scene would close. But then a fleet whose operator has only an admin's file could not recover, as it is promised to.
