@@ -52,9 +52,21 @@ function showSignedIn(isSignedIn) {
   find("main").hidden = find("#sign-out").hidden = !isSignedIn;
 }
 
+/** A peer that is cut off gives out no job, but still says how it sees the fleet. */
+async function fetchOverview() {
+  const patience = { seconds: SILENT_AFTER_SECONDS };
+  try {
+    return await api.json("watch", patience);
+  } catch (error) {
+    if (error.kind !== "unavailable") throw error;
+    const jobs = (overview?.jobs ?? []).map((job) => ({ ...job, doubt: error.message, time_left: null }));
+    return { fleet: await api.json("fleet", patience), obstacle: error.message, jobs };
+  }
+}
+
 async function poll() {
   try {
-    overview = await api.json("watch", { seconds: SILENT_AFTER_SECONDS });
+    overview = await fetchOverview();
   } catch (error) {
     if (error.kind !== "unauthorized") {
       const age = heardAt ? ` What you see is from ${heardAt.toLocaleTimeString()}.` : "";

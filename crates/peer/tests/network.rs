@@ -196,7 +196,10 @@ fn no_message_overtakes_a_revocation() {
     let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
     for count in 1..20 {
         authority.add_user(&format!("user{count}"), api::Role::Reader, None).unwrap();
-        sender.network.revocations.learn(&authority.revoke(Kind::User, &format!("user{count}"), Step::Short).unwrap()[0]);
+        sender
+            .network
+            .revocations
+            .learn(&authority.revoke(Kind::User, &format!("user{count}"), Step::Short).unwrap()[0]);
         sender.send(receiver.address, Lane::Urgent, b"news");
         assert_eq!(*receiver.receive(), *b"news");
         assert_eq!(receiver.network.revocations.count(), count);
