@@ -39,9 +39,28 @@ Each figure is a proved optimum, on OpenStreetMap's roads with invented prices. 
 
 The other requests import, and were not solved again.
 
+## Drops that serve their neighbours
+
+With a reach, a site's new drop [now serves the sites that it passes](bugs/a-neighbours-drop-serves-nobody.md). Only requests with a reach move, and all fall.
+The shorter the reach, the more sites lie out of reach of any road, side by side.
+
+| Request | Before | Now | Change |
+|---|---|---|---|
+| aachen-reach30 | 3,071,031 | 2,491,932 | -18.9% |
+| aachen-reach50 | 1,810,865 | 1,696,435 | -6.3% |
+| andorra-reach30 | 23,054,396 | 22,637,212 | -1.8% |
+| andorra-reach50 | 20,673,635 | 20,478,158 | -0.9% |
+| andorra-reach100 | 16,919,153 | 16,855,639 | -0.4% |
+| andorra-full | 4,526,079 | 4,487,604 | -0.9% |
+| andorra-all | 4,497,410 | 4,458,936 | -0.9% |
+| lauf-reach30 | 4,529,386 | 4,268,364 | -5.8% |
+| lauf-reach50 | 3,106,046 | 3,093,036 | -0.4% |
+| lauf-all | 2,686,957 | 2,678,995 | -0.3% |
+
 ## When one more road can still raise the optimum
 
 `crates/maps/tests/imports/properties.rs` holds random maps to this, and to the same for existing cable. The rules for drops leave four exceptions, all in [the documents](../docs/roads.md#what-the-optimum-is-over):
 the new road takes the place of a site's third, or makes a drop 100 m longer than its shortest; it leads to another at the same price; it comes within reach of a site that had drops;
 or it is nearer than a drop that slanted round the end of a river. In longer runs of the tests the last first showed at seed 1,668 for a road, and 2,111 for a cable.
 Offering every drop would end them all, and let a plan leave the roads for the fields.
+[Nothing less would](bugs/a-saving-from-other-drops-was-proved.md), so `what-if` proves no difference that comes of them alone.

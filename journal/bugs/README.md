@@ -7,11 +7,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
+| [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
+| [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
+| [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
+| [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
+| [Exchanges marked `WAHR` or `x` were no exchanges, and `1,200` was 1 where rows leave out their last cells](cells-that-were-still-misread.md) | Fixed |
 | [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
 | [A default in `--config` beat the command line](config-beats-the-command-line.md) | Fixed |
 | [Two costs over different sites were compared, "and that is proved"](costs-over-other-sites-compared.md) | Fixed |
@@ -41,6 +48,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With no exchange, built cable was dug again if a road was nearer, and a variant lost a cheap road](one-tree-was-held-to-the-nearest-part.md) | Fixed |
 | [A wrong merge could show a false bound, or stop a job at its gap](open-bounds-had-no-receipts.md) | Fixed |
 | [In an extract, a bridge was joined to the road beneath it](osm-bridge-joined-by-position.md) | Fixed |
+| [Two extracts in one file had each shared building twice, and a way in both its versions](osm-extracts-put-together.md) | Fixed |
 | [Ways of an extract were left out with no finding, and deleted ones were used](osm-features-dropped-unsaid.md) | Fixed |
 | [Where two parts of an area to avoid overlapped, cable was laid](overlapping-areas-cancel.md) | Fixed |
 | [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
@@ -186,7 +194,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [With a reach, one site's new drop does not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
 | [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
@@ -195,6 +202,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
+| [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |

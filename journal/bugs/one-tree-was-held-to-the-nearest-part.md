@@ -10,6 +10,6 @@ Class 1. Fixed.
 
 **Test.** `with_no_exchange_the_plan_may_lie_on_loose_cable_though_a_road_is_nearer`, `to_forbid_a_road_that_the_plan_does_not_use_costs_nothing_though_it_parts_the_map` and `sites_that_a_variant_cuts_off_keep_all_their_roads` in `crates/maps/tests/imports/streets.rs`.
 
-**Cost.** With no exchange, two more searches for each site, until one that must be served rules the other parts out. Two real towns in which every site has a revenue got about 1% more edges, and took up to 0.5 s longer to import. A drop to the part that is chosen may be over 100 m longer than the site's shortest, and one to another part may not. So a change that makes another part the chosen one can still move the optimum, where drops are hundreds of metres long.
+**Cost.** With no exchange, two more searches for each site, until one that must be served rules the other parts out. Two real towns in which every site has a revenue got about 1% more edges, and took up to 0.5 s longer to import. A drop to the part that is chosen may be over 100 m longer than the site's shortest, and one to another part may not. So a change that makes another part the chosen one can still move the optimum, where drops are hundreds of metres long. If it moves the wrong way, [that is not called proved](a-saving-from-other-drops-was-proved.md).
 
 **Tried.** Offering other roads only once a variant had cut a site off. Random maps showed that to part the map is enough.

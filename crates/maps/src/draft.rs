@@ -145,8 +145,10 @@ impl Draft {
             .into_iter()
             .map(|[one, other]| if self.groups.contains(&one) { (one, other) } else { (other, one) });
         let others = self.demands.keys().filter(|site| !self.groups.contains(site)).map(|&site| (site, site));
-        let homes: HashSet<_> =
-            drops.chain(others).map(|(site, place)| (site, parts.root_of(place))).collect();
+        let anchor = self.anchor();
+        let sites = self.demands.keys().copied().filter(|&site| Some(site) != anchor);
+        let homes = drops.chain(others).filter(|&(site, _)| Some(site) != anchor);
+        let homes: HashSet<_> = homes.map(|(site, place)| (site, parts.root_of(place))).collect();
         let mut sizes = BTreeMap::<usize, usize>::new();
         for (_, part) in homes.iter().filter(|(site, _)| self.demands.get(site) == Some(&Demand::Required)) {
             *sizes.entry(*part).or_default() += 1;
@@ -154,9 +156,16 @@ impl Draft {
         let largest = || sizes.iter().rev().max_by_key(|(_, size)| **size).map(|(part, _)| *part);
         let Some(mainland) = roots.first().map(|&root| parts.root_of(root)).or_else(largest) else {
             let housed: HashSet<_> = homes.iter().map(|home| home.0).collect();
-            return self.demands.keys().copied().filter(|site| !housed.contains(site)).collect();
+            return sites.filter(|site| !housed.contains(site)).collect();
         };
-        self.demands.keys().copied().filter(|&site| !homes.contains(&(site, mainland))).collect()
+        sites.filter(|&site| !homes.contains(&(site, mainland))).collect()
+    }
+
+    /// It is required, and is no site.
+    pub fn anchor(&self) -> Option<usize> {
+        let own =
+            |entry: &Entry| if let Entry::Anchor(number) = entry { number.checked_sub(1) } else { None };
+        self.legend.iter().find_map(own).filter(|&vertex| vertex < self.positions.len())
     }
 
     pub fn those<'a>(&'a self, wanted: &'a Demand) -> impl Iterator<Item = usize> + 'a {

@@ -20,6 +20,8 @@ const MOST_NOTES_BYTES: usize = 1 << 16;
 pub enum Entry {
     /// The hashes of the instances that this one was made of, the nearest first. It is the first entry.
     VariantOf(Vec<String>),
+    /// It follows that. See [`crate::lineage::Lineage::trend`].
+    Trend(i32),
     /// The Coordinates section holds longitudes and latitudes.
     Geographic,
     /// For whoever reads a plan: where the data is from, or what the optimum is over.
@@ -30,6 +32,10 @@ pub enum Entry {
     Bends(usize, Vec<Position>),
     Stretch(Stretch),
     Site(Site),
+    /// The vertices at which a drop ends in place of its site. See [`crate::roads::tips`].
+    Tips(Vec<usize>),
+    /// A vertex that only holds the plan to the roads.
+    Anchor(usize),
     /// Only 0.2 wrote this: the first and the count of the edges that each stand for leaving a site unserved.
     Forgone(usize, usize),
     Finding(Finding),

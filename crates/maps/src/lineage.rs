@@ -9,19 +9,37 @@ pub struct Lineage {
     pub instance: Option<String>,
     /// The instances that it was made of, the nearest first. Its sites are theirs, but for the changes that were asked for.
     pub variant_of: Vec<String>,
+    /// The changes since so many of those can only add to the cost. If it is negative, they can only save.
+    #[serde(default)]
+    pub trend: i32,
 }
 
 impl Lineage {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &steiner::Instance) -> Self {
-        let ancestors = |entry| if let Some(Entry::VariantOf(hashes)) = entry { Some(hashes) } else { None };
-        let variant_of = legend::read(file).next().and_then(ancestors).unwrap_or_default();
-        Self { instance: Some(instance.hash().into()), variant_of }
+        let mut lineage = Self { instance: Some(instance.hash().into()), ..Self::default() };
+        for entry in legend::read(file).take(2).flatten() {
+            match entry {
+                Entry::VariantOf(hashes) => lineage.variant_of = hashes,
+                Entry::Trend(trend) => lineage.trend = trend,
+                _ => {}
+            }
+        }
+        lineage
     }
 
     /// Its own hash, and then its ancestors'.
     pub fn hashes(&self) -> impl Iterator<Item = &String> {
         self.instance.iter().chain(&self.variant_of)
+    }
+
+    /// 1 if what was asked between the two can only make this one the dearer, and -1 if only the cheaper. Otherwise 0.
+    pub fn trend_from(&self, other: &Self) -> i32 {
+        let own = |later: &Self, earlier: &Self| {
+            let mut nearest = later.variant_of.iter().take(later.trend.unsigned_abs() as usize);
+            later.trend.signum() * i32::from(nearest.any(|hash| Some(hash) == earlier.instance.as_ref()))
+        };
+        own(self, other) - own(other, self)
     }
 
     /// Whether only `what-if` lies between the two.

@@ -16,6 +16,8 @@ use steiner::format::Amount;
 
 pub const FORGONE_NOTE: &str = "The cost includes the revenue of sites left unserved.";
 const COLUMNS: [Column; 9] = [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, SOURCE];
+/// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
+const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source", "1.000", "1,000"];
 const BYTES_PER_ROW: usize = 800;
 const MOST_REVENUE: f64 = 1e12;
 
@@ -120,7 +122,8 @@ impl<'a> Sites<'a> {
         // Many layers say under this name where their data is from.
         let sources =
             || table.rows.iter().map(|row| table.cell(row, SOURCE).text).filter(|text| !text.is_empty());
-        let has_sources = sources().next().is_none() || sources().any(|text| yes_or_no(text).is_some());
+        let is_flag = |text: &str| yes_or_no(text).is_some() || MARKS.contains(&&*text.to_lowercase());
+        let has_sources = sources().next().is_none() || sources().any(is_flag);
         if !has_sources {
             table.notes.push("The `source` column holds no 1 or 0, so no site is an exchange.".into());
         }

@@ -7,7 +7,8 @@ use crate::Budget;
 use crate::earth::{self, Position};
 use flate2::read::ZlibDecoder;
 use osmpbf::{BlobDecode, BlobReader, Element, RelMemberType};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::io::Read;
 
 /// The most that the library takes for each byte of a block. A real one takes a tenth of that.
@@ -23,6 +24,8 @@ pub const RAILS: &[&str] =
 
 /// The only features that a file may require. With any other, such as history, its elements mean something else.
 const KNOWN: &[&str] = &["OsmSchema-V0.6", "DenseNodes"];
+
+const HISTORY: &str = "If it has history, `osmium time-filter` makes today's map of it";
 
 struct Wanted {
     number: i64,
@@ -43,7 +46,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     budget.spend(MOST_RESERVED + BLOCK_GROWTH * largest_block(bytes, budget)?)?;
     let wanted = ways(bytes, found.purpose, budget)?;
     let nodes = wanted.iter().flat_map(|wanted| wanted.parts.iter().flatten());
-    let mut points = Vec::new();
+    let mut points = Vec::<(Wanted, _)>::new();
     let mut places: HashMap<i64, Option<Position>> = nodes.map(|&node| (node, None)).collect();
     each(bytes, budget, |element| {
         // A building that nobody has outlined is a node.
@@ -63,6 +66,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         };
         let at = at.map(|nano| nano as f64 / 1e9);
         match places.get_mut(&node) {
+            Some(Some(known)) if *known != at => Err(two_versions("node", node))?,
             Some(place) => *place = Some(at),
             None => points.extend(
                 pick("node", node, tags.into_iter(), found.purpose, budget)?.map(|point| (point, at)),
@@ -71,6 +75,8 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Ok(())
     })?;
     budget.borrow(BYTES_PER_NODE * places.len())?;
+    let mut numbers = HashSet::new();
+    points.retain(|(point, _)| numbers.insert(point.number));
     let mut taken = HashSet::new();
     found.twins.extend(
         places.values().flatten().filter(|&&at| !taken.insert(earth::key(earth::to_centimetres(at)))),
@@ -117,8 +123,7 @@ fn each(
                 if let Some(other) =
                     header.required_features().iter().find(|own| !KNOWN.contains(&own.as_str()))
                 {
-                    let advice = "If it has history, `osmium time-filter` makes today's map of it";
-                    Err(format!("it needs {}, which is not read. {advice}", crate::error::quote(other)))?;
+                    Err(format!("it needs {}, which is not read. {HISTORY}", crate::error::quote(other)))?;
                 }
             }
             BlobDecode::Unknown(_) => {}
@@ -131,10 +136,13 @@ fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, 
     let mut wanted = Vec::new();
     // The buildings that each way is an outline of.
     let mut outlines: HashMap<i64, Vec<usize>> = HashMap::new();
+    // Two extracts that were put together both have what is on their border.
+    let (mut relations, mut digests) = (HashSet::new(), HashMap::new());
     if purpose == Purpose::Sites {
         each(bytes, budget, |element| {
             let Element::Relation(relation) = element else { return Ok(()) };
-            if !relation.tags().any(|tag| tag == ("type", "multipolygon")) {
+            if !relation.tags().any(|tag| tag == ("type", "multipolygon")) || !relations.insert(relation.id())
+            {
                 return Ok(());
             }
             let Some(building) = pick("relation", relation.id(), relation.tags(), purpose, budget)? else {
@@ -150,7 +158,16 @@ fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, 
     }
     each(bytes, budget, |element| {
         let Element::Way(way) = element else { return Ok(()) };
-        let own = pick("way", way.id(), way.tags(), purpose, budget)?.map(|own| {
+        let digest = || digests.hasher().hash_one((way.raw_refs(), BTreeSet::from_iter(way.tags())));
+        match digests.get(&way.id()) {
+            Some(&known) if known == digest() && way.info().visible() => return Ok(()),
+            Some(_) => Err(two_versions("way", way.id()))?,
+            None if !way.info().visible() => return Ok(()),
+            None => {}
+        }
+        let own = pick("way", way.id(), way.tags(), purpose, budget)?;
+        digests.extend(own.is_some().then(digest).map(|digest| (way.id(), digest)));
+        let own = own.map(|own| {
             wanted.push(own);
             wanted.len() - 1
         });
@@ -161,6 +178,10 @@ fn ways(bytes: &[u8], purpose: Purpose, budget: &Budget) -> Result<Vec<Wanted>, 
         Ok(())
     })?;
     Ok(wanted)
+}
+
+fn two_versions(kind: &str, id: i64) -> String {
+    format!("it has two versions of {kind} {id}. {HISTORY}")
 }
 
 fn pick<'a>(

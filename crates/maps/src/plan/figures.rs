@@ -23,6 +23,12 @@ const COLUMNS: &[&str] = &[
     "proved",
 ];
 
+const OTHER_DROPS: &str =
+    "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
+/// A new tariff may have every stretch priced to another number of places. Either of these is more than that comes to.
+const ROUNDING: f64 = 0.1;
+const ROUNDING_SHARE: f64 = 1e-4;
+
 /// The amounts are `None` without a tree.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Figures {
@@ -80,6 +86,7 @@ impl Figures {
             lineage: Lineage {
                 instance: head.text(&["instance"]),
                 variant_of: ancestors.split_whitespace().map(str::to_owned).collect(),
+                trend: head.text(&["trend"]).and_then(|trend| trend.parse().ok()).unwrap_or(0),
             },
             status,
         }
@@ -93,7 +100,7 @@ impl Figures {
             status,
             cost: answer.cost.clone(),
             lower_bound: answer.lower_bound.clone(),
-            lineage: Lineage { instance: answer.instance.clone(), variant_of: Vec::new() },
+            lineage: Lineage { instance: answer.instance.clone(), ..Lineage::default() },
             ..Self::default()
         }
     }
@@ -108,6 +115,18 @@ impl Figures {
         self.terms.as_ref().zip(other.terms.as_ref()).is_some_and(|(own, its)| own != its)
     }
 
+    /// Whether their optima differ in a way that the changes between them cannot cause.
+    fn defies_trend_from(&self, other: &Self) -> bool {
+        let (dearer, cheaper) = match self.lineage.trend_from(&other.lineage) {
+            0 => return false,
+            1.. => (self, other),
+            _ => (other, self),
+        };
+        let number = |amount: &Option<Decimal>| amount.as_ref()?.as_str().parse::<f64>().ok();
+        let costs = number(&dearer.cost).zip(number(&cheaper.lower_bound));
+        costs.is_some_and(|(most, least)| least - most > f64::min(ROUNDING, ROUNDING_SHARE * least))
+    }
+
     fn doubt(&self, earlier: &Self) -> Option<&'static str> {
         let plans = [self, earlier];
         if plans.iter().any(|plan| plan.lineage.instance.is_none()) {
@@ -115,7 +134,7 @@ impl Figures {
         } else if plans.iter().any(|plan| plan.terms.is_none()) {
             Some("the instance of one of them is not beside it")
         } else if self.lineage.is_kin_of(&earlier.lineage) {
-            None
+            self.defies_trend_from(earlier).then_some(OTHER_DROPS)
         } else {
             self.has_other_terms_than(earlier).then_some("they are not over the same sites and revenues")
         }

@@ -47,9 +47,14 @@ pub fn merge<'a>(atlas: &'a Atlas, laid: &'a [Laid]) -> Vec<Row> {
     for (number, cable) in tree.cables.iter().enumerate() {
         cable.laid.ends.iter().for_each(|&end| tree.at.entry(end).or_default().push(number));
     }
-    let sites: HashSet<u32> = atlas.sites.iter().filter_map(|site| site.vertex).collect();
+    let mut sites: HashSet<u32> = atlas.sites.iter().filter_map(|site| site.vertex).collect();
     let at_sites = laid.iter().filter(|laid| laid.ends.iter().any(|end| sites.contains(end)));
-    tree.prune(&at_sites.flat_map(|laid| laid.ends).collect());
+    tree.prune(&at_sites.clone().flat_map(|laid| laid.ends).collect());
+    // A drop may end at a vertex that stands for its site.
+    let is_one_place =
+        |laid: &&Laid| atlas.instance.coordinates(laid.ends[0]) == atlas.instance.coordinates(laid.ends[1]);
+    let stand_ins = at_sites.filter(|laid| atlas.stretch(laid.edge).is_none()).filter(is_one_place);
+    sites.extend(Vec::from_iter(stand_ins.map(|laid| laid.ends[1])));
     let runs = (0..tree.cables.len()).filter_map(|first| tree.take_run(first, &sites)).collect::<Vec<_>>();
     runs.iter().filter_map(|run| row(atlas, &tree.cables, run)).collect()
 }

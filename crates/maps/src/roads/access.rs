@@ -7,7 +7,7 @@ use super::islands::{self, Net};
 use super::report::{Kind, Report};
 use super::streets::{Foot, Piece, Spot, Streets};
 use crate::earth::{Plane, Position};
-use crate::join::{Crowded, TOUCH_METRES};
+use crate::join::{Crowded, Index, TOUCH_METRES};
 use crate::legend::Role;
 use crate::sites::Site;
 use crate::{Budget, ImportError};
@@ -51,7 +51,9 @@ pub fn find(
     let [exchanges, others] = [true, false].map(|is_source| {
         Vec::from_iter(sites.iter().filter(|site| site.is_source == is_source).filter_map(place))
     });
-    let drops = Drops { streets, ground, rules };
+    let places =
+        &Index::new(sites.iter().filter_map(|site| Some(([site.at?; 2], site.at?)))).for_wide_searches();
+    let drops = Drops { streets, ground, rules, places };
     let (nets, feet) = match exchanges[..] {
         [] => (islands::of_one_tree(&others, drops, budget)?, Vec::new()),
         _ => {
@@ -74,7 +76,7 @@ pub fn find(
                 let own = Vec::from_iter(beyond.into_iter().map(|part| Net::from([part])));
                 nets.iter()
                     .chain(&own)
-                    .try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules }))?
+                    .try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules, places }))?
             }
             None => {}
         }

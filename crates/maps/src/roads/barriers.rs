@@ -1,12 +1,14 @@
 //! Rivers and railways. A drop is a straight line, and one that crosses them costs far more than its length says.
 
-use super::level::Level;
+use super::level::{self, Level};
 use crate::earth::{self, Position, to_centimetres};
 use crate::gis::{Feature, Fields, Geometry, RAILS, WATERS, is_same_word};
 use crate::join::{Crowded, Index};
 
 const RAILWAY: &str = "railway";
 const WATERWAY: &str = "waterway";
+/// The kind of one that does not say what it is.
+pub const UNKNOWN: &str = "barrier";
 
 /// Its kind and its polyline.
 pub type Barrier = (String, Vec<Position>);
@@ -24,8 +26,11 @@ impl Barriers {
             let fields = feature.attributes.fields();
             // A drop passes under a viaduct, and over a culvert.
             if Level::of(&fields).is_on_ground {
-                let line = |part: Vec<_>| (kind(&fields), part.into_iter().map(to_centimetres).collect());
-                lines.extend(geometry.parts.into_iter().map(line));
+                for kind in kinds(&fields) {
+                    let line =
+                        |part: &Vec<_>| (kind.clone(), part.iter().copied().map(to_centimetres).collect());
+                    lines.extend(geometry.parts.iter().map(line));
+                }
             }
         }
         Self::new(lines)
@@ -56,16 +61,18 @@ impl Barriers {
     }
 }
 
-fn kind(fields: &Fields) -> String {
-    let railway = fields.text(&[RAILWAY]).filter(|text| crate::table::yes_or_no(text) != Some(false));
-    let own =
-        railway.map(|_| RAILWAY.to_owned()).or_else(|| fields.text(&[WATERWAY, "class", "fclass", "type"]));
-    own.unwrap_or_else(|| "barrier".into())
+fn kinds(fields: &Fields) -> Vec<String> {
+    let said = |name| fields.text(&[name]).filter(|text| !level::says_no(text));
+    let tagged = Vec::from_iter(said(RAILWAY).map(|_| RAILWAY.to_owned()).into_iter().chain(said(WATERWAY)));
+    let other =
+        || ["class", "fclass", "type", "kind", "crosses", "barrier", "water"].into_iter().find_map(said);
+    if tagged.is_empty() { vec![other().unwrap_or_else(|| UNKNOWN.into())] } else { tagged }
 }
 
 /// Whether a tariff's word is for a barrier of this kind. A layer may say `rail` where the tariffs say `railway`.
 pub fn is_a(kind: &str, word: &str) -> bool {
-    let (kind, word) = (&*kind.to_lowercase(), &*word.to_lowercase());
+    let [kind, word] = [kind, word].map(|text| text.to_lowercase().replace("railroad", RAILWAY));
+    let (kind, word) = (&*kind, &*word);
     is_same_word(kind, word)
         || matches!((kind, word), (RAILWAY, "rail") | ("riverbank", "river"))
         || (word == RAILWAY && RAILS.contains(&kind))

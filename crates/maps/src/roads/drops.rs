@@ -3,15 +3,15 @@
 use super::Rules;
 use super::ground::Ground;
 use super::streets::{Foot, Piece, Streets};
-use crate::earth::{Plane, Position};
-use crate::join::Crowded;
+use crate::earth::{self, Plane, Position};
+use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::legend::Role;
 use std::collections::{HashMap, HashSet};
 
 /// No drop is this much longer than a site's shortest, or the plan would leave the roads for the fields.
 pub const SPARE_METRES: f64 = 100.0;
 const FIRST_SEARCH_METRES: f64 = 50.0;
-/// An existing drop is a site's own if it ends this near.
+/// An existing drop is a site's own if it ends this near, whatever other sites there are.
 const OWN_METRES: f64 = 1.0;
 
 #[derive(Clone, Copy)]
@@ -19,6 +19,8 @@ pub struct Drops<'a> {
     pub streets: &'a Streets,
     pub ground: &'a Ground,
     pub rules: Rules,
+    /// Of all sites, wanted or not.
+    pub places: &'a Index<Position>,
 }
 
 /// Which pieces a search may end at.
@@ -38,13 +40,31 @@ impl Drops<'_> {
         Ok(feet)
     }
 
-    /// On the drops that were built to this place.
+    /// On the drops that were built to this place. One that was surveyed ends at a wall, or some metres off, and is then the
+    /// nearest site's.
     pub fn own(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let is_drop = |piece: &Piece| self.streets.ways[piece.way].role == Role::ExistingDrop;
-        let mut feet = self.streets.feet(at, OWN_METRES, |piece| is_drop(piece) && is_wanted(piece))?;
-        let mut pieces = HashSet::new();
+        let (streets, mut pieces, mut own) = (self.streets, HashSet::new(), Vec::new());
+        if !streets.has(Role::ExistingDrop) {
+            return Ok(own);
+        }
+        let is_drop = |piece: &Piece| streets.ways[piece.way].role == Role::ExistingDrop;
+        let mut feet = streets.feet(at, NEAR_METRES, |piece| is_drop(piece) && is_wanted(piece))?;
         feet.retain(|foot| pieces.insert(foot.spot.piece));
-        Ok(feet)
+        for foot in feet {
+            let polyline = &streets.pieces[foot.spot.piece].polyline;
+            let mut is_own = foot.metres <= OWN_METRES;
+            for end in [0, polyline.len() - 1].map(|index| polyline[index].0) {
+                let metres = earth::metres(at, end);
+                let is_nearer = |&other: &Position| earth::metres(other, end) < metres;
+                is_own = is_own
+                    || (metres <= NEAR_METRES
+                        && streets.feet(end, TOUCH_METRES, |piece| !is_drop(piece))?.is_empty()
+                        && !self.places.around(end, metres)?.iter().any(is_nearer)
+                        && self.ground.allows([at, foot.spot.at])?);
+            }
+            own.extend(is_own.then_some(foot));
+        }
+        Ok(own)
     }
 
     /// Looks ever further, since most of what is sought is near.
@@ -87,7 +107,7 @@ impl Drops<'_> {
         while let Some((foot, is_last_resort)) = feet.pop() {
             let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
             let (count, price) = (counts.entry(piece.part).or_insert(0), way(piece).price.to_bits());
-            if *count == few || done.contains(&foot.spot.piece) || (is_last_resort && !chosen.is_empty()) {
+            if *count == few || done.contains(&piece.whole.0) || (is_last_resort && !chosen.is_empty()) {
                 continue;
             }
             // A road that only leads on from a nearer one, at the same price, is not another road.
@@ -111,8 +131,8 @@ impl Drops<'_> {
                 *count += 1;
                 chosen.push(foot);
             }
-            done.insert(foot.spot.piece);
-            passed.extend(piece.ends.map(|end| (end, price)));
+            done.insert(piece.whole.0);
+            passed.extend(piece.whole.1.map(|end| (end, price)));
         }
         Ok(chosen)
     }

@@ -2,16 +2,19 @@
 //! plan that is partly outside the circle passes the rim. So the vertices inside get edges only where a best plan might
 //! never cross it: beside an exchange, or where the whole plan might be that small.
 
+use super::tips;
 use crate::draft::{Demand, Draft};
 use crate::earth::{self, Plane, Position};
 use crate::join::Index;
-use crate::legend::{Entry, Role, Stretch};
+use crate::legend::{Entry, Stretch};
 use crate::{Budget, ImportError};
 use pathfinding::directed::dijkstra::dijkstra_all;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use steiner::format::Amount;
 
 const BYTES_PER_EDGE: usize = 200;
+/// A plan is tried from so many sites.
+const STARTS: usize = 5;
 /// For distances and sums that are not exact.
 const MARGIN: f64 = 1.01;
 
@@ -20,12 +23,13 @@ struct Map<'a> {
     /// With the edges' costs in units.
     neighbours: Vec<Vec<(usize, u64)>>,
     reach: f64,
+    tips: BTreeMap<usize, Vec<usize>>,
 }
 
 /// It may be called again after a change, and adds only what is missing.
 pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
-    let trunk = trunk(draft);
+    let trunk = trunk(draft, &map.tips);
     let mut added = Vec::new();
     for site in map.may_hold_a_plan(budget)? {
         budget.go_on()?;
@@ -38,22 +42,26 @@ pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Im
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
     }
     added.into_iter().for_each(|ends| draft.add_edge(ends, 0));
+    tips::anchor(draft, |draft| Map::new(draft, reach).has_a_rich_tip());
     Ok(())
 }
 
-/// The vertices of the cable that serves sites.
-fn trunk(draft: &Draft) -> Index<usize> {
+/// The vertices of the cable that serves sites. A tip has its own edges, and an exchange alone is no cable.
+fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
     let mut vertices = Vec::new();
     for entry in &draft.legend {
-        if let Entry::Stretch(Stretch((first, count), role, ..)) = entry
-            && *role != Role::Drop
-        {
+        if let Entry::Stretch(Stretch((first, count), ..)) = entry {
             let edges = draft.edges.iter().skip(first.saturating_sub(1)).take(*count);
             vertices.extend(edges.flat_map(|edge| edge.ends));
         }
     }
     vertices.sort_unstable();
     vertices.dedup();
+    vertices.retain(|own| {
+        !draft.groups.contains(own)
+            && !tips.contains_key(own)
+            && draft.demands.get(own) != Some(&Demand::Root)
+    });
     let places = vertices.into_iter().filter_map(|vertex| Some(([draft.positions[vertex]?; 2], vertex)));
     Index::new(places).for_wide_searches()
 }
@@ -66,7 +74,7 @@ impl<'a> Map<'a> {
             neighbours[from].push((to, cost));
             neighbours[to].push((from, cost));
         }
-        Self { draft, neighbours, reach }
+        Self { draft, neighbours, reach, tips: tips::all(draft) }
     }
 
     fn at(&self, vertex: usize) -> Position {
@@ -104,7 +112,14 @@ impl<'a> Map<'a> {
                 _ => roots.iter().any(is_near),
             }
         };
-        Ok(self.draft.groups.iter().copied().filter(may_hold).collect())
+        Ok(self
+            .draft
+            .groups
+            .iter()
+            .copied()
+            .filter(|&site| self.draft.positions[site].is_some())
+            .filter(may_hold)
+            .collect())
     }
 
     fn prize(&self, site: usize) -> f64 {
@@ -136,6 +151,16 @@ impl<'a> Map<'a> {
             .collect())
     }
 
+    /// Whether the sites of some tip are worth more than any plan is known to gain.
+    fn has_a_rich_tip(&self) -> bool {
+        let worths = self.tips.values().map(|sites| sites.iter().map(|&site| self.prize(site)).sum());
+        let richest = worths.fold(0.0, f64::max);
+        // Some of the sites may lie on islands.
+        let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.len() / STARTS);
+        let mut starts = starts.filter_map(|&site| self.neighbours[site].first());
+        starts.all(|next| MARGIN * richest >= self.gain(next.0))
+    }
+
     /// What the best part of a tree of shortest paths gains.
     fn gain(&self, start: usize) -> f64 {
         let is_site = |vertex: usize| self.draft.groups.contains(&vertex);
@@ -156,7 +181,11 @@ impl<'a> Map<'a> {
         for vertex in order.into_iter().rev() {
             let branch = |&child: &usize| f64::max(0.0, worth[child] - (distance(child) - distance(vertex)));
             worth[vertex] = self.prize(vertex) + children[vertex].iter().map(branch).sum::<f64>();
-            best = if is_site(vertex) { best } else { f64::max(best, worth[vertex]) };
+            best = if is_site(vertex) || self.tips.contains_key(&vertex) {
+                best
+            } else {
+                f64::max(best, worth[vertex])
+            };
         }
         best
     }

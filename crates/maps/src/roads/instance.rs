@@ -16,6 +16,7 @@ use crate::join::Index;
 use crate::legend::{Entry, Role, Stretch};
 use crate::sites::Site;
 use crate::{Budget, ImportError};
+use std::collections::HashMap;
 use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
 use steiner::graph::TOO_DEAR;
 
@@ -38,6 +39,10 @@ struct Graph<'a> {
     circles: Option<(f64, Index<usize>)>,
     /// From each site to its rim.
     rims: Vec<[usize; 2]>,
+    /// Counted from 1.
+    tips: Vec<usize>,
+    /// The site that each stands for.
+    passages: HashMap<usize, usize>,
     budget: &'a Budget<'a>,
 }
 
@@ -59,10 +64,12 @@ impl Survey {
 
         let mut draft =
             Draft { scale, positions: served.iter().map(|(site, _)| site.at).collect(), ..Draft::default() };
+        let lets_through =
+            |site: &Site, access: &Access| rules.transit && !site.is_building && !access.is_in_reach;
         for (vertex, (site, access)) in served.iter().enumerate() {
             draft.demands.extend(site.demand().map(|demand| (vertex, demand)));
-            // The edges to a rim are no cable, so none can pass through a site that has them.
-            if !site.is_source && (access.is_in_reach || site.is_building || !rules.transit) {
+            // The edges to a rim are no cable, so none can pass through a site that may get them.
+            if !site.is_source && (rules.reach.is_some() || !lets_through(site, access)) {
                 draft.groups.insert(vertex);
             }
         }
@@ -71,9 +78,11 @@ impl Survey {
         let pieces = graph.add_streets()?;
         for (vertex, (site, access)) in served.iter().enumerate() {
             budget.go_on()?;
+            let vertex = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
             graph.add_site(vertex, site, access, &mut report)?;
         }
-        let Graph { mut draft, rims, .. } = graph;
+        let Graph { mut draft, rims, tips, .. } = graph;
+        draft.legend.extend((!tips.is_empty()).then_some(Entry::Tips(tips)));
         rims.into_iter().for_each(|ends| draft.add_edge(ends, 0));
         let warnings = ground.tariffs.hidden();
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
@@ -180,7 +189,7 @@ fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
     let Rules { drops, reach, .. } = rules;
     let access = match reach {
         Some(reach) => {
-            format!("Cable within {reach} m serves a site at no cost. Another site's drop does not.")
+            format!("Cable within {reach} m serves a site at no cost.")
         }
         None => format!(
             "A site has straight drops to up to {drops} roads, within {SPARE_METRES} m of its nearest."
@@ -201,12 +210,33 @@ impl<'a> Graph<'a> {
         let sites = || draft.groups.iter().filter_map(|&site| Some(([draft.positions[site]?; 2], site)));
         let circles = reach.map(|reach| (reach, Index::new(sites()).for_wide_searches()));
         let vertex_of_node = vec![None; streets.nodes.len()];
-        Self { draft, streets, ground, vertex_of_node, circles, rims: Vec::new(), budget }
+        Self {
+            draft,
+            streets,
+            ground,
+            vertex_of_node,
+            circles,
+            rims: Vec::new(),
+            tips: Vec::new(),
+            passages: HashMap::new(),
+            budget,
+        }
     }
 
     fn vertex(&mut self, node: usize) -> usize {
         *self.vertex_of_node[node]
             .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])))
+    }
+
+    /// Where cable passes through a site. For one that other cable may serve too, that is a vertex of its own.
+    fn passage(&mut self, site: usize) -> usize {
+        if !self.draft.groups.contains(&site) {
+            return site;
+        }
+        let passage = self.draft.add_vertex(self.draft.positions[site]);
+        self.rims.push([site, passage]);
+        self.passages.insert(passage, site);
+        passage
     }
 
     fn leg(&self, ends: [usize; 2]) -> [Position; 2] {
@@ -230,6 +260,14 @@ impl<'a> Graph<'a> {
         }
     }
 
+    /// The sites that a line comes within reach of, each with the shares of the line at which it passes their rim.
+    fn passed(&self, leg: [Position; 2]) -> Result<Vec<(usize, Vec<f64>)>, ImportError> {
+        let Some((reach, sites)) = &self.circles else { return Ok(Vec::new()) };
+        let pass =
+            |site| Some((site, Plane::rim(Plane::at(self.leg([site; 2])[0]).span(leg, *reach)?).collect()));
+        Ok(sites.along(leg, *reach)?.into_iter().filter_map(pass).collect())
+    }
+
     /// Drops or links, from their first ends. Returns what each crosses, in order.
     fn add_straights(
         &mut self,
@@ -250,17 +288,23 @@ impl<'a> Graph<'a> {
         Ok(rated.into_iter().map(|(rate, _)| rate.crosses).collect())
     }
 
-    /// It is cut where it comes within reach of a site, as a road is. A drop that leads only to its own site is not.
-    fn add_straight(&mut self, ends: [usize; 2], price: f64) -> Result<(), ImportError> {
+    /// It is cut where it comes within reach of a site, as a road is. A drop that leads only to its own site is laid whole or
+    /// not at all, so it gets a [tip](super::tips) instead.
+    fn add_straight(&mut self, mut ends: [usize; 2], price: f64) -> Result<(), ImportError> {
         let (leg, mut cuts) = (self.leg(ends), Vec::new());
-        if let Some((reach, sites)) = self.circles.as_ref().filter(|_| !self.draft.groups.contains(&ends[0]))
-        {
-            for site in sites.along(leg, *reach)? {
-                let span = Plane::at(self.leg([site; 2])[0]).span(leg, *reach);
-                cuts.extend(span.into_iter().flat_map(Plane::rim).map(|share| (share, site)));
-            }
+        let mut passed = self.passed(leg)?;
+        passed.retain(|&(site, _)| site != *self.passages.get(&ends[0]).unwrap_or(&ends[0]));
+        if !self.draft.groups.contains(&ends[0]) {
+            cuts.extend(passed.iter().flat_map(|(site, shares)| shares.iter().map(|&share| (share, *site))));
+        } else if !passed.is_empty() {
+            passed.sort_by_key(|&(site, _)| site);
+            let (own, tip) = (ends[0], self.draft.add_vertex(Some(leg[0])));
+            self.rims
+                .extend([own].into_iter().chain(passed.iter().map(|pass| pass.0)).map(|site| [site, tip]));
+            self.tips.push(tip + 1);
+            ends[0] = tip;
         }
-        self.budget.spend(BYTES_PER_RIM * cuts.len())?;
+        self.budget.spend(BYTES_PER_RIM * cuts.len().max(passed.len()))?;
         cuts.sort_by(|one, other| one.0.total_cmp(&other.0).then(one.1.cmp(&other.1)));
         let (whole, mut last, mut paid) = (price * earth::metres(leg[0], leg[1]), ends[0], 0);
         for (share, site) in cuts {

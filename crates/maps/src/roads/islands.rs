@@ -4,7 +4,7 @@
 use super::drops::{Drops, Wanted};
 use super::streets::{Foot, Piece};
 use crate::earth::Position;
-use crate::join::Crowded;
+use crate::join::{Crowded, TOUCH_METRES};
 use crate::legend::Role;
 use crate::sites::Site;
 use crate::{Budget, ImportError};
@@ -94,7 +94,8 @@ fn shared(nets: &[Net], sites: &[Site], drops: Drops, budget: &Budget) -> Result
         }
         let mut feet = drops.all(at, &|_| true)?;
         if let Some(reach) = drops.rules.reach {
-            feet.extend(streets.feet(at, reach, is_loose)?);
+            // An earlier plan stopped just at the rim.
+            feet.extend(streets.feet(at, reach + TOUCH_METRES, is_loose)?);
         }
         let pieces = feet.iter().map(|foot| &streets.pieces[foot.spot.piece]);
         *own = pieces.filter(|piece| is_loose(piece)).map(|piece| piece.part).collect();

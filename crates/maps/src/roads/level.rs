@@ -61,6 +61,10 @@ pub fn unknown_words(fields: &Fields) -> impl Iterator<Item = String> {
     })
 }
 
+pub fn says_no(word: &str) -> bool {
+    meaning(word) == Some(false)
+}
+
 fn meaning(word: &str) -> Option<bool> {
     let word = word.trim().to_lowercase();
     yes_or_no(&word)

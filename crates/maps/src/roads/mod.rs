@@ -17,6 +17,7 @@ mod report;
 mod spare;
 mod streets;
 mod tariffs;
+pub(crate) mod tips;
 mod ways;
 
 pub(crate) use instance::Drafted;

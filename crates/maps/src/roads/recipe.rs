@@ -13,6 +13,7 @@ use super::{Rules, Survey};
 use crate::ImportError;
 use crate::avoid::{Areas, Rings};
 use crate::draft::Draft;
+use crate::gis::Fields;
 use crate::legend::{Entry, Role, Stretch};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -42,17 +43,34 @@ impl Recipe {
 
     /// Returns the change in words. One that is for none of the draft's roads is refused, since it is likely to be misspelt.
     pub fn change_tariff(&mut self, text: &str, draft: &Draft) -> Result<String, ImportError> {
-        let roads = draft.legend.iter().filter_map(|entry| match entry {
-            Entry::Stretch(Stretch(_, Role::Road, class, attributes)) => {
-                Some((class.as_str(), attributes.fields()))
+        let lines =
+            Vec::from_iter(self.lines(draft).map(|(role, class, fields)| (role, class.to_owned(), fields)));
+        let is_forbidden =
+            |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
+        self.tariffs.change(text, &lines, &self.barriers, draft.legend.iter().any(is_forbidden))
+    }
+
+    /// Of a metre of each line, and of a drop across each barrier. What is forbidden has no end to its price.
+    pub fn prices(&self, draft: &Draft) -> Vec<f64> {
+        // What is looked up is counted.
+        let tariffs = self.tariffs.clone();
+        let lines = self.lines(draft).map(|(role, class, fields)| tariffs.of_line(role, class, &fields));
+        let crossed = self.barriers.iter().map(|(kind, _)| Some(&**kind)).chain([None]);
+        let prices = lines.chain(crossed.map(|kind| tariffs.of_drops(kind)));
+        prices.map(|price| price.amount().unwrap_or(f64::INFINITY)).collect()
+    }
+
+    /// The roads and the existing cables, on islands too.
+    fn lines<'a>(&'a self, draft: &'a Draft) -> impl Iterator<Item = (Role, &'a str, Fields)> {
+        let used = draft.legend.iter().filter_map(|entry| match entry {
+            Entry::Stretch(Stretch(_, Role::Drop | Role::Link, ..)) => None,
+            Entry::Stretch(Stretch(_, role, class, attributes)) => {
+                Some((*role, &**class, attributes.fields()))
             }
             _ => None,
         });
-        let spare = self.spare.iter().flat_map(|spare| &spare.roads).filter(|road| road.role == Role::Road);
-        let roads = roads.chain(spare.map(|road| (road.class.as_str(), road.attributes.fields())));
-        let is_forbidden =
-            |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
-        self.tariffs.change(text, roads, &self.barriers, draft.legend.iter().any(is_forbidden))
+        let spare = self.spare.iter().flat_map(|spare| &spare.roads);
+        used.chain(spare.map(|road| (road.role, &*road.class, road.attributes.fields())))
     }
 
     /// What `draft` was made of, under these rules and tariffs.
@@ -74,16 +92,13 @@ impl Recipe {
 
     /// Its first nodes are the draft's vertices. Those that only sites needed are on no piece.
     fn streets(&mut self, draft: &Draft, report: &mut Report) -> Option<Streets> {
-        let mut nodes: Vec<_> = draft.positions.iter().copied().collect::<Option<_>>()?;
+        let mut nodes: Vec<_> = draft.positions.iter().map(|at| at.unwrap_or_default()).collect();
         let spare = self.spare.take()?.restore(&mut nodes)?;
         let (mut ways, mut all, mut unpriced) = (Vec::new(), Vec::new(), Default::default());
         for Road { role, class, attributes, pieces } in self.roads(draft)?.into_iter().chain(spare) {
             let (fields, at) = (attributes.fields(), Some(nodes[pieces.first()?.0[0]]));
             let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
-            let price = match role {
-                Role::Road => self.tariffs.of_road(&class, &fields),
-                _ => self.tariffs.of_existing(&fields),
-            };
+            let price = self.tariffs.of_line(role, &class, &fields);
             let Some(price) = price.reported(&class, &name, at, &mut unpriced, report) else { continue };
             all.extend(
                 pieces

@@ -20,6 +20,9 @@ pub struct Piece {
     pub ends: [usize; 2],
     /// Each position, and how many metres from the start it is.
     pub polyline: Vec<(Position, f64)>,
+    /// The first piece, and the two ends, of as much of its way as meets no other line. That is more than the piece where a
+    /// variant has forbidden a side road.
+    pub whole: (usize, [usize; 2]),
     /// The same for all pieces that are joined, or linked.
     pub part: usize,
     /// False on an island.
@@ -73,6 +76,7 @@ impl Piece {
             way,
             ends,
             polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(),
+            whole: (0, ends),
             part: 0,
             is_used: true,
         }
@@ -84,7 +88,8 @@ impl Piece {
 }
 
 impl Streets {
-    pub fn new(ways: Vec<Way>, nodes: Vec<Position>, pieces: Vec<Piece>) -> Self {
+    pub fn new(ways: Vec<Way>, nodes: Vec<Position>, mut pieces: Vec<Piece>) -> Self {
+        find_wholes(&mut pieces, nodes.len());
         let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
             piece
                 .polyline
@@ -265,6 +270,19 @@ impl Streets {
         let cuts = self.cuts.iter().filter(|((piece, _), _)| !self.pieces[*piece].is_used);
         let lost: HashSet<_> = ends.chain(cuts.map(|(_, &node)| node)).collect();
         self.links.retain(|link| !lost.contains(&link[0]));
+    }
+}
+
+fn find_wholes(pieces: &mut [Piece], nodes: usize) {
+    let (mut degrees, mut first) = (vec![0u8; nodes], 0);
+    pieces.iter().flat_map(|piece| piece.ends).for_each(|end| degrees[end] = degrees[end].saturating_add(1));
+    let leads_on = |one: &Piece, next: &Piece| {
+        one.way == next.way && one.ends[1] == next.ends[0] && degrees[one.ends[1]] == 2
+    };
+    for own in pieces.chunk_by_mut(leads_on) {
+        let whole = (first, [own[0].ends[0], own[own.len() - 1].ends[1]]);
+        own.iter_mut().for_each(|piece| piece.whole = whole);
+        first += own.len();
     }
 }
 

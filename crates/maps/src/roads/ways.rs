@@ -13,7 +13,8 @@ use crate::legend::{Role, strip_plan};
 use std::collections::HashSet;
 
 /// These have a `highway`, but are no road on the ground. They are used only if a tariff names them.
-const UNBUILT: &[&str] = &["proposed", "planned", "abandoned", "razed", "no"];
+const UNBUILT: &[&str] =
+    &["proposed", "planned", "abandoned", "razed", "demolished", "dismantled", "removed", "no"];
 const UNCLASSED: &str = "road";
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;

@@ -249,10 +249,17 @@ impl Cell<'_> {
     }
 }
 
+/// A spreadsheet writes these in its user's language, and numbers as their cells are formatted.
 pub fn yes_or_no(text: &str) -> Option<bool> {
-    match text.to_lowercase().as_str() {
-        "1" | "1.0" | "true" | "t" | "yes" | "y" => Some(true),
-        "0" | "0.0" | "false" | "f" | "no" | "n" => Some(false),
+    let text = text.to_lowercase();
+    let is_whole = |(_, decimals): &(&str, &str)| {
+        ![0, 3].contains(&decimals.len()) && decimals.bytes().all(|digit| digit == b'0')
+    };
+    match text.split_once(['.', ',']).filter(is_whole).map_or(&*text, |parts| parts.0) {
+        "1" | "true" | "t" | "yes" | "y" => Some(true),
+        "0" | "false" | "f" | "no" | "n" => Some(false),
+        "ja" | "wahr" | "waar" | "oui" | "vrai" | "sí" | "sì" | "verdadero" | "vero" => Some(true),
+        "nein" | "nee" | "falsch" | "onwaar" | "non" | "faux" | "falso" => Some(false),
         _ => None,
     }
 }

@@ -146,7 +146,9 @@ impl Numbers {
     fn mark_of(&self, text: &str) -> Option<DecimalMark> {
         let own = if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma };
         let [is_used, is_other_used] = [own, own.other()].map(|mark| self.is_used[mark as usize]);
-        let is_decimal = !is_other_used && (is_used || self.usual == Some(own));
+        // Those who put the euro last put points between their thousands.
+        let is_usual = self.usual == Some(own) && !(own == DecimalMark::Point && text.ends_with('€'));
+        let is_decimal = !is_other_used && (is_used || is_usual);
         let marks_thousands = !is_used && self.has_thousands[own.other() as usize];
         self.given.or(is_decimal.then_some(own)).or(marks_thousands.then_some(own.other()))
     }

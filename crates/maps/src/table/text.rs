@@ -49,7 +49,8 @@ pub fn read(bytes: &[u8], table: &mut Table, budget: &Budget) -> Result<(), Impo
             record.iter().map(|text| Value { text: text.into(), is_number: false }).collect(),
         );
     }
-    let sheet = Sheet { table, delimiter: delimiter.into(), is_damaged };
+    let mut sheet = Sheet { table, delimiter: delimiter.into(), is_damaged, sure_width: usize::MAX };
+    sheet.sure_width = sheet.sure_width();
     if let Some(heading) = table.headings.iter().find(|heading| sheet.holds_rows(heading)) {
         return Err(table.fault(1, heading, OPEN_QUOTE));
     }
@@ -102,7 +103,8 @@ fn delimiter(text: &str) -> (u8, &str) {
         return (*named, text[5..].trim_start_matches(['\r', '\n']));
     }
     let headings = text.trim_start().split(['\r', '\n']).next().unwrap_or_default();
-    let uses = |delimiter: &u8| headings.bytes().filter(|byte| byte == delimiter).count();
+    let unquoted = || headings.split('"').step_by(2).flat_map(str::bytes);
+    let uses = |delimiter: &u8| unquoted().filter(|byte| byte == delimiter).count();
     ([b'\t', b';', b','].into_iter().max_by_key(uses).unwrap_or(b','), text)
 }
 
@@ -112,11 +114,17 @@ fn blank_lines_at(bytes: &[u8], start: usize) -> usize {
     gap.filter(|&at| !bytes[..=at].ends_with(b"\r\n")).count()
 }
 
+fn is_number(text: &str) -> bool {
+    text.trim().replace(',', ".").parse::<f64>().is_ok()
+}
+
 /// What the reader lets pass, though it may have lost a row or moved a number to another column.
 struct Sheet<'a> {
     table: &'a Table<'a>,
     delimiter: char,
     is_damaged: bool,
+    /// Where rows leave out their last cells, one that is longer than this may be so only because a number was split.
+    sure_width: usize,
 }
 
 impl Sheet<'_> {
@@ -126,7 +134,7 @@ impl Sheet<'_> {
             let fault = if index >= width || (heading.is_none() && !text.trim().is_empty()) {
                 SURPLUS
             } else if row.cells.len() <= width && self.splits_a_number(row, index) {
-                "this may be the rest of the number before it; put quotes round a number with a comma, or give this column a heading"
+                "this may be the rest of the number before it; put quotes round a number with a comma, or give each column a heading and each row all its cells"
             } else if self.holds_rows(text) {
                 OPEN_QUOTE
             } else if self.is_damaged && text.contains(char::REPLACEMENT_CHARACTER) {
@@ -139,43 +147,49 @@ impl Sheet<'_> {
         Ok(())
     }
 
-    /// Whether this cell may be the end of an amount such as `1,200`, where a blank heading or a blank cell makes room for that.
+    fn is_amount(&self, index: usize) -> bool {
+        let mut names = [COST, REVENUE, PRICE, LATITUDE, LONGITUDE, X, Y].into_iter().flatten();
+        self.table.headings.get(index).is_some_and(|heading| names.any(|name| name == heading))
+    }
+
+    /// If a cell begins with digits and follows a whole amount: whether the two read as thousands, as `1,200` does.
+    fn joins_as_thousands(&self, row: &Row, index: usize) -> Option<bool> {
+        let [before, own] = [index.checked_sub(1)?, index].map(|index| row.cells[index].text.as_str());
+        let digits = own.bytes().take_while(u8::is_ascii_digit).count();
+        let is_whole = before.ends_with(|last: char| last.is_ascii_digit()) && !before.contains(['.', ',']);
+        (self.delimiter == ',' && digits > 0 && is_whole && self.is_amount(index - 1))
+            .then(|| digits == 3 && before.matches(char::is_numeric).count() <= 3 && !self.is_amount(index))
+    }
+
+    /// That of the shortest row, or of the longest that ends in a number and cannot have been split.
+    fn sure_width(&self) -> usize {
+        let is_sure = |row: &&Row| {
+            row.cells.last().is_some_and(|last| is_number(&last.text))
+                && (0..row.cells.len()).all(|index| self.joins_as_thousands(row, index) != Some(true))
+        };
+        let (rows, width) = (self.table.rows.iter(), |row: &Row| row.cells.len());
+        rows.clone().map(width).min().max(rows.filter(is_sure).map(width).max()).unwrap_or(0)
+    }
+
+    /// Whether this cell may be the end of an amount such as `1,200`, where a blank heading, a blank cell or one that other
+    /// rows leave out makes room for that.
     fn splits_a_number(&self, row: &Row, index: usize) -> bool {
-        let (headings, text) = (&self.table.headings, |index: usize| row.cells[index].text.as_str());
-        let is_amount = |index: usize| {
-            let mut names = [COST, REVENUE, PRICE, LATITUDE, LONGITUDE, X, Y].into_iter().flatten();
-            headings.get(index).is_some_and(|heading| names.any(|name| name == heading))
-        };
-        let digits = text(index).bytes().take_while(u8::is_ascii_digit).count();
-        if self.delimiter != ',' || digits == 0 || index == 0 || !is_amount(index - 1) {
-            return false;
-        }
-        let is_whole = text(index - 1).ends_with(|last: char| last.is_ascii_digit())
-            && !text(index - 1).contains(['.', ',']);
-        let is_pushed_on = || {
-            let is_unnamed =
-                |at: usize| headings.get(at).is_none_or(|heading| heading.is_empty() && !text(at).is_empty());
-            (index + 1..row.cells.len()).next_back().is_some_and(is_unnamed)
-        };
-        match headings.get(index) {
-            Some(heading) if heading.is_empty() => is_whole,
-            _ => {
-                is_whole
-                    && digits == 3
-                    && text(index - 1).matches(char::is_numeric).count() <= 3
-                    && !is_amount(index)
-                    && is_pushed_on()
-            }
-        }
+        let Some(is_thousands) = self.joins_as_thousands(row, index) else { return false };
+        let (headings, last) = (&self.table.headings, row.cells.len() - 1);
+        let is_unnamed =
+            headings.get(last).is_none_or(|heading| heading.is_empty() && !row.cells[last].text.is_empty());
+        let is_longer =
+            last >= self.sure_width && is_number(&row.cells[index].text) && is_number(&row.cells[last].text);
+        headings.get(index).is_some_and(String::is_empty)
+            || (is_thousands && ((last > index && is_unnamed) || is_longer))
     }
 
     /// A quote that is not closed takes in the rows after it, up to the next one. A row may leave out its last cells, so
     /// two numbers are enough, or one among three cells.
     fn holds_rows(&self, cell: &str) -> bool {
-        let is_number = |text: &&str| text.trim().replace(',', ".").parse::<f64>().is_ok();
         let is_row = |line: &str| {
             let cells: Vec<_> = line.split(self.delimiter).collect();
-            cells.iter().copied().filter(is_number).count() >= if cells.len() > 2 { 1 } else { 2 }
+            cells.iter().filter(|cell| is_number(cell)).count() >= if cells.len() > 2 { 1 } else { 2 }
         };
         let mut later = cell.split(['\r', '\n']).skip(1).peekable();
         later.peek().is_some()

@@ -28,6 +28,11 @@ pub fn force_and_ban(
         words.push(format!("ban {}", route.words));
     }
     let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.polyline(edge))).collect();
+    let tips = BTreeSet::from_iter(
+        banned.iter().map(|&edge| draft.edges[edge].ends[0]).filter(|&end| routes.is_tip(end)),
+    );
+    let leads_to_one = |&edge: &usize| tips.contains(&draft.edges[edge].ends[1]) && !routes.is_route(edge);
+    let in_reach = Vec::from_iter((0..draft.edges.len()).filter(leads_to_one));
     let held = draft
         .legend
         .iter()
@@ -41,6 +46,7 @@ pub fn force_and_ban(
         return Err(ImportError(format!("the route from {from} to {to} is both forced and ruled out")));
     }
     draft.legend.extend(marks);
+    banned.extend(in_reach);
     draft.remove_edges(&banned);
     Ok(words)
 }

@@ -7,6 +7,7 @@ mod forcing;
 mod notes;
 mod routes;
 mod sites;
+mod trend;
 
 use crate::draft::Draft;
 use crate::import::Imported;
@@ -20,6 +21,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::{Amount, start};
+use trend::Trend;
 
 /// The texts are as `gridwise what-if --help` explains them.
 #[derive(Default, Deserialize)]
@@ -57,14 +59,16 @@ impl Change {
         }
         budget.spend(12 * file.len())?;
         let mut draft = Draft::of(file, instance, budget)?;
-        let mut ancestors = Vec::from_iter(Lineage::of(file, instance).hashes().cloned());
+        let lineage = Lineage::of(file, instance);
+        let mut ancestors = Vec::from_iter(lineage.hashes().cloned());
+        let mut trend = Trend { may_rise: self.force.len() + self.ban.len() > 0, may_fall: false };
         let (origin, mut words) = notes::take(&mut draft).unwrap_or((old_name.replace('`', "'"), Vec::new()));
         let (before, was_cut_off, mut imported) = (words.len(), notes::cut_off(&draft), Imported::default());
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
         if is_imported_again {
             let (Drafted { draft: anew, remarks, warnings }, left_out) =
-                self.import_again(draft, &mut words, budget)?;
+                self.import_again(draft, &mut words, &mut trend, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);
             if let Some(warning) = sites::newcomers(&draft, &left_out) {
                 imported.warnings.push(warning);
@@ -83,7 +87,8 @@ impl Change {
         let cut_off = notes::cut_off(&draft).filter(|now| Some(now) != was_cut_off.as_ref());
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
-        notes::write(&mut draft, ancestors, &origin, &words);
+        let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
+        notes::write(&mut draft, ancestors, trend, &origin, &words);
         imported.file = draft.file(name);
         Ok(Variant { imported, origin, words, keeps_numbers: !is_imported_again })
     }
@@ -104,6 +109,7 @@ impl Change {
         &self,
         draft: Draft,
         words: &mut Vec<String>,
+        trend: &mut Trend,
         budget: &Budget,
     ) -> Result<(Drafted, HashSet<String>), ImportError> {
         if draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_))) {
@@ -111,20 +117,25 @@ impl Change {
         }
         let old = || ImportError("this file was made by an older release; import it again first".into());
         let mut recipe = recipe(&draft).filter(|recipe| recipe.is_current()).ok_or_else(old)?.clone();
+        let (prices, rules) = (recipe.prices(&draft), recipe.rules);
         for tariff in &self.tariff {
             words.push(recipe.change_tariff(tariff, &draft)?);
         }
+        prices.into_iter().zip(recipe.prices(&draft)).for_each(|(old, new)| trend.add(old, new));
         if let Some(reach) = self.reach {
             recipe.rules.reach = (reach != 0.0).then_some(reach);
             words.push(recipe.rules.reach.map_or("drops".into(), |reach| format!("reach {reach} m")));
         }
+        trend.add_doubt(recipe.rules != rules);
         let mut survey = recipe.survey(draft)?;
+        let terms = Vec::from_iter(survey.sites.iter().map(trend::Terms::of));
         self.factor(words)?.iter().try_for_each(|factor| {
             sites::multiply(survey.sites.iter_mut().filter_map(|site| site.revenue.as_mut()), factor)
         })?;
         for site in &self.site {
             words.push(sites::change_along_roads(&mut survey.sites, site)?);
         }
+        trend.add_sites(&terms, &survey.sites, rules.transit);
         let left_out = survey.sites.iter().filter(|site| !site.stays).map(|site| site.id.clone()).collect();
         Ok((survey.draft(budget)?, left_out))
     }

@@ -10,7 +10,7 @@ const CUT_OFF: &str = "This cuts off ";
 
 /// Takes the notes out. Returns the name of the first instance, and the changes since in words.
 pub fn take(draft: &mut Draft) -> Option<(String, Vec<String>)> {
-    draft.legend.retain(|entry| !matches!(entry, Entry::VariantOf(_)));
+    draft.legend.retain(|entry| !matches!(entry, Entry::VariantOf(_) | Entry::Trend(_)));
     let Some(Entry::Note(note)) = draft.legend.first() else { return None };
     let (origin, words) = note.strip_prefix(VARIANT)?.strip_suffix('.')?.split_once("`: ")?;
     let history = (origin.into(), vec![words.into()]);
@@ -26,12 +26,14 @@ pub fn cut_off(draft: &Draft) -> Option<String> {
     (count > 0).then(|| format!("{CUT_OFF}{names}. Revenues that are forgone for that: {count}."))
 }
 
-pub fn write(draft: &mut Draft, ancestors: Vec<String>, origin: &str, words: &str) {
+pub fn write(draft: &mut Draft, ancestors: Vec<String>, trend: i32, origin: &str, words: &str) {
     let has_revenues = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
     let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
     draft.legend.retain(|entry| has_revenues || !is_forgone(entry));
     let forgone = (has_revenues && !draft.legend.iter().any(is_forgone)).then(|| FORGONE_NOTE.to_owned());
     let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
     let notes = notes.chain(draft.obstacle().or_else(|| cut_off(draft))).chain(forgone);
-    draft.legend.splice(..0, [Entry::VariantOf(ancestors)].into_iter().chain(notes.map(Entry::Note)));
+    let lineage =
+        [Entry::VariantOf(ancestors)].into_iter().chain((trend != 0).then_some(Entry::Trend(trend)));
+    draft.legend.splice(..0, lineage.chain(notes.map(Entry::Note)));
 }

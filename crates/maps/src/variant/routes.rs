@@ -1,10 +1,11 @@
 //! The route that a change names, by its ends or by a place.
 
-use crate::draft::{Cost, Draft};
+use crate::draft::{Cost, Draft, Edge};
 use crate::earth::{self, Plane, Position};
 use crate::error::{ImportError, quote};
 use crate::legend::{Entry, Role, Stretch};
-use std::collections::{BTreeSet, HashMap};
+use crate::roads::tips;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use steiner::format::Amount;
 
 const FARTHEST_METRES: f64 = 1000.0;
@@ -17,6 +18,7 @@ pub struct Routes<'a> {
     stretches: Vec<Option<&'a Stretch>>,
     bends: HashMap<usize, &'a [Position]>,
     is_of_roads: bool,
+    tips: BTreeMap<usize, Vec<usize>>,
 }
 
 /// Edges between the same two places.
@@ -83,6 +85,7 @@ impl<'a> Routes<'a> {
             stretches: vec![None; draft.edges.len()],
             bends: HashMap::new(),
             is_of_roads: false,
+            tips: tips::all(draft),
         };
         for entry in &draft.legend {
             match entry {
@@ -98,9 +101,24 @@ impl<'a> Routes<'a> {
         routes
     }
 
-    /// Along roads, an edge that says that a site is within reach is no route.
+    /// Along roads, an edge that says that a site is within reach is none.
+    pub fn is_route(&self, edge: usize) -> bool {
+        !self.is_of_roads || self.stretches[edge].is_some()
+    }
+
     fn all(&self) -> impl Iterator<Item = usize> {
-        (0..self.draft.edges.len()).filter(|&edge| !self.is_of_roads || self.stretches[edge].is_some())
+        (0..self.draft.edges.len()).filter(|&edge| self.is_route(edge))
+    }
+
+    pub fn is_tip(&self, vertex: usize) -> bool {
+        self.tips.contains_key(&vertex)
+    }
+
+    /// A drop's tip stands for its site.
+    fn ends(&self, edge: usize) -> [usize; 2] {
+        self.draft.edges[edge]
+            .ends
+            .map(|end| *self.tips.get(&end).and_then(|sites| sites.first()).unwrap_or(&end))
     }
 
     fn is_drop(&self, edge: usize) -> bool {
@@ -157,8 +175,10 @@ impl<'a> Routes<'a> {
                 to + 1
             ));
         }
-        let joins =
-            |&edge: &usize| from != to && [[from, to], [to, from]].contains(&self.draft.edges[edge].ends);
+        let joins = |&edge: &usize| {
+            let is_it = |ends| [[from, to], [to, from]].contains(&ends);
+            from != to && (is_it(self.draft.edges[edge].ends) || is_it(self.ends(edge)))
+        };
         let (edges, words) = (Vec::from_iter(self.all().filter(joins)), self.between([from, to]));
         if edges.is_empty() {
             return Err(format!("no route leads straight from {words}"));
@@ -205,17 +225,33 @@ impl<'a> Routes<'a> {
         )
     }
 
-    /// A road is cut wherever a site can tap it, and to force one such part would only lay a stub up to it.
+    /// A road is cut wherever a site can tap it, and to force one such part would only lay a stub up to it. No plan needs all of
+    /// a ring, so there it is only the one road, or as much of that as lies between two taps.
     fn between_junctions(&self, first: usize) -> Vec<usize> {
-        let mut at = vec![Vec::new(); self.draft.positions.len()];
-        for edge in self.all().filter(|&edge| !self.is_drop(edge) && !self.is_drop(first)) {
-            self.draft.edges[edge].ends.iter().for_each(|&end| at[end].push(edge));
+        let (edges, mut at) = (&self.draft.edges, vec![Vec::new(); self.draft.positions.len()]);
+        let mut taps = BTreeSet::new();
+        for (edge, Edge { ends, .. }) in edges.iter().enumerate() {
+            if self.is_route(edge) && !self.is_drop(edge) && !self.is_drop(first) {
+                ends.iter().for_each(|&end| at[end].push(edge));
+            } else if self.draft.positions[ends[0]].is_some() {
+                taps.insert(ends[1]);
+            }
         }
-        let (mut edges, mut ends) = (BTreeSet::from([first]), self.draft.edges[first].ends.to_vec());
-        while let Some(end) = ends.pop() {
-            let onward = at[end].iter().filter(|&&edge| at[end].len() == 2 && edges.insert(edge));
-            ends.extend(onward.flat_map(|&edge| self.draft.edges[edge].ends));
-        }
-        edges.into_iter().collect()
+        let open_run = |leads_on: &dyn Fn(usize, usize) -> bool| {
+            let (mut run, mut ends) = (BTreeSet::from([first]), edges[first].ends.to_vec());
+            while let Some(end) = ends.pop() {
+                let onward = at[end]
+                    .iter()
+                    .filter(|&&edge| at[end].len() == 2 && leads_on(end, edge) && run.insert(edge));
+                ends.extend(onward.flat_map(|&edge| edges[edge].ends));
+            }
+            let vertices = BTreeSet::from_iter(run.iter().flat_map(|&edge| edges[edge].ends));
+            (vertices.len() > run.len()).then(|| Vec::from_iter(run))
+        };
+        let road = |edge: usize| self.stretches[edge].map(|stretch| stretch.0);
+        open_run(&|_, _| true)
+            .or_else(|| open_run(&|_, edge| road(edge) == road(first)))
+            .or_else(|| open_run(&|end, _| !taps.contains(&end)))
+            .unwrap_or(vec![first])
     }
 }

@@ -169,5 +169,57 @@ fn a_plan_whose_street_passed_under_a_building_can_be_tapped() {
 fn the_drop_of_a_site_serves_the_sites_within_its_reach() {
     let sites = from_exchange(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
     let plan = Town { roads: lines(&[STREET]), sites, rules: reach(50.0), ..Town::default() }.plan();
-    known::fails("a-neighbours-drop-serves-nobody", "is not 400", || plan.assert_costs(400.0));
+    plan.assert_costs(400.0);
+    let drop = format!("{},{}", degrees([100.0, 250.0])[1], degrees([100.0, 250.0])[0]);
+    plan.what_if(json!({"force": [drop]})).assert_costs(400.0);
+    assert!(plan.variant(json!({"ban": [drop]})).unwrap().imported.obstacle.unwrap().contains("from `2` to"));
+    let existing = Some(plan.geopackage);
+    let sites = from_exchange(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
+    Town { roads: lines(&[STREET]), sites, existing, rules: reach(50.0), ..Town::default() }
+        .plan()
+        .assert_costs(0.0);
+}
+
+#[test]
+fn a_site_that_cable_may_pass_through_is_served_by_a_drop_within_its_reach() {
+    let sites = from_exchange(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
+    let rules = Rules { transit: true, ..reach(50.0) };
+    let plan = Town { roads: lines(&[STREET]), sites, rules, ..Town::default() }.plan();
+    assert!(plan.cost < 400.1, "{}", plan.cost);
+}
+
+#[test]
+fn part_of_the_drop_of_an_exchange_serves_a_site_whose_circle_it_never_leaves() {
+    let sites = from_exchange(&[[0.0, 300.0], [10.0, 290.0], [0.0, 230.0]]);
+    let plan = Town { roads: lines(&[STREET]), sites, rules: reach(50.0), ..Town::default() }.plan();
+    plan.assert_costs(20.0);
+}
+
+#[test]
+fn with_no_exchange_a_drop_that_serves_every_site_is_still_paid_for() {
+    for (revenues, cost) in
+        [([None, None], 300.0), ([Some(200), Some(150)], 300.0), ([Some(100), Some(150)], 250.0)]
+    {
+        let sites = [[100.0, 300.0], [110.0, 200.0]].into_iter().zip(revenues);
+        let sites = layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue}))));
+        let plan = Town { roads: lines(&[STREET]), sites, rules: reach(50.0), ..Town::default() }.plan();
+        plan.assert_costs(cost);
+        plan.what_if(json!({"tariff": ["drop=0.5"]})).assert_costs(150.0);
+        let road = format!("{},{}", degrees([900.0, 0.0])[1], degrees([900.0, 0.0])[0]);
+        plan.what_if(json!({"ban": [road]})).assert_costs(cost);
+        plan.what_if(json!({"force": [road]})).assert_costs(1000.0 + cost);
+    }
+}
+
+#[test]
+fn a_built_drop_that_ends_at_the_wall_is_the_nearest_sites_own() {
+    let built = [line(STREET, json!({})), line(&[[500.0, 0.0], [500.0, 96.0]], json!({"class": "drop"}))];
+    let town = |places: &[Metres]| Town {
+        roads: lines(&[STREET]),
+        sites: from_exchange(places),
+        existing: Some(layer(built.clone())),
+        ..Town::default()
+    };
+    town(&[[0.0, 0.0], [500.0, 100.0]]).plan().assert_costs(4.0);
+    town(&[[0.0, 0.0], [500.0, 100.0], [508.0, 100.0]]).plan().assert_costs(104.0);
 }

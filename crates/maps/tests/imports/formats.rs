@@ -111,3 +111,23 @@ fn no_feature_attribute_or_layer_is_passed_over_without_a_word() {
         Town { tariffs: Some("class,price\ndrop,€1\n*,$2"), ..town }.fault().contains("a row above is in €")
     );
 }
+
+#[test]
+fn extracts_that_were_put_together_have_each_building_once_and_no_way_in_two_versions() {
+    let nodes =
+        [[0.0, 0.0], [100.0, 0.0], [0.0, 20.0], [100.0, 20.0], [0.0, 22.0], [100.0, 22.0]].map(degrees);
+    let extract = |road: Vec<usize>| {
+        let house = |nodes| (nodes, vec![["building", "yes"]]);
+        files::extract(
+            &nodes,
+            &[(road, vec![["highway", "street"]]), house(vec![2, 4]), house(vec![3, 5])],
+            "DenseNodes",
+        )
+    };
+    let town = |second| {
+        let both = [extract(vec![0, 1]), extract(second)].concat();
+        Town { roads: both.clone(), sites: both, ..Town::default() }
+    };
+    town(vec![0, 1]).plan().assert_costs(142.0);
+    assert!(town(vec![0, 2, 1]).fault().contains("two versions of way 1"));
+}

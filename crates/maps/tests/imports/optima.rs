@@ -87,8 +87,23 @@ impl Case {
         places.iter().map(cost).collect()
     }
 
+    /// Each site's drop: its step, its cost, and the set of the sites that it passes within reach of.
+    fn drops(&self, places: &[Metres]) -> Vec<(usize, u64, usize)> {
+        let drop = |&(site, _): &(Metres, _)| {
+            let (step, cost) = self.access(site, places).into_iter().enumerate().min_by_key(|step| step.1)?;
+            let (line, reach) = (geo::Line::new(site, places[step]), self.reach.filter(|_| cost > 0)?);
+            let is_passed = |&other: &usize| {
+                geo::Distance::distance(&geo::Euclidean, &geo::Point::from(self.sites[other].0), &line)
+                    <= reach
+            };
+            Some((step, cost, (0..self.sites.len()).filter(is_passed).map(|other| 1 << other).sum()))
+        };
+        self.sites.iter().filter_map(drop).collect()
+    }
+
     fn optimum(&self) -> f64 {
         let (places, neighbours) = self.steps();
+        let drops = self.drops(&places);
         // For each set of sites, the cheapest tree that serves them and holds each step.
         let mut trees = vec![vec![0; places.len()]];
         for set in 1usize..1 << self.sites.len() {
@@ -100,6 +115,9 @@ impl Case {
                 true => self.access(self.sites[set.ilog2() as usize].0, &places),
                 false => (0..places.len()).map(split).collect(),
             };
+            for &(step, cost, _) in drops.iter().filter(|drop| drop.2 & set == set) {
+                costs[step] = costs[step].min(cost);
+            }
             let mut queue: BinaryHeap<_> = costs.iter().copied().zip(0..).map(Reverse).collect();
             while let Some(Reverse((cost, node))) = queue.pop() {
                 for &(next, price) in &neighbours[node] {

@@ -156,6 +156,26 @@ fn one_more_road_never_raises_the_optimum() {
     }
 }
 
+/// With the usual rules, and any road at all. It may take the place of a site's other drops, and then nothing is proved.
+#[test]
+fn to_forbid_one_more_road_gives_the_map_without_it_and_no_proved_saving() {
+    let mut savings = 0;
+    for seed in 0..SEEDS {
+        let (mut map, mut dice) = Map::draw(seed);
+        let Some(without) = map.plan() else { continue };
+        let ends = [(); 2].map(|()| map.roads[dice.random_range(0..map.roads.len())].1[1]);
+        map.roads.push(("path", vec![ends[0], place(&mut dice), ends[1]]));
+        let Some(with) = map.plan().filter(|with| left_out(with) == left_out(&without)) else { continue };
+        let closed = with.what_if(json!({"tariff": ["path=never"]}));
+        closed.assert_costs(without.cost);
+        let is_saving = closed.cost < with.cost - 0.2;
+        let difference = json!(closed.drawing().figures().difference_from(&with.drawing().figures()));
+        assert!(difference["proved"] != is_saving, "seed {seed}: {difference}");
+        savings += usize::from(is_saving);
+    }
+    assert!(savings > 0);
+}
+
 #[test]
 fn a_plan_that_is_built_costs_nothing_more_and_every_site_is_accounted_for() {
     for seed in 0..SEEDS {

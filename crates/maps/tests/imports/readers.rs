@@ -177,3 +177,29 @@ fn a_shapefile_that_was_edited_in_place_is_read_as_edited() {
     shapefile(&shrunk, &table, &[("s.shx", &index([100, 144]))]).plan().assert_costs(37.3);
     assert_refused(shapefile(&shrunk, &table, &[]), "give its .shx");
 }
+
+#[test]
+fn a_number_is_not_split_into_a_cell_that_other_rows_leave_out() {
+    for rows in ["1,200\n48,9.001,300", "1,200.50\n48,9.001,300,dear\n48,9,5", "1,200,7\n48,9.001,300,7"] {
+        assert_refused(town(format!("lat,lon,revenue,flats,floors\n48,9,{rows}\n")), "rest of the number");
+    }
+    for rows in ["12,200\n48,9.001,200,300", "12,200\n48,9.001,200,3\n48,9,5", "12,200,dear\n48,9.001,200"] {
+        let revenues = column(&town(format!("lat,lon,revenue,flats,floors\n48,9,{rows}\n")), "revenue");
+        assert_eq!([&revenues[0], &revenues[1]], [12, 200]);
+    }
+    let tariffs = Some("class,price\nlane,1.200 €\n*,300 €");
+    assert_refused(Town { tariffs, ..town("lat,lon\n48,9") }, "--decimal-mark");
+    assert_eq!(column(&town("lat;lon;revenue;\"a, b, c, d, e\"\n48;9;7;"), "revenue"), json!([7]));
+}
+
+#[test]
+fn an_exchange_is_not_taken_for_where_the_data_is_from() {
+    let sheet = |[yes, no]: [&str; 2]| town(format!("lat;lon;source\n48;9;{yes}\n48;9.001;{no}\n"));
+    for words in [["WAHR", "FALSCH"], ["oui", ""], ["1,00", "0,00"], ["1.00", ""]] {
+        assert_eq!(column(&sheet(words), "source"), json!([true, null]));
+    }
+    for words in [["x", ""], ["Exchange", "house"]] {
+        assert_refused(sheet(words), "column `source`");
+    }
+    assert_eq!(column(&sheet(["survey", "2019"]), "source"), json!([null, null]));
+}

@@ -25,6 +25,8 @@ fn a_row_prices_what_it_names() {
         (main(), "class,price,notes\nmain,5,new rate\ndrop,0,\n*,7,", 500.0),
         (main(), "class,crosses,price\ndrop,no,5\ndrop,yes,9\n*,,0", 100.0),
         (json!({"kerb": "high"}), "class,kerb,price\n*,drop,1\ndrop,,5\n*,,0", 100.0),
+        (json!({"width": 2.5}), "class;width;price\n*;2,5;5\ndrop;;0\n*;;7", 500.0),
+        (json!({"surface_ty": "sett"}), "class,surface_type,price\n*,sett,5\ndrop,,0\n*,,7", 500.0),
         (json!({"kind": "lane"}), "kind,price\nlane,0\ndrop,5\n*,9", 100.0),
     ] {
         assert!((street(tags, tariffs).plan().cost - cost).abs() < 0.2, "{tariffs}");
@@ -69,6 +71,16 @@ fn nothing_is_laid_across_a_railway_that_the_tariffs_forbid() {
     for (barriers, tariffs) in [
         (vec![stream, plain.clone()], usual),
         (vec![rail(json!({"fclass": "rail", "layer": -1, "bridge": "F", "tunnel": "F"}))], usual),
+        (vec![rail(json!({"name": "Main line"}))], usual),
+        (vec![rail(json!({"kind": "railroad"}))], usual),
+        (
+            vec![rail(json!({"railway": "rail", "waterway": "river"}))],
+            "class,crosses,price\ndrop,river,never\n*,,1",
+        ),
+        (
+            vec![rail(json!({"railway": "none", "waterway": "river"}))],
+            "class,crosses,price\ndrop,river,never\n*,,1",
+        ),
         (vec![plain.clone()], "class,crosses,price\ndrop,,1\n*,railway,never\n*,,1"),
         (vec![plain.clone()], "class,crosses,price\ndrop,yes,1\ndrop,railway,never\n*,,1"),
     ] {
@@ -164,4 +176,32 @@ fn no_row_is_turned_off_by_what_may_be_a_remark() {
     ] {
         town(tariffs).plan().assert_costs(120.0);
     }
+}
+
+#[test]
+fn a_new_price_beats_the_rows_that_only_spell_out_the_usual_case() {
+    let river = Some(layer([line(&[[-20.0, 5.0], [20.0, 5.0]], json!({"waterway": "river"}))]));
+    for (tariffs, change, cost) in [
+        ("class,crosses,price\ndrop,no,1\ndrop,yes,1\n*,,1", "drop=5", 160.0),
+        ("class,crosses,price\n*,no,1\n*,,1", "drop=5", 200.0),
+        ("class,crosses,price\ndrop,yes,1\n*,,1", "crosses:yes=2", 130.0),
+        ("class,crosses,price\ndrop,river,1\n*,,1", "crosses:river=2", 130.0),
+        ("class,bridge,price\nmain,no,1\nmain,yes,9\n*,,1", "main=2", 220.0),
+    ] {
+        let old = Town { barriers: river.clone(), ..street(json!({"class": "main"}), tariffs) }.plan();
+        assert!((old.what_if(json!({"tariff": [change]})).cost - cost).abs() < 0.2, "{change}: {tariffs}");
+    }
+}
+
+#[test]
+fn a_class_is_forbidden_with_its_exceptions_and_repriced_with_a_word_of_them() {
+    let roads = layer([
+        line(&[[0.0, 0.0], [100.0, 0.0]], json!({"class": "track", "surface": "asphalt"})),
+        line(&[[100.0, 0.0], [900.0, 0.0]], json!({"class": "track"})),
+        line(&[[0.0, 0.0], [0.0, -200.0], [100.0, -200.0], [100.0, 0.0]], json!({"class": "main"})),
+        line(&[[0.0, -200.0], [0.0, -300.0]], json!({"class": "main"})),
+    ]);
+    let old = Town { roads, ..street(json!({}), "class,surface,price\ntrack,asphalt,0.5\n*,,1") }.plan();
+    assert!(old.what_if(json!({"tariff": ["track=never"]})).billed("track", "metres") == 0.0);
+    assert!(old.variant(json!({"tariff": ["track=3"]})).unwrap().words.contains("but for row 2"));
 }

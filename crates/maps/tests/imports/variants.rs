@@ -1,6 +1,6 @@
 //! What if, along roads.
 
-use crate::town::{Metres, Solved, Town, area, degrees, layer, line, point};
+use crate::town::{Metres, Solved, Town, area, degrees, layer, line, lines, point, sites};
 use gridwise_maps::Rules;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -180,4 +180,54 @@ fn a_new_tariff_leaves_alone_what_has_none() {
         Town { roads: layer(roads), sites, tariffs: Some("class,price\nlane,2"), ..Town::default() }.plan();
     old.assert_costs(2040.0);
     old.what_if(json!({"tariff": ["lane=9"]})).assert_costs(5540.0);
+}
+
+#[test]
+fn a_ring_is_not_forced_all_the_way_round() {
+    let corners = [[0.0, 0.0], [400.0, 0.0], [400.0, 300.0], [0.0, 300.0], [0.0, 0.0]];
+    let sides = Vec::from_iter(corners.windows(2));
+    let spur: &[Metres] = &[[0.0, 0.0], [-50.0, 0.0]];
+    let forced = |roads: &[&[Metres]]| {
+        let sites = sites(&[[100.0, -10.0], [300.0, 310.0], [100.0, 310.0]]);
+        let rules = Rules { drops: 1, ..Rules::default() };
+        Town { roads: lines(roads), sites, rules, ..Town::default() }
+            .plan()
+            .what_if(json!({"force": [place([400.0, 150.0])]}))
+    };
+    forced(&sides).assert_costs(930.0);
+    forced(&[&sides[..], &[spur]].concat()).assert_costs(930.0);
+    forced(&[&corners]).assert_costs(930.0);
+}
+
+fn difference(old: &Solved, new: &Solved) -> serde_json::Value {
+    json!(new.drawing().figures().difference_from(&old.drawing().figures()))
+}
+
+#[test]
+fn no_saving_is_proved_of_a_change_that_cannot_save() {
+    // The farm's track goes a long way round. Without it the farm gets a drop of 300 m, which it was not offered before.
+    let roads = layer([
+        line(&[[0.0, 0.0], [1000.0, 0.0]], json!({"class": "street"})),
+        line(&[[1000.0, 0.0], [1000.0, 290.0], [0.0, 290.0]], json!({"class": "track"})),
+    ]);
+    let old = Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default() }.plan();
+    let dearer = old.what_if(json!({"tariff": ["drop=2"]}));
+    let closed = dearer.what_if(json!({"tariff": ["track=never"]}));
+    closed.assert_costs(620.0);
+    assert_eq!(difference(&old, &dearer)["proved"], true);
+    for [one, other] in [[&dearer, &closed], [&old, &closed], [&closed, &old]] {
+        let difference = difference(one, other);
+        assert!(difference["proved"] == false && difference["least"].is_null(), "{difference}");
+        assert!(difference["words"].as_str().unwrap().contains("was offered drops"));
+    }
+    assert_eq!(difference(&old, &old.what_if(json!({"tariff": ["track=0.5"]})))["proved"], true);
+}
+
+#[test]
+fn a_road_is_one_road_again_once_its_side_road_is_forbidden() {
+    let street = line(&[[0.0, 0.0], [500.0, 0.0], [500.0, 80.0], [0.0, 80.0]], json!({"class": "street"}));
+    let roads = layer([street, line(&[[500.0, 0.0], [600.0, 0.0]], json!({"class": "track"}))]);
+    let town = Town { roads, sites: sites(&[[0.0, 90.0], [0.0, 30.0]]), ..Town::default() };
+    let anew = Town { tariffs: Some("class,price\ntrack,never\n*,1"), ..town.clone() }.plan();
+    town.plan().what_if(json!({"tariff": ["track=never"]})).assert_costs(anew.cost);
 }

@@ -1,21 +1,23 @@
 //! One more row, for a variant.
 
-use super::row::{Line, Tariff};
+use super::row::{Line, Tariff, is_implied, says};
 use super::sheet::ANY;
 use super::{CLASS, DEAREST, DROP, EXISTING, NEVER, Tariffs};
 use crate::ImportError;
 use crate::error::quote;
 use crate::gis::Fields;
-use crate::roads::barriers::{self, Barrier};
+use crate::legend::Role;
+use crate::roads::barriers::Barrier;
 use crate::table::yes_or_no;
+use std::collections::BTreeSet;
 
 impl Tariffs {
-    /// `CLASS=PRICE`, or `NAME:VALUE=PRICE` for another attribute. It must hold for one of the `known` roads, or name one
-    /// of the barriers. `lacks_roads` is whether the tariffs have forbidden any.
-    pub fn change<'a>(
+    /// `CLASS=PRICE`, or `NAME:VALUE=PRICE` for another attribute. It must hold for one of the `known` lines, or for a
+    /// drop. `lacks_roads` is whether the tariffs have forbidden any.
+    pub fn change(
         &mut self,
         text: &str,
-        mut known: impl Iterator<Item = (&'a str, Fields)>,
+        known: &[(Role, String, Fields)],
         barriers: &[Barrier],
         lacks_roads: bool,
     ) -> Result<String, ImportError> {
@@ -31,30 +33,55 @@ impl Tariffs {
             conditions.map(|(name, value)| (name.trim().to_lowercase(), value.trim().to_owned()));
         let row = self.rows.iter().map(|row| row.row).max().unwrap_or(0) + 1;
         let new = Tariff { row, conditions: conditions.collect(), price };
-        let (key, kinds, crosses) = (new.key(), self.kinds.as_deref(), new.crosses().map(str::to_owned));
-        let is_for_roads = crosses.is_none() && !new.names(DROP, kinds) && !new.names(EXISTING, kinds);
+        let (key, kinds) = (new.key(), self.kinds.as_deref());
+        let is_for_roads = new.crosses().is_none() && !new.names(DROP, kinds) && !new.names(EXISTING, kinds);
         let held = self.rows.iter().find(|old| old.key().is_subset(&key));
         if lacks_roads && is_for_roads && price.is_some() && held.is_some_and(|old| old.price.is_none()) {
             return Err(fault("the instance lacks the roads that were forbidden; import it again"));
         }
         self.unlisted = Some(self.dearest());
-        self.insert(new);
+        self.insert(new.clone());
         if self.forbid_drops() {
             return Err(fault("drops cannot be forbidden"));
         }
-        let holds = |line: Line| self.row_of(line).is_some_and(|row| row.key() == key);
-        let is_used = match crosses {
-            Some(word) if yes_or_no(&word).is_some() => self.fits_a_drop(&key),
-            Some(word) => self.fits_a_drop(&key) && barriers.iter().any(|own| barriers::is_a(&own.0, &word)),
-            None if is_for_roads => {
-                key.is_empty() || known.any(|(class, fields)| holds(Line::Road(class, &fields)))
-            }
-            None => self.fits_a_drop(&key) || key.iter().any(|(_, value)| value == EXISTING),
-        };
-        if !is_used {
+        let lines = known.iter().map(|(role, class, fields)| match role {
+            Role::Road => Line::Road(class, fields),
+            _ => Line::Existing(fields),
+        });
+        let crossed = BTreeSet::from_iter(barriers.iter().map(|(kind, _)| Some(&**kind)).chain([None]));
+        let mut lines = Vec::from_iter(lines.chain(crossed.into_iter().map(Line::Drop)));
+        lines.retain(|&line| !key.is_empty() && new.fits(line, self.kinds.as_deref()));
+        let exceptions = self.hold(&new, &lines);
+        // With nothing to cross, or no cable, it is still true that the change costs nothing.
+        let is_for_any = key.is_empty()
+            || (new.fits(Line::Drop(Some(DROP)), self.kinds.as_deref()) && barriers.is_empty())
+            || new.names(EXISTING, self.kinds.as_deref());
+        let holds = |&line: &Line| self.row_of(line).is_some_and(|own| own.row == row);
+        if !(lines.iter().any(holds) || (is_for_any && lines.is_empty())) {
             return Err(fault("there is no such road or barrier here, or other rows hold for all of them"));
         }
-        Ok(format!("{} at {}", roads.trim(), amount.trim()))
+        let but = if exceptions.is_empty() { "" } else { ", but for " };
+        Ok(format!("{} at {}{but}{}", roads.trim(), amount.trim(), Vec::from_iter(exceptions).join(" and ")))
+    }
+
+    /// Makes a new row hold for the lines that it fits, against rows with more conditions. Only a true exception to a price
+    /// stays, and is returned in words. A row that merely spells out the usual case, such as `bridge` no, is none.
+    fn hold(&mut self, new: &Tariff, lines: &[Line]) -> BTreeSet<String> {
+        let (key, mut exceptions) = (new.key(), BTreeSet::new());
+        for &line in lines {
+            let Some(old) = self.row_of(line).filter(|old| old.row != new.row) else { continue };
+            let more = Vec::from_iter(old.key().into_iter().filter(|own| !key.contains(own)));
+            let is_usual = |own @ (name, value): &(String, String)| {
+                (is_implied(name) && yes_or_no(value) == Some(false))
+                    || says(own, DROP, self.kinds.as_deref())
+            };
+            if new.price.is_none() || more.iter().all(is_usual) {
+                self.insert(Tariff { conditions: [new.conditions.clone(), more].concat(), ..new.clone() });
+            } else if old.price != new.price {
+                exceptions.insert(old.words().replace('`', ""));
+            }
+        }
+        exceptions
     }
 
     /// A class keeps its exceptions, such as its bridges. Any other row is one, and goes before its equals. What is
@@ -71,13 +98,5 @@ impl Tariffs {
         };
         self.rows.insert(place.unwrap_or(self.rows.len()), new);
         self.sort();
-    }
-
-    fn fits_a_drop(&self, key: &super::row::Key) -> bool {
-        let fits = |row: &Tariff| {
-            let crossed = row.crosses().filter(|word| yes_or_no(word) != Some(false));
-            row.fits(Line::Drop(crossed), self.kinds.as_deref())
-        };
-        self.rows.iter().any(|row| row.key() == *key && fits(row))
     }
 }

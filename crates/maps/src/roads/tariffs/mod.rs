@@ -5,10 +5,13 @@ mod row;
 mod sheet;
 mod tally;
 
+use super::barriers::UNKNOWN;
 use super::report::{Kind, Report};
 use crate::earth::Position;
 use crate::error::quote;
 use crate::gis::Fields;
+use crate::legend::Role;
+use crate::table::yes_or_no;
 use row::{Line, Tariff};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -85,12 +88,30 @@ impl Tariffs {
 
     /// Or of a link. One that crosses something may have a row of its own.
     pub fn of_drops(&self, crosses: Option<&str>) -> Price {
+        let crosses = if crosses == Some(UNKNOWN) { self.dearest_kind().or(crosses) } else { crosses };
         self.price(self.counted(Line::Drop(crosses)))
+    }
+
+    /// What a barrier that does not say what it is counts as, if the rows for crossings are all for some kind. Any lower guess
+    /// might lay a drop across a railway that they forbid.
+    fn dearest_kind(&self) -> Option<&str> {
+        self.row_of(Line::Drop(Some(UNKNOWN))).is_none_or(|row| row.crosses().is_none()).then_some(())?;
+        let price =
+            |kind: &str| self.price(self.row_of(Line::Drop(Some(kind)))).amount().unwrap_or(f64::INFINITY);
+        let kinds = self.rows.iter().filter_map(Tariff::crosses).filter(|word| yes_or_no(word).is_none());
+        kinds
+            .filter(|kind| price(kind) > price(UNKNOWN))
+            .max_by(|one, other| price(one).total_cmp(&price(other)))
     }
 
     /// Free, unless a row names it.
     pub fn of_existing(&self, fields: &Fields) -> Price {
         self.counted(Line::Existing(fields)).map_or(Price::Listed(0.0), |row| self.price(Some(row)))
+    }
+
+    /// Of a road or an existing cable.
+    pub fn of_line(&self, role: Role, class: &str, fields: &Fields) -> Price {
+        if role == Role::Road { self.of_road(class, fields) } else { self.of_existing(fields) }
     }
 
     /// Whether the row that holds for this road says its class, and is not just for any.

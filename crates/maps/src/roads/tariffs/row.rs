@@ -8,6 +8,9 @@ use crate::table::yes_or_no;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// A Shapefile cuts an attribute's name to so many.
+const SHAPEFILE_LETTERS: usize = 10;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Tariff {
     /// In the sheet.
@@ -88,7 +91,7 @@ impl Tariff {
         if let (level::BRIDGE | level::TUNNEL, Some(flag)) = (&**name, yes_or_no(value)) {
             return flag == level::is(fields, name);
         }
-        match fields.text(&[name]) {
+        match fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)]) {
             own if is_class(name) => is_same(own.as_deref().unwrap_or(class), value),
             Some(own) => is_same(&own, value) || is_same_flag(&own, value),
             // Some sheets have every cell filled in.
@@ -111,9 +114,12 @@ pub fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool
     (is_class(name) || kinds == Some(name)) && value.eq_ignore_ascii_case(class)
 }
 
-/// `2` is `2.0`.
+/// `2` is `2.0`, and `2,5` is `2.5`.
 fn is_same(one: &str, other: &str) -> bool {
-    is_same_word(one, other) || one.parse::<f64>().is_ok_and(|one| Ok(one) == other.parse())
+    let number = |text: &str| text.parse::<f64>().or_else(|_| text.replace(',', ".").parse());
+    is_same_word(one, other)
+        || (one.starts_with(|first: char| !first.is_alphabetic())
+            && number(one).is_ok_and(|one| Ok(one) == number(other)))
 }
 
 /// `yes` is `T`, and `1`. But `F` is not `N`, since letters may be zones or grades.

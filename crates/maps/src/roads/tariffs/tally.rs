@@ -65,8 +65,15 @@ impl Tariffs {
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
     pub fn report_unused(&self, barriers: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
         let (tally, kinds) = (self.tally.borrow(), self.kinds.as_deref());
-        let barriers: HashSet<_> = barriers.iter().map(|(kind, _)| kind).collect();
+        let mut barriers: HashSet<_> = barriers.iter().map(|(kind, _)| &**kind).collect();
         let (mut columns, mut warnings) = (BTreeSet::new(), Vec::new());
+        if let Some(kind) = self.dearest_kind().filter(|_| barriers.contains(barriers::UNKNOWN)) {
+            warnings.push(format!(
+                "A barrier with no `railway`, `waterway` or `class` counts as the dearest kind, which is {}.",
+                quote(kind)
+            ));
+            barriers.insert(kind);
+        }
         for (_, row) in self.rows.iter().enumerate().filter(|(place, _)| !tally.priced.contains_key(place)) {
             let names = row.conditions.iter().map(|(name, _)| &**name);
             columns.extend(names.filter(|&name| !is_implied(name) && !tally.attributes.contains(name)));
