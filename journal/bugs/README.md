@@ -175,6 +175,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
+| [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
 | [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |
@@ -182,6 +183,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Pruning a deep tree took a minute, and no stop reached it](pruning-ignores-the-stop.md) | Fixed |
 | [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
+| [One user's many requests outgrew the memory, and kept others waiting](requests-at-once-outgrow-memory.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |

@@ -158,13 +158,15 @@ impl Upload {
     /// The size of that file, which is never held.
     pub fn measure(packed: &[u8]) -> Result<FileSize, Error> {
         let (mut bytes, mut ends) = (0, [(b'\n', 1), (b'\r', 1)]);
+        let (mut head, mut prizes) = (Head::Blank, 0);
         Self::read(packed, |piece| {
+            prizes += piece.iter().filter(|&&byte| head.ends_in_prize(byte)).count() as u64;
             bytes += piece.len() as u64;
             for (end, count) in &mut ends {
                 *count += piece.iter().filter(|&byte| byte == end).count() as u64;
             }
         })?;
-        Ok(FileSize { bytes, lines: ends[0].1.max(ends[1].1) })
+        Ok(FileSize { bytes, lines: ends[0].1.max(ends[1].1), prizes })
     }
 
     fn read(packed: &[u8], mut take: impl FnMut(&[u8])) -> Result<(), Error> {
@@ -198,6 +200,31 @@ impl Upload {
 pub struct FileSize {
     pub bytes: u64,
     pub lines: u64,
+    /// Those of them that begin with `TP`.
+    pub prizes: u64,
+}
+
+/// What has been seen of a line's first word.
+#[derive(Clone, Copy)]
+enum Head {
+    Blank,
+    T,
+    Tp,
+    Other,
+}
+
+impl Head {
+    fn ends_in_prize(&mut self, byte: u8) -> bool {
+        let is_prize = matches!(self, Self::Tp) && byte.is_ascii_whitespace();
+        *self = match (*self, byte) {
+            (_, b'\n' | b'\r') => Self::Blank,
+            (Self::Blank, b't' | b'T') => Self::T,
+            (Self::T, b'p' | b'P') => Self::Tp,
+            (Self::Blank, _) if byte.is_ascii_whitespace() => Self::Blank,
+            _ => Self::Other,
+        };
+        is_prize
+    }
 }
 
 #[cfg(test)]

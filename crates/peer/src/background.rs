@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use tokio::sync::{Semaphore, oneshot};
 
-const AT_ONCE: usize = 4;
+/// Twice what one user may have.
+const AT_ONCE: usize = 8;
 
 type Work = Box<dyn FnOnce() + Send>;
 

@@ -36,6 +36,7 @@ pub enum Question {
     Request(Request, Option<Serial>, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
     Census(oneshot::Sender<Census>),
+    JobCount(oneshot::Sender<usize>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
     IsForgotten(JobId, oneshot::Sender<bool>),
     /// The jobs that search the gaps in the proof of a forgotten one.
@@ -181,6 +182,7 @@ impl Host {
                 }
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
+            Question::JobCount(caller) => drop(caller.send(self.peer.job_count())),
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
             Question::IsForgotten(job, caller) => drop(caller.send(self.peer.is_forgotten(job))),
             Question::Orphans(caller) => {

@@ -33,7 +33,7 @@ struct Parsed {
 /// The most memory that unpacking and parsing the file takes. Finding that out takes next to none.
 pub fn bytes_to_read(packed: &[u8]) -> Result<u64, api::Error> {
     let size = Upload::measure(packed)?;
-    Ok(packed.len() as u64 + steiner::Instance::bytes_to_parse(size.bytes, size.lines))
+    Ok(packed.len() as u64 + steiner::Instance::bytes_to_parse(size.bytes, size.lines, size.prizes))
 }
 
 fn key(packed: &[u8], settings: &JobSettings) -> Result<(Digest, Settings), api::Error> {

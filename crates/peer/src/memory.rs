@@ -160,6 +160,10 @@ impl Memory {
 }
 
 impl Room {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// What it was for is in use by now, and so is measured.
     pub fn empty(&mut self) {
         self.memory.promised.fetch_sub(std::mem::take(&mut self.bytes), Ordering::Relaxed);

@@ -165,7 +165,8 @@ impl<'a> Listing<'a> {
         let (mut listing, mut words) = (Self::default(), Vec::new());
         for (index, line) in text.split(if text.contains('\n') { '\n' } else { '\r' }).enumerate() {
             words.clear();
-            words.extend(line.split('#').next().unwrap_or_default().split_ascii_whitespace());
+            // One more than the longest line that is read whole has.
+            words.extend(line.split('#').next().unwrap_or_default().split_ascii_whitespace().take(5));
             if words.first() == Some(&"eof") {
                 break;
             }

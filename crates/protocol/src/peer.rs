@@ -227,6 +227,11 @@ impl Peer {
         self.jobs.all().next().is_some()
     }
 
+    /// Those that are not forgotten.
+    pub fn job_count(&self) -> usize {
+        self.jobs.count()
+    }
+
     pub fn is_forgotten(&self, job: JobId) -> bool {
         self.jobs.mark(job).is_some_and(Mark::is_forgotten)
     }

@@ -149,9 +149,10 @@ impl Instance {
         Some(self.in_numbers(&self.start()?.edges, |edge| self.stated_cost(edge)))
     }
 
-    /// The most memory that a file of this size takes while it is parsed, its text included.
-    pub fn bytes_to_parse(bytes: u64, lines: u64) -> u64 {
-        2 * bytes + 140 * lines.min(bytes / "T 1\n".len() as u64)
+    /// The most memory that a file of this size takes while it is parsed, its text included. In the model a prize is
+    /// several vertices and edges.
+    pub fn bytes_to_parse(bytes: u64, lines: u64, prizes: u64) -> u64 {
+        2 * bytes + 140 * lines.min(bytes / "T 1\n".len() as u64) + 340 * prizes
     }
 
     /// The memory that a presolve takes even if it is stopped at once, this instance included.

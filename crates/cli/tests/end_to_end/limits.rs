@@ -65,7 +65,7 @@ fn assert_within(fleet: &Fleet, peer: usize, mib: u64) {
 }
 
 /// The peer may refuse it before it has read it all.
-fn post_large(fleet: &Fleet, target: &str, body: &[u8]) {
+pub fn post_large(fleet: &Fleet, target: &str, body: &[u8]) {
     let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", fleet.token(), body.len());
     let mut socket = request(&fleet.api(0), &format!("POST {target}"), &headers, b"");
     let _ = std::io::Write::write_all(&mut socket, body);

@@ -2,12 +2,13 @@
 #![cfg(target_os = "linux")]
 
 use crate::harness::{Fleet, eventually, reply, request, tether};
-use crate::limits::{path, peer_of, prove, watched};
+use crate::limits::{path, peer_of, post_large, prove, watched};
 use crate::memory::peak_mib;
 use crate::solve::PATH_OF_THREE;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::json;
 use std::fs;
+use std::io::Read;
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
@@ -130,4 +131,55 @@ fn a_large_reply_that_is_not_read_gives_way_to_a_job() {
     prove(&fleet, &(lines + PATH_OF_THREE), "--no-verify");
     let (status, plan) = reply(unread);
     assert!(status == 200 && !plan.ends_with("]}"), "{status}, {} bytes", plan.len());
+}
+
+#[test]
+fn many_exports_at_once_stay_within_the_memory() {
+    let fleet = peer_of(160);
+    let job = prove(&fleet, &path(100_000, "1", &[1, 100_000], &[]), "--no-verify");
+    let exports = [(); 40].map(|()| ask(&fleet, "client", &format!("GET /v1/jobs/{job}/export")));
+    assert!(within(160, &fleet, exports).contains(&200));
+}
+
+#[test]
+fn an_export_of_long_lists_is_not_read_into_memory() {
+    let fleet = peer_of(128);
+    let job = prove(&fleet, PATH_OF_THREE, "");
+    let mut reply = Vec::new();
+    ask(&fleet, "client", &format!("GET /v1/jobs/{job}/export")).read_to_end(&mut reply).unwrap();
+    let body = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+    let (export, _) = api::Export::unpack(&reply[body..]).unwrap();
+    for (list, item) in [("without", r#""lp""#), ("edges", "[1,2,5]")] {
+        let lengthen = |json: &[u8]| {
+            let mut value: serde_json::Value = serde_json::from_slice(json).unwrap();
+            let holder = if value.get("settings").is_some() { &mut value["settings"] } else { &mut value };
+            holder.get_mut(list).into_iter().for_each(|list| *list = "LIST".into());
+            value
+                .to_string()
+                .replace(r#""LIST""#, &format!("[{}]", [item].repeat(2_000_000).join(",")))
+                .into_bytes()
+        };
+        let (answer, record) = (lengthen(&export.answer), lengthen(&export.record));
+        let long = api::Export { answer, record, instance: export.instance.clone() }.pack().unwrap();
+        post_large(&fleet, "/v1/restore", &long);
+    }
+    within(128, &fleet, []);
+}
+
+#[test]
+fn a_file_of_prizes_is_read_only_if_it_fits() {
+    let fleet = peer_of(128);
+    let prizes = String::from_iter((1..=350_000).map(|site| format!(" tp\t{site} 5\n")));
+    let graph = "SECTION Graph\nNodes 350000\nEdges 1\nE 1 2 1\nEND";
+    let file = format!("{graph}\nSECTION Terminals\nTerminals 350000\n{prizes}END\nEOF\n");
+    post_large(&fleet, "/v1/jobs", file.as_bytes());
+    within(128, &fleet, []);
+}
+
+#[test]
+fn a_line_of_very_many_words_costs_the_checker_nothing() {
+    let fleet = peer_of(128);
+    let words = String::from_iter((0..7_000_000).flat_map(|_| [' ', rand::random_range('0'..='9')]));
+    prove(&fleet, &format!("SECTION Comment\nRemark{words}\nEND\n{PATH_OF_THREE}"), "");
+    within(128, &fleet, []);
 }

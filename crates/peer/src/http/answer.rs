@@ -3,6 +3,7 @@
 use super::{Outcome, State, bad_input};
 use crate::answer::{outline, status, with_edges};
 use crate::loader::{JobSettings, fall_back_on_start};
+use crate::turns::Turn;
 use api::{Answer, Edges, ErrorKind};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
@@ -36,6 +37,15 @@ pub fn outlined(state: &State, view: &JobView, settings: &JobSettings) -> Answer
 }
 
 pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {
+    Ok(Json(describe_in_turn(state, view, wanted).await?.0))
+}
+
+/// An answer that needed the file comes with its turn, for a caller that holds it any longer.
+pub async fn describe_in_turn(
+    state: &State,
+    view: &JobView,
+    wanted: Edges,
+) -> Outcome<(Answer, Option<Turn>)> {
     let shows_edges =
         wanted == Edges::Always || (wanted == Edges::OnceEnded && status(view.status).has_ended());
     // A forgotten job has lost its options.
@@ -48,21 +58,23 @@ pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<J
         fall_back_on_start(&mut answer);
         if shows_edges && view.status == Status::Infeasible {
             // The verdict is not held back for want of the file.
-            answer.instance = hash(state, view.job, settings).await.ok().flatten();
+            answer.instance = hash(state, view, settings).await.ok().flatten();
         }
-        return Ok(Json(answer));
+        return Ok((answer, None));
     }
+    let turn = state.queues.for_the_file(&view.options).await;
     let (file, library, view) = (packed_file(state, view.job).await?, state.library.clone(), view.clone());
     let add_tree = move || {
         let invalid = || ErrorKind::Unavailable.because("this peer's copy of the solution is not valid");
         with_edges(answer, &view, &library.open(&file, &settings)?).ok_or_else(invalid)
     };
     let answer = state.offload(add_tree).await?;
-    Ok(Json(Answer { edges: answer.edges.filter(|_| shows_edges), ..answer }))
+    Ok((Answer { edges: answer.edges.filter(|_| shows_edges), ..answer }, Some(turn)))
 }
 
-async fn hash(state: &State, job: JobId, settings: JobSettings) -> Outcome<Option<String>> {
-    let (file, library) = (packed_file(state, job).await?, state.library.clone());
+async fn hash(state: &State, view: &JobView, settings: JobSettings) -> Outcome<Option<String>> {
+    let _turn = state.queues.for_the_file(&view.options).await;
+    let (file, library) = (packed_file(state, view.job).await?, state.library.clone());
     state.offload(move || Ok(library.open(&file, &settings)?.hash())).await
 }
 

@@ -61,6 +61,7 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     if settings.assurance != Assurance::Certify {
         return Err(ErrorKind::Refused.because("the job was submitted without --certify").into());
     }
+    let _turn = state.queues.for_the_file(&view.options).await;
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
     let loaded = state.offload(move || library.open(&file, &settings)).await?;

@@ -3,13 +3,15 @@
 //! A tree can be verified by anyone, but a bound rests on a search. So a job that was proved is proved again,
 //! unless an admin vouches for its export.
 
-use super::answer::{describe, packed_file, settings, view};
+use super::answer::{describe, describe_in_turn, packed_file, settings, view};
 use super::audit::Entry;
 use super::listing::place_in_line;
 use super::submit::{Draft, receive};
 use super::{JobPath, Outcome, Parameters, Shared, bad_input, ticket};
 use crate::access::{User, check_name};
+use crate::library::Library;
 use crate::loader::{JobSettings, Loaded};
+use crate::memory::Room;
 use api::{Answer, Assurance, Edges, ErrorKind, Export, Origin, RestoreParameters, job_name};
 use axum::body::Body;
 use axum::{Extension, Json};
@@ -20,6 +22,10 @@ use std::sync::Arc;
 use steiner::format::Amount;
 
 const FORMAT: u32 = 1;
+/// The most that an item of a list in an answer takes, once it is read and checked.
+const BYTES_PER_ITEM: u64 = 80;
+/// A job's are far shorter, however they are spaced.
+const MOST_SETTINGS_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -41,7 +47,11 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
     if matches!(view.status, Status::Queued | Status::Running | Status::Forgotten) {
         return Err(ErrorKind::Refused.because("the job is still running, or is forgotten").into());
     }
-    let Json(answer) = describe(&state, &view, Edges::Always).await?;
+    let (answer, turn) = describe_in_turn(&state, &view, Edges::Always).await?;
+    let _turn = match turn {
+        Some(turn) => turn,
+        None => state.queues.for_the_file(&view.options).await,
+    };
     let settings = settings(&view.options)?;
     let record = Record {
         format: FORMAT,
@@ -67,9 +77,26 @@ fn pack(record: &Record, answer: &Answer, instance: &[u8]) -> io::Result<Vec<u8>
     Export { answer: &answer[..], record: &record, instance }.pack()
 }
 
-fn unpack(archive: &[u8]) -> io::Result<(Record, Answer, Vec<u8>)> {
-    let (Export { answer, record, instance }, _) = Export::unpack(archive)?;
-    let record: Record = serde_json::from_slice(&record)?;
+/// The room is for the answer. Lists take many times their text, so that is weighed before it is read.
+fn unpack(archive: &[u8], library: &Library) -> Result<(Record, Answer, Vec<u8>, Room), api::Error> {
+    let no_export = |error| bad_input(format!("not an export: {error}")).0;
+    let (Export { answer, record, instance }, _) = Export::unpack(archive).map_err(no_export)?;
+    let wanted = BYTES_PER_ITEM * answer.iter().filter(|&&byte| byte == b',').count() as u64;
+    let room = library.room(wanted)?;
+    let answer = serde_json::from_slice(&answer).map_err(|error| no_export(error.into()))?;
+    Ok((read_record(&record).map_err(no_export)?, answer, instance, room))
+}
+
+fn read_record(record: &[u8]) -> io::Result<Record> {
+    #[derive(Deserialize)]
+    struct Unread<'a> {
+        #[serde(borrow)]
+        settings: &'a serde_json::value::RawValue,
+    }
+    if serde_json::from_slice::<Unread>(record)?.settings.get().len() > MOST_SETTINGS_BYTES {
+        return Err(io::Error::other("its settings are too long"));
+    }
+    let record: Record = serde_json::from_slice(record)?;
     if record.format != FORMAT || record.job.parse::<protocol::JobId>().is_err() {
         return Err(io::Error::other(format!("this release reads only format {FORMAT}")));
     }
@@ -77,7 +104,7 @@ fn unpack(archive: &[u8]) -> io::Result<(Record, Answer, Vec<u8>)> {
         return Err(io::Error::other("its job searched only the gaps of another's proof"));
     }
     record.settings.owner.as_deref().map(check_name).transpose().map_err(io::Error::other)?;
-    Ok((record, serde_json::from_slice(&answer)?, instance))
+    Ok(record)
 }
 
 /// An export of an earlier release has no digests. But its answer was made from its record and its file, so it shows
@@ -110,9 +137,14 @@ pub async fn restore(
     body: Body,
 ) -> Outcome<Json<Answer>> {
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
-    let (body, _room) = receive(&state, body).await?;
-    let unpack = move || unpack(&body).map_err(|error| bad_input(format!("not an export: {error}")).0);
-    let (Record { job, name, priority, settings, outcome, .. }, answer, file) = state.offload(unpack).await?;
+    let (body, copy, turn) = receive(&state, body).await?;
+    let library = state.library.clone();
+    let (Record { job, name, priority, settings, outcome, .. }, answer, file, mut room) =
+        state.offload(move || unpack(&body, &library)).await?;
+    drop(copy);
+    // What it has taken is measured by now, and the rest is not needed until the file is read.
+    let to_check = room.bytes() * 2 / 3;
+    room.empty();
 
     // Only what a submitter could have chosen is taken over, whose job it was since when, and how its costs were shown.
     let JobSettings { without, round, assurance, owner, submitted, earlier, units, is_new_kind, .. } =
@@ -141,6 +173,7 @@ pub async fn restore(
     };
     let (draft, loaded) = Draft::check(&state, options, settings.clone(), Bytes::from(file)).await?;
     let verify = move || {
+        room.insist_on(to_check)?;
         if !agrees(&answer, &job, &name, &settings, &loaded) {
             return Err(bad_input("the export is damaged: its answer is not that of its job and its file").0);
         }
@@ -148,6 +181,7 @@ pub async fn restore(
     };
     let outcome = Box::new(state.offload(verify).await?);
 
+    drop(turn);
     let ticket = ticket::or_fresh(&state, ticket).await?.ticket;
     let (options, file) = draft.finish(&ticket, &entry).await?;
     let view = view(&state, Request::Restore { ticket, options, file, outcome }).await?;

@@ -33,7 +33,7 @@ pub fn credential() -> Option<Serial> {
 }
 
 /// For work that outlasts its request.
-pub async fn on_behalf_of(credential: Option<Serial>, work: impl Future<Output = ()>) {
+pub async fn on_behalf_of<T>(credential: Option<Serial>, work: impl Future<Output = T>) -> T {
     match credential {
         Some(serial) => CREDENTIAL.scope(serial, work).await,
         None => work.await,

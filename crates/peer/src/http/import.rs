@@ -1,7 +1,7 @@
 //! `gridwise import`, for planners who have only the page.
 
 use super::map_work::{self, Done, Task, write_json};
-use super::{Outcome, Shared, bad_input, gate, json, submit};
+use super::{Outcome, Shared, bad_input, json, submit};
 use api::ErrorKind;
 use axum::body::Body;
 use axum::response::Response;
@@ -157,8 +157,8 @@ pub fn convert(request: ImportRequest, reply: &mut dyn Write) -> Done {
 )]
 pub async fn import(state: Shared, body: Body) -> Outcome<Response> {
     // First, so that no body waits in memory.
-    let _turn = state.imports.wait(gate::credential()).await;
-    let (body, _) = submit::receive(&state, body).await?;
+    let _turn = state.queues.for_an_import().await;
+    let (body, ..) = submit::receive(&state, body).await?;
     if body.len() > MOST_BYTES {
         return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
     }

@@ -31,7 +31,8 @@ pub async fn list(
 ) -> Outcome<Json<JobList>> {
     let without_quorum = parameters.without_quorum.unwrap_or(false);
     let request = if without_quorum { Request::OwnList } else { Request::List };
-    Ok(Json(JobList { jobs: super::listing::entries(state.jobs(request).await?), without_quorum }))
+    let (jobs, _turn) = state.jobs_in_turn(request).await?;
+    Ok(Json(JobList { jobs: super::listing::entries(jobs), without_quorum }))
 }
 
 /// Read a job, or wait for it to end
@@ -186,9 +187,11 @@ pub async fn file(
     JobPath(job): JobPath,
     Parameters(parameters): Parameters<QuorumParameters>,
 ) -> Outcome<Vec<u8>> {
-    if view(&state, status(job, parameters.without_quorum)).await?.status == Status::Forgotten {
+    let view = view(&state, status(job, parameters.without_quorum)).await?;
+    if view.status == Status::Forgotten {
         return Err(ErrorKind::Refused.because("the job is forgotten, and its file with it").into());
     }
+    let _turn = state.queues.for_the_file(&view.options).await;
     let packed = packed_file(&state, job).await?;
     let library = state.library.clone();
     state.offload(move || library.unpack(&packed)).await

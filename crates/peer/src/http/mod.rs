@@ -17,6 +17,7 @@ mod operations;
 mod page;
 mod peers;
 mod places;
+mod queues;
 mod revoke;
 mod rounds;
 mod server;
@@ -47,8 +48,8 @@ use crate::memory::Memory;
 use crate::network::Network;
 use crate::proofs::Desk;
 use crate::trace::Trace;
-use crate::turns::Turns;
-use api::{ErrorKind, Serial};
+use crate::turns::Turn;
+use api::ErrorKind;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
@@ -60,9 +61,6 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::{router::OpenApiRouter, routes};
-
-/// For each credential.
-const IMPORTS_AT_ONCE: usize = 4;
 
 /// What every handler shares.
 pub struct State {
@@ -84,8 +82,7 @@ pub struct State {
     library: Arc<Library>,
     desk: Arc<Desk>,
     background: Background,
-    /// For imports and variants.
-    imports: Turns<Option<Serial>>,
+    queues: queues::Queues,
     allow_synthetic: bool,
     memory: Arc<Memory>,
     watch: watch::Watch,
@@ -142,10 +139,10 @@ impl State {
             questions,
             endings,
             memory: library.memory().clone(),
+            queues: queues::Queues::new(library.memory()),
             library,
             desk,
             background: Background::new(),
-            imports: Turns::new(IMPORTS_AT_ONCE),
             allow_synthetic,
             watch: watch::Watch::default(),
         })
@@ -174,6 +171,16 @@ impl State {
         }
     }
 
+    /// The same for a client, who keeps the turn until the reply is made.
+    async fn jobs_in_turn(self: &Arc<Self>, request: Request) -> Outcome<(Vec<(JobId, JobOptions)>, Turn)> {
+        let turn = self.queues.for_a_list(self.question(Question::JobCount).await?).await;
+        // The protocol makes the list even if the client hangs up, so the turn must last as long.
+        let state = self.clone();
+        let list =
+            gate::on_behalf_of(gate::credential(), async move { Ok((state.jobs(request).await?, turn)) });
+        tokio::spawn(list).await.map_err(|error| ErrorKind::Unavailable.because(error))?
+    }
+
     async fn members(&self) -> Outcome<(Vec<MemberView>, Option<KeepersView>)> {
         match self.ask(Request::Fleet).await? {
             Reply::Fleet(members, keepers) => Ok((members, keepers)),
@@ -190,6 +197,9 @@ impl State {
         &self,
         work: impl FnOnce() -> Result<T, api::Error> + Send + 'static,
     ) -> Outcome<T> {
+        // It goes with the work, which a client's hanging up does not stop.
+        let turn = self.queues.for_a_thread().await;
+        let work = move || (work(), drop(turn)).0;
         Ok(self.background.run(work).await.map_err(|failure| ErrorKind::Unavailable.because(failure))??)
     }
 }

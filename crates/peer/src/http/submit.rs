@@ -8,6 +8,7 @@ use crate::access::User;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded, gap_ppm};
 use crate::memory::{MIB, Room, mebibytes};
+use crate::turns::Turn;
 use api::{
     Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
     Upload, job_name,
@@ -55,7 +56,7 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
-    let (body, mut room) = receive(&state, body).await?;
+    let (body, mut room, turn) = receive(&state, body).await?;
     let pack = move || {
         if is_packed {
             return Ok(body.into());
@@ -68,6 +69,7 @@ pub async fn submit(
     let file = state.offload(pack).await?;
     room.empty();
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
+    drop(turn);
     let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
     let (options, file) = draft.finish(&ticket, &entry).await?;
@@ -216,23 +218,18 @@ fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration
     Ok((time_limit.map(Duration::from_secs_f64), gap.and_then(gap_ppm)))
 }
 
-/// Room is taken as bytes arrive, so a stated length alone reserves nothing.
-pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room)> {
+/// Room is taken as bytes arrive, so a stated length alone reserves nothing. Until it has its turn to be read, an
+/// upload counts towards its user's share.
+pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room, Turn)> {
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
         return Err(Upload::too_large().into());
     }
     let (mut deadline, upload) = (Instant::now() + STALL, state.uploads.begin());
     let (mut bytes, mut room) = (Vec::new(), state.memory.take(0)?);
     loop {
-        let frame = tokio::select! {
-            frame = timeout_at(deadline, body.frame()) => frame,
-            () = upload.must_end.notified() => {
-                let fault = "this user's uploads hold more than their share of the memory, which another needs";
-                return Err(ErrorKind::Unavailable.because(fault).into());
-            }
-        };
+        let frame = upload.unless_ended(timeout_at(deadline, body.frame())).await?;
         let Some(frame) = frame.map_err(|_| ErrorKind::TooSlow.because("the upload is too slow"))? else {
-            return Ok((bytes, room));
+            return Ok((bytes, room, upload.unless_ended(state.queues.for_an_upload()).await?));
         };
         let piece = frame.map_err(bad_input)?.into_data().unwrap_or_default();
         let earned = Duration::from_secs_f64(piece.len() as f64 / LEAST_BYTES_PER_SECOND);

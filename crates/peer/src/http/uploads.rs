@@ -6,7 +6,7 @@
 use super::gate::credential;
 use crate::lock;
 use crate::memory::Memory;
-use api::Serial;
+use api::{ErrorKind, Serial};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -20,7 +20,17 @@ pub struct Uploads(Mutex<Vec<Weak<Incoming>>>);
 pub struct Incoming {
     credential: Option<Serial>,
     pub bytes: AtomicU64,
-    pub must_end: Notify,
+    must_end: Notify,
+}
+
+impl Incoming {
+    pub async fn unless_ended<T>(&self, step: impl Future<Output = T>) -> Result<T, api::Error> {
+        let fault = "this user's uploads hold more than their share of the memory, which another needs";
+        tokio::select! {
+            outcome = step => Ok(outcome),
+            () = self.must_end.notified() => Err(ErrorKind::Unavailable.because(fault)),
+        }
+    }
 }
 
 impl Uploads {

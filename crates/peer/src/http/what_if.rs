@@ -3,7 +3,7 @@
 use super::answer::{settings, view};
 use super::import::ImportReply;
 use super::map_work::{self, Done, Job, Task, write_json};
-use super::{JobPath, Outcome, Shared, bad_input, gate, json, submit};
+use super::{JobPath, Outcome, Shared, bad_input, json, submit};
 use crate::loader::Loaded;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
@@ -37,8 +37,8 @@ pub struct Inherited {
     responses((status = 200, body = VariantReply), (status = "default", body = api::Error)),
 )]
 pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Response> {
-    let _turn = state.imports.wait(gate::credential()).await;
-    let (body, _) = submit::receive(&state, body).await?;
+    let _turn = state.queues.for_an_import().await;
+    let (body, ..) = submit::receive(&state, body).await?;
     let view = view(&state, Request::Status { job, seen: None }).await?;
     let inputs = [body.into()].into_iter().chain(Job::inputs(&state, &view).await?);
     let parameters = Inherited {

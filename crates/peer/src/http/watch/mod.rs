@@ -56,7 +56,7 @@ pub struct Moment {
 /// This peer's view of the fleet and the jobs, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
 #[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
 pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
-    let listed = state.jobs(Request::OwnList).await?;
+    let (listed, _turn) = state.jobs_in_turn(Request::OwnList).await?;
     readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
     let mut jobs = Vec::new();
     for (job, options) in listed {

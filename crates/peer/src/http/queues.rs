@@ -1,0 +1,52 @@
+//! Each credential's own queues. A user who asks for much at once waits for nobody else, and nobody else for them.
+
+use super::gate::credential;
+use crate::memory::{MIB, Memory};
+use crate::turns::{Turn, Turns};
+use api::Serial;
+use protocol::JobOptions;
+
+const AT_ONCE: u32 = 4;
+const KIB: u64 = 1 << 10;
+/// A job's options, its entry or its answer, and their JSON.
+const KIB_PER_LISTED_JOB: u64 = 2;
+
+pub struct Queues {
+    threads: Turns<Option<Serial>>,
+    uploads: Turns<Option<Serial>>,
+    imports: Turns<Option<Serial>>,
+    /// These two count KiB, up to the user's share of the memory. So small ones never wait, and large ones go one by one.
+    files: Turns<Option<Serial>>,
+    lists: Turns<Option<Serial>>,
+}
+
+impl Queues {
+    pub fn new(memory: &Memory) -> Self {
+        let share = || Turns::new(u32::try_from(memory.share() / KIB).unwrap_or(u32::MAX));
+        let [threads, uploads, imports] = [AT_ONCE; 3].map(Turns::new);
+        Self { threads, uploads, imports, files: share(), lists: share() }
+    }
+
+    pub async fn for_a_thread(&self) -> Turn {
+        self.threads.wait(credential()).await
+    }
+
+    /// For one that has arrived to be read.
+    pub async fn for_an_upload(&self) -> Turn {
+        self.uploads.wait(credential()).await
+    }
+
+    /// Or for a variant.
+    pub async fn for_an_import(&self) -> Turn {
+        self.imports.wait(credential()).await
+    }
+
+    /// For a reply that is made from the job's file, and so takes about as much as reading that.
+    pub async fn for_the_file(&self, job: &JobOptions) -> Turn {
+        self.files.wait_for(credential(), u64::from(job.needs.to_read) * MIB / KIB).await
+    }
+
+    pub async fn for_a_list(&self, jobs: usize) -> Turn {
+        self.lists.wait_for(credential(), jobs as u64 * KIB_PER_LISTED_JOB).await
+    }
+}
