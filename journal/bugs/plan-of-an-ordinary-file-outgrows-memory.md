@@ -6,12 +6,14 @@ Class 4. Fixed.
 
 **Cause.** The room that was taken was 12 times the file's size. A row took over a kilobyte, and has its own copy of each name. It was the eighth gap in such estimates.
 
-**Fix.** The peer no longer estimates. Imports, variants, plans, comparisons and tables run in a child process (`peer/child/`), and so does the parsing of their requests and files.
+**Fix.** No estimate guards the peer any more. Imports, variants, plans, comparisons and tables run in a child process (`peer/child/`), and so does the parsing of their requests and files.
 
 - The thread that watches the peer's memory adds that of the children. When the sum is over the limit it kills a child of the user who holds most, before any worker is stopped or blamed.
 - In case that thread is late, the kernel holds each child to what was left of `--memory` when it began.
 - The child is killed when its client hangs up. It exits when its input closes, so it dies with the peer.
 - It is started through `/proc/self/exe`, so it is the same build after an upgrade has replaced the file.
+
+An import still counts what it expects to take, but only to refuse at once what cannot fit, such as a packed bomb. On a large peer that would otherwise fill all free memory first.
 
 A row now keeps its fields in one string (`maps/gis/named.rs`). So the ordinary plan is not refused: that peer writes it, and holds 183 MiB with its child.
 

@@ -1,4 +1,6 @@
 //! Memory that is asked for before it is taken. A packed file's size says nothing of what it unpacks to.
+//!
+//! It refuses early what cannot fit. A peer does not rely on it, and holds the whole process to a limit.
 
 use crate::ImportError;
 use std::cell::Cell;

@@ -115,7 +115,7 @@ impl File {
 }
 
 impl ImportRequest {
-    fn run(&self) -> Result<Imported, api::Error> {
+    fn run(&self, budget: &Budget) -> Result<Imported, api::Error> {
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
         let usual = Rules::default();
@@ -141,12 +141,12 @@ impl ImportRequest {
             junctions: self.junctions,
             price_per_km: self.price_per_km,
         };
-        import.run(&Budget::unlimited()).map_err(|error| bad_input(error).0)
+        import.run(budget).map_err(|error| bad_input(error).0)
     }
 }
 
-pub fn convert(request: ImportRequest, reply: &mut dyn Write) -> Done {
-    let imported = request.run()?;
+pub fn convert(request: ImportRequest, budget: &Budget, reply: &mut dyn Write) -> Done {
+    let imported = request.run(budget)?;
     write_json(&ImportReply::new(request.name, imported), reply)
 }
 

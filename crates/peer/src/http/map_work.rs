@@ -10,11 +10,13 @@ use crate::lodgers::Outgrown;
 use crate::memory::mebibytes;
 use api::{Answer, ErrorKind, Upload};
 use bytes::Bytes;
-use protocol::JobView;
+use maps::Budget;
+use protocol::{JobView, Mib};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::io::Write;
 
-/// It is the first input. The others are named here.
+/// It is the first input, with the MiB that the peer has for jobs. The others are named here.
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     /// The request's body.
@@ -33,7 +35,7 @@ pub type Inputs = std::vec::IntoIter<Vec<u8>>;
 pub type Done = Result<(), api::Error>;
 
 pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Bytes>) -> Outcome<Bytes> {
-    let inputs = [to_json(&task)?].into_iter().chain(inputs).collect();
+    let inputs = [to_json(&(task, state.memory.for_jobs()))?].into_iter().chain(inputs).collect();
     let Outgrown { bytes, was_alone } = match child::run(&state.memory, gate::credential(), inputs).await {
         Ok(reply) => return Ok(reply),
         Err(Stopped::Failed(error)) => return Err(error.into()),
@@ -42,14 +44,20 @@ pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Byt
     // The next try will have that much more.
     let had_all = !state.library.let_go();
     let (had, all) = (mebibytes(bytes), state.memory.for_jobs());
-    let fault = format!("this takes over {had} MiB of memory");
     // A small request is never to blame.
     let refusal = if had >= all || had > all / 3 && had_all && was_alone && state.health().await?.is_idle {
-        ErrorKind::TooLarge.because(fault + ", more than this peer has. Use the command `gridwise`")
+        too_large(had)
     } else {
-        ErrorKind::Unavailable.because(fault + ", which this peer cannot spare now")
+        ErrorKind::Unavailable
+            .because(format!("this takes over {had} MiB of memory, which this peer cannot spare now"))
     };
     Err(refusal.into())
+}
+
+fn too_large(least: Mib) -> api::Error {
+    let fault =
+        format!("this takes over {least} MiB of memory, more than this peer has. Use the command `gridwise`");
+    ErrorKind::TooLarge.because(fault)
 }
 
 /// If this process was started for a peer's request, it does that work and exits.
@@ -61,15 +69,24 @@ pub fn serve_if_child() {
 
 fn work(inputs: Vec<Vec<u8>>, reply: &mut dyn Write) -> Done {
     let mut inputs = inputs.into_iter();
-    match from_json(&mut inputs)? {
-        Task::Import => import::convert(from_json(&mut inputs)?, reply),
+    let (task, most): (Task, Mib) = from_json(&mut inputs)?;
+    // What says itself that it cannot fit, as a packed file does, need not fill the memory to find that out.
+    let is_hopeless = Cell::new(false);
+    let grant = |bytes| {
+        is_hopeless.set(is_hopeless.get() || mebibytes(bytes) > most);
+        !is_hopeless.get()
+    };
+    let budget = &Budget::new(&grant);
+    let done = match task {
+        Task::Import => import::convert(from_json(&mut inputs)?, budget, reply),
         Task::WhatIf(inherited) => {
-            what_if::vary(&from_json(&mut inputs)?, Job::read(inputs)?, inherited, reply)
+            what_if::vary(&from_json(&mut inputs)?, Job::read(inputs)?, inherited, budget, reply)
         }
         Task::Plan(format) => plan::write_plan(Job::read(inputs)?, format, reply),
-        Task::Compare => plan::write_changes(inputs, reply),
+        Task::Compare => plan::write_changes(inputs, budget, reply),
         Task::Variants => plan::write_variants(inputs, reply),
-    }
+    };
+    if is_hopeless.get() { Err(too_large(most)) } else { done }
 }
 
 /// A job's file and its answer, with the edges.

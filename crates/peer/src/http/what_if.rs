@@ -49,11 +49,17 @@ pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcom
     map_work::run(&state, Task::WhatIf(parameters), inputs).await.map(json)
 }
 
-pub fn vary(change: &Change, job: Job, parameters: Inherited, reply: &mut dyn Write) -> Done {
+pub fn vary(
+    change: &Change,
+    job: Job,
+    parameters: Inherited,
+    budget: &Budget,
+    reply: &mut dyn Write,
+) -> Done {
     let Job { file, loaded: Loaded::Steiner(instance), answer } = job else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
-    let variant = change.apply(&file, &instance, [&answer.name; 2], &Budget::unlimited());
+    let variant = change.apply(&file, &instance, [&answer.name; 2], budget);
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
     if let Some(edges) = answer.edges.as_deref() {
         let drawing = Atlas::new(&file, instance.clone()).plan(&answer).into_drawing();

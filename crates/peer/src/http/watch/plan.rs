@@ -118,8 +118,7 @@ pub async fn compare(
     Ok(([(CONTENT_TYPE, GEOJSON)], map_work::run(&state, Task::Compare, plans).await?))
 }
 
-pub fn write_changes(mut plans: Inputs, reply: &mut dyn Write) -> Done {
-    let budget = &Budget::unlimited();
+pub fn write_changes(mut plans: Inputs, budget: &Budget, reply: &mut dyn Write) -> Done {
     let mut read = || {
         let bytes = &plans.next().unwrap_or_default();
         Drawing::read(&Source { name: "the plan", bytes }.into(), budget).map_err(|error| bad_input(error).0)
