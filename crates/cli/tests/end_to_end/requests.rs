@@ -35,10 +35,20 @@ fn ask(fleet: &Fleet, user: &str, line: &str) -> TcpStream {
     request(&fleet.api(0), line, &format!("Authorization: Bearer {}", fleet.token_of(user)), b"")
 }
 
+fn read_all(mut socket: TcpStream) -> Vec<u8> {
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).unwrap();
+    reply
+}
+
+fn status(socket: TcpStream) -> u16 {
+    String::from_utf8_lossy(&read_all(socket)[9..12]).parse().unwrap()
+}
+
 /// The statuses of requests that are made at once.
 #[track_caller]
 fn within(most: u64, fleet: &Fleet, sockets: impl IntoIterator<Item = TcpStream>) -> Vec<u16> {
-    let replies = Vec::from_iter(sockets.into_iter().map(|it| std::thread::spawn(move || reply(it).0)));
+    let replies = Vec::from_iter(sockets.into_iter().map(|it| std::thread::spawn(move || status(it))));
     let mut peak = 0;
     while !replies.iter().all(|reply| reply.is_finished()) {
         let of_children: u64 = children(fleet).into_iter().map(|child| mib(child, "RssAnon:")).sum();
@@ -145,8 +155,7 @@ fn many_exports_at_once_stay_within_the_memory() {
 fn an_export_of_long_lists_is_not_read_into_memory() {
     let fleet = peer_of(128);
     let job = prove(&fleet, PATH_OF_THREE, "");
-    let mut reply = Vec::new();
-    ask(&fleet, "client", &format!("GET /v1/jobs/{job}/export")).read_to_end(&mut reply).unwrap();
+    let reply = read_all(ask(&fleet, "client", &format!("GET /v1/jobs/{job}/export")));
     let body = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
     let (export, _) = api::Export::unpack(&reply[body..]).unwrap();
     for (list, item) in [("without", r#""lp""#), ("edges", "[1,2,5]")] {
