@@ -64,7 +64,9 @@ pub async fn describe_in_turn(
     }
     let turn = state.queues.for_the_file(&view.options).await;
     let (file, library, view) = (packed_file(state, view.job).await?, state.library.clone(), view.clone());
+    let listing = state.queues.for_edges(&view.options).await;
     let add_tree = move || {
+        let _listing = listing;
         let invalid = || ErrorKind::Unavailable.because("this peer's copy of the solution is not valid");
         with_edges(answer, &view, &library.open(&file, &settings)?).ok_or_else(invalid)
     };

@@ -18,13 +18,16 @@ pub struct Queues {
     /// These two count KiB, up to the user's share of the memory. So small ones never wait, and large ones go one by one.
     files: Turns<Option<Serial>>,
     lists: Turns<Option<Serial>>,
+    /// All users' together, in two shares. Each has at most one share ahead of another's turn.
+    edges: Turns<()>,
 }
 
 impl Queues {
     pub fn new(memory: &Memory) -> Self {
-        let share = || Turns::new(u32::try_from(memory.share() / KIB).unwrap_or(u32::MAX));
+        let share = u32::try_from(memory.share() / KIB).unwrap_or(u32::MAX);
+        let ([files, lists], edges) = ([share; 2].map(Turns::new), Turns::new(share.saturating_mul(2)));
         let [threads, uploads, imports] = [AT_ONCE; 3].map(Turns::new);
-        Self { threads, uploads, imports, files: share(), lists: share() }
+        Self { threads, uploads, imports, files, lists, edges }
     }
 
     pub async fn for_a_thread(&self) -> Turn {
@@ -44,6 +47,12 @@ impl Queues {
     /// For a reply that is made from the job's file, and so takes about as much as reading that.
     pub async fn for_the_file(&self, job: &JobOptions) -> Turn {
         self.files.wait_for(credential(), u64::from(job.needs.to_read) * MIB / KIB).await
+    }
+
+    /// For listing those of an answer, which takes no room. A small file needs no turn.
+    pub async fn for_edges(&self, job: &JobOptions) -> Option<Turn> {
+        let bytes = u64::from(job.needs.to_read) * MIB;
+        if bytes > MIB { Some(self.edges.wait_for((), bytes / KIB).await) } else { None }
     }
 
     pub async fn for_a_list(&self, jobs: usize) -> Turn {
