@@ -86,6 +86,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
+| [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
@@ -153,6 +154,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
+| [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
 | [A small peer that was asked for a certificate searched far past its memory](certificate-outgrows-memory.md) | Fixed |
 | [A certificate stayed at `searching` for good if its collector could not start a thread](certificate-waits-for-a-thread.md) | Fixed |

@@ -88,7 +88,8 @@ impl Change {
             return self.apply(id, None, at);
         }
         let (buckets, founding) = (depends_on.map_or(0, |job| Bucket::of(job).bit()), ticket.founding);
-        let share = at.answers.join_canvass(buckets, Some(ticket), at.out);
+        at.answers.seek_keepers_of(ticket, at.overlay, at.out);
+        let share = at.answers.join_canvass(buckets);
         self.stage = Stage::Canvassing { share, founding, depends_on };
         Handled::NoQuorum(Some(founding))
     }

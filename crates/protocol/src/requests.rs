@@ -180,7 +180,7 @@ impl Task {
                 Handled::Passed
             }
             Self::AreQuorum(peers, share) => {
-                let share = share.get_or_insert_with(|| at.answers.join_canvass(0, None, at.out));
+                let share = share.get_or_insert_with(|| at.answers.join_canvass(0));
                 match at.answers.canvass(share).is_some_and(|canvass| canvass.has_disks_of_quorums_at(peers))
                 {
                     true => Handled::Replied(Reply::Quorum),
@@ -188,7 +188,7 @@ impl Task {
                 }
             }
             Self::Vouch(share) => {
-                let share = share.get_or_insert_with(|| at.answers.join_canvass(Buckets::MAX, None, at.out));
+                let share = share.get_or_insert_with(|| at.answers.join_canvass(Buckets::MAX));
                 let Some(canvass) = at.answers.canvass(share).filter(|it| it.has_all_quorums()) else {
                     return Handled::NoQuorum(None);
                 };

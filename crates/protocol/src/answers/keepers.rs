@@ -39,6 +39,8 @@ pub struct Keepers {
     unconfirmed: Option<Epoch>,
     /// Of tickets that clients have brought since the boot, and whose keepers were unknown. `recover` takes over those too.
     strange: BTreeSet<Founding>,
+    /// The first epochs that such tickets carried, until their keepers are seen to exist.
+    alleged: BTreeSet<Epoch>,
     /// Whether any of the epochs names this peer.
     is_keeper: bool,
     identities: Identities,
@@ -117,11 +119,27 @@ impl Keepers {
         }
     }
 
-    /// For a client's ticket, which may have outlived every disk of its founding.
-    pub fn want(&mut self, ticket: &Ticket, out: &mut Outbox) {
-        self.learn_from(ticket, out);
-        if self.epochs.chain(ticket.founding).is_empty() && self.strange.len() < MOST_EPOCHS {
+    /// For a client's ticket, which may have outlived every disk of its founding. Its epoch would then spread, and no list
+    /// could have a quorum of it. So its keepers are only asked, and those that know the epoch tell it.
+    pub fn want(&mut self, ticket: &Ticket, overlay: &mut Overlay, out: &mut Outbox) {
+        if !self.epochs.chain(ticket.founding).is_empty() {
+            return;
+        }
+        if self.strange.len() < MOST_EPOCHS {
             self.strange.insert(ticket.founding);
+        }
+        overlay.probes.ask(ticket.founders.iter().map(|founder| founder.peer), out);
+        if !ticket.founders.is_empty() && self.alleged.len() < MOST_EPOCHS {
+            self.alleged.insert(Epoch::first(ticket.founders.clone()));
+        }
+    }
+
+    /// A blackout may have left the keepers without their epoch.
+    fn learn_alleged(&mut self, overlay: &Overlay, out: &mut Outbox) {
+        let exists = |keeper: &Process| overlay.detector(out).has_live_disk_of(keeper);
+        let real = Vec::from_iter(self.alleged.extract_if(.., |first| first.is_quorum(exists)));
+        for first in real {
+            self.learn(&Epochs::with_installed(first), out);
         }
     }
 
@@ -185,6 +203,7 @@ impl Keepers {
     /// Returns whether there is news for the registers.
     pub fn advance(&mut self, is_surveyed: bool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> bool {
         self.identities.advance(self.stored.is_some(), jobs, out);
+        self.learn_alleged(overlay, out);
         if self.has_stood_still(out) {
             self.woke = out.now();
         }

@@ -190,8 +190,11 @@ impl Answers {
     }
 
     /// A ticket may be all that this peer knows of its keepers.
-    pub fn join_canvass(&mut self, buckets: Buckets, ticket: Option<&Ticket>, out: &mut Outbox) -> Share {
-        ticket.into_iter().for_each(|ticket| self.keepers.want(ticket, out));
+    pub fn seek_keepers_of(&mut self, ticket: &Ticket, overlay: &mut Overlay, out: &mut Outbox) {
+        self.keepers.want(ticket, overlay, out);
+    }
+
+    pub fn join_canvass(&mut self, buckets: Buckets) -> Share {
         self.canvasses.join(buckets)
     }
 

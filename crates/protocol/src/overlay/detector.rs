@@ -111,6 +111,11 @@ impl<'a> Detector<'a> {
         moved.map(|one| one.peer).chain([old.peer])
     }
 
+    /// In whatever boot, and at whatever address.
+    pub fn has_live_disk_of(&self, old: &Process) -> bool {
+        self.roster.all().any(|one| one.identity() == old.identity && self.is_alive(one))
+    }
+
     /// The newest version that this peer and every live member speak.
     pub(super) fn common_version(&self) -> Version {
         let mine = self.out.config().version;

@@ -615,13 +615,14 @@ impl Job {
         let instance = self.file.instance().filter(|_| is_admitted && may_load);
         self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
         self.follow_round(out);
+        let unended = self.verdict_until_the_file_comes();
         let contents = Contents {
             job: self.id,
             settled: self.is_settled(),
             elapsed: self.elapsed(out),
             priority: self.priority_change,
             spec: &self.spec,
-            verdict: &self.verdict,
+            verdict: unended.as_ref().unwrap_or(&self.verdict),
             file: &self.file,
             plans: &mut self.plans,
             is_acknowledged: self.acknowledged.covers(self.verdict.mark()),
@@ -631,6 +632,13 @@ impl Job {
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || keeping
+    }
+
+    /// What the disk gets of a hollow job that has ended. A record with an end has had its file, and so may have been shown.
+    fn verdict_until_the_file_comes(&self) -> Option<HeldVerdict> {
+        let is_early = !self.is_running() && self.disk.mark().is_none_or(|stored| stored.end.is_none());
+        let unended = || HeldVerdict::new(Verdict { end: None, ..self.verdict.clone() }, false);
+        (is_early && self.is_hollow()).then(unended)
     }
 
     /// The verdict that is synced to this peer's disk, along with the file.
@@ -658,7 +666,8 @@ impl Job {
 
     /// What is in memory now. Nobody relies on a leaf's ledgers.
     pub(super) fn save_point(&self, is_leaf: bool) -> SavePoint {
-        self.disk.point(self.verdict.mark(), self.priority_change, Some(&self.plans).filter(|_| !is_leaf))
+        let mark = self.verdict_until_the_file_comes().as_ref().unwrap_or(&self.verdict).mark();
+        self.disk.point(mark, self.priority_change, Some(&self.plans).filter(|_| !is_leaf))
     }
 
     pub fn has_saved(&self, point: SavePoint) -> bool {

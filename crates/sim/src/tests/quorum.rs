@@ -4,7 +4,7 @@ use super::stage::{Stage, job};
 use crate::intruders::REVOKING;
 use crate::setup::options;
 use crate::world::Damage;
-use protocol::{Acknowledged, Event, JobId, Key, Reply, Request, Status, inspect};
+use protocol::{Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Spec, Status, inspect};
 use search::flaws::{Flaw, plant};
 use std::time::Duration;
 
@@ -72,6 +72,56 @@ fn a_job_whose_upload_broke_off_is_on_no_list_and_runs_once_it_is_sent_again() {
     fleet.submit_with(fleet.ticket.clone().unwrap(), 1, 1..2);
     fleet.wait(10.0);
     assert_eq!(fleet.status_at(2, broken), Some(Status::Optimal));
+}
+
+#[test]
+fn a_job_whose_upload_broke_off_is_on_no_list_though_it_has_ended() {
+    for time_limit in [Some(Duration::from_secs(5)), None] {
+        let (mut fleet, jobs) = fleet(&[1]);
+        let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[1].file.clone());
+        let options = JobOptions { time_limit, ..options(1) };
+        let broken = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) }.id();
+        let submit =
+            || Request::Submit { ticket: ticket.clone(), options: options.clone(), file: file.clone() };
+        fleet.world.tell(0, Event::Request(1, submit()));
+        while fleet.have_stored(&[1, 2], Key::Job(broken)) < 2 {
+            fleet.step();
+        }
+        fleet.world.crash(0, Damage::Wiped);
+        fleet.world.machines[0].join = vec![1];
+        fleet.world.boot(0);
+        fleet.wait(20.0);
+        fleet.ask(1, Request::Cancel { job: broken });
+        for _ in 0..2 {
+            fleet.wait(20.0);
+            (0..3).for_each(|machine| assert_eq!(fleet.listed(machine), Some(jobs.clone())));
+            assert!((0..3).all(|machine| fleet.world.peer(machine).unwrap().readiness().is_ok()));
+            fleet.blackout();
+        }
+        fleet.wait(10.0);
+        assert!(fleet.status_after(1, submit()).is_some());
+        assert_eq!(fleet.listed(2).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_retry_with_the_ticket_of_a_fleet_that_is_gone_stops_nothing_else() {
+    for is_founded_first in [true, false] {
+        let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(1, 0), job(1, 1)]);
+        let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
+        (0..3).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+        fleet.wait(1.0);
+        (0..3).for_each(|machine| fleet.world.boot(machine));
+        fleet.wait(10.0);
+        if is_founded_first {
+            fleet.ask(1, Request::Ticket);
+        }
+        fleet.submit_with(ticket, 0, 0..1);
+        fleet.wait(10.0);
+        let jobs = fleet.submit(1, 1..2);
+        fleet.wait(5.0);
+        (0..3).for_each(|machine| assert_eq!(fleet.listed(machine), Some(jobs.clone())));
+    }
 }
 
 #[test]
