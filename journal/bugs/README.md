@@ -151,7 +151,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
-| [An easy job stays queued for as long as two jobs with large files run](easy-job-starves-behind-held-files.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
@@ -163,6 +162,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
+| [An easy job stayed queued for as long as two jobs with large files ran](easy-job-starves-behind-held-files.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
 | [Each forgotten job kept 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Fixed |
 | [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
@@ -199,8 +199,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
-| [After a shortage of memory, an easy job waits for a whole presolve](easy-job-waits-after-a-shortage.md) | Open |
-| [An easy job waits about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Open |
 | [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
@@ -224,6 +222,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
 | [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
+| [After a shortage of memory, an easy job waited for a whole presolve](easy-job-waits-after-a-shortage.md) | Fixed |
+| [An easy job waited about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Fixed |
 | [`estimate` advised `--round`, and did not take it](estimate-names-a-flag-that-it-lacks.md) | Fixed |
 | [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
 | [A `user add` that failed half way could not be repeated](failed-user-add-cannot-be-repeated.md) | Fixed |

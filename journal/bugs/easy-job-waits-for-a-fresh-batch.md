@@ -1,13 +1,19 @@
-# An easy job waits about a second for each hard job submitted just before it
+# An easy job waited about a second for each hard job submitted just before it
 
-Class 5. Open.
+Class 5. Fixed.
 
-**Seen.** On two threads, a file of three edges took 16 to 33 s behind 40 hard ones.
+**Seen.** On two threads, a file of three edges took 16 to 33 s behind 40 hard ones. An easy job that needed a search also waited for a whole round of hard ones, even old ones.
+And a stream of easy jobs that filled a peer stopped a large one altogether.
 
-**Cause.** Queued presolves begin in the order of submission, and each keeps its thread for a second (`next_to_begin`).
+**Cause.** One order decided every turn: jobs that had never had a worker, as they were submitted, and then all others in a round.
 
-**Fix.** None yet, and none has been tried. Shorten the first turn while many wait. Smallest first would let a stream of small jobs starve a large one.
+**Fix.** A job is new until it has had 6 s of a thread. New jobs stand in four lines at once: the newest first, the smallest file for its weight, the least served, and the oldest.
+All other jobs stand in a fifth. The lines share the threads' time, the newest having three shares and a heavier job more (`schedule/pool/turns.rs`). So an easy job passes a batch that it follows, or of which it is the smallest, and nothing starves.
 
-**Test.** `an_easy_job_does_not_wait_for_a_fresh_batch`, in `crates/cli/tests/end_to_end/limits.rs`. It is expected to fail.
+**Test.** In `crates/sim/src/tests/turns.rs`: `an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest`, `an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones` and
+`a_stream_of_easy_jobs_that_would_fill_the_peer_starves_no_large_one`. On real peers: `an_easy_job_does_not_wait_for_a_fresh_batch`, in `crates/cli/tests/end_to_end/limits.rs`.
 
-**Cost.** None.
+**Cost.** While new jobs wait, a thread changes hands up to five times a second, and a job that passes a batch has only a seventh to a half of the time.
+An easy job in the middle of a fresh batch of smaller files still waits until they have begun: nothing tells it from them but trying it.
+
+**Tried.** With the last two lines as one, a large job had one node in 45 s, since the stream's backlog stood in front of it. Shorter first turns alone would have a thousand presolves in memory before the easy job's began.

@@ -222,13 +222,11 @@ fn a_small_job_is_not_failed_for_the_plans_of_others() {
     assert_within(&fleet, 0, 128);
 }
 
-fn assert_easy_job_ends(fleet: &Fleet, padding: usize, page: &str) {
+fn assert_easy_job_ends(fleet: &Fleet, padding: usize) {
     let file = "# a comment\n".repeat(padding) + PATH_OF_THREE;
     let (_, answer) = fleet.http(0, "POST /v1/jobs?priority=8", file.as_bytes());
     let job = serde_json::from_str::<Value>(&answer).unwrap()["job"].as_str().map(str::to_owned);
-    known::may_fail(page, "it waits", || {
-        assert!(job.is_some_and(|job| has_ended_within(fleet, &job, 10)), "it waits")
-    });
+    assert!(job.is_some_and(|job| has_ended_within(fleet, &job, 10)), "it waits");
 }
 
 #[test]
@@ -238,7 +236,7 @@ fn an_easy_job_does_not_wait_for_two_large_files() {
         submit(&fleet, &("# a comment\n".repeat(lines) + &hard(9)), "--without presolve");
         std::thread::sleep(Duration::from_secs(4));
     }
-    assert_easy_job_ends(&fleet, 200_000, "easy-job-starves-behind-held-files");
+    assert_easy_job_ends(&fleet, 200_000);
 }
 
 #[test]
@@ -246,7 +244,7 @@ fn an_easy_job_does_not_wait_for_a_fresh_batch() {
     let fleet = peer_of(2048);
     let file = include_str!("../../../../examples/dense-core.stp");
     (0..30).for_each(|_| drop(fleet.http(0, "POST /v1/jobs", file.as_bytes())));
-    assert_easy_job_ends(&fleet, 0, "easy-job-waits-for-a-fresh-batch");
+    assert_easy_job_ends(&fleet, 0);
 }
 
 #[test]
@@ -258,7 +256,7 @@ fn an_easy_job_does_not_wait_for_a_presolve_after_a_shortage() {
     while began.elapsed().as_secs() < 20 && !fleet.desk.read("log-0").contains("short of memory") {
         std::thread::sleep(Duration::from_millis(200));
     }
-    assert_easy_job_ends(&fleet, 0, "easy-job-waits-after-a-shortage");
+    assert_easy_job_ends(&fleet, 0);
 }
 
 #[test]

@@ -200,6 +200,12 @@ in_beats! {
     wait_for_thief = 8;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
+    /// The same between two lines of jobs, so that all five go round within a slice.
+    short_slice = 1 / 5;
+    /// A job is new until it has had a thread for this long. Most easy ones need less, even on a busy machine.
+    head_start = 6;
+    /// How long a job holds memory that another is waiting for. Its work may take half of that to be rescued.
+    room_turn = 30;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
     longest_outlook_turn = 1 / 2;
     /// A worker that has been silent for this long is taken to be wedged, and its work is queued again. So is a write.
@@ -400,6 +406,12 @@ pub const LEAST_SHARE_GAP: f64 = 0.6;
 pub const THIEVES_PER_HOLDER: f64 = 8.0;
 /// The longest turn, in slices, however much heavier a job is than the one that waits.
 pub const MOST_SLICES: f64 = 64.0;
+/// Priority counts no more than this between lines of jobs, so that a light job that is easy still passes.
+pub const MOST_LINE_WEIGHT: f64 = 8.0;
+/// The newest job has as much time as three other lines. It is the likeliest to have a user waiting for it.
+pub const NEWEST_SHARES: f64 = 3.0;
+/// A presolve that has given way does not again until it has run so many times as long. That bounds what it loses.
+pub const TURN_PER_LOSS: u32 = 8;
 /// Idle peers that race one job's presolve. The best of many more would hardly be faster.
 pub const RACERS: usize = 9;
 /// Searches keep this many peers for each that helps with a root. With fewer, late counts would have peers go to and fro.

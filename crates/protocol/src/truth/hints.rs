@@ -8,6 +8,7 @@ use crate::base::verdict::Mark;
 use crate::{BlobId, PeerId, Time};
 use search::outlook::{Forecast, Share};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 pub struct Hints {
     /// For each part of the plan, or for `None`, the presolve, while there is no plan. A round's tiles are part 0.
@@ -20,8 +21,7 @@ pub struct Hints {
     is_round_new: bool,
     is_urgent: bool,
     is_disturbed: bool,
-    /// When a worker here last started on it. Zero if none has.
-    pub last_served: Time,
+    pub service: Service,
     /// Rounds of heuristics that idle threads have run on this plan.
     pub heuristic_rounds: usize,
     /// For each part, when its best solution is due at the leaves whose second parent this peer is.
@@ -41,6 +41,26 @@ pub struct Hints {
     pub is_history: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
     pub ended_at: Option<(PeerId, Mark)>,
+}
+
+/// What a job has had of this peer's threads and memory.
+#[derive(Clone, Copy, Default)]
+pub struct Service {
+    /// Of the threads' time.
+    pub total: Duration,
+    /// When it last had a worker.
+    pub last: Option<Time>,
+    /// Since when it has held its memory, or waited for some.
+    pub room_since: Time,
+    /// When its presolve last gave up its memory, and the `total` then.
+    pub gave_way: Time,
+    pub at_last_loss: Duration,
+}
+
+impl Service {
+    pub fn since_last_loss(&self) -> Duration {
+        self.total.saturating_sub(self.at_last_loss)
+    }
 }
 
 /// What this peer's setbacks forbid it to do with a job.
@@ -66,7 +86,7 @@ impl Hints {
             is_round_new: false,
             is_urgent: false,
             is_disturbed: false,
-            last_served: Time::ZERO,
+            service: Service::default(),
             heuristic_rounds: 0,
             second_copies: BTreeMap::new(),
             leaves_at_work: BTreeMap::new(),
@@ -86,6 +106,12 @@ impl Hints {
         self.second_copies.clear();
         (self.is_plan_new, self.forecast, self.share) = (true, None, self.share.for_next_plan());
         self.hurry();
+    }
+
+    /// As if the plan had never been opened.
+    pub(super) fn on_close(&mut self) {
+        self.on_end();
+        (self.claims, self.round) = ([(None, Claims::default())].into(), None);
     }
 
     /// While there is no plan. The presolve's own claim outlasts its rounds.

@@ -157,7 +157,14 @@ impl Job {
 
     /// Whether this peer would take work on it. The file is parsed once there is some.
     pub fn is_ready(&self) -> bool {
-        self.is_running() && self.file.is_held() && self.fit.takes_work() && !self.hints.restrictions.resting
+        self.is_ready_but_for_room() && self.fit.takes_work()
+    }
+
+    pub fn is_ready_but_for_room(&self) -> bool {
+        self.is_running()
+            && self.file.is_held()
+            && self.fit.suits_this_peer()
+            && !self.hints.restrictions.resting
     }
 
     /// Whether it has its share of the memory for work. What the others hold is let go when memory is tight.
@@ -250,6 +257,9 @@ impl Job {
     pub fn standing(&self) -> Standing {
         let mut standing = self.search().map(Search::standing).unwrap_or_default();
         standing.lower_bound = standing.lower_bound.max(self.verdict.heard_bound());
+        if let Some(closed) = self.plans.reach().filter(|it| self.search().is_none() && !it.plan.is_draft()) {
+            standing.nodes = closed.nodes;
+        }
         standing
     }
 
@@ -292,6 +302,15 @@ impl Job {
         self.hints.on_plan(search.part_count(), out);
         self.plans.adopt(search);
         true
+    }
+
+    /// Frees the parsed file and the open plan. What the search has found goes into the verdict first.
+    pub fn close(&mut self, out: &mut Outbox) {
+        self.assemble_best(out);
+        self.raise_bound(self.standing().lower_bound);
+        self.plans.close();
+        self.hints.on_close();
+        self.file.drop_instance();
     }
 
     /// One that this peer's own worker has made, from all that it knew of.
@@ -591,7 +610,7 @@ impl Job {
             (self.fit.admission == Admission::Admitted, !self.hints.restrictions.unloaded);
         if self.verdict.mark().is_forgotten() {
             self.file.forget();
-        } else if self.is_running() && is_admitted {
+        } else if self.is_running() && (is_admitted || self.search().is_some()) {
             self.file.need_instance(out);
         } else if self.is_running() {
             self.file.verify_on_disk(out);

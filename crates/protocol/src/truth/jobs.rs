@@ -2,6 +2,7 @@
 
 use super::cache::Cache;
 use super::graves::Graves;
+use super::hints::Hints;
 use super::lineage::Inheritances;
 use super::shelf::Shelf;
 use super::{Admission, Job, SavePoint};
@@ -64,6 +65,11 @@ impl Jobs {
     pub fn wake(&mut self, job: JobId) -> Option<&mut Job> {
         self.all.extend(self.graves.dig_up(job).map(|dug_up| (job, Box::new(dug_up))));
         self.all.get_mut(&job).map(Box::as_mut).inspect(|_| _ = self.touched.insert(job))
+    }
+
+    /// Nothing that a job does in its turn rests on these, so it is not woken.
+    pub fn hints_mut(&mut self, job: JobId) -> Option<&mut Hints> {
+        self.all.get_mut(&job).map(|job| &mut job.hints)
     }
 
     /// Wakes the next that is not forgotten, in the order of their ids. `None` gives the first.

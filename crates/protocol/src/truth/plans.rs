@@ -263,6 +263,19 @@ impl Plans {
         self.on_arrival(offer);
     }
 
+    /// Keeps of the search only what a checkpoint would, unless a greater plan is here.
+    pub(super) fn close(&mut self) {
+        let Some(search) = self.latest.take() else { return };
+        self.unopened.get_or_insert_with(|| {
+            let mut unopened = Unopened::new(search.offer(), search.plan_bytes().clone());
+            unopened.add(search.snapshot());
+            if !search.is_unsaved() {
+                unopened.on_checkpoint();
+            }
+            unopened
+        });
+    }
+
     /// Returns what was searched, and what was never opened.
     pub(super) fn end(&mut self) -> (Option<Search>, Option<Unopened>) {
         let last = std::mem::replace(self, Self { has_ended: true, ..Self::default() });

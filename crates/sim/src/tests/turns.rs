@@ -1,7 +1,188 @@
 //! Tests of many jobs at few threads: each gets its turn, and the peers keep up.
 
 use super::stage::{Stage, job};
+use crate::setup::options;
+use crate::workload::Subject;
+use crate::world::{AMPLE_MEMORY, Damage, Sighting};
+use protocol::{JobId, JobOptions, JobView, Needs, Note, Reply, Request, Status};
 use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(50);
+/// Two such files fit a peer, and nothing beside them.
+const LARGE_FILE: Needs = Needs { to_read: AMPLE_MEMORY / 4, to_work: 0 };
+const SMALL_FILE: Needs = Needs { to_read: 1, to_work: 1 };
+
+/// Its presolve makes no draft, and takes so many steps.
+fn presolving(steps: u32, file_bytes: usize) -> Subject {
+    let mut subject = job(1, file_bytes);
+    subject.slow_presolve(steps, steps);
+    subject
+}
+
+/// It takes half a second, in a presolve and then in a search.
+fn easy(file_bytes: usize) -> Subject {
+    let mut subject = job(7, file_bytes);
+    subject.slow_presolve(3, 3);
+    subject
+}
+
+fn lone_peer(threads: usize, subjects: Vec<Subject>) -> Stage {
+    let mut fleet = Stage::new(1, 1, STEP, subjects);
+    fleet.world.crash(0, Damage::None);
+    fleet.world.machines[0].threads = threads;
+    fleet.world.boot(0);
+    fleet
+}
+
+impl Stage {
+    fn add(&mut self, subject: usize, needs: Needs) -> JobId {
+        self.add_with(subject, JobOptions { needs, ..options(subject) })
+    }
+
+    fn add_with(&mut self, subject: usize, options: JobOptions) -> JobId {
+        let Reply::Ticket(ticket) = self.ask(0, Request::Ticket) else { panic!("no ticket") };
+        let file = self.world.library.subjects[subject].file.clone();
+        self.view_after(Request::Submit { ticket, options, file }).job
+    }
+
+    fn view_after(&mut self, request: Request) -> JobView {
+        match self.ask(0, request) {
+            Reply::Job(view) => *view,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn answer_for(&mut self, job: JobId) -> JobView {
+        self.view_after(Request::Status { job, seen: None })
+    }
+
+    #[track_caller]
+    fn assert_proved_within(&mut self, seconds: f64, jobs: &[JobId]) {
+        self.wait(seconds);
+        for &job in jobs {
+            assert_eq!(self.answer_for(job).status, Status::Optimal);
+        }
+    }
+
+    fn is_open_at(&self, machine: usize, job: JobId) -> bool {
+        self.world.peer(machine).is_some_and(|peer| peer.ledgers(job).is_some())
+    }
+}
+
+#[test]
+fn an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest() {
+    for (threads, place, file_bytes) in [(1, 40, 9000), (1, 20, 100), (4, 40, 9000), (4, 20, 100)] {
+        let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
+        subjects[place] = easy(file_bytes);
+        let mut fleet = lone_peer(threads, subjects);
+        let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
+        fleet.assert_proved_within(3.0, &[jobs[place]]);
+    }
+}
+
+#[test]
+fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
+    let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
+    (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
+    fleet.wait(200.0);
+    let job = fleet.add(40, SMALL_FILE);
+    fleet.assert_proved_within(1.0, &[job]);
+}
+
+#[test]
+fn a_stream_of_easy_jobs_that_would_fill_the_peer_starves_no_large_one() {
+    let mut fleet =
+        lone_peer(1, [job(1 << 30, 9000)].into_iter().chain((0..300).map(|_| presolving(10, 0))).collect());
+    let large = fleet.add(0, SMALL_FILE);
+    fleet.wait(10.0);
+    for first in [1, 101, 201] {
+        let before = fleet.answer_for(large).nodes;
+        for subject in first..first + 100 {
+            fleet.add(subject, SMALL_FILE);
+            fleet.wait(0.45);
+        }
+        // By itself it would have had 900.
+        assert!(fleet.answer_for(large).nodes > before + 100);
+    }
+}
+
+#[test]
+fn a_light_batch_leaves_most_of_the_peer_to_a_heavy_job() {
+    let subjects = [job(1 << 30, 0)].into_iter().chain((0..20).map(|_| presolving(10_000, 0)));
+    let mut fleet = lone_peer(2, subjects.collect());
+    let heavy = fleet.add_with(0, JobOptions { priority: 4, ..options(0) });
+    fleet.wait(10.0);
+    (1..21).for_each(|subject| _ = fleet.add_with(subject, JobOptions { priority: -4, ..options(subject) }));
+    let before = fleet.answer_for(heavy).nodes;
+    fleet.wait(30.0);
+    // By itself it would have had 1,200.
+    assert!(fleet.answer_for(heavy).nodes > before + 700);
+}
+
+#[test]
+fn searches_that_do_not_fit_together_take_turns_and_let_an_easy_job_pass() {
+    for (sites, peers_per_site) in [(1, 1), (3, 1), (3, 3)] {
+        let subjects =
+            vec![job(1 << 30, 0), job(1 << 30, 0), job(1 << 30, 0), job(2001, 0), easy(0), easy(0)];
+        let mut fleet = Stage::new(sites, peers_per_site, STEP, subjects);
+        let jobs = [0, 1, 2, 3].map(|subject| (fleet.add(subject, LARGE_FILE), fleet.wait(5.0)).0);
+        for (subject, needs) in [(4, SMALL_FILE), (5, LARGE_FILE)] {
+            let job = fleet.add(subject, needs);
+            fleet.assert_proved_within(3.0, &[job]);
+        }
+        for _ in 0..100 {
+            fleet.wait(1.0);
+            assert!(jobs.iter().filter(|&&job| fleet.is_open_at(0, job)).count() <= 3, "two and a guest");
+        }
+        fleet.assert_proved_within(600.0 / f64::from(sites), &jobs[3..]);
+        jobs[..3].iter().for_each(|&job| assert!(fleet.answer_for(job).nodes > 1000));
+    }
+}
+
+#[test]
+fn a_search_that_has_given_way_keeps_its_progress_and_can_be_stopped_and_resumed() {
+    for time_limit in [None, Some(Duration::from_secs(45))] {
+        let mut fleet = lone_peer(1, vec![job(1001, 0), job(1 << 30, 0), job(1 << 30, 0), job(1 << 30, 0)]);
+        let job = fleet.add_with(0, JobOptions { needs: LARGE_FILE, time_limit, ..options(0) });
+        fleet.wait(5.0);
+        let others = [1, 2, 3].map(|subject| fleet.add(subject, LARGE_FILE));
+        fleet.wait(24.0);
+        let before = fleet.answer_for(job);
+        fleet.wait(15.0);
+        assert!(!fleet.is_open_at(0, job));
+        fleet.wait(3.0);
+        let after = fleet.view_after(Request::Cancel { job });
+        assert_eq!(after.elapsed.as_secs() == 45, time_limit.is_some());
+        assert!(after.nodes >= before.nodes && after.best.unwrap().cost <= before.best.unwrap().cost);
+        others.into_iter().for_each(|job| _ = fleet.view_after(Request::Cancel { job }));
+        let resumed = fleet.view_after(Request::Resume { job, time_limit: None, gap_ppm: None }).job;
+        fleet.assert_proved_within(50.0, &[resumed]);
+        assert_eq!(fleet.world.library.meter.repeated(), 0);
+    }
+}
+
+#[test]
+fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
+    // Their need is declared, or is found by a shortage.
+    for (to_work, worker_memory) in [(AMPLE_MEMORY, 0), (1, AMPLE_MEMORY)] {
+        // Each takes 100 s, and begins again whenever it gives way.
+        let mut subjects: Vec<_> = (0..3).map(|_| presolving(2000, 0)).collect();
+        subjects.iter_mut().for_each(|subject| subject.worker_memory = worker_memory);
+        subjects.extend([easy(0), presolving(200, 0)]);
+        subjects[4].worker_memory = worker_memory;
+        let mut fleet = lone_peer(2, subjects);
+        let needs = Needs { to_read: 1, to_work };
+        let hard = [0, 1, 2].map(|subject| fleet.add(subject, needs));
+        fleet.wait(20.0);
+        let is_trouble = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Trouble { .. }));
+        assert_eq!(fleet.log.iter().any(|(.., sighting)| is_trouble(sighting)), worker_memory > 0);
+        let easy = fleet.add(3, SMALL_FILE);
+        fleet.assert_proved_within(2.0, &[easy]);
+        let medium = fleet.add(4, needs);
+        fleet.assert_proved_within(60.0, &[medium]);
+        fleet.assert_proved_within(500.0, &hard);
+    }
+}
 
 #[test]
 fn a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch() {

@@ -5,13 +5,11 @@
 //! A job that is too much for one thread alone may be to [blame](super::blame).
 
 use super::blame::{Blame, CROWDED};
-use super::presolves::Presolves;
 use super::workers::{State, Workers};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
-use crate::truth::{Admission, Job, Jobs};
+use crate::truth::Jobs;
 use crate::{Digest, JobId, Mib, Note, Order, Time};
-use std::time::Duration;
 
 /// A job, and its plan if it has one.
 type Stage = (JobId, Option<Digest>);
@@ -26,8 +24,12 @@ pub struct Throttle {
 }
 
 impl Throttle {
+    pub fn limit(&self) -> Option<usize> {
+        self.limit.as_ref().map(|&(workers, _)| workers)
+    }
+
     pub fn most_workers(&self, out: &Outbox) -> usize {
-        self.limit.as_ref().map_or(out.most_workers(), |&(workers, _)| workers)
+        self.limit().unwrap_or(out.most_workers())
     }
 
     pub fn is_paused(&self) -> bool {
@@ -85,48 +87,5 @@ impl Throttle {
             Self { limit: Some((workers, _)), .. } => *workers,
             _ => out.config().threads,
         });
-    }
-
-    /// A presolve keeps its memory while it is paused. Once memory has run short, it counts as a worker.
-    pub fn has_memory_for(
-        &self,
-        job: &Job,
-        workers: &Workers,
-        presolves: &Presolves,
-        jobs: &Jobs,
-        out: &Outbox,
-    ) -> bool {
-        let running = workers.iter().filter(|slot| slot.task.holds_a_presolver()).map(|slot| slot.job);
-        let others = running.chain(presolves.paused()).filter(|&id| id != job.id);
-        let others: Vec<&Job> = others.filter_map(|id| jobs.get(id)).collect();
-        let needs = others.iter().chain([&job]).map(|job| job.spec.options.needs.to_work);
-        presolves.is_paused(job.id)
-            || (self.limit.as_ref().is_none_or(|&(workers, _)| others.len() < workers)
-                && (job.search().is_some() || needs.fold(0, Mib::saturating_add) <= out.config().memory))
-    }
-}
-
-/// Chooses the jobs to keep parsed, of those that this peer has a use for.
-pub fn admit_jobs(has_use_for: impl Fn(&Job) -> bool, jobs: &mut Jobs, out: &mut Outbox) {
-    // The largest job, and the sum of the others.
-    let add = |(largest, rest): (Mib, Mib), job: &Job| {
-        let size = job.room();
-        (largest.max(size), rest.saturating_add(largest.min(size)))
-    };
-    let mut held = jobs.running().filter(|job| job.fit.admission == Admission::Admitted).fold((0, 0), add);
-    let mut any_new = false;
-    jobs.for_each_running(|job| {
-        let with_it = add(held, job);
-        if !has_use_for(job) {
-            job.fit.admission = Admission::Unwanted;
-        } else if job.fit.admission != Admission::Admitted {
-            let fits = with_it.1 <= out.config().memory / HELD_FRACTION;
-            (job.fit.admission, held) =
-                if fits { (Admission::Admitted, with_it) } else { (Admission::Waiting, held) };
-            any_new |= fits;
-        }
-    });
-    if any_new {
-        out.timer(Duration::from_micros(1));
     }
 }

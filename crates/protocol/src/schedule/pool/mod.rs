@@ -1,7 +1,7 @@
 //! This peer's workers, and the work that waits for them.
 //!
 //! The rest of `schedule` puts subtrees in and takes them out. Which [`Task`] runs on which thread is decided in
-//! `scheduler` alone. `presolves`, `challenges`, `outlooks` and `memory` each keep what their own concern needs.
+//! `scheduler` alone. `turns`, `rooms`, `presolves`, `challenges`, `outlooks` and `memory` each keep what their own concern needs.
 
 mod blame;
 mod challenges;
@@ -9,8 +9,10 @@ mod memory;
 mod outlooks;
 mod presolves;
 mod reports;
+mod rooms;
 mod scheduler;
 mod task;
+mod turns;
 mod workers;
 
 pub use presolves::on_racing;
@@ -28,6 +30,7 @@ use outlooks::Outlooks;
 use presolves::Presolves;
 use std::time::Duration;
 use task::Task;
+use turns::Turns;
 use workers::{Slot, State, Workers};
 
 #[derive(Default)]
@@ -41,6 +44,9 @@ pub struct Pool {
     pub steals_from: Time,
     /// The queued presolves that will begin once their files are parsed.
     next: Vec<JobId>,
+    /// Jobs that are parsed beyond what fits.
+    guests: Vec<JobId>,
+    turns: Turns,
     workers: Workers,
     presolves: Presolves,
     challenges: Challenges,
@@ -140,7 +146,7 @@ impl Pool {
     pub fn is_too_full_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
         let is_crowded = || {
             self.workers.any(|slot| slot.is_active() && matches!(slot.task, Task::Presolve { .. }))
-                && !self.throttle.has_memory_for(job, &self.workers, &self.presolves, jobs, out)
+                && !self.has_memory_for(job, jobs, out)
         };
         job.search().is_none() && (job.file.lacks_memory() || is_crowded())
     }

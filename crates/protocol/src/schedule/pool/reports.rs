@@ -66,6 +66,9 @@ impl Pool {
             }
             return;
         }
+        if matches!(report, Report::Ended(_)) {
+            self.turns.count(&mut self.workers, jobs, out);
+        }
         let Some(mut slot) = self.workers.take(worker) else { return };
         slot.heard = out.now();
         let ended = matches!(report, Report::Ended(_));

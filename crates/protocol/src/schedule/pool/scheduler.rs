@@ -4,9 +4,9 @@
 //! challenger has its turn. What is still free once thieves have been served does spare work.
 
 use super::Pool;
-use super::memory::admit_jobs;
 use super::presolves::{choose_round, helpers, is_pausing};
 use super::task::{Searching, Task, Told};
+use super::turns::waiting_since;
 use super::workers::{Slot, State};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
@@ -18,6 +18,7 @@ use crate::truth::{Admission, Job, Jobs};
 use crate::{JobId, Order, PeerId, Time, Timing};
 use rand::Rng;
 use search::{Code, Racer};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What lies between a queued job and a worker, where some job must run alone.
@@ -34,25 +35,17 @@ impl Slot {
         self.job != job.id && !self.is_dismissed() && (self.is_alone || job.hints.restrictions.alone)
     }
 
-    /// How long this worker runs before a job with no worker here gets one.
+    /// How long this worker runs before a job with no worker here gets one, whatever their lines.
     fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
-        let weight = job.weight() / waiting.weight();
-        let slices = if waiting.hints.last_served != Time::ZERO {
-            weight.clamp(1.0, MOST_SLICES)
-        } else if self.is_active() && matches!(self.task, Task::Presolve { patience: None, .. }) {
-            // If a batch's presolves all began at once, they would share one core while other peers had none to steal.
-            weight.min(1.0)
-        } else {
-            0.0
-        };
-        timing.slice().mul_f64(slices)
+        timing.slice().mul_f64((job.weight() / waiting.weight()).clamp(1.0, MOST_SLICES))
     }
 }
 
 impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        self.turns.count(&mut self.workers, jobs, out);
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
             && let is_presolve = jobs.get(job).is_some_and(|job| job.search().is_none())
@@ -75,10 +68,12 @@ impl Pool {
     }
 
     /// The most deserving job that a worker can start on.
-    fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
+    fn next_job(&mut self, jobs: &mut Jobs, out: &mut Outbox) -> Option<JobId> {
+        let (richest, mut is_first) = (self.richest(jobs), true);
         for id in self.most_deserving_first(jobs, out) {
             match self.part_from_suspects(jobs.get(id)?, jobs, out) {
-                Way::Clear if self.make_room(id, jobs, out) => return Some(id),
+                Way::Clear if !self.make_memory_for(id, is_first, jobs, out) => is_first = false,
+                Way::Clear if self.make_room(id, richest, jobs, out) => return Some(id),
                 Way::Clear | Way::Taken => {}
                 // Those behind it wait too, or its turn might never come.
                 Way::Clearing => return None,
@@ -92,6 +87,7 @@ impl Pool {
         let is_over =
             self.workers.iter().filter(|slot| slot.bars(job) && !slot.task.is_spare()).any(|slot| {
                 slot.state() == State::Stopping
+                    || self.turns.is_ahead(slot, job, out)
                     || out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing))
             });
         for slot in self.workers.iter_mut().filter(|slot| slot.bars(job) && slot.is_active()) {
@@ -136,8 +132,9 @@ impl Pool {
     /// Evens out the threads among the jobs held here, and among their parts. It runs once a beat.
     pub fn even_out(&mut self, jobs: &Jobs, out: &mut Outbox) {
         jobs.running().for_each(|job| self.make_way_for_part(job, out));
+        let richest = self.richest(jobs);
         for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
-            if self.workers_on(job.id) > 0 && self.overserved_beside(job, jobs).is_some() {
+            if self.workers_on(job.id) > 0 && self.overserved_beside(job, richest).is_some() {
                 self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
             }
         }
@@ -154,44 +151,62 @@ impl Pool {
         (self.workers_on(job.id) + extra_workers) as f64 / job.weight()
     }
 
-    /// The queued jobs, by their share of this peer and then by how long they have waited.
-    fn most_deserving_first(&self, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
+    /// The queued jobs that could start, by their share of this peer and then by whose turn it is.
+    fn most_deserving_first(&mut self, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
+        let queued = self.queue.jobs().filter_map(|job| jobs.get(job));
+        let mut queued: Vec<&Job> =
+            queued.filter(|job| job.is_ready_but_for_room() && !job.hints.is_left_to_others).collect();
+        // A presolve that has given up its memory leaves the others time to use it.
+        let is_resting = |job: &Job| {
+            job.search().is_none() && out.since(job.hints.service.gave_way) < out.timing.room_turn()
+        };
+        if self.workers.any(Slot::is_working) || !queued.iter().all(|job| is_resting(job)) {
+            queued.retain(|job| !is_resting(job));
+        }
+        let waiting: Vec<&Job> = queued.iter().copied().filter(|job| self.workers_on(job.id) == 0).collect();
+        self.turns.line_up(&waiting, out);
         // A presolve needs its draft, and makes one more plan for the disk.
         let is_behind = jobs.shelf.is_behind(out);
-        let mut ready: Vec<&Job> =
-            self.queue.jobs().filter_map(|job| jobs.get(job)).filter(|job| job.is_ready()).collect();
-        ready.retain(|job| {
-            !job.hints.is_left_to_others
+        queued.retain(|job| {
+            job.is_ready()
                 && job.file.instance().is_some()
                 && (job.search().is_some() || !(job.plans.is_shelved() || is_behind))
                 && (job.open_round().is_some() || !self.queue.has_tiles(job))
         });
-        let wait = |job: &Job| (job.hints.last_served, job.submitted());
-        ready.sort_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)).then(wait(a).cmp(&wait(b))));
-        ready.into_iter().map(|job| job.id).collect()
+        // The bits of floats that are not negative are in their order.
+        queued.sort_by_cached_key(|job| {
+            (self.share_of(job, 0).to_bits(), self.turns.place_of(job), waiting_since(job))
+        });
+        queued.into_iter().map(|job| job.id).collect()
     }
 
-    /// A job that would have the larger share even after giving `job` a thread.
-    fn overserved_beside(&self, job: &Job, jobs: &Jobs) -> Option<JobId> {
-        // This is asked for each job that waits, so it walks the workers and not the jobs.
-        let served: std::collections::BTreeSet<JobId> = self.workers.iter().map(|slot| slot.job).collect();
-        let others = served.into_iter().filter(|&other| self.workers_on(other) > 1);
-        let others = others.filter_map(|other| jobs.get(other)).filter(|other| other.is_running());
-        let largest = others.max_by(|a, b| self.share_of(a, 0).total_cmp(&self.share_of(b, 0)))?;
-        (self.share_of(largest, 0) > self.share_of(job, 1)).then_some(largest.id)
+    /// The job with the largest share of those that could spare a thread, and that share.
+    fn richest(&self, jobs: &Jobs) -> Option<(JobId, f64)> {
+        let served: BTreeSet<JobId> = self.workers.iter().map(|slot| slot.job).collect();
+        let able = served.into_iter().filter(|&job| self.workers_on(job) > 1);
+        let able = able.filter_map(|job| jobs.get(job)).filter(|job| job.is_running());
+        able.map(|job| (job.id, self.share_of(job, 0))).max_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    /// The `richest` job, if it would have the larger share even after giving `job` a thread.
+    fn overserved_beside(&self, job: &Job, richest: Option<(JobId, f64)>) -> Option<JobId> {
+        richest.filter(|&(_, share)| share > self.share_of(job, 1)).map(|(richest, _)| richest)
     }
 
     /// Returns whether a worker can start on `job`, having stopped another if need be.
-    fn make_room(&mut self, job: JobId, jobs: &Jobs, out: &mut Outbox) -> bool {
+    fn make_room(
+        &mut self,
+        job: JobId,
+        richest: Option<(JobId, f64)>,
+        jobs: &Jobs,
+        out: &mut Outbox,
+    ) -> bool {
         let Some(job) =
             jobs.get(job).filter(|job| job.search().is_some() || !is_pausing(job.id, &self.workers, out))
         else {
             return false;
         };
-        if !self.make_memory_for(job, jobs, out) {
-            return false;
-        }
-        let (overserved, starved) = (self.overserved_beside(job, jobs), self.workers_on(job.id) == 0);
+        let (overserved, starved) = (self.overserved_beside(job, richest), self.workers_on(job.id) == 0);
         let (threads, has_thread) = (out.threads(), self.workers.len() < self.throttle.most_workers(out));
         let will_have_thread = has_thread || self.workers.any(|slot| !slot.is_active());
         if self.workers.count(Slot::is_active) < threads && will_have_thread {
@@ -200,6 +215,7 @@ impl Pool {
         let mut must_yield = |slot: &Slot| {
             slot.task.only_fills_time()
                 || (!slot.task.is_spare() && Some(slot.job) == overserved)
+                || (starved && self.turns.is_ahead(slot, job, out))
                 || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
         };
         let able = self.workers.iter_mut().filter(|slot| slot.is_active() && must_yield(slot));
@@ -222,6 +238,9 @@ impl Pool {
         helpers: usize,
         out: &mut Outbox,
     ) {
+        if subtree.part.is_none() && !self.presolves.is_paused(job.id) {
+            job.hints.service.room_since = out.now();
+        }
         let started = match (job.search(), subtree) {
             (Some(search), Subtree { part: Some(part), code }) => search.ledger(part).map(|ledger| {
                 let (problem, tolerance) = (ledger.problem().clone(), ledger.tolerance());
@@ -239,7 +258,8 @@ impl Pool {
                 out,
             ),
         };
-        started.into_iter().for_each(|(task, work)| self.workers.start(job, task, work, out));
+        let line = self.turns.line_of(job, out);
+        started.into_iter().for_each(|(task, work)| self.workers.start_in(line, job, task, work, out));
     }
 
     fn threads_for_presolve(&self, out: &Outbox) -> usize {
@@ -255,7 +275,7 @@ impl Pool {
             return;
         };
         if self.workers.count(Slot::is_active) >= out.threads() {
-            let turn = |slot: &Slot| slot.turn_before(waiting, jobs, out.timing).max(out.timing.slice());
+            let turn = |slot: &Slot| slot.turn_before(waiting, jobs, out.timing);
             let able = self
                 .workers
                 .iter_mut()
@@ -285,7 +305,8 @@ impl Pool {
         let is_next = |job| racing == Some(job) || (self.next.contains(&job) && self.queue.len_of(job) > 0);
         // A leaf that only presolves has no thread for a search, and parsing would slow it down.
         let may_search = !overlay.is_leaf() || self.has_thread_beside_presolves(out) || out.threads() == 0;
-        admit_jobs(|job| self.has_use_for(job, is_next(job.id), may_search), jobs, out);
+        let wanted = jobs.running().filter(|job| self.has_use_for(job, is_next(job.id), may_search));
+        self.admit_jobs(&wanted.map(|job| job.id).collect(), jobs, out);
     }
 
     fn improve(&mut self, job: &mut Job, out: &mut Outbox) {
@@ -362,22 +383,32 @@ impl Pool {
         self.workers.count(|slot| matches!(slot.task, Task::Presolve { .. })) < out.threads()
     }
 
-    /// The queued presolves whose files are worth parsing: one for each free thread. With none free, one may take turns
-    /// with the others, unless an idle peer is likely to steal it. So a batch is not parsed by all who pass it on.
+    /// The queued presolves whose files are worth parsing: one for each free thread. With none of those to wait for, the
+    /// heads of the lines, unless an idle peer is likely to steal them. So a batch is not parsed by all who pass it on.
     fn next_to_begin(&self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> Vec<JobId> {
-        let queued =
-            self.queue.jobs().filter(|&job| !self.presolves.is_paused(job)).filter_map(|job| jobs.get(job));
-        let mut queued: Vec<&Job> = queued.filter(|job| job.search().is_none() && job.is_ready()).collect();
-        queued.sort_by_key(|job| {
-            (job.file.instance().is_none(), job.fit.admission != Admission::Admitted, job.submitted())
+        let to_begin =
+            |job| jobs.get(job).filter(|job| job.search().is_none() && !self.presolves.is_paused(job.id));
+        let mut next: Vec<&Job> =
+            self.queue.jobs().filter_map(to_begin).filter(|job| job.is_ready()).collect();
+        next.sort_by_cached_key(|job| {
+            let place = self.turns.place_of(job);
+            (job.file.instance().is_none(), job.fit.admission != Admission::Admitted, place, job.submitted())
         });
         let free = self.free_threads(out);
-        let is_idle =
-            |&peer: &PeerId| peer != out.me() && overlay.roster.get(peer).is_some_and(|it| it.is_idle());
-        if free == 0 && !queued.is_empty() && overlay.usable(out.me().site).iter().any(is_idle) {
-            queued.retain(|job| out.is_due(job.submitted() + out.timing.wait_for_thief()));
+        next.truncate(free);
+        if next.iter().all(|job| job.file.instance().is_some() || job.file.lacks_memory()) {
+            for job in self.turns.heads().filter_map(to_begin) {
+                let would_steal = |&peer: &PeerId| {
+                    let member = overlay.roster.get(peer).filter(|_| peer != out.me());
+                    member.is_some_and(|member| member.is_idle() && job.fit.suits(member.capacity()))
+                };
+                let has_thief = free == 0 && overlay.usable(out.me().site).iter().any(would_steal);
+                if !has_thief || out.is_due(job.submitted() + out.timing.wait_for_thief()) {
+                    next.push(job);
+                }
+            }
         }
-        queued.into_iter().take(free.max(1)).map(|job| job.id).collect()
+        next.into_iter().map(|job| job.id).collect()
     }
 
     /// Whether there is work on it here, or its ledgers pass through here (rule 2).
@@ -390,18 +421,6 @@ impl Pool {
                 && (may_search || self.holds(job.id)))
             || (job.fit.suits_this_peer() && has_work)
             || self.workers.any(|slot| slot.job == job.id)
-    }
-
-    fn has_memory_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        self.throttle.has_memory_for(job, &self.workers, &self.presolves, jobs, out)
-    }
-
-    /// Racers give way to work that has no room beside them.
-    fn make_memory_for(&mut self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        if !self.has_memory_for(job, jobs, out) {
-            self.presolves.retain(|id| self.queue.len_of(id) > 0 && jobs.get(id).is_some_and(Job::is_ready));
-        }
-        self.has_memory_for(job, jobs, out)
     }
 }
 

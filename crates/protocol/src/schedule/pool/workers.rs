@@ -1,6 +1,7 @@
 //! The workers that run now. This starts and stops them, and decides nothing.
 
 use super::task::{Searching, Task};
+use super::turns::Line;
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
 use crate::truth::Job;
@@ -23,6 +24,8 @@ pub struct Slot {
     is_aborted: bool,
     /// No other job may start beside it.
     pub is_alone: bool,
+    /// Whose time it uses.
+    pub line: Line,
     pub since: Time,
     /// Taken over from the workers beside it, so that new ones cannot prolong a turn for the whole peer.
     pub turn_began: Time,
@@ -133,12 +136,17 @@ impl Workers {
     }
 
     pub fn start(&mut self, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
+        self.start_in(Line::LongestWaiting, job, task, work, out);
+    }
+
+    pub fn start_in(&mut self, line: Line, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
         let best = match task.part() {
             Some(part) => job.search().and_then(|search| Some(search.ledger(part)?.best().clone())),
             None => job.held_verdict().verified_best().cloned(),
         };
-        if !task.is_spare() {
-            job.hints.last_served = out.now();
+        // A job that comes with nodes has had its head start elsewhere.
+        if !task.is_spare() && job.hints.service.last.replace(out.now()).is_none() && job.nodes() > 0 {
+            job.hints.service.total = out.timing.head_start();
         }
         self.last += 1;
         let turns = self.iter().filter(|slot| slot.is_working()).map(|slot| slot.turn_began);
@@ -151,6 +159,7 @@ impl Workers {
             state: State::Active,
             is_aborted: false,
             is_alone: job.hints.restrictions.alone,
+            line,
             since: out.now(),
             turn_began,
             heard: out.now(),

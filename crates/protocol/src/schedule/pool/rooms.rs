@@ -1,0 +1,268 @@
+//! Which jobs may hold memory, where not all fit (rule 11). Like a thread, it is held in turns.
+//!
+//! A job needs a **room** for its parsed file and its open plan, and a presolve needs one more for what it has learnt.
+//! Giving either up is dear, so these turns are long. An easy job cannot wait for them, so a new job whose
+//! [turn](super::turns) has come is let in as a **guest**. The host measures whether that was too much.
+
+use super::Pool;
+use super::turns::is_new;
+use super::workers::{Slot, State};
+use crate::base::outbox::Outbox;
+use crate::base::tuning::{HELD_FRACTION, MOST_SLICES, TURN_PER_LOSS};
+use crate::truth::{Admission, Job, Jobs};
+use crate::{JobId, Mib, Order, Time};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// The sizes of some jobs that are held together.
+#[derive(Clone, Copy, Default)]
+struct Held {
+    largest: Mib,
+    others: Mib,
+}
+
+impl Held {
+    /// Returns whether it fits. One job alone always does.
+    fn add(&mut self, job: &Job, out: &Outbox) -> bool {
+        let (size, memory) = (job.room(), out.config().memory);
+        let (largest, others) = (self.largest.max(size), self.others.saturating_add(self.largest.min(size)));
+        let fits = others <= (memory / HELD_FRACTION).min(memory.saturating_sub(largest));
+        if fits {
+            *self = Self { largest, others };
+        }
+        fits
+    }
+
+    fn total(self) -> Mib {
+        self.largest.saturating_add(self.others)
+    }
+}
+
+/// Who gets a room first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Right {
+    InItsTurn(Time),
+    Waiting(Time),
+    PastItsTurn(Reverse<Time>),
+    /// A presolve that would not begin yet.
+    NotDue(Time),
+}
+
+/// A presolve that gives way goes back to its last draft. Its turns grow with what it has lost, so it does end.
+fn has_made_up_for_losses(job: &Job) -> bool {
+    job.search().is_some()
+        || job.hints.service.since_last_loss() >= job.hints.service.at_last_loss * TURN_PER_LOSS
+}
+
+/// Rooms for files and plans.
+impl Pool {
+    /// Chooses the jobs to keep parsed, of those that this peer has a use for.
+    pub(super) fn admit_jobs(&mut self, wanted: &BTreeSet<JobId>, jobs: &mut Jobs, out: &mut Outbox) {
+        let (all, mut held) =
+            (Vec::from_iter(wanted.iter().filter_map(|&job| jobs.get(job))), Held::default());
+        let (tenants, guests) = match all.iter().all(|job| held.add(job, out)) {
+            true => (wanted.clone(), Vec::new()),
+            false => self.share_rooms(all, jobs, out),
+        };
+        let former_guests = std::mem::replace(&mut self.guests, guests);
+        jobs.for_each_running(|job| {
+            let was_tenant = job.fit.admission == Admission::Admitted && !former_guests.contains(&job.id);
+            let is_tenant = tenants.contains(&job.id);
+            // A turn begins once the file is parsed.
+            let is_parsing = job.file.is_held() && job.file.instance().is_none() && !job.file.lacks_memory();
+            if is_tenant != was_tenant
+                || job.fit.admission == Admission::Unwanted
+                || (is_tenant && is_parsing)
+            {
+                job.hints.service.room_since = out.now();
+            }
+            let admission = match is_tenant || self.guests.contains(&job.id) {
+                true => Admission::Admitted,
+                false if wanted.contains(&job.id) => Admission::Waiting,
+                false => Admission::Unwanted,
+            };
+            if std::mem::replace(&mut job.fit.admission, admission) != admission
+                && admission == Admission::Admitted
+            {
+                out.timer(Duration::from_micros(1));
+            }
+            if admission == Admission::Waiting {
+                self.vacate(job, out);
+            }
+        });
+    }
+
+    /// Returns the tenants and the guests.
+    fn share_rooms(&self, mut all: Vec<&Job>, jobs: &Jobs, out: &Outbox) -> (BTreeSet<JobId>, Vec<JobId>) {
+        let is_tenant =
+            |job: &Job| job.fit.admission == Admission::Admitted && !self.guests.contains(&job.id);
+        let is_due = |job: &Job| {
+            job.plans.awaits_search() || self.next.contains(&job.id) || self.guests.contains(&job.id)
+        };
+        let rival = all.iter().filter(|job| !is_tenant(job)).map(|job| job.weight()).fold(0.0, f64::max);
+        // Long enough for each to have had a thread.
+        let round = all.iter().filter(|job| is_tenant(job)).count().div_ceil(out.threads().max(1)) as u32;
+        let turn = out.timing.room_turn().max(out.timing.slice() * round);
+        all.sort_by_cached_key(|job| {
+            let since = job.hints.service.room_since;
+            let opened = job.search().map_or(since, |_| since.max(job.hints.watched_since()));
+            let is_over = out.since(opened) >= turn.mul_f64((job.weight() / rival).clamp(1.0, MOST_SLICES));
+            match is_tenant(job) {
+                true if is_over && (has_made_up_for_losses(job) || !self.has_presolver(job.id)) => {
+                    Right::PastItsTurn(Reverse(since))
+                }
+                true => Right::InItsTurn(since),
+                false if is_due(job) || job.search().is_some() => Right::Waiting(since),
+                false => Right::NotDue(since),
+            }
+        });
+        let (mut held, mut tenants, mut is_barred) = (Held::default(), BTreeSet::new(), false);
+        for job in &all {
+            if (is_tenant(job) || !is_barred) && held.add(job, out) {
+                tenants.insert(job.id);
+            } else {
+                // Or small jobs would take each room that comes free, before a large one had enough.
+                is_barred |= !is_tenant(job) && (is_due(job) || job.search().is_some());
+            }
+        }
+        let outside = |job| {
+            jobs.get(job).filter(|job| all.iter().any(|it| it.id == job.id) && !tenants.contains(&job.id))
+        };
+        let (mut beside, mut guests) = (Held::default(), Vec::new());
+        // Those that are in come first, so that none is sent away before it has had its thread.
+        let mut invited: Vec<&Job> = self
+            .in_their_turn()
+            .filter_map(outside)
+            .filter(|job| is_new(job, out) && !job.fit.needs_the_whole_peer)
+            .collect();
+        invited.sort_by_key(|job| !self.guests.contains(&job.id));
+        for job in invited {
+            if !guests.contains(&job.id) && beside.add(job, out) {
+                guests.push(job.id);
+            }
+        }
+        if guests.is_empty() {
+            // One may stay until the next comes, since it may be nearly done.
+            let has_room = |job: &&Job| held.total().saturating_add(job.room()) <= out.config().memory;
+            guests.extend(self.guests.iter().copied().filter_map(outside).find(has_room).map(|job| job.id));
+        }
+        (tenants, guests)
+    }
+
+    /// The jobs that have a worker, or are at the head of a line.
+    fn in_their_turn(&self) -> impl Iterator<Item = JobId> {
+        self.workers.iter().filter(|slot| slot.is_working()).map(|slot| slot.job).chain(self.turns.heads())
+    }
+
+    /// Stops the job's workers, and then closes its search. What is left of that is rescued by whoever has it open.
+    fn vacate(&mut self, job: &mut Job, out: &mut Outbox) {
+        self.end_presolve(job, out);
+        for slot in self.workers.iter_mut().filter(|slot| slot.job == job.id && slot.is_active()) {
+            match slot.task.is_spare() {
+                true => slot.stop(Order::Abort, State::Dismissed, out),
+                false => slot.stop(Order::Yield, State::Stopping, out),
+            }
+        }
+        if job.search().is_some() && !self.workers.any(|slot| slot.job == job.id && !slot.is_dismissed()) {
+            job.close(out);
+        }
+    }
+}
+
+/// Rooms for presolves. One keeps its memory while it is paused, and once memory has run short it counts as a worker.
+impl Pool {
+    fn presolvers(&self) -> impl Iterator<Item = JobId> {
+        let running = self.workers.iter().filter(|slot| slot.task.holds_a_presolver());
+        running.map(|slot| slot.job).chain(self.presolves.paused())
+    }
+
+    fn has_presolver(&self, job: JobId) -> bool {
+        let is_its_own = |slot: &Slot| slot.job == job && slot.task.holds_a_presolver() && !slot.is_aborted();
+        self.presolves.is_paused(job) || self.workers.any(is_its_own)
+    }
+
+    pub(super) fn has_memory_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+        self.has_room_beside_presolvers(job, false, jobs, out)
+    }
+
+    fn has_room_beside_presolvers(&self, job: &Job, as_guest: bool, jobs: &Jobs, out: &Outbox) -> bool {
+        let others = || self.presolvers().filter(|&other| other != job.id);
+        let needs = || {
+            let all = others().filter_map(|other| jobs.get(other)).chain((!as_guest).then_some(job));
+            all.map(|job| job.spec.options.needs.to_work).fold(0, Mib::saturating_add)
+        };
+        self.presolves.is_paused(job.id)
+            || (self
+                .throttle
+                .limit()
+                .is_none_or(|workers| others().count() < workers + usize::from(as_guest))
+                && (job.search().is_some() || needs() <= out.config().memory))
+    }
+
+    /// Returns whether the job may start. If not, and it `is_first` to be kept waiting, a presolve may give way.
+    pub(super) fn make_memory_for(
+        &mut self,
+        id: JobId,
+        is_first: bool,
+        jobs: &mut Jobs,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(job) = jobs.get(id) else { return false };
+        // What a guest takes before it can be stopped must fit in the host's margin.
+        let is_guest = is_new(job, out)
+            && self.turns.heads().any(|head| head == id)
+            && (job.search().is_some()
+                || job.spec.options.needs.to_work <= out.config().memory / HELD_FRACTION);
+        if !is_first && !is_guest {
+            let is_under_way = job.search().is_some() || self.presolves.is_paused(id);
+            return is_under_way && self.has_memory_for(job, jobs, out);
+        }
+        if self.has_memory_for(job, jobs, out) {
+            return true;
+        }
+        // Racers give way to any work.
+        self.presolves.retain(|id| self.queue.len_of(id) > 0 && jobs.get(id).is_some_and(Job::is_ready));
+        if self.has_room_beside_presolvers(job, is_guest, jobs, out) {
+            return true;
+        } else if self.workers.any(|slot| slot.task.holds_a_presolver() && slot.is_aborted()) {
+            return false;
+        }
+        let others = self.presolvers().filter(|&other| other != id).filter_map(|other| jobs.get(other));
+        let leaver = if is_guest {
+            // There is one too many, so the one that has come furthest is never the one to go.
+            let mut others: Vec<&Job> = others.collect();
+            others.sort_by_key(|other| other.hints.service.since_last_loss());
+            others.pop();
+            others
+                .into_iter()
+                .find(|other| !is_new(other, out) || !self.in_their_turn().any(|it| it == other.id))
+        } else {
+            let turn = |other: &Job| {
+                out.timing.room_turn().mul_f64((other.weight() / job.weight()).clamp(1.0, MOST_SLICES))
+            };
+            let is_over = |other: &&Job| out.since(other.hints.service.room_since) >= turn(other);
+            let able = others.filter(is_over).filter(|other| has_made_up_for_losses(other));
+            able.min_by_key(|other| other.hints.service.room_since)
+        };
+        if let Some(leaver) = leaver.map(|job| job.id).and_then(|job| jobs.wake(job)) {
+            self.end_presolve(leaver, out);
+            out.timer(Duration::from_micros(1));
+        }
+        false
+    }
+
+    fn end_presolve(&mut self, job: &mut Job, out: &mut Outbox) {
+        if !self.has_presolver(job.id) {
+            return;
+        }
+        self.presolves.retain(|other| other != job.id);
+        for slot in self.workers.iter_mut().filter(|slot| slot.job == job.id && slot.task.holds_a_presolver())
+        {
+            let is_wanted = !slot.task.is_spare() && !slot.is_dismissed();
+            slot.stop(Order::Abort, if is_wanted { State::Stopping } else { State::Dismissed }, out);
+        }
+        let service = &mut job.hints.service;
+        (service.at_last_loss, service.gave_way) = (service.total, out.now());
+    }
+}
