@@ -6,7 +6,7 @@ Class 3. Cannot be fixed.
 
 1. That peer shows the thief's proofs to its own clients, until it hears of the revocation.
 2. If those that hold the revocation then have no quorum without the peers that missed it, these keep all that they have, and pass it on.
-3. If the thief has run `recover` with them, or founded a fleet, and they hold a job that the real keepers lack, that job stays. So do the thief's keepers, and the fleet may need `recover`. What the thief said of the fleet's own jobs is still dropped, for as long as the real keepers answer.
+3. If the thief has run `recover` with them, or founded a fleet, and they hold a job that the real keepers lack, that job stays, for an admin to cancel and forget. After a founding the fleet may need `recover`. What the thief said of the fleet's own jobs is still dropped.
 
 **Cause.** Each scene is, message for message, an honest one in which the peers must do just that. In the first, the machine is the last survivor, and the peer is the empty one that must give its answer. In the second, the late peers hold the last copies.
 In the third, an operator has recovered, and a planner was told that the job is safe. A user's token proves nothing there, since a stolen machine has seen those that were sent to it.

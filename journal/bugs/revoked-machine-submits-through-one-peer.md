@@ -17,7 +17,10 @@ That and [one more case](a-thief-passes-for-an-operator.md) are left.
 
 **Test.** `end_to_end/late.rs`, on real peers. `crates/sim/src/tests/late.rs` has the job, the priority, the resumption, the proof and the deletion.
 
-**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. A site that was cut off then loses what it had searched meanwhile. A fleet that needs a late peer for its quorum waits 7 s longer for it.
+**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. A site that was cut off then loses what it had searched meanwhile. A fleet that needs a late peer for its quorum waits 6 s longer for it, unless half of the keepers have run throughout.
 
-**Tried.** On paper. To screen new jobs as orders are would stop an empty peer from carrying on the last survivor's search. To hold them apart until a quorum is heard does nothing for ledgers, which a lone site must merge.
+**Tried.** The first version asked a whole quorum, and gave a peer whose verdicts were struck a new identity. The check's `revocations` then lost the quorum in four runs of five: one keeper of six was revoked,
+two came back as old copies, and the other three were only half. Half meets every quorum, and so can vouch. And the peer now counts as a copy, which still makes up a quorum.
+
+On paper: to screen new jobs as orders are would stop an empty peer from carrying on the last survivor's search. To hold them apart until a quorum is heard does nothing for ledgers, which a lone site must merge.
 And any test of whether the peer hears a quorum can be passed by a thief that chooses its keepers.

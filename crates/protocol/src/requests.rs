@@ -189,7 +189,7 @@ impl Task {
             }
             Self::Vouch(share) => {
                 let share = share.get_or_insert_with(|| at.answers.join_canvass(Buckets::MAX));
-                let Some(canvass) = at.answers.canvass(share).filter(|it| it.has_all_quorums()) else {
+                let Some(canvass) = at.answers.canvass(share).filter(|it| it.meets_all_quorums()) else {
                     return Handled::NoQuorum(None);
                 };
                 let marks = canvass.jobs().into_iter().filter_map(|job| Some((job, canvass.mark(job)?)));

@@ -15,7 +15,7 @@ use crate::{Bytes, JobId, Key};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// What a quorum of these keepers holds of every job.
+/// What some keepers of every quorum hold of every job.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Vouched {
     pub epochs: Epochs,
@@ -34,14 +34,12 @@ pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, O
 
     // A quorum does not speak for a rival founding, nor for the other side of a recovery. Those acknowledge jobs too.
     let recoveries = |epochs: &Epochs| epochs.all().map(Epoch::recoveries).max();
+    let is_recovered = recoveries(&own).is_some_and(|own| Some(own) != recoveries(&theirs));
     let foundings = theirs.foundings();
-    let has_own_jobs = unknown.iter().any(|(_, JobRecord { spec, .. })| {
-        !foundings.contains(&spec.ticket.founding)
-            || recoveries(&own).is_some_and(|it| Some(it) != recoveries(&theirs))
-    });
+    let is_rival = unknown.iter().any(|(_, record)| !foundings.contains(&record.spec.ticket.founding));
 
     let (mut changes, mut goes_back) = (Vec::new(), theirs.merge(&own));
-    for (job, _) in unknown.into_iter().filter(|_| !has_own_jobs) {
+    for (job, _) in unknown.into_iter().filter(|_| !is_recovered && !is_rival) {
         changes.extend(whole(job));
     }
     for (job, mut record) in known {
@@ -67,9 +65,9 @@ pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, O
             changes.push((Key::Job(job), Some(seal(&record))));
         }
     }
-    // It may have voted for something that a struck verdict had replaced, so it first becomes another peer (rule 7).
-    let identity = [Key::Keepers, Key::Identities, Key::Filled].map(|key| (key, None));
-    Some(identity.into_iter().filter(|_| goes_back && !has_own_jobs).chain(changes).collect())
+    // It may have voted for what a struck verdict had replaced. Without this record it counts as an old disk (rule 7).
+    let keepers = (goes_back && !is_rival).then_some((Key::Keepers, None));
+    Some(keepers.into_iter().chain(changes).collect())
 }
 
 /// A proof has no bound but its cost, and covers a false one of a dearer tree.

@@ -16,8 +16,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// One that was in time may itself have just started, and takes this long to find the others.
-const LOOK_FOR_QUORUM: Duration = Duration::from_secs(7);
+/// One that was in time may itself have just started. It refuses after 3 s, so this gives it two tries.
+const LOOK_FOR_QUORUM: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 
 /// Returns once the process must start again.

@@ -118,6 +118,12 @@ impl Canvass {
         !self.quorate.is_empty() && self.quorate == self.epochs.foundings()
     }
 
+    /// Whether a keeper of every quorum has answered, and so all that was acknowledged is in some answer. Half will do.
+    pub fn meets_all_quorums(&self) -> bool {
+        let is_met = |epoch: &Epoch| epoch.meets_every_quorum(|keeper| self.heard.contains(keeper));
+        !self.heard.is_empty() && self.epochs.all().all(is_met)
+    }
+
     /// Whether each keeper has answered, or another peer in its place. They may be no quorum, but nobody knows more.
     pub fn has_heard_all(&self) -> bool {
         let is_heard = |keeper: &Process| {

@@ -40,14 +40,18 @@ impl Stage {
         inspect::job_record(self.world.machines[MISLED].disk.get(Key::Job(job))?)?.end
     }
 
-    fn rejoin(&mut self) {
-        [MISLED, THIEF].into_iter().for_each(|machine| self.world.crash(machine, Damage::None));
-        let Reply::Vouched(vouched) = self.ask(0, Request::Vouch) else { panic!("no quorum") };
-        let disk = &mut self.world.machines[MISLED].disk;
+    fn keep_only_vouched(&mut self, machine: usize) {
+        let Reply::Vouched(vouched) = self.ask(0, Request::Vouch) else { panic!("nobody vouches") };
+        let disk = &mut self.world.machines[machine].disk;
         let records = Vec::from_iter(disk.image().filter(|(key, _)| key.is_read_at_boot()));
         for (key, record) in protocol::keep_only(&vouched, &records).unwrap() {
             disk.set(key, record);
         }
+    }
+
+    fn rejoin(&mut self) {
+        [MISLED, THIEF].into_iter().for_each(|machine| self.world.crash(machine, Damage::None));
+        self.keep_only_vouched(MISLED);
         self.world.boot(MISLED);
         self.heal_for(20.0);
     }
@@ -120,7 +124,23 @@ fn a_job_that_was_acknowledged_after_a_recovery_stays() {
     fleet.wait(5.0);
     assert_eq!(fleet.status_at(MISLED, job), Some(Status::Running));
     fleet.rejoin();
-    fleet.ask(0, Request::Recover);
-    fleet.wait(10.0);
     assert_eq!(fleet.status_at(0, job), Some(Status::Running));
+}
+
+#[test]
+fn half_of_the_keepers_can_vouch_and_then_make_a_quorum_with_the_late_peers() {
+    let mut fleet = Stage::new(3, 2, Duration::from_millis(200), vec![job(ENDLESS, 0)]);
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(5.0);
+    fleet.ask(0, Request::Status { job, seen: None });
+    (3..6).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    fleet.wait(1.0);
+    for machine in 4..6 {
+        let (disk, key) = (&mut fleet.world.machines[machine].disk, Key::Job(job));
+        disk.set(key, inspect::ended(disk.get(key).unwrap(), Status::Optimal));
+        fleet.keep_only_vouched(machine);
+    }
+    (4..6).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(10.0);
+    assert_eq!(fleet.status_at(4, job), Some(Status::Running));
 }
