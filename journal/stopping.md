@@ -26,3 +26,21 @@ two million edges of `terrain-demanding`, with five times as many busy threads a
 `solve` answers with what it holds, a peer acknowledges a cancel without it, and a process exits without joining it. Such a pass only keeps one thread from its next job.
 
 At 35d2ce3d, `solve` was sent SIGTERM ten times on five large maps and cities, on a busy machine. Nine runs exited within 0.25 to 0.86 s. One, on `terrain-demanding`, took 1.39 s.
+
+## Random stops
+
+`steiner/tests/stops.rs` makes graphs of 15 odd shapes, with prizes, groups, many roots and six kinds of cost, switches techniques off at random, and stops each at a random moment.
+A deaf loop counts no work, so the test reads the processor's clock. Its unit is what the same process spends on one reading of the file, and it allows 100 after the stop.
+
+| Edges | Graphs | Latest stop, in readings | Most work after it |
+|---|---|---|---|
+| 30,000 | 300 | 2,500 | 96, in [a dense LP](bugs/dense-lp-delays-the-stop.md). The next was 29 |
+| 200,000 | 520 | 150 | 21 |
+| 600,000 | 76 | 70 | 23 |
+
+The usual figure is 1 to 4. About half of the graphs were proved before their stop.
+
+The suite runs 30 graphs of 60,000 edges, which shows only a gross fault: with `Effort::spend` made deaf it still passed, since each turn has a budget too.
+To look for a quadratic loop, run it with `GRIDWISE_TEST_EDGES=600000 GRIDWISE_TEST_SEEDS=0..400`.
+
+`estimate` has no limit to heed: its `--seconds` are those of the sample, and a signal ends it at once. A cover of 50,000 terminals is still at its root after 50 s, with a gap of 4%, and stops within 0.3 s.

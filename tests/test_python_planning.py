@@ -1,5 +1,6 @@
 """What a planner does from Python: OSMnx's graphs, prizes, progress, certificates, and collecting later."""
 
+import contextlib
 import itertools
 import random
 import signal
@@ -181,6 +182,14 @@ def test_a_call_that_fails_leaves_an_earlier_certificate_whole(on, tmp_path):
         gridwise.solve(*random_case(4, WEIGHTS["integers"]), on=on, certificate=folder, round="some")
     assert {file.name: file.read_bytes() for file in folder.iterdir()} == before
     assert sorted(before) == ["answer.json", "graph.proof", "graph.stp"]
+
+
+def test_a_study_does_not_write_into_the_files_that_it_replaces(tmp_path):
+    gridwise.Study(*random_case(3, WEIGHTS["integers"]), folder=tmp_path)
+    with contextlib.ExitStack() as stack:
+        old = [(stack.enter_context(file.open("rb")), file.read_bytes()) for file in tmp_path.iterdir()]
+        gridwise.Study(*random_case(4, WEIGHTS["integers"]), folder=tmp_path)
+        assert len(old) == 2 and all(file.read() == before for file, before in old)
 
 
 def test_a_job_is_submitted_now_and_collected_later_from_another_peer(lab, tmp_path):

@@ -119,6 +119,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
+| [A `Study` wrote its instance and its answers in place](study-writes-in-place.md) | Fixed |
 | [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |
@@ -220,6 +221,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
+| [A dense LP went on for many iterations after a stop](dense-lp-delays-the-stop.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
 | [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
 | [After a shortage of memory, an easy job waited for a whole presolve](easy-job-waits-after-a-shortage.md) | Fixed |

@@ -23,8 +23,6 @@ pub(crate) const ITEMS_PER_TASK: usize = 128;
 pub(crate) const WORK_PER_POLL: u64 = 1 << 19;
 /// How often a thread that waits for a pool looks for an interruption.
 pub(crate) const POOL_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// The rounds that threads make in lockstep between two looks for an interruption.
-pub(crate) const LOCKSTEP_ROUNDS_PER_POLL: usize = 8;
 /// A thread that waits for another spins and then yields this often. By then the other has lost its core, so it naps.
 pub(crate) const BACKOFF_SPINS: u32 = 200;
 pub(crate) const BACKOFF_YIELDS: u32 = 1000;

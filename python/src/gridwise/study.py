@@ -14,6 +14,7 @@ from typing import Any
 
 import networkx as nx
 
+from . import durable
 from .answer import Answer
 from .bundles import Bundles
 from .errors import GridwiseError, Infeasible
@@ -70,13 +71,13 @@ class Study:
         self._on, self._scratch = on or Local(), tempfile.TemporaryDirectory()
         self._program = Local(on.binary) if isinstance(on, Local) else Local()
         self._folder = Path(folder or self._scratch.name)
-        self._folder.mkdir(parents=True, exist_ok=True)
+        durable.create_folder(self._folder)
         self._options: dict[str, float | str] = {} if time_limit is None else {"time_limit": time_limit}
         if self._graph and self._graph.may_be_rounded:
             self._options["round"] = "auto"
         self.plans: list[Plan] = []
         name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
-        self._path(name, "stp").write_bytes(self._graph.file if self._graph else Path(str(source)).read_bytes())
+        durable.replace(self._path(name, "stp"), [self._graph.file if self._graph else Path(str(source)).read_bytes()])
         self.plan = self._solve(name, [])
 
     def what_if(
@@ -156,7 +157,7 @@ class Study:
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None and answer["status"] != "infeasible":
             raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
-        self._path(name, "json").write_bytes(answer["text"])
+        durable.replace(self._path(name, "json"), [answer["text"]])
         first = self.plans[0].name if self.plans else name
         # With --csv, two plans make a table too.
         *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))

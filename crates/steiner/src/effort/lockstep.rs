@@ -5,7 +5,6 @@
 
 use super::Effort;
 use crate::share::{Backoff, lock};
-use crate::tuning::LOCKSTEP_ROUNDS_PER_POLL;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -60,7 +59,7 @@ pub(crate) fn lockstep<State: Send>(
         let round_now = || ended.0.load(Acquire) / slots.len();
         while let round = round_now()
             && round < rounds
-            && (round % LOCKSTEP_ROUNDS_PER_POLL > 0 || !effort.interrupted())
+            && !effort.interrupted()
         {
             try_step(&slots[own], round);
             let others = || slots[own..].iter().chain(&slots[..own]);

@@ -18,6 +18,14 @@ fn no_state_runs_ahead_however_few_threads_come() {
 }
 
 #[test]
+fn no_round_begins_after_an_interruption() {
+    let steps = AtomicUsize::new(0);
+    let step = |_: &mut (), _| _ = steps.fetch_add(1, Relaxed);
+    lockstep(&mut [()], 500, &mut Effort::new(0, &|| steps.load(Relaxed) > 0), step);
+    assert_eq!(steps.into_inner(), 1);
+}
+
+#[test]
 #[should_panic = "in a step"]
 fn a_panic_leaves_nobody_waiting() {
     let step = |state: &mut usize, round| assert!(*state != 2 || round != 100, "in a step");
