@@ -47,6 +47,7 @@ impl RollCall {
     ) {
         pool.renew_claims(jobs, out);
         let about = BTreeSet::from_iter(about);
+        let about = BTreeSet::from_iter(about);
         jobs.for_each_running(|job| {
             if about.contains(&job.id) {
                 tell_all(from, job, overlay, out);

@@ -52,8 +52,9 @@ pub struct Service {
     pub last: Option<Time>,
     /// Since when it has held its memory, or waited for some.
     pub room_since: Time,
-    /// When its presolve last gave up its memory, and the `total` then.
+    /// When its presolve last gave up its memory to a job that is not new.
     pub gave_way: Time,
+    /// The `total` when it last did so for any.
     pub at_last_loss: Duration,
 }
 

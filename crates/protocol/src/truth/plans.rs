@@ -129,15 +129,8 @@ impl Plans {
 
     /// The greatest must be on the disk. A lesser draft is of no more use.
     pub(super) fn shelve(&mut self) {
-        if let Some(draft) = self.latest.take_if(|latest| latest.offer().is_draft()) {
-            self.unopened.get_or_insert_with(|| {
-                let mut unopened = Unopened::new(draft.offer(), draft.plan_bytes().clone());
-                unopened.add(draft.snapshot());
-                if !draft.is_unsaved() {
-                    unopened.on_checkpoint();
-                }
-                unopened
-            });
+        if self.draft().is_some() {
+            self.close();
         }
         self.unopened.iter_mut().for_each(Unopened::shelve);
         self.served_until = Time::ZERO;

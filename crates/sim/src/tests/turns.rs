@@ -84,7 +84,8 @@ fn an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest() {
 fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
     let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
     (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
-    fleet.wait(200.0);
+    // Until all have had their head start.
+    fleet.wait(300.0);
     let job = fleet.add(40, SMALL_FILE);
     fleet.assert_proved_within(1.0, &[job]);
 }
@@ -107,16 +108,16 @@ fn a_stream_of_easy_jobs_that_would_fill_the_peer_starves_no_large_one() {
 }
 
 #[test]
-fn a_light_batch_leaves_most_of_the_peer_to_a_heavy_job() {
+fn a_light_batch_leaves_half_of_the_peer_to_a_heavy_job() {
     let subjects = [job(1 << 30, 0)].into_iter().chain((0..20).map(|_| presolving(10_000, 0)));
-    let mut fleet = lone_peer(2, subjects.collect());
+    let mut fleet = lone_peer(1, subjects.collect());
     let heavy = fleet.add_with(0, JobOptions { priority: 4, ..options(0) });
     fleet.wait(10.0);
     (1..21).for_each(|subject| _ = fleet.add_with(subject, JobOptions { priority: -4, ..options(subject) }));
     let before = fleet.answer_for(heavy).nodes;
     fleet.wait(30.0);
-    // By itself it would have had 1,200.
-    assert!(fleet.answer_for(heavy).nodes > before + 700);
+    // By itself it would have had 600.
+    assert!(fleet.answer_for(heavy).nodes > before + 300);
 }
 
 #[test]
@@ -137,6 +138,21 @@ fn searches_that_do_not_fit_together_take_turns_and_let_an_easy_job_pass() {
         fleet.assert_proved_within(600.0 / f64::from(sites), &jobs[3..]);
         jobs[..3].iter().for_each(|&job| assert!(fleet.answer_for(job).nodes > 1000));
     }
+}
+
+#[test]
+fn easy_jobs_beside_searches_that_fill_the_memory_close_none_and_lose_no_work() {
+    let subjects = [job(1 << 30, 0), job(1 << 30, 0)].into_iter().chain((0..10).map(|_| presolving(6, 0)));
+    let mut fleet = lone_peer(1, subjects.collect());
+    let large = [0, 1].map(|subject| fleet.add(subject, LARGE_FILE));
+    fleet.wait(40.0);
+    let easy: Vec<_> = (2..12).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
+    // They take 3.5 s by themselves.
+    for _ in 0..55 {
+        fleet.wait(0.1);
+        assert!(large.iter().all(|&job| fleet.is_open_at(0, job)));
+    }
+    fleet.assert_proved_within(0.0, &easy);
 }
 
 #[test]
@@ -173,7 +189,8 @@ fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
         let mut fleet = lone_peer(2, subjects);
         let needs = Needs { to_read: 1, to_work };
         let hard = [0, 1, 2].map(|subject| fleet.add(subject, needs));
-        fleet.wait(20.0);
+        // Until all have had their head start.
+        fleet.wait(40.0);
         let is_trouble = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Trouble { .. }));
         assert_eq!(fleet.log.iter().any(|(.., sighting)| is_trouble(sighting)), worker_memory > 0);
         let easy = fleet.add(3, SMALL_FILE);

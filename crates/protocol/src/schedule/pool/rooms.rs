@@ -45,7 +45,7 @@ enum Right {
     InItsTurn(Time),
     Waiting(Time),
     PastItsTurn(Reverse<Time>),
-    /// A presolve that would not begin yet.
+    /// It takes only a room that is free.
     NotDue(Time),
 }
 
@@ -97,8 +97,14 @@ impl Pool {
     fn share_rooms(&self, mut all: Vec<&Job>, jobs: &Jobs, out: &Outbox) -> (BTreeSet<JobId>, Vec<JobId>) {
         let is_tenant =
             |job: &Job| job.fit.admission == Admission::Admitted && !self.guests.contains(&job.id);
+        // Most jobs are over within their head start, and are not worth closing a search for.
         let is_due = |job: &Job| {
-            job.plans.awaits_search() || self.next.contains(&job.id) || self.guests.contains(&job.id)
+            let would_work = job.search().is_some()
+                || job.plans.awaits_search()
+                || self.next.iter().chain(&self.guests).any(|&other| other == job.id);
+            let has_waited = job.fit.admission != Admission::Unwanted
+                && out.since(job.hints.service.room_since) >= out.timing.head_start();
+            would_work && (has_waited || job.file.lacks_memory() || job.fit.needs_the_whole_peer)
         };
         let rival = all.iter().filter(|job| !is_tenant(job)).map(|job| job.weight()).fold(0.0, f64::max);
         // Long enough for each to have had a thread.
@@ -113,7 +119,7 @@ impl Pool {
                     Right::PastItsTurn(Reverse(since))
                 }
                 true => Right::InItsTurn(since),
-                false if is_due(job) || job.search().is_some() => Right::Waiting(since),
+                false if is_due(job) => Right::Waiting(since),
                 false => Right::NotDue(since),
             }
         });
@@ -123,21 +129,24 @@ impl Pool {
                 tenants.insert(job.id);
             } else {
                 // Or small jobs would take each room that comes free, before a large one had enough.
-                is_barred |= !is_tenant(job) && (is_due(job) || job.search().is_some());
+                is_barred |= !is_tenant(job) && is_due(job);
             }
         }
-        let outside = |job| {
-            jobs.get(job).filter(|job| all.iter().any(|it| it.id == job.id) && !tenants.contains(&job.id))
-        };
+        let outside: BTreeSet<JobId> =
+            all.iter().map(|job| job.id).filter(|job| !tenants.contains(job)).collect();
+        let guests = self.choose_guests(&outside, held, jobs, out);
+        (tenants, guests)
+    }
+
+    fn choose_guests(&self, outside: &BTreeSet<JobId>, held: Held, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
+        let outside =
+            |job| jobs.get(job).filter(|job| outside.contains(&job.id) && !job.fit.needs_the_whole_peer);
+        let mut invited: Vec<JobId> = self.in_their_turn().collect();
+        // None is sent away while it is in its turn, and the others stay if there is room.
+        invited.sort_by_key(|job| !self.guests.contains(job));
+        invited.extend(&self.guests);
         let (mut beside, mut guests) = (Held::default(), Vec::new());
-        // Those that are in come first, so that none is sent away before it has had its thread.
-        let mut invited: Vec<&Job> = self
-            .in_their_turn()
-            .filter_map(outside)
-            .filter(|job| is_new(job, out) && !job.fit.needs_the_whole_peer)
-            .collect();
-        invited.sort_by_key(|job| !self.guests.contains(&job.id));
-        for job in invited {
+        for job in invited.into_iter().filter_map(outside).filter(|job| is_new(job, out)) {
             if !guests.contains(&job.id) && beside.add(job, out) {
                 guests.push(job.id);
             }
@@ -147,7 +156,7 @@ impl Pool {
             let has_room = |job: &&Job| held.total().saturating_add(job.room()) <= out.config().memory;
             guests.extend(self.guests.iter().copied().filter_map(outside).find(has_room).map(|job| job.id));
         }
-        (tenants, guests)
+        guests
     }
 
     /// The jobs that have a worker, or are at the head of a line.
@@ -209,11 +218,13 @@ impl Pool {
         out: &mut Outbox,
     ) -> bool {
         let Some(job) = jobs.get(id) else { return false };
-        // What a guest takes before it can be stopped must fit in the host's margin.
-        let is_guest = is_new(job, out)
-            && self.turns.heads().any(|head| head == id)
-            && (job.search().is_some()
-                || job.spec.options.needs.to_work <= out.config().memory / HELD_FRACTION);
+        let is_invited = is_new(job, out) && self.turns.heads().any(|head| head == id);
+        let is_guest = match job.search() {
+            // A long presolve often leaves a short search.
+            Some(_) => is_invited || out.since(job.hints.watched_since()) < out.timing.head_start(),
+            // What it takes before it can be stopped must fit in the host's margin.
+            None => is_invited && job.spec.options.needs.to_work <= out.config().memory / HELD_FRACTION,
+        };
         if !is_first && !is_guest {
             let is_under_way = job.search().is_some() || self.presolves.is_paused(id);
             return is_under_way && self.has_memory_for(job, jobs, out);
@@ -247,6 +258,9 @@ impl Pool {
         };
         if let Some(leaver) = leaver.map(|job| job.id).and_then(|job| jobs.wake(job)) {
             self.end_presolve(leaver, out);
+            if !is_guest {
+                leaver.hints.service.gave_way = out.now();
+            }
             out.timer(Duration::from_micros(1));
         }
         false
@@ -262,7 +276,6 @@ impl Pool {
             let is_wanted = !slot.task.is_spare() && !slot.is_dismissed();
             slot.stop(Order::Abort, if is_wanted { State::Stopping } else { State::Dismissed }, out);
         }
-        let service = &mut job.hints.service;
-        (service.at_last_loss, service.gave_way) = (service.total, out.now());
+        job.hints.service.at_last_loss = job.hints.service.total;
     }
 }

@@ -34,6 +34,8 @@ const LINES: [Line; 5] =
 pub struct Turns {
     /// The threads' time that each line has had, over its share and its jobs' weights.
     used: [Duration; LINES.len()],
+    /// Each line's place by that. It tells apart those that have saved up all that they may.
+    ranks: [usize; LINES.len()],
     counted: Time,
     /// The line that has had least comes first.
     heads: Vec<(Line, JobId)>,
@@ -63,6 +65,9 @@ impl Turns {
                 slot.line = Line::LongestWaiting;
             }
         }
+        let mut lines = LINES.map(|line| line as usize);
+        lines.sort_by_key(|&line| (self.used[line], self.ranks[line]));
+        lines.into_iter().enumerate().for_each(|(rank, line)| self.ranks[line] = rank);
         // A line that was empty saves up no more than a slice.
         let least = self.used.into_iter().max().unwrap_or_default().saturating_sub(out.timing.slice());
         (self.used, self.counted) = (self.used.map(|used| used.max(least)), out.now());
@@ -86,7 +91,7 @@ impl Turns {
             }
         };
         self.heads = LINES.into_iter().filter_map(|line| Some((line, head(line)?.id))).collect();
-        self.heads.sort_by_key(|&(line, _)| self.used[line as usize]);
+        self.heads.sort_by_key(|&(line, _)| self.ranks[line as usize]);
     }
 
     pub fn heads(&self) -> impl Iterator<Item = JobId> {
