@@ -228,6 +228,10 @@ impl Draft {
                 |(at, vertex): (&Option<Position>, usize)| at.map(|[x, y]| format!("DD {vertex} {x} {y}"));
             section("Coordinates", &[], &mut self.positions.iter().zip(1..).filter_map(place));
         }
-        file + "\nEOF\n"
+        file += "\nEOF\n";
+        if self.legend.iter().any(|entry| matches!(entry, Entry::Recipe(_) | Entry::VariantOf(_))) {
+            crate::stamp::add(&mut file);
+        }
+        file
     }
 }

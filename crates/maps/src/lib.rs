@@ -17,6 +17,7 @@ mod lineage;
 pub mod plan;
 mod roads;
 mod sites;
+mod stamp;
 mod table;
 mod towns;
 pub mod variant;

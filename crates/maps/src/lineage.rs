@@ -25,6 +25,10 @@ impl Lineage {
                 _ => {}
             }
         }
+        if !lineage.variant_of.is_empty() && crate::stamp::fits(file) == Some(false) {
+            // More than `what-if` lies between it and them.
+            lineage.variant_of.clear();
+        }
         lineage
     }
 

@@ -63,7 +63,8 @@ function draw(listed) {
   const row = (figures, index) => {
     const link = element("a", { href: `#job=${listed[index].job}`, onclick: () => dialog.close() });
     link.append(`${index + 1}: ${figures.name}`);
-    const change = index > 0 && figures.cost_change != null ? format.signed(figures.cost_change) : "";
+    const doubt = figures.proved ? "" : ", unproved";
+    const change = index > 0 && figures.cost_change != null ? format.signed(figures.cost_change) + doubt : "";
     const numbers = amounts.map((key) => format.number(figures[key]));
     return line("td", [link, format.status({ answer: figures }).label, ...numbers, change]);
   };

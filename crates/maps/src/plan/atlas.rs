@@ -86,6 +86,8 @@ impl Atlas {
         atlas.stretches.sort_by_key(|stretch| stretch.0);
         if atlas.sites.is_empty() {
             atlas.learn_demands(&held);
+        } else if !atlas.lineage.variant_of.is_empty() || crate::stamp::fits(file) == Some(false) {
+            atlas.learn_terms(&held);
         }
         atlas
     }
@@ -100,6 +102,24 @@ impl Atlas {
                 let town = self.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex));
                 town.revenue = revenue.or_else(|| held.get(&vertex).cloned().flatten());
                 (town.serve, town.is_source) = (true, sites.roots.binary_search(&site).is_ok());
+            }
+        }
+    }
+
+    /// Along roads the legend has these too, but not after an edit by hand.
+    fn learn_terms(&mut self, held: &HashMap<u32, Option<Decimal>>) {
+        let (sites, number) = (self.instance.sites(), |site| self.instance.number_of(site));
+        let wanted = self.instance.graph().terminals().iter().map(|&site| (number(site), None));
+        let prizes = sites.prizes.iter().map(|prize| (number(prize.site), Some(&prize.stated)));
+        let revenues: HashMap<_, _> = wanted.chain(prizes).collect();
+        let roots: HashSet<_> = sites.roots.iter().copied().map(number).collect();
+        for site in &mut self.sites {
+            let Some(vertex) = site.vertex.filter(|vertex| !held.contains_key(vertex)) else { continue };
+            site.is_source = roots.contains(&vertex);
+            match revenues.get(&vertex) {
+                _ if site.is_source => {}
+                Some(revenue) => site.revenue = revenue.cloned(),
+                None => site.vertex = None,
             }
         }
     }

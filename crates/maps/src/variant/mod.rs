@@ -67,6 +67,10 @@ impl Change {
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
         if is_imported_again {
+            if crate::stamp::fits(file) == Some(false) {
+                let fault = "its graph was edited by hand, and this change would undo that; import it again";
+                return Err(ImportError(fault.into()));
+            }
             let (Drafted { draft: anew, remarks, warnings }, left_out) =
                 self.import_again(draft, &mut words, &mut trend, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);

@@ -10,9 +10,14 @@ use crate::sites::Site;
 use std::collections::HashSet;
 use steiner::format::Amount;
 
+/// An id may have a `=` of its own, before its place.
+fn split(text: &str) -> Option<(&str, &str)> {
+    text.rsplit_once('=').filter(|(_, terms)| !terms.contains('@'))
+}
+
 /// Splits `SITE=TERMS`. No demand leaves the site out.
 fn terms(text: &str) -> Result<(&str, Option<Demand>, String), ImportError> {
-    let (site, terms) = text.rsplit_once('=').unwrap_or((text, "serve"));
+    let (site, terms) = split(text).unwrap_or((text, "serve"));
     let (demand, words) = match (terms.trim(), Amount::parse(terms.trim())) {
         ("serve", _) => (Some(Demand::Required), "served".into()),
         ("skip", _) => (None, "left out".into()),
@@ -41,7 +46,7 @@ pub fn change_along_roads(sites: &mut Vec<Site>, text: &str) -> Result<String, I
     let number = known.unwrap_or(sites.len() - 1);
     let site = &mut sites[number];
     site.at = at.or(site.at);
-    if known.is_some() && at.is_some() && !text.contains('=') {
+    if known.is_some() && at.is_some() && split(text).is_none() {
         site.stays = !site.is_unwanted;
         return Ok(format!("{} moved", site.name));
     }

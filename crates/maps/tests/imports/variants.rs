@@ -231,3 +231,29 @@ fn a_road_is_one_road_again_once_its_side_road_is_forbidden() {
     let anew = Town { tariffs: Some("class,price\ntrack,never\n*,1"), ..town.clone() }.plan();
     town.plan().what_if(json!({"tariff": ["track=never"]})).assert_costs(anew.cost);
 }
+
+#[test]
+fn an_edit_by_hand_is_not_undone_and_is_no_part_of_a_proved_difference() {
+    let old = block(Rules { drops: 1, ..Rules::default() }, None);
+    let edited = |plan: &Solved| Solved::new(plan.file.replace("\nTP 3 1\n", "\nTP 3 7\n"));
+    let (own, ban) = (edited(&old), json!({"ban": [place([400.0, 150.0])]}));
+    assert!(own.variant(json!({"tariff": ["drop=2"]})).err().unwrap().contains("edited by hand"));
+    for new in [&own, &own.what_if(ban.clone()), &edited(&old.what_if(ban.clone()))] {
+        assert_eq!(new.billed("revenue forgone", "revenue"), 7.0);
+        assert_eq!(difference(&old, new)["proved"], false);
+    }
+    assert_eq!(difference(&own, &own.what_if(ban))["proved"], true);
+    let from_windows = Solved::new(old.file.replace('\n', "\r\n"));
+    assert_eq!(
+        difference(&from_windows, &from_windows.what_if(json!({"tariff": ["drop=2"]})))["proved"],
+        true
+    );
+}
+
+#[test]
+fn a_site_whose_id_has_an_equals_sign_is_moved() {
+    let sites =
+        layer([point([0.0, 10.0], json!({})), point([900.0, 10.0], json!({"id": "Qg==", "revenue": 50}))]);
+    let old = Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default() }.plan();
+    old.what_if(json!({"site": [format!("Qg==@{}", place([500.0, 10.0]))]})).assert_costs(60.0);
+}
