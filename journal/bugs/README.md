@@ -180,6 +180,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
+| [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
 | [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |

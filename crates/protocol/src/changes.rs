@@ -8,10 +8,12 @@
 
 use crate::answers::{Share, Waiter};
 use crate::base::job_set::Bucket;
+use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
-use crate::base::tuning::{MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
+use crate::base::tuning::{ASSURED_RUNNING_JOBS, MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::{EndKind, Mark};
 use crate::requests::{Context, Handled, overloaded, unknown};
+use crate::truth::Jobs;
 use crate::{Bytes, Effect, Founding, JobId, JobOptions, Lineage, Reply, RequestId, Spec, Verified};
 use search::flaws::{Flaw, is_planted};
 use std::time::Duration;
@@ -187,10 +189,17 @@ fn resume(
     }
 }
 
+fn has_room_to_run(spec: &Spec, jobs: &Jobs, out: &Outbox) -> bool {
+    let (running, owner_of) = (|| jobs.running().filter(|job| !job.is_hollow()), out.config().owner_of);
+    let owner = owner_of(&spec.options);
+    let mut own = running().filter(|job| owner_of(&job.spec.options) == owner);
+    running().count() < MOST_RUNNING_JOBS || own.nth(ASSURED_RUNNING_JOBS - 1).is_none()
+}
+
 /// The job will answer the request once it is acknowledged.
 fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Context) -> Handled {
     let is_new = !jobs.knows(spec.id());
-    if is_new && jobs.running().filter(|job| !job.is_hollow()).count() >= MOST_RUNNING_JOBS {
+    if is_new && !has_room_to_run(&spec, jobs, out) {
         return Handled::Replied(Reply::Unavailable(format!("{MOST_RUNNING_JOBS} jobs are running already")));
     }
     if is_new && jobs.is_full() {

@@ -82,6 +82,7 @@ impl Lone {
             join: Vec::new(),
             timing: Timing::default(),
             version: VERSION,
+            owner_of: |_| None,
         };
         let spec = Spec {
             ticket: Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() },

@@ -2,7 +2,7 @@
 
 use crate::base::claims::Holder;
 use crate::base::tuning::LINGERING_WORKERS;
-use crate::{Incarnation, Mib, PeerId, Site, Timing, Version};
+use crate::{Incarnation, JobOptions, Mib, PeerId, Site, Timing, Version};
 use std::net::SocketAddr;
 
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct Config {
     pub timing: Timing,
     /// The newest that it speaks. An operator may hold it at the previous one.
     pub version: Version,
+    /// Whose job it is. That is in the settings, which only the host can read.
+    pub owner_of: fn(&JobOptions) -> Option<String>,
 }
 
 impl Config {

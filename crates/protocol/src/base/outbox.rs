@@ -341,6 +341,7 @@ impl Outbox {
                 join: Vec::new(),
                 timing,
                 version: crate::VERSION,
+                owner_of: |_| None,
             },
             crate::base::tuning::CLOCK_OFFSET,
         )

@@ -453,3 +453,5 @@ pub const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
 pub const MOST_WAITING_REQUESTS: usize = 4096;
 /// Every sweep walks the running jobs, and every steal lists them.
 pub const MOST_RUNNING_JOBS: usize = 1000;
+/// Each user may have so many all the same, or one user's batch would keep the others out.
+pub const ASSURED_RUNNING_JOBS: usize = 40;

@@ -217,3 +217,18 @@ fn a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch() {
     });
     assert!(many < 4 * few, "{few}, and then {many}");
 }
+
+#[test]
+fn one_users_batch_keeps_no_other_user_out() {
+    let mut fleet = lone_peer(1, vec![job(1 << 30, 0)]);
+    let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
+    let file = fleet.world.library.subjects[0].file.clone();
+    let mut taken_of = |owner: &str| {
+        let mut submit = |number| {
+            let options = JobOptions { name: format!("{owner}/{number}"), ..options(0) };
+            fleet.ask(0, Request::Submit { ticket: ticket.clone(), options, file: file.clone() })
+        };
+        (0..).take_while(|&number| matches!(submit(number), Reply::Job(_))).count()
+    };
+    assert_eq!([taken_of("ann"), taken_of("bob")], [1000, 40]);
+}

@@ -37,6 +37,7 @@ impl World {
             join,
             timing: self.physics.timing,
             version: self.physics.version_of(incarnation),
+            owner_of: |job| job.name.split_once('/').map(|(owner, _)| owner.into()),
         };
         (machine.boot, machine.incarnation) = (config.boot(), config.incarnation);
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
