@@ -225,7 +225,9 @@ impl Meetings {
     /// Joins the ends of the built lines, or of the others, to points within reach. Returns the places that it joined.
     fn snap_ends(&mut self, lines: &[Line], is_built: bool, reach: f64) -> Result<HashSet<Place>, Crowded> {
         let points = Index::new((0..self.point_at.len()).map(|place| ([self.positions[place]; 2], place)));
-        let (mut seen, mut gaps, mut has_dead_ends) = (HashSet::new(), Vec::new(), false);
+        let (mut seen, mut gaps, mut with_dead_ends) = (HashSet::new(), Vec::new(), HashSet::new());
+        // New lines are judged together, as roads or as routes. A built one is judged alone, so that another never parts it.
+        let judged = |line: usize| is_built.then_some(line);
         let uses = if is_built { &self.uses } else { &self.new_uses };
         for (line, given) in lines.iter().enumerate().filter(|(_, line)| line.is_built == is_built) {
             for (end, _) in ends(&self.lines[line]).into_iter().zip(given.may_snap).filter(|&(_, may)| may) {
@@ -236,7 +238,7 @@ impl Meetings {
                 let apart = |point: Place| (point, 1e3 * earth::kilometres(self.positions[point], at));
                 let candidates = points.around(at, reach)?.into_iter().map(apart);
                 match nearest(candidates, |&(_, metres)| metres).filter(|&(_, metres)| metres <= reach) {
-                    None => has_dead_ends |= uses[end] == 1,
+                    None => with_dead_ends.extend((uses[end] == 1).then(|| judged(line))),
                     Some((point, _))
                         if self.lies_on.contains(&(point, line)) || self.sets.is_joined(end, point) => {}
                     Some((point, metres)) => {
@@ -247,7 +249,7 @@ impl Meetings {
         }
         let mut snapped = HashSet::new();
         for (end, point, gap) in gaps {
-            if has_dead_ends || (uses[end] > 1 && uses[point] > 0) {
+            if with_dead_ends.contains(&judged(gap.line)) || (uses[end] > 1 && uses[point] > 0) {
                 self.misses.push(gap);
             } else {
                 self.sets.join(end, point);

@@ -4,7 +4,7 @@
 //! 1. Whatever shares a position is joined, unless two levels both pass through it.
 //! 2. A point or a line's end that lies on a line is joined to it there, if it is on that level or comes down to it.
 //! 3. An end is joined to the nearest point within reach, unless both are joined to something already. This is
-//!    only for files that have no dead ends. Among roads, an end near a point need not lead to it.
+//!    only for files, or built lines, that have no dead ends. Among roads, an end near a point need not lead to it.
 //! 4. A point that is still alone is joined to the nearest line within reach.
 //!
 //! Lines that merely cross are left apart, since one may be a bridge. All of it is reported.

@@ -203,3 +203,12 @@ fn a_line_is_drawn_on_only_to_a_town_that_it_leads_to() {
     let renumbered = line(&[towns[0], towns[2]], json!({"from": "t0", "to": "t1"}));
     assert_eq!(cost_with(&towns, &[road(&towns[1..], 7)], &[renumbered]).unwrap(), "7");
 }
+
+#[test]
+fn a_loose_cable_keeps_no_other_cable_from_its_town() {
+    let (towns, routes) =
+        ([[0.0, 0.0], [5000.0, 0.0]], [road(&[[0.0, 0.0], [2500.0, 900.0], [5000.0, 0.0]], 10)]);
+    let (built, far) =
+        (line(&[[20.0, -5.0], [4980.0, -5.0]], json!({})), line(&[[9000.0, 0.0], [9900.0, 0.0]], json!({})));
+    assert_eq!(cost_with(&towns, &routes, &[built, far]).unwrap(), "0");
+}
