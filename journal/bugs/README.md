@@ -202,7 +202,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
-| [A fleet of 54 can refuse reads for 20 to 26 s after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Open |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
@@ -248,6 +247,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`user add --json` printed plain text](json-flag-prints-text.md) | Fixed |
 | [A job was deleted, and no log said by whom](killed-peer-leaves-a-change-out-of-the-audit-log.md) | Fixed |
 | [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
+| [A fleet of 54 refused reads for up to a minute after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |

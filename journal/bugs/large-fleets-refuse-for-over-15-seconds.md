@@ -1,13 +1,30 @@
-# A fleet of 54 can refuse reads for 20 to 26 s after a large blow
+# A fleet of 54 refused reads for up to a minute after a large blow
 
-Class 5. Open.
+Class 5. Fixed.
 
-**Seen.** In the check of the promises with seed 522992089. In `thin-links`, on 10 Mbit/s with 1% loss, reads were refused for 25 s after a pause of 18 peers and for 20 s after a blackout. In `sites-wiped-in-turn`, on saturated cores, it was 26 s. The promise is 15 s (P20). Nothing was lost, and no operator was needed.
+**Seen.** In the check of the promises with seed 522992089. In `thin-links`, on 10 Mbit/s with 1% loss, reads were refused for 25 to 60 s after a pause of 18 peers, and for 20 s after a blackout. In `sites-wiped-in-turn` it was 26 s.
+In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 45 s on a busy core. The promise is 15 s (P20). Nothing was lost, and no operator was needed.
 
-**Cause.** Not traced. The keepers changed twice each time, and the reads that did succeed took nearly their 3 s, so the links or cores were probably full. The blackout is a cost of [the new seal](old-disk-takes-a-read-back.md): before it, that seed held there.
+**Cause.** Not the seal, which was over in seconds. We counted the messages by kind, and found five floods. Each grew as answers came later, so the fleet stayed behind long after the blow.
 
-**Fix.** None yet.
+| What | At its worst |
+|---|---|
+| Every solution crossed, in order, though a better one waited behind it. Votes queued among them, and workers with late bounds found still more | 30 trees of 20 kB a second, on connections that carried 13 |
+| Each keeper that knew a better tree sent it with its vote, and again at each repeat of the poll | Ten trees for each poll and repeat |
+| A poll sent its tree to every keeper that had not yet said that it had it, and always did so for a stopped job | 12 Mbit/s from the wiped peer, whose core was too busy to read the votes |
+| While the keepers changed, every vote and canvass carried its voter's epochs | 16 Mbit/s |
+| Each peer canvassed the keepers for each cancelled or forgotten job, up to ten times a second, and repeated each canvass | 13,000 messages a second |
 
-**Test.** None in the test suite, since it takes 54 real peers. `scenarios/promises/thin-links.toml` and `sites-wiped-in-turn.toml` play like faults.
+**Fix.**
 
-**Cost.** None.
+- A link has two solutions of a part in flight, and of those that wait it keeps only the latest (`peer/network/latest.rs`). A message that fits in a packet passes them.
+- A vote only names a long tree, and the poller fetches it from one voter. A vote across the gateways only names its epochs (`answers/digests.rs`). Either counts once the poller has what it names, as if it had come late.
+- A poll repeats itself only to those that it still needs, and sends its tree only to those that have answered without it, unless the news is its own. A keeper that is a leaf asks its parent first.
+- A canvass that no client waits for goes once a beat at most. The others are spaced by how long the keepers take.
+
+**Test.** `tests::thin_links` in the simulator, and `a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass`. They count messages.
+
+**Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later.
+Polls, votes and canvasses have new fields.
+
+**Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last.

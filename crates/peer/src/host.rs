@@ -235,7 +235,7 @@ impl Host {
             Effect::DiscardProof(job) => {
                 self.desk.discard(job);
             }
-            Effect::Send { to, lane, message } => self.network.send(to, lane, message),
+            Effect::Send { to, lane, topic, message } => self.network.send_on(topic, to, lane, message),
             Effect::Reply(id, reply) => self.callers.reply(id, reply),
             Effect::Authorize(id) => {
                 let revoked = self.callers.credential(id)?.and_then(|it| self.network.revocations.holder(it));

@@ -117,6 +117,21 @@ fn an_urgent_message_overtakes_a_file() {
 }
 
 #[test]
+fn a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
+    let (network, to) = (sender.network.clone(), receiver.address);
+    let topic = protocol::Topic::Solution { job: protocol::Digest([0; 16]), part: 0 };
+    sender.runtime.spawn(async move {
+        (1..=50).for_each(|tree| network.send_on(Some(topic), to, Lane::Urgent, vec![tree; 150_000].into()));
+        network.send(to, Lane::Urgent, [0].into());
+    });
+    let mut received = [(); 4].map(|()| receiver.receive()[0]);
+    received[1..].sort();
+    assert_eq!(received, [0, 1, 2, 50]);
+}
+
+#[test]
 fn the_first_message_to_a_restarted_peer_arrives() {
     let fleet = fleet();
     let (sender, mut receiver) = (Node::new(&fleet), Node::at(&fleet, 1, "127.77.0.1:0"));

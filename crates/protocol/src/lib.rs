@@ -40,7 +40,9 @@ pub use base::client::{
     RunningJob, Status,
 };
 pub use base::config::Config;
-pub use base::host::{Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, WorkerId, WriteId};
+pub use base::host::{
+    Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, Topic, WorkerId, WriteId,
+};
 pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::outcome::{Outcome, Verified};

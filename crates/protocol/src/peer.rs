@@ -483,7 +483,10 @@ impl Peer {
                 self.answers.screen(from, &mut verdict, job, out);
                 if is_trusted { job.merge_on_trust(&verdict, out) } else { _ = job.merge(&verdict, out) }
             }
-            Body::WantVerdict(id) => out.send(from, Body::Verdict(id, job.verdict().clone())),
+            Body::WantVerdict(id) => {
+                job.assemble_best(out);
+                out.send(from, Body::Verdict(id, job.verdict().clone()));
+            }
             Body::Vote(vote) => self.answers.on_vote(from, vote, job, out),
             _ => {}
         }

@@ -298,7 +298,7 @@ fn synthetic(dice: &mut Dice) -> Subject {
     let is_large = dice.percent(3);
     let tree = Synthetic {
         improvements: dice.pick(&[0, 0, 20]),
-        solution_bytes: dice.pick(&[8, 8, 300]),
+        solution_bytes: dice.pick(&[8, 300, 3000]),
         plan_bytes: if is_large { dice.pick(&[0, 300_000]) } else { 0 },
         ..Synthetic::new(dice.within(1..=400) as u64, dice.number())
     };

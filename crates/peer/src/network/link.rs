@@ -1,5 +1,6 @@
 //! Everything on its way to one address.
 
+use super::latest::Topics;
 use super::{HANDSHAKE_TIMEOUT, Network};
 use crate::access::Fingerprint;
 use protocol::{Bytes, Lane};
@@ -24,11 +25,14 @@ const REDIAL: Duration = Duration::from_millis(500);
 const LANE_BYTES: u32 = 384 << 10;
 /// A message counts as at least this large, which gives each lane its own share of a connection's streams.
 const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
+/// An urgent message that fits in one, such as a vote, passes the solutions. It hardly delays them.
+const PACKET_BYTES: usize = 1200;
 const PRIORITIES_A_LANE: u32 = 1 << 28;
 pub const MOST_STREAMS: u32 = 512;
 
 pub struct Link {
     pub address: SocketAddr,
+    pub topics: Topics,
     newest: watch::Sender<Option<Connection>>,
     /// Held while dialling. It holds the earliest time for the next dial.
     dialling: Arc<Mutex<Instant>>,
@@ -65,7 +69,9 @@ impl Parcel {
         let mut stream = connection.open_uni().await.ok()?;
         // A message is of no use until it is whole, so those of one lane go one after the other. Switching quinn's
         // fairness off would do that too, but then a solution could not interrupt a ledger that has begun.
-        let place = self.lane as u32 * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
+        let is_first = self.lane == Lane::Urgent && self.message.len() <= PACKET_BYTES;
+        let rank = if is_first { 0 } else { 1 + self.lane as u32 };
+        let place = rank * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
         stream.set_priority(-(place as i32)).ok()?;
         stream.write_all_chunks(&mut [self.revocations.to_vec().into(), self.message.clone()]).await.ok()?;
         stream.finish().ok()?;
@@ -77,6 +83,7 @@ impl Link {
     pub fn new(address: SocketAddr) -> Self {
         Self {
             address,
+            topics: Topics::default(),
             newest: watch::Sender::new(None),
             dialling: Arc::new(Mutex::new(Instant::now())),
             lanes: std::array::from_fn(|_| Semaphore::new(LANE_BYTES as usize)),

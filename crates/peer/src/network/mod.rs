@@ -5,6 +5,7 @@
 
 mod admission;
 mod config;
+mod latest;
 mod link;
 mod questions;
 mod window;
@@ -102,12 +103,31 @@ impl Network {
 
     /// Never waits. The message is dropped if it finds no room or no connection within seconds.
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
+        self.send_on(None, to, lane, message);
+    }
+
+    /// The same, but it is also dropped if it has to wait, and a later one on its topic comes meanwhile.
+    pub fn send_on(
+        self: &Arc<Self>,
+        topic: Option<protocol::Topic>,
+        to: SocketAddr,
+        lane: Lane,
+        message: Bytes,
+    ) {
         let (network, link) = (self.clone(), self.link(to));
+        let turn = topic.map(|topic| link.topics.join(topic));
         let is_empty = message.is_empty();
         let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
         // Only after the fingerprint is read, which would vouch for the message.
         let parcel = parcel.filter(|_| is_empty || !self.revocations.have_sites_changed());
         tokio::spawn(async move {
+            let _turn = match turn {
+                Some(turn) => match turn.await {
+                    Ok(turn) => Some(turn),
+                    Err(_outdated) => return network.release(link),
+                },
+                None => None,
+            };
             let delivered = match parcel {
                 Some(parcel) => link.deliver(&network, parcel).await,
                 None => false,

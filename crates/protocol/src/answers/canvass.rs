@@ -75,7 +75,8 @@ impl Canvass {
     /// The previous version knows only a handover's survey.
     pub fn ask(&self, peers: &[PeerId], buckets: Buckets, out: &mut Outbox) {
         let (epochs, digests) = (self.epochs.digest(), self.digests.clone());
-        let question = Question { round: self.round, epochs, buckets, marks: self.marks, digests };
+        let question =
+            Question { round: self.round, epochs, buckets, marks: self.marks, digests, is_brief: true };
         let body = match out.version() >= CANVASSES {
             true => Body::Canvass(question),
             false => Body::Change(Change::Survey(question.into_survey(self.epochs.clone()))),

@@ -17,12 +17,17 @@ use std::sync::Arc;
 pub struct Share(Arc<()>);
 
 #[derive(Default)]
-pub struct Canvasses(Vec<Entry>);
+pub struct Canvasses {
+    entries: Vec<Entry>,
+    last_began: Time,
+}
 
 struct Entry {
     shares: Arc<()>,
     buckets: Buckets,
     marks: Marks,
+    /// Whether a client waits for it.
+    is_hurried: bool,
     /// `None` until it has begun.
     canvass: Option<Canvass>,
     began: Time,
@@ -32,18 +37,22 @@ struct Entry {
 impl Canvasses {
     /// For the marks of the jobs in these buckets.
     pub fn join(&mut self, buckets: Buckets) -> Share {
-        self.join_for(buckets, Marks::All)
+        let share = self.join_at_leisure(buckets, Marks::All);
+        self.hurry(&share);
+        share
     }
 
-    pub fn join_for(&mut self, buckets: Buckets, marks: Marks) -> Share {
+    /// For what every peer of the fleet asks at once, and no client waits for. It is sent once a beat at most.
+    pub fn join_at_leisure(&mut self, buckets: Buckets, marks: Marks) -> Share {
         let next =
-            self.0.iter().find(|it| it.canvass.is_none() && (it.buckets, it.marks) == (buckets, marks));
+            self.entries.iter().find(|it| it.canvass.is_none() && (it.buckets, it.marks) == (buckets, marks));
         Share(next.map(|entry| entry.shares.clone()).unwrap_or_else(|| {
             let (shares, began, next_send) = Default::default();
-            self.0.push(Entry {
+            self.entries.push(Entry {
                 shares: Arc::clone(&shares),
                 buckets,
                 marks,
+                is_hurried: false,
                 canvass: None,
                 began,
                 next_send,
@@ -52,13 +61,17 @@ impl Canvasses {
         }))
     }
 
+    pub fn hurry(&mut self, share: &Share) {
+        self.entries.iter_mut().for_each(|entry| entry.is_hurried |= Arc::ptr_eq(&entry.shares, &share.0));
+    }
+
     pub fn get(&self, share: &Share) -> Option<&Canvass> {
-        self.0.iter().find(|entry| Arc::ptr_eq(&entry.shares, &share.0))?.canvass.as_ref()
+        self.entries.iter().find(|entry| Arc::ptr_eq(&entry.shares, &share.0))?.canvass.as_ref()
     }
 
     /// The keepers must already have learnt the page's epochs.
     pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &Keepers, out: &mut Outbox) {
-        let canvasses = self.0.iter_mut().filter_map(|entry| entry.canvass.as_mut());
+        let canvasses = self.entries.iter_mut().filter_map(|entry| entry.canvass.as_mut());
         for canvass in canvasses.filter(|canvass| canvass.epochs() == keepers.epochs()) {
             if canvass.on_page(from, page, out) {
                 canvass.left_for(from).into_iter().for_each(|left| canvass.ask(&[from], left, out));
@@ -67,28 +80,49 @@ impl Canvasses {
     }
 
     pub fn advance(&mut self, keepers: &Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        self.0.retain(|entry| Arc::strong_count(&entry.shares) > 1);
-        for index in 0..self.0.len() {
-            let is_alike = |other: &&Entry| other.canvass.is_some() && other.buckets == self.0[index].buckets;
-            let last = self.0.iter().filter(is_alike).map(|other| other.began).max();
-            let entry = &mut self.0[index];
-            let must_begin = match &entry.canvass {
-                Some(canvass) => canvass.epochs() != keepers.epochs(),
-                None => last.is_none_or(|last| out.is_due(last + out.timing.poll_gap())),
+        self.entries.retain(|entry| Arc::strong_count(&entry.shares) > 1);
+        for index in 0..self.entries.len() {
+            let must_begin = match &self.entries[index].canvass {
+                Some(canvass) => {
+                    canvass.epochs() != keepers.epochs() && self.entries[index].may_be_repeated(out)
+                }
+                None => self.may_begin(&self.entries[index], out),
             };
+            let entry = &mut self.entries[index];
             if must_begin {
                 entry.canvass = Some(Canvass::new(entry.buckets, entry.marks, keepers.epochs(), jobs, out));
-                (entry.began, entry.next_send) = (out.now(), out.now());
+                (entry.began, entry.next_send, self.last_began) = (out.now(), out.now(), out.now());
             }
             entry.send(overlay, out);
+        }
+    }
+
+    /// The slower the keepers answer, the less often they are asked.
+    fn may_begin(&self, entry: &Entry, out: &mut Outbox) -> bool {
+        let alike =
+            self.entries.iter().filter(|other| other.canvass.is_some() && other.buckets == entry.buckets);
+        let began = alike.map(|other| other.began);
+        match began.clone().min().zip(began.max()) {
+            None => entry.is_hurried || out.is_due(self.last_began + out.timing.beat),
+            Some((first, last)) => {
+                let gap = (last - first).clamp(out.timing.poll_gap(), out.timing.beat);
+                entry.is_hurried && out.is_due(last + gap)
+            }
         }
     }
 }
 
 impl Entry {
+    fn may_be_repeated(&self, out: &mut Outbox) -> bool {
+        self.is_hurried || out.is_due(self.next_send)
+    }
+
     fn send(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let Some(canvass) = self.canvass.as_ref().filter(|_| out.is_due(self.next_send)) else { return };
-        self.next_send = out.timer((out.since(self.began) / 4).clamp(out.timing.retry(), out.timing.beat));
+        self.next_send = out.timer(match self.is_hurried {
+            true => (out.since(self.began) / 4).clamp(out.timing.retry(), out.timing.beat),
+            false => (out.since(self.began) * 2).clamp(out.timing.beat, out.timing.silence()),
+        });
         let detector = overlay.detector(out);
         let keepers = canvass.epochs().all().flat_map(Epoch::keepers);
         let peers: BTreeSet<PeerId> = keepers.flat_map(|keeper| detector.addresses_of(keeper)).collect();
@@ -106,9 +140,9 @@ pub fn answer(from: PeerId, question: Question, keepers: &Keepers, jobs: &Jobs, 
         // Most ask for no bucket, and then cost nothing for each job.
         let held = if question.buckets == 0 { Default::default() } else { on_disk(jobs, keepers, out) };
         let held = held.within(Span::ALL).filter(|&(_, mark)| question.marks.include(mark)).collect();
-        let (epochs, survey) =
-            (keepers.unless_known(question.epochs), question.into_survey(Epochs::default()));
-        let page = Page { epochs, ..page(&held, &survey, out.process(), &survey.epochs) };
+        let (epochs, named_epochs) = keepers.in_full_or_named(from, question.epochs, question.is_brief, out);
+        let survey = question.into_survey(Epochs::default());
+        let page = Page { epochs, named_epochs, ..page(&held, &survey, out.process(), &survey.epochs) };
         out.send(from, Body::Canvassed(Box::new(page)));
     }
 }

@@ -1,6 +1,7 @@
 //! What this peer knows of the keepers, and its own identity. It spreads the first, and keeps both on its disk.
 
 use super::arrears::Arrears;
+use super::digests::Digests;
 use super::identity::Identities;
 use super::margin::{self, margin};
 use super::record::KeepersRecord;
@@ -11,8 +12,7 @@ use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change, Former};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
-use crate::base::version::FORMERS;
-use crate::base::version::VERSION;
+use crate::base::version::{BRIEF_VOTES, FORMERS, Since, VERSION};
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{
@@ -26,6 +26,7 @@ use std::collections::BTreeSet;
 pub struct Keepers {
     epochs: Epochs,
     digest: u64,
+    known: Digests,
     pub arrears: Arrears,
     /// What the disk has, beside the identity, and what is on its way there.
     stored: Option<Saved>,
@@ -95,9 +96,14 @@ impl Keepers {
 
     pub fn learn(&mut self, told: &Epochs, out: &mut Outbox) {
         let before: Vec<Epoch> = self.epochs.installed().cloned().collect();
-        if !told.is_valid(out) || !self.epochs.merge(told) {
+        if !told.is_valid(out) {
             return;
         }
+        self.known.on_merged(told.digest());
+        if !self.epochs.merge(told) {
+            return;
+        }
+        self.known.on_merged(self.digest);
         (self.digest, self.is_news) = (self.epochs.digest(), true);
         for epoch in self.epochs.installed().filter(|epoch| !before.contains(epoch)) {
             self.is_untold = true;
@@ -151,6 +157,32 @@ impl Keepers {
     /// The epochs, for a peer whose digest of them is another.
     pub fn unless_known(&self, theirs: u64) -> Option<Epochs> {
         (theirs != self.digest).then(|| self.epochs.clone())
+    }
+
+    /// The same for a vote or a canvass, which may get only their digest.
+    pub fn in_full_or_named(
+        &self,
+        asker: PeerId,
+        theirs: u64,
+        is_brief: bool,
+        out: &Outbox,
+    ) -> (Option<Epochs>, Since<BRIEF_VOTES, u64>) {
+        match is_brief && out.is_behind_gateways(asker) && out.version() >= BRIEF_VOTES {
+            true => (None, Since(Some(self.digest).filter(|&mine| mine != theirs))),
+            false => (self.unless_known(theirs), Since(None)),
+        }
+    }
+
+    /// Takes in what a voter has said of its epochs. Returns whether that was all of them, so that its word may count.
+    pub fn heed(
+        &mut self,
+        from: PeerId,
+        told: &Option<Epochs>,
+        named: Option<u64>,
+        out: &mut Outbox,
+    ) -> bool {
+        told.iter().for_each(|epochs| self.learn(epochs, out));
+        named.is_none_or(|theirs| self.known.know(from, theirs, self.digest, out))
     }
 
     pub fn tell_if_different(&self, to: PeerId, theirs: u64, out: &mut Outbox) {

@@ -15,6 +15,7 @@ mod arrears;
 mod attendance;
 mod canvass;
 mod canvasses;
+mod digests;
 mod floors;
 mod founders;
 mod handover;
@@ -141,13 +142,14 @@ impl Answers {
     }
 
     pub fn on_canvassed(&mut self, from: PeerId, page: &Page, out: &mut Outbox) {
-        page.epochs.iter().for_each(|epochs| self.keepers.learn(epochs, out));
-        self.canvasses.on_page(from, page, &self.keepers, out);
+        if self.keepers.heed(from, &page.epochs, page.named_epochs.0, out) {
+            self.canvasses.on_page(from, page, &self.keepers, out);
+        }
     }
 
     /// Every verdict of another peer passes through this. Returns whether it is still whole.
     pub fn screen(&mut self, from: PeerId, verdict: &mut Verdict, job: &Job, out: &Outbox) -> bool {
-        self.orders.screen(from, verdict, job, &mut self.canvasses, out)
+        self.orders.screen(from, verdict, job, job.is_asked_for(), &mut self.canvasses, out)
     }
 
     pub fn on_keep(
@@ -158,7 +160,9 @@ impl Answers {
         files: &mut Files,
         out: &mut Outbox,
     ) {
-        keep.verdict.iter_mut().for_each(|verdict| _ = self.screen(from, verdict, job, out));
+        if let Some(verdict) = &mut keep.verdict {
+            self.orders.screen(from, verdict, job, true, &mut self.canvasses, out);
+        }
         self.keepers.learn_from(&job.spec.ticket, out);
         if keep.has_file {
             files.on_file_offer(from, job, out);
@@ -168,10 +172,10 @@ impl Answers {
 
     pub fn on_vote(&mut self, from: PeerId, mut vote: Vote, job: &mut Job, out: &mut Outbox) {
         // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
-        if let Some(epochs) = &vote.epochs {
-            self.keepers.learn(epochs, out);
+        if !self.keepers.heed(from, &vote.epochs, vote.named_epochs.0, out) {
+            return;
         }
-        vote.stored.into_iter().for_each(|stored| job.take_bound_of(stored));
+        vote.stored.into_iter().chain(vote.ahead.0).for_each(|mark| job.take_bound_of(mark));
         let is_verified = vote
             .verdict
             .as_mut()

@@ -4,7 +4,7 @@
 //! again. The host lets no revoked machine answer. What a revoked machine has ordered thus gets no further than itself.
 
 use super::canvasses::{Canvasses, Share};
-use crate::base::message::Body;
+use crate::base::message::{Body, Marks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_ORDERS;
 use crate::base::verdict::{EndKind, Verdict};
@@ -32,6 +32,7 @@ impl Orders {
         from: PeerId,
         verdict: &mut Verdict,
         job: &Job,
+        is_polled: bool,
         canvasses: &mut Canvasses,
         out: &Outbox,
     ) -> bool {
@@ -42,11 +43,13 @@ impl Orders {
         };
         if self.0.len() < MOST_ORDERS {
             let (founding, until) = (job.spec.ticket.founding, out.now() + out.timing.linger());
-            let first = || Order { from, founding, share: Some(canvasses.join(0)), until };
+            let first =
+                || Order { from, founding, share: Some(canvasses.join_at_leisure(0, Marks::All)), until };
             self.0.entry((job.id, kind)).or_insert_with(first);
         }
         let is_cleared = self.0.get_mut(&(job.id, kind)).is_some_and(|order| {
             order.from = from;
+            order.share.iter().filter(|_| is_polled).for_each(|share| canvasses.hurry(share));
             order.share.is_none()
         });
         match is_cleared {

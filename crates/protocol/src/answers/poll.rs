@@ -24,14 +24,16 @@ pub struct Poll {
     votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
     /// Those of them that store it without the file.
     small: BTreeSet<(PeerId, Incarnation)>,
+    /// Each voter's first vote that names a verdict which this peer has yet to get. Later ones may always be further ahead.
+    early: BTreeMap<PeerId, Vote>,
 }
 
 impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        let (votes, small) = Default::default();
-        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes, small }
+        let (votes, small, early) = Default::default();
+        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes, small, early }
     }
 
     pub fn round(&self) -> u64 {
@@ -50,13 +52,18 @@ impl Poll {
         self.chain.iter().flat_map(Epoch::keepers).map(|keeper| keeper.peer).collect()
     }
 
-    /// `merged` is this peer's verdict, which must already cover the vote's.
+    /// `merged` is this peer's verdict, which must already cover any that the vote has brought.
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, merged: &Verdict) {
         let Some(incarnation) = vote.incarnation.filter(|_| vote.round == self.round) else { return };
+        let ahead = vote.ahead.0.filter(|_| self.is_reading);
+        if ahead.is_some_and(|ahead| !merged.mark().covers(ahead)) {
+            self.early.entry(from).or_insert_with(|| vote.clone());
+            return;
+        }
         self.small.extend(vote.lacks_file.0.map(|()| (from, incarnation)));
         let known = self.votes.entry((from, incarnation)).or_default();
         *known = vote.stored.filter(|new| known.is_none_or(|old| new.covers(old))).or(*known);
-        let theirs = vote.verdict.as_ref().map(Verdict::mark);
+        let theirs = vote.verdict.as_ref().map(Verdict::mark).or(ahead);
         debug_assert!(theirs.is_none_or(|theirs| merged.mark().covers(theirs)));
         if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
             self.value = merged.clone();
@@ -64,6 +71,18 @@ impl Poll {
         if self.is_reading {
             self.value.raise_bound(vote.stored.and_then(|stored| stored.bound.0));
         }
+    }
+
+    /// Counts the votes that were ahead of this peer's verdict, as if they came only now.
+    pub fn catch_up(&mut self, merged: &Verdict) {
+        for (from, vote) in std::mem::take(&mut self.early) {
+            self.on_vote(from, &vote, merged);
+        }
+    }
+
+    /// The verdicts that the read still waits for, each with a holder.
+    pub fn awaited(&self) -> impl Iterator<Item = (PeerId, Mark)> {
+        self.early.iter().filter(|_| self.is_reading).filter_map(|(&peer, vote)| Some((peer, vote.ahead.0?)))
     }
 
     /// Returns whether the value may now be shown. `chain` must take in what every vote so far has told of epochs.
@@ -92,6 +111,16 @@ impl Poll {
 
     pub fn has_small_voters(&self) -> bool {
         !self.small.is_empty()
+    }
+
+    /// Whether the keeper at this address has no more to say: it stores the value, or a later boot has answered.
+    pub fn is_done_with(&self, peer: PeerId) -> bool {
+        let is_keeper = |boot| self.chain.iter().flat_map(Epoch::keepers).any(|it| it.incarnation == boot);
+        let mut votes = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).peekable();
+        votes.peek().is_some()
+            && votes.all(|(&(_, boot), stored)| {
+                !is_keeper(boot) || stored.is_some_and(|stored| stored.covers(self.value.mark()))
+            })
     }
 
     /// Whether it need not be sent the value. A bound travels in the mark.

@@ -5,13 +5,14 @@ use super::poll::Poll;
 use super::refusal::{self, Progress};
 use crate::base::message::{Body, Keep, Vote};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{MOST_ASKERS, STAND_INS};
+use crate::base::tuning::{LONGEST_TREE_IN_VOTES, MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
-use crate::base::version::{FLOORS, Since};
+use crate::base::version::{BRIEF_VOTES, FLOORS, Since};
 use crate::overlay::Overlay;
 use crate::truth::{Job, job_view};
 use crate::{Acknowledged, Effect, Incarnation, PeerId, Process, Reply, RequestId, Site, Time};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use search::Cost;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +44,7 @@ struct Asker {
     round: u64,
     mark: Mark,
     read: bool,
+    is_brief: bool,
     epochs: u64,
     until: Time,
 }
@@ -55,6 +57,9 @@ pub struct Register {
     last_poll: Time,
     /// When a poll was last seen to have read a quorum.
     quorum_heard: Option<Time>,
+    /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
+    lacks_tree: bool,
+    next_ask: Time,
 }
 
 /// A poll, and when to send for it.
@@ -64,8 +69,10 @@ struct Polling {
     /// The round and the mark that were last sent, and when to repeat them.
     sent: Option<(u64, Mark)>,
     next_send: Time,
-    /// When the value itself, and not only its mark, was last sent.
-    sent_value: Option<(Mark, Time)>,
+    /// When each peer was last sent the value itself, and not only its mark.
+    sent_value: BTreeMap<PeerId, (Mark, Time)>,
+    /// The verdict that a voter was last asked to send, and when to ask another.
+    fetching: Option<(Mark, Time)>,
     /// When each site last said that it stores the proved answer.
     proof_stored: BTreeMap<Site, Time>,
     /// Whether a better verdict is waiting to be verified here.
@@ -89,9 +96,11 @@ impl Register {
             job.merge(verdict, out);
         }
         job.assemble_if_short_of(keep.mark, out);
+        self.lacks_tree |= keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark());
         job.file.verify_on_disk(out);
-        let Keep { round, mark, read, epochs, .. } = *keep;
-        let asker = Asker { round, mark, read, epochs, until: out.now() + out.timing.request };
+        let Keep { round, mark, read, epochs, brief, .. } = *keep;
+        let until = out.now() + out.timing.request;
+        let asker = Asker { round, mark, read, is_brief: brief.0.is_some(), epochs, until };
         vote(from, asker, job, keepers, out);
         if !can_vouch_for(mark, job, keepers, out) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
@@ -118,6 +127,7 @@ impl Register {
         overlay: &Overlay,
         out: &mut Outbox,
     ) -> bool {
+        self.ask_parent(job, overlay, out);
         self.answer_askers(job, keepers, out);
         let mark = job.verdict().mark();
         let is_duty = job.acknowledged.is_still_owed(mark)
@@ -137,6 +147,17 @@ impl Register {
         }
         job.acknowledged.set_awaited(!self.waiters.is_empty() || !self.askers.is_empty());
         job.acknowledged.is_awaited() || is_duty
+    }
+
+    /// A leaf is sent no solutions of jobs that it does not work on. Its parents are, so they need not cross a slow link again.
+    fn ask_parent(&mut self, job: &Job, overlay: &Overlay, out: &mut Outbox) {
+        if self.lacks_tree && overlay.is_leaf() && out.is_due(self.next_ask) {
+            (self.lacks_tree, self.next_ask) = (false, out.now() + out.timing.poll_gap());
+            let parents = overlay.links().filter(|&peer| overlay.is_parent(peer, out));
+            if let Some(parent) = Vec::from_iter(parents).into_iter().choose(&mut out.rng) {
+                out.send(parent, Body::WantVerdict(job.id));
+            }
+        }
     }
 
     fn answer_askers(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
@@ -164,6 +185,8 @@ impl Register {
         }
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
         polling.is_behind = is_behind;
+        polling.poll.awaited().for_each(|(_, mark)| job.assemble_if_short_of(mark, out));
+        polling.poll.catch_up(job.verdict());
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         if polling.poll.advance(&chain)
             && !is_behind
@@ -186,6 +209,7 @@ impl Register {
             self.show(|waiter| waiter.accepts_two_sites, value, Acknowledged::WithoutQuorum, job, out);
         }
         polling.send(job, keepers, overlay, out);
+        polling.fetch(job, keepers, out);
         self.polling = Some(polling);
     }
 
@@ -195,13 +219,14 @@ impl Register {
         self.last_poll = out.now();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        let (sent, sent_value, proof_stored, is_behind, answered) = Default::default();
+        let (sent, sent_value, fetching, proof_stored, is_behind, answered) = Default::default();
         Polling {
             poll,
             started: out.now(),
             sent,
             next_send: out.now(),
             sent_value,
+            fetching,
             proof_stored,
             is_behind,
             answered,
@@ -283,31 +308,63 @@ impl Polling {
         if self.sent.replace((round, mark)) == Some((round, mark)) && !out.is_due(self.next_send) {
             return;
         }
-        self.next_send = out.timer((age / 4).clamp(out.timing.retry(), out.timing.beat));
+        self.next_send = self.next_try(out);
         let mut peers = poll.keepers();
+        // Word of a proved answer must be fresh, and may come from any boot.
+        peers.retain(|&peer| mark.is_proved() || !poll.is_done_with(peer));
         // The largest peers of a site come first, and may have a file that is too large for its keepers.
         if (mark.is_proved() || poll.has_small_voters()) && is_slow {
             let stand_ins =
                 (0..out.config().sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
             peers.extend(stand_ins.chain([&out.me()]));
         }
-        // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway.
-        // And one that is slow is more likely waiting for its disk than for another copy.
+        // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway, and have
+        // an end from the peer that made it. The rest get it once they have answered, so a full link is not sent more.
         let tree = mark.without_bound();
-        let must_send = (mark.end.is_some()
-            || is_slow
-            || ((job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(tree)))
-            && self.sent_value.is_none_or(|(sent, at)| sent != tree || out.since(at) >= out.timing.silence());
-        if must_send {
-            self.sent_value = Some((tree, out.now()));
+        let is_news = match mark.end {
+            Some(_) => job.acknowledged.is_owed(),
+            None => (job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(tree),
+        };
+        // One that is slow is more likely waiting for its disk than for another copy.
+        let is_due = |&(sent, at): &(Mark, Time)| sent != tree || out.since(at) >= out.timing.silence();
+        let (lacking, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
+            let last = self.sent_value.get(peer);
+            let has_answered = is_slow && self.answered.contains_key(peer);
+            let is_first = is_news && last.is_none_or(|&(sent, _)| sent != tree);
+            !poll.is_stored_at(*peer) && (is_first || (has_answered && last.is_none_or(is_due)))
+        });
+        self.sent_value.extend(lacking.iter().map(|&peer| (peer, (tree, out.now()))));
+        for (to, verdict) in [(lacking, Some(poll.value().clone())), (others, None)] {
+            out.send_to_all(&to, Body::Keep(Box::new(Keep { verdict, ..self.keep(job, keepers) })));
         }
-        let (lacking, others): (Vec<_>, Vec<_>) =
-            peers.into_iter().partition(|&peer| must_send && !poll.is_stored_at(peer));
-        for (to, verdict) in [(lacking, must_send.then(|| poll.value().clone())), (others, None)] {
-            let (spec, has_file, read) = (job.spec.clone(), job.file.is_held(), poll.is_reading());
-            let keep = Keep { spec, has_file, round, epochs: keepers.digest(), mark, read, verdict };
-            out.send_to_all(&to, Body::Keep(Box::new(keep)));
+    }
+
+    /// Has one voter at a time send the verdict that it has named.
+    fn fetch(&mut self, job: &Job, keepers: &Keepers, out: &mut Outbox) {
+        self.fetching.take_if(|(mark, next)| job.verdict().mark().covers(*mark) || out.is_due(*next));
+        if self.fetching.is_none()
+            && let Some((holder, mark)) = self.poll.awaited().choose(&mut out.rng)
+        {
+            self.fetching = Some((mark, self.next_try(out)));
+            out.send(holder, Body::Keep(Box::new(Keep { brief: Since(None), ..self.keep(job, keepers) })));
         }
+    }
+
+    fn keep(&self, job: &Job, keepers: &Keepers) -> Keep {
+        Keep {
+            spec: job.spec.clone(),
+            has_file: job.file.is_held(),
+            round: self.poll.round(),
+            epochs: keepers.digest(),
+            mark: self.poll.value().mark(),
+            read: self.poll.is_reading(),
+            verdict: None,
+            brief: Since(Some(())),
+        }
+    }
+
+    fn next_try(&self, out: &mut Outbox) -> Time {
+        out.timer((out.since(self.started) / 4).clamp(out.timing.retry(), out.timing.beat))
     }
 }
 
@@ -328,12 +385,18 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
     // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
     let stored = stored(job, out);
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
+    let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
+    let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
+    let is_brief = is_long && asker.is_brief && out.version() >= BRIEF_VOTES;
+    let (epochs, named_epochs) = keepers.in_full_or_named(to, asker.epochs, asker.is_brief, out);
     let vote = Vote {
         job: job.id,
         round: asker.round,
         incarnation: signature(job, keepers, out),
-        epochs: keepers.unless_known(asker.epochs),
-        verdict: (asker.read && !asked.covers(job.verdict().mark())).then(|| job.verdict().clone()),
+        epochs,
+        named_epochs,
+        verdict: news.filter(|_| !is_brief).cloned(),
+        ahead: Since(news.filter(|_| is_brief).map(Verdict::mark)),
         stored,
         lacks_file: Since((stored != job.stored()).then_some(())),
     };

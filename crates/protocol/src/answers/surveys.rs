@@ -63,6 +63,7 @@ pub fn page(held: &JobSet<Mark>, survey: &Survey, me: Process, epochs: &Epochs) 
         same,
         listed,
         marks,
+        named_epochs: Default::default(),
     }
 }
 

@@ -23,7 +23,7 @@ impl Tombstones {
     pub fn advance(&mut self, is_worth: impl Fn() -> bool, canvasses: &mut Canvasses, jobs: &Jobs) {
         match self {
             Self::Unknown if is_worth() => {
-                *self = Self::Asking(canvasses.join_for(Buckets::MAX, Marks::Forgotten))
+                *self = Self::Asking(canvasses.join_at_leisure(Buckets::MAX, Marks::Forgotten))
             }
             Self::Asking(share)
                 if let Some(canvass) =

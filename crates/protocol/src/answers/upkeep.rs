@@ -18,7 +18,7 @@ use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_FOUNDERS, SURVIVORS_PER_SITE};
 use crate::base::verdict::Mark;
-use crate::base::version::{AWAITED_SEEDS, Since};
+use crate::base::version::{AWAITED_SEEDS, FLOORS, Since};
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{Founding, Note, PeerId, Process, Reply, RequestId, Time};
@@ -262,7 +262,9 @@ impl Upkeep {
             (change.last_step, change.next_send, change.sealed) = (out.now(), out.now(), Some(out.now()));
         }
         // A holder that died since it was sealed is not among those that have answered lately.
-        if change.sealed.is_some_and(|sealed| out.is_due(sealed + out.timing.fill())) {
+        if out.version() >= FLOORS
+            && change.sealed.is_some_and(|sealed| out.is_due(sealed + out.timing.fill()))
+        {
             let lately = out.now() - out.timing.fill();
             let is_there = |peer: &PeerId| overlay.probes.answer_since(*peer, lately).is_some();
             let others = change.seen.iter().map(|one| one.peer).filter(is_there);

@@ -63,6 +63,8 @@ pub enum Effect {
     Send {
         to: SocketAddr,
         lane: Lane,
+        /// A later message on the same topic says all that this one does, so a link that is behind may skip this one.
+        topic: Option<Topic>,
         message: Bytes,
     },
     Reply(RequestId, Reply),
@@ -95,11 +97,18 @@ pub enum Effect {
 pub enum Lane {
     /// Solutions, steals, votes and heartbeats.
     Urgent,
-    /// Ledgers. A newer one makes up for any that is lost.
+    /// Ledgers, and whole verdicts to and from keepers. Those multiply when solutions are late, so they must not make
+    /// solutions later.
     Gossip,
-    /// Pieces of files, and whole verdicts to and from keepers. Those multiply when solutions are late, so they
-    /// must not make solutions later.
+    /// Pieces of files, and long lists.
     Bulk,
+}
+
+/// What a peer has one best of at any time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    Solution { job: JobId, part: u32 },
+    Verdict(JobId),
 }
 
 /// Something worth logging or counting. Nothing depends on it.

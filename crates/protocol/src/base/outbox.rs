@@ -7,9 +7,7 @@ use super::writes::Writes;
 use crate::base::message::{Body, Envelope, Parcel};
 use crate::base::tuning::{LINGERING_WORKERS, MOST_SEEDS};
 use crate::base::version::{self, PREVIOUS_VERSION, Version};
-use crate::{
-    Bytes, Config, Effect, Identity, Key, Lane, Note, PeerId, Process, Stats, Time, Timing, WriteId,
-};
+use crate::{Bytes, Config, Effect, Identity, Key, Note, PeerId, Process, Stats, Time, Timing, WriteId};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::VecDeque;
@@ -162,7 +160,7 @@ impl Outbox {
                     );
                 }
             }
-            direct.into_iter().for_each(|peer| self.post(peer, lane, &message));
+            direct.into_iter().for_each(|peer| self.post(peer, &body, &message));
         }
         if to.contains(&me) {
             self.to_self.push_back(body);
@@ -174,13 +172,13 @@ impl Outbox {
         let mut to = to.into_iter().peekable();
         if to.peek().is_some() {
             let message = self.encode(&body);
-            to.for_each(|peer| self.post(peer, body.lane(), &message));
+            to.for_each(|peer| self.post(peer, &body, &message));
         }
     }
 
     /// For a seed, whose site and version are not known yet.
     pub fn send_to_address(&mut self, to: SocketAddr, body: &Body) {
-        self.post_to_address(to, body.lane(), &self.encode_in(PREVIOUS_VERSION, body));
+        self.post_to_address(to, body, &self.encode_in(PREVIOUS_VERSION, body));
     }
 
     /// The one that messages are written in.
@@ -194,6 +192,11 @@ impl Outbox {
 
     pub fn set_gateways(&mut self, gateways: Vec<Vec<PeerId>>) {
         self.router.set_gateways(gateways);
+    }
+
+    /// Whether answers to it share the gateways' few connections with those of a large site.
+    pub fn is_behind_gateways(&self, peer: PeerId) -> bool {
+        self.router.is_behind_gateways(peer)
     }
 
     /// Passes a parcel on. Returns its message if it is for this peer too.
@@ -215,18 +218,18 @@ impl Outbox {
         version::encode(version, &Envelope { from: self.me(), body }).into()
     }
 
-    fn post(&mut self, to: PeerId, lane: Lane, message: &Bytes) {
+    fn post(&mut self, to: PeerId, body: &Body, message: &Bytes) {
         debug_assert!(to != self.me(), "what a peer says to itself takes no network");
         if self.is_abroad(to) {
             self.stats.bytes_sent_across_sites += message.len() as u64;
         }
-        self.post_to_address(to.address, lane, message);
+        self.post_to_address(to.address, body, message);
     }
 
-    fn post_to_address(&mut self, to: SocketAddr, lane: Lane, message: &Bytes) {
+    fn post_to_address(&mut self, to: SocketAddr, body: &Body, message: &Bytes) {
         self.stats.messages_sent += 1;
         self.stats.bytes_sent += message.len() as u64;
-        self.emit(Effect::Send { to, lane, message: message.clone() });
+        self.emit(Effect::Send { to, lane: body.lane(), topic: body.topic(), message: message.clone() });
     }
 }
 

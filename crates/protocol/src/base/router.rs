@@ -30,7 +30,11 @@ impl Router {
 
     /// Whether the message goes by the gateways.
     pub fn routes(&self, body: &Body, to: PeerId) -> bool {
-        body.is_occasional() && !self.gateways.is_empty() && to.site != self.me.site
+        body.is_occasional() && self.is_behind_gateways(to)
+    }
+
+    pub fn is_behind_gateways(&self, peer: PeerId) -> bool {
+        !self.gateways.is_empty() && peer.site != self.me.site
     }
 
     /// Where such a message for `to` goes first.

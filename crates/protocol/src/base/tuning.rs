@@ -351,12 +351,16 @@ pub const SITE_WEIGHT: usize = 600;
 pub const SILENT_SITE_WEIGHT: usize = 60;
 /// Only for a message that makes no sense. A fleet has one or two.
 pub const MOST_EPOCHS: usize = 256;
+/// A peer remembers the digests of so many sets of epochs that it has taken in. A few handovers make fewer.
+pub const KNOWN_EPOCH_DIGESTS: usize = 64;
 /// A disk with more damaged records counts as lost, since its answer to a probe would have to list them.
 pub const MOST_LOST_JOBS: usize = 1024;
 /// A disk remembers this many former identities that no epoch known to it names. It may have missed one that does.
 pub const MOST_UNNAMED_FORMERS: usize = 4;
 /// Peers that wait for one job to be stored here. The rest ask again.
 pub const MOST_ASKERS: usize = 1024;
+/// A vote names a tree that is longer than about a packet, and leaves it out. Ten copies for each poll would fill a slow link.
+pub const LONGEST_TREE_IN_VOTES: usize = 1 << 10;
 /// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
 pub const STAND_INS: usize = 3;
 /// A page of a survey ends with the bucket that takes it past this many marks.

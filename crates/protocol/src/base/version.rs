@@ -29,6 +29,8 @@ pub const CANVASSES: Version = 10;
 pub const FORMERS: Version = 10;
 /// The first in which a peer can say that it doubts whether the fleet is new.
 pub const AWAITED_SEEDS: Version = 10;
+/// The first in which a vote may name a verdict and leave it out.
+pub const BRIEF_VOTES: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -50,6 +50,10 @@ impl Acknowledgement {
         self.is_owed
     }
 
+    pub fn is_owed(&self) -> bool {
+        self.is_owed
+    }
+
     /// A client, or a peer that polls for one, waits for the verdict to be stored here.
     pub fn set_awaited(&mut self, is_awaited: bool) {
         self.is_awaited = is_awaited;

@@ -27,6 +27,14 @@ impl Durability {
         }
     }
 
+    /// Otherwise a power cut could leave a job that lives on with no file at any peer.
+    pub fn file_deleted(&self, job: JobId) -> Checked {
+        let mut copies = self.copies.get(&job).into_iter().flatten();
+        require(copies.any(|copy| copy.2 == Some(strength(Status::Forgotten))), Durable, || {
+            format!("the file of {job} was deleted before any disk had the job as forgotten")
+        })
+    }
+
     pub fn damaged(&mut self, machine: usize) {
         self.saw_damage = true;
         self.holders.retain(|&(_, holder)| holder != machine);

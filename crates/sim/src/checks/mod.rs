@@ -107,6 +107,7 @@ impl Checks {
             Sighting::Stopped => self.recovery.stopped(machine, world),
             Sighting::Booted => self.reads.lost_disks.booted(machine, world),
             Sighting::Synced(key) => self.durability.synced(machine, *key, world),
+            Sighting::Deleted(protocol::Key::File(job)) => self.durability.file_deleted(*job)?,
             Sighting::Noted(note) => {
                 self.reads.lost_disks.noted(note);
                 completion::note(note, jobs, world)?;

@@ -26,6 +26,7 @@ mod sick;
 mod stage;
 mod starting;
 mod storing;
+mod thin_links;
 mod tiles;
 mod transcripts;
 mod turns;

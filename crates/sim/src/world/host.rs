@@ -188,7 +188,7 @@ impl World {
         let mut answers = Vec::new();
         for effect in process.peer.take_effects() {
             match effect {
-                Effect::Send { to, lane, message } => self.send(machine, to, lane, message),
+                Effect::Send { to, lane, message, .. } => self.send(machine, to, lane, message),
                 Effect::Reply(id, reply) => self.sightings.push((machine, Sighting::Replied(id, reply))),
                 Effect::Authorize(id) => {
                     let is_refused =

@@ -292,6 +292,8 @@ impl Fleet {
             round: poll.round(),
             incarnation: (!floors.is_above(JOB, Some(held.mark()))).then_some(process.incarnation),
             lacks_file: Since(self.small.contains(&machine).then_some(())),
+            ahead: Since(None),
+            named_epochs: Since(None),
             epochs: None,
             stored: Some(held.mark()),
             verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),

@@ -4,7 +4,7 @@ use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::PAGE_MARKS;
 use crate::base::verdict::{Mark, Verdict};
-use crate::base::version::{FLOORS, Since};
+use crate::base::version::{BRIEF_VOTES, FLOORS, Since};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,10 +23,12 @@ pub struct Keep {
     /// Whether it also wants any verdict that the mark does not cover.
     pub read: bool,
     pub verdict: Option<Verdict>,
+    /// Set if the vote may name a long verdict or its epochs. The sender then fetches them from one voter, and not from each.
+    pub brief: Since<BRIEF_VOTES, ()>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub struct Vote {
     pub job: JobId,
     pub round: u64,
@@ -40,6 +42,10 @@ pub struct Vote {
     pub stored: Option<Mark>,
     /// Set if that is without the file, which is too large for the voter.
     pub lacks_file: Since<FLOORS, ()>,
+    /// In place of a long `verdict`. The vote counts once the asker has come as far.
+    pub ahead: Since<BRIEF_VOTES, Mark>,
+    /// In place of `epochs`, their digest. The vote counts only if the asker has taken those in.
+    pub named_epochs: Since<BRIEF_VOTES, u64>,
 }
 
 /// What peers say to each other about who the keepers are.
@@ -162,6 +168,8 @@ pub struct Question {
     pub buckets: Buckets,
     pub marks: Marks,
     pub digests: BTreeMap<u8, u64>,
+    /// As in a [`Keep`].
+    pub is_brief: bool,
 }
 
 impl Question {
@@ -205,6 +213,8 @@ pub struct Page {
     /// Those that are not, and which `marks` lists in full.
     pub listed: Buckets,
     pub marks: Vec<(JobId, Mark)>,
+    /// As in a [`Vote`]. Only a canvass is answered so.
+    pub named_epochs: Since<BRIEF_VOTES, u64>,
 }
 
 impl Page {

@@ -17,7 +17,7 @@ pub use work::*;
 use crate::base::round::TileResult;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Verdict;
-use crate::{BlobId, Identity, JobId, Lane, PeerId};
+use crate::{BlobId, Identity, JobId, Lane, PeerId, Topic};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -132,14 +132,20 @@ impl Body {
         )
     }
 
+    pub fn topic(&self) -> Option<Topic> {
+        match *self {
+            Self::Solution(PartId { job, part, .. }, _) => Some(Topic::Solution { job, part }),
+            Self::Verdict(job, _) => Some(Topic::Verdict(job)),
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Forward(parcel) => parcel.lane,
-            Self::Chunk { .. }
-            | Self::Kept(..)
-            | Self::Results(..)
-            | Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Bulk,
-            Self::Keep(keep) if keep.verdict.is_some() => Lane::Bulk,
+            Self::Chunk { .. } | Self::Kept(..) | Self::Results(..) => Lane::Bulk,
+            Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Gossip,
+            Self::Keep(keep) if keep.verdict.is_some() => Lane::Gossip,
             Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Canvassed(page) if page.is_long() => Lane::Bulk,
             Self::Change(Change::Survey(survey)) if survey.is_long() => Lane::Bulk,

@@ -1,0 +1,104 @@
+//! Tests that polls and canvasses send little over the slow links, above all when those are behind already.
+
+use super::keepers::{Trial, fleet};
+use super::stage::Stage;
+use crate::workload::Subject;
+use crate::world::{Damage, Sighting};
+use protocol::{Event, Reply, Request, inspect};
+use search::synthetic::Synthetic;
+use std::time::Duration;
+
+const TREE_BYTES: usize = 20_000;
+
+fn with_long_trees(peers_per_site: usize, improvements: u64) -> Trial {
+    let tree = Synthetic { improvements, solution_bytes: TREE_BYTES as u64, ..Synthetic::new(1 << 20, 2) };
+    let subjects = vec![Subject::synthetic(tree, 1, 0)];
+    Trial::begin(Stage::new(3, peers_per_site, Duration::from_millis(200), subjects))
+}
+
+/// The lengths of the messages of these kinds that have crossed between sites.
+fn crossings(fleet: &Stage, kinds: &[&str]) -> Vec<usize> {
+    let site = |machine: usize| fleet.world.machines[machine].id.site;
+    let is_wanted = |message: &[u8]| {
+        kinds.iter().any(|kind| inspect::outline(message).is_some_and(|it| it.contains(kind)))
+    };
+    let crossing = |(_, from, seen): &(_, usize, Sighting)| match seen {
+        Sighting::Sent { to, message } if site(*from) != site(*to) && is_wanted(message) => {
+            Some(message.len())
+        }
+        _ => None,
+    };
+    fleet.log.iter().filter_map(crossing).collect()
+}
+
+fn trees_in(lengths: Vec<usize>) -> usize {
+    lengths.into_iter().filter(|&length| length > TREE_BYTES).count()
+}
+
+#[test]
+fn a_peer_that_is_behind_gets_the_tree_from_one_keeper() {
+    let Trial { mut fleet, job, .. } = with_long_trees(3, 0);
+    fleet.cut_off(&[6, 7, 8]);
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.world.network.heal();
+    fleet.log.clear();
+    assert!(
+        matches!(fleet.ask(8, Request::Status { job, seen: None }), Reply::Job(view) if view.status == protocol::Status::Cancelled)
+    );
+    assert!(trees_in(crossings(&fleet, &["vote:"])) <= 2);
+}
+
+#[test]
+fn reading_a_stopped_job_sends_its_tree_nowhere() {
+    let Trial { mut fleet, job, .. } = with_long_trees(3, 0);
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.wait(5.0);
+    fleet.log.clear();
+    (0..9).for_each(|one| {
+        assert!(matches!(fleet.ask(one, Request::Status { job, seen: None }), Reply::Job(_)))
+    });
+    assert_eq!(trees_in(crossings(&fleet, &["store"])), 0);
+}
+
+#[test]
+fn votes_in_a_large_fleet_do_not_each_carry_the_epochs() {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(18));
+    let all = fleet.ranked.clone();
+    all.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
+    all.iter().for_each(|&machine| fleet.world.boot(machine));
+    fleet.log.clear();
+    for round in 0..30 {
+        let read = || Event::Request(100 + round, Request::Status { job, seen: None });
+        all.iter().for_each(|&machine| fleet.world.tell(machine, read()));
+        fleet.wait(0.1);
+    }
+    let forwarded = crossings(&fleet, &["vote:"]);
+    let long = forwarded.iter().filter(|&&length| length > 500).count();
+    assert!(long < 20, "{long} of {}", forwarded.len());
+    assert!(matches!(fleet.ask(0, Request::Status { job, seen: None }), Reply::Job(_)));
+}
+
+#[test]
+fn peers_that_only_hear_of_cancellations_canvass_for_many_at_once() {
+    let subjects = (0..20).map(|_| super::stage::job(1 << 20, 0)).collect();
+    let mut fleet = Stage::new(3, 7, Duration::from_millis(200), subjects);
+    let jobs = fleet.submit(0, 0..20);
+    fleet.wait(4.0);
+    fleet.log.clear();
+    for (id, &job) in (100..).zip(&jobs) {
+        fleet.world.tell(0, Event::Request(id, Request::Cancel { job }));
+        fleet.wait(0.1);
+    }
+    fleet.wait(3.0);
+    let keepers = fleet.world.keepers();
+    for machine in (1..21).filter(|machine| !keepers.contains(machine)) {
+        assert_eq!(fleet.world.peer(machine).unwrap().census().running.len(), 0);
+        let site = |machine: usize| fleet.world.machines[machine].id.site;
+        let keeper = *keepers.iter().find(|&&keeper| site(keeper) == site(machine)).unwrap();
+        let asked = fleet.log.iter().filter(|(_, from, seen)| {
+            matches!(seen, Sighting::Sent { to, message } if (*from, *to) == (machine, keeper)
+                && inspect::message(message).starts_with("Canvass("))
+        });
+        assert!(asked.count() <= 5);
+    }
+}
