@@ -253,3 +253,4 @@ By a reviewer who wrote none of those changes.
 | Three tests of `access.rs` and `a_peer_of_another_fleet` saw what a peer that is cut off holds through the list that it gave `shared`. Three now look at its disk, and `the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked` allows stale revocations | The behaviour changed: [that list was a hole](bugs/revoked-shared-token-reads-at-a-cut-off-peer.md) | Yes. The same jobs must be there, or not be |
 | `a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it` was an expected failure, and now does the host's part when the peer rejoins | The simulator has no host, where [the fix](bugs/revoked-machine-submits-through-one-peer.md) begins | Stricter: it also tries a priority and a resumption. `end_to_end/late.rs` has the real host |
 | The brute force of reach and revenue lets a drop serve the sites that it passes | The behaviour changed. It demanded [the bug](bugs/a-neighbours-drop-serves-nobody.md) | The seeds and the slack are the same |
+| `a_failed_write_leaves_the_old_value` writes a plan, where it wrote the record of the keepers | The behaviour changed: [that record may now borrow the spare room](bugs/full-disks-could-not-restart.md), so its write succeeds | To be checked |

@@ -17,7 +17,7 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 
 **Fix.**
 
-- A link has two solutions of a part in flight, and of those that wait it keeps only the latest (`peer/network/latest.rs`). A message that fits in a packet passes them.
+- A link has about 16 KiB of a part's solutions in flight, and of those that wait it keeps only the latest (`peer/network/latest.rs`). A message that fits in a packet passes them.
 - A vote only names a long tree, and the poller fetches it from one voter. A vote across the gateways only names its epochs (`answers/digests.rs`). Either counts once the poller has what it names, as if it had come late.
 - A poll repeats itself only to those that it still needs, and sends its tree only to those that have answered without it, unless the news is its own. A keeper that is a leaf asks its parent first.
 - A canvass that no client waits for goes once a beat at most. The others are spaced by how long the keepers take.
@@ -27,4 +27,4 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 **Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later.
 Polls, votes and canvasses have new fields.
 
-**Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last.
+**Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last. With two solutions of each part in flight, whatever their size, two jobs filled a connection's window, and no ledger crossed.

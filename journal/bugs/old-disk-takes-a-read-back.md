@@ -21,6 +21,9 @@ nothing back while a holder is left, and a fleet whose directories were all copi
 bytes in both, so to refuse in the second is to refuse in the first. Against two snapshots in one quorum, three sites of three would have to refuse after every blackout that leaves a site dark. We do not go that far.
 And if every holder of an answer is rolled back, nobody can know.
 
+The same goes for a1 and a2 that restart just as a3 and all of site b die. The five that are left see the same bytes as if a1 had only been cut off, had rejoined a3 and site b, which are then five and must answer, and had been rolled back.
+It would not help to record their absence in an epoch, since that story comes after it. The rule refuses no more than this: only when some quorum has, among those heard, nothing but one restarted disk. Peers that were paused or cut off have not restarted, and count at once.
+
 **Test.** `tests::old_disks` in the simulator, `a_copy_is_told_from_the_original_until_the_peer_has_taken_note` in the store, and `answers::model`, which fails with either half of the rule left out
 (`TrustsOneDisk`, `TrustsCopies`). The simulator's seeds restore copies as well as snapshots, and no longer excuse a read that one disk takes back.
 

@@ -126,9 +126,8 @@ fn a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass() {
         (1..=50).for_each(|tree| network.send_on(Some(topic), to, Lane::Urgent, vec![tree; 150_000].into()));
         network.send(to, Lane::Urgent, [0].into());
     });
-    let mut received = [(); 4].map(|()| receiver.receive()[0]);
-    received[1..].sort();
-    assert_eq!(received, [0, 1, 2, 50]);
+    let received = [(); 3].map(|()| receiver.receive()[0]);
+    assert_eq!(received, [0, 1, 50]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The data directory, whole and damaged.
 
 use gridwise_peer::store::Store;
-use protocol::{Digest, Key};
+use protocol::{Bytes, Digest, Key};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use std::collections::BTreeMap;
@@ -54,7 +54,7 @@ fn another_releases_data_is_refused_and_left_alone_but_a_damaged_record_is_not_t
 #[test]
 fn a_failed_write_leaves_the_old_value() {
     let directory = tempfile::tempdir().unwrap();
-    let ((store, _), key) = (Store::open(directory.path(), "ours").unwrap(), Key::Keepers);
+    let ((store, _), key) = (Store::open(directory.path(), "ours").unwrap(), Key::Plan(Digest([1; 16])));
     store.write(key, b"old").unwrap();
     std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{key}.draft"))).unwrap();
     assert_eq!(store.write(key, b"new").unwrap_err().kind(), std::io::ErrorKind::StorageFull);
@@ -132,8 +132,8 @@ fn a_disk_is_refused_by_a_fleet_file_that_lacks_or_moves_one_of_its_sites() {
 fn a_full_disk_lends_its_spare_room_to_a_record_that_is_replaced() {
     let directory = tempfile::tempdir().unwrap();
     let (store, _) = Store::open(directory.path(), "ours").unwrap();
-    store.write(job(1), b"optimal").unwrap();
-    for (key, is_written) in [(job(1), true), (job(2), false)] {
+    [job(1), Key::Keepers, Key::Pulse].into_iter().for_each(|key| store.write(key, b"optimal").unwrap());
+    for (key, is_written) in [(job(1), true), (job(2), false), (Key::Keepers, true), (Key::Pulse, false)] {
         std::os::unix::fs::symlink("/dev/full", directory.path().join(format!("{key}.draft"))).unwrap();
         assert_eq!(store.write(key, b"forgotten").is_ok(), is_written);
     }
@@ -158,6 +158,8 @@ fn a_copy_is_told_from_the_original_until_the_peer_has_taken_note() {
         "rm -r data; cp -al backup data",
         "cp backup/* data",
         "cp -p --remove-destination backup/keepers data",
+        "cp backup/keepers data",
+        "cp --remove-destination backup/keepers data",
     ];
     for restore in restores {
         let home = tempfile::tempdir().unwrap();
@@ -167,7 +169,7 @@ fn a_copy_is_told_from_the_original_until_the_peer_has_taken_note() {
             let script = format!("sleep 0.05; {script}; sleep 0.05");
             assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
         };
-        Store::open(&data, "ours").unwrap().0.write(Key::Keepers, b"old").unwrap();
+        Store::open(&data, "ours").unwrap().0.write(Key::Keepers, &intact_record()).unwrap();
         run("cp -a data backup; mv data moved; mv moved data; chmod -R g+r data");
         assert!(!recovered(&data).contains_key(&Key::Copied));
         run(restore);
@@ -175,4 +177,35 @@ fn a_copy_is_told_from_the_original_until_the_peer_has_taken_note() {
         Store::open(&data, "ours").unwrap().0.delete(Key::Copied);
         assert!(!recovered(&data).contains_key(&Key::Copied), "{restore}");
     }
+}
+
+fn intact_record() -> Bytes {
+    // An empty list of sites reads as an empty roster.
+    protocol::convert(Key::Roster, &protocol::record_of_sites(&[]), protocol::VERSION).unwrap()
+}
+
+#[test]
+fn a_plain_copy_of_what_an_older_release_wrote_is_told_from_the_original() {
+    let home = tempfile::tempdir().unwrap();
+    let record = Key::Job(protocol::Digest([1; 16]));
+    let script = format!(
+        "mkdir data copy; touch data/fleet-ours; sleep 0.2; echo >data/{record}; cp data/{record} data/fleet-ours copy"
+    );
+    assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
+    let is_copy = |name| recovered(&home.path().join(name)).contains_key(&Key::Copied);
+    assert_eq!(["data", "copy"].map(is_copy), [false, true]);
+}
+
+#[test]
+fn a_record_that_is_gone_beside_its_ledgers_counts_as_damaged_once() {
+    let (home, job) = (tempfile::tempdir().unwrap(), protocol::Digest([1; 16]));
+    let write = |key| {
+        // A file's times move in steps of some milliseconds.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        Store::open(home.path(), "ours").unwrap().0.write(key, b"any").unwrap()
+    };
+    [Key::Identities, Key::Ledgers(job)].into_iter().for_each(write);
+    assert!(recovered(home.path())[&Key::Job(job)].is_empty());
+    write(Key::Identities);
+    assert!(!recovered(home.path()).contains_key(&Key::Job(job)));
 }

@@ -46,11 +46,12 @@ pub use base::host::{
 pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::outcome::{Outcome, Verified};
-pub use base::record::{Key, OtherFormat, check_format};
+pub use base::record::{Key, OtherFormat, check_format, is_intact};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Order, Progress, ProofPiece, Report, Task, Warm};
 pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MOST_TEXT_BYTES, MOST_WAITING_REQUESTS, Timing};
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
+pub use base::writes::ONLY_SPARE_ROOM;
 pub use conversion::{
     convert, job_of_record, record_of_sites, sites_named, sites_of_record, sites_of_writer,
 };

@@ -7,7 +7,7 @@ use crate::base::record::unseal;
 use crate::base::sweeps::Sweeps;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::Mark;
-use crate::base::version::{self, VERSION};
+use crate::base::version::{self, UNOPENED_COPIES, VERSION};
 use crate::overlay::{Overlay, Seeds};
 use crate::requests::{Context, Requests};
 use crate::schedule::Schedule;
@@ -424,12 +424,20 @@ impl Peer {
             }
             Body::Comparison(comparison) => {
                 let completeness = readiness.completeness(passes.is_refilling());
-                passes.on_comparison(from, *comparison, completeness, &spread.catalog, jobs, out);
+                let takes_unopened = overlay.both_know(UNOPENED_COPIES, from, out);
+                passes.on_comparison(
+                    from,
+                    *comparison,
+                    (completeness, takes_unopened),
+                    &spread.catalog,
+                    jobs,
+                    out,
+                );
             }
             Body::Differences(answer) => {
                 if let Some(outcome) = passes.on_differences(from, *answer, spread, jobs, overlay, out) {
                     readiness.on_outcome(from, outcome.clone());
-                    debts.on_outcome(from, outcome, jobs, out);
+                    debts.on_outcome(from, outcome, jobs, overlay, out);
                 }
             }
             Body::IsDiskEmpty(asked) => readiness.on_is_disk_empty(from, asked, out),
@@ -487,7 +495,7 @@ impl Peer {
                 job.assemble_best(out);
                 out.send(from, Body::Verdict(id, job.verdict().clone()));
             }
-            Body::Vote(vote) => self.answers.on_vote(from, vote, job, out),
+            Body::Vote(vote) => self.answers.on_vote(from, *vote, job, out),
             _ => {}
         }
     }

@@ -162,7 +162,7 @@ impl Task {
                     Ok(listed) => list(listed.iter().copied(), at.jobs, at.out),
                     Err(Pending::Quorum) => Handled::NoQuorum(None),
                     Err(Pending::Job(job)) => Handled::NotYet(Reply::Unavailable(format!(
-                        "job {job} is still on its way to this peer, or to the keepers"
+                        "job {job} is still on its way to this peer, or to the keepers. If every copy of it is lost, run `gridwise recover`"
                     ))),
                 }
             }

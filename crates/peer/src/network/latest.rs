@@ -9,8 +9,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use tokio::sync::oneshot;
 
-/// Unacknowledged, of one topic. With two, one lost packet does not hold up the next message.
-const IN_FLIGHT: usize = 2;
+/// A message waits while this much of its topic is unacknowledged. It is a quarter of the least window, so that small
+/// trees never wait, and the large ones of a few jobs leave room for ledgers.
+const IN_FLIGHT_BYTES: usize = 16 << 10;
 
 /// Only those with a message in flight.
 #[derive(Clone, Default)]
@@ -19,40 +20,37 @@ pub struct Topics(Arc<Mutex<HashMap<Topic, Line>>>);
 #[derive(Default)]
 struct Line {
     in_flight: usize,
-    next: Option<oneshot::Sender<Turn>>,
+    next: Option<(usize, oneshot::Sender<Turn>)>,
 }
 
-/// The right to have one message in flight. It passes to the one that waits when it is dropped.
-pub struct Turn(Topics, Topic);
+/// The right to have a message of so many bytes in flight, until it is dropped.
+pub struct Turn(Topics, Topic, usize);
 
 impl Topics {
     /// Takes the place of any message that waits. That one's receiver gets an error.
-    pub fn join(&self, topic: Topic) -> oneshot::Receiver<Turn> {
+    pub fn join(&self, topic: Topic, bytes: usize) -> oneshot::Receiver<Turn> {
         let (sender, receiver) = oneshot::channel();
+        self.change(topic, |line| line.next = Some((bytes, sender)));
+        receiver
+    }
+
+    fn change(&self, topic: Topic, change: impl FnOnce(&mut Line)) {
         let mut lines = lock(&self.0);
         let line = lines.entry(topic).or_default();
-        if line.in_flight < IN_FLIGHT {
-            line.in_flight += 1;
-            // The receiver is still here, so the turn is not dropped under the lock.
-            let _ = sender.send(Turn(self.clone(), topic));
-        } else {
-            line.next = Some(sender);
+        change(line);
+        let next = line.next.take_if(|_| line.in_flight < IN_FLIGHT_BYTES);
+        line.in_flight += next.as_ref().map_or(0, |&(bytes, _)| bytes);
+        if line.in_flight == 0 {
+            lines.remove(&topic);
         }
-        receiver
+        // A turn that nobody takes is dropped, and that needs the lock.
+        drop(lines);
+        next.into_iter().for_each(|(bytes, next)| drop(next.send(Turn(self.clone(), topic, bytes))));
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let mut lines = lock(&self.0.0);
-        let Some(line) = lines.get_mut(&self.1) else { return };
-        match line.next.take() {
-            Some(next) => {
-                drop(lines);
-                let _ = next.send(Turn(self.0.clone(), self.1));
-            }
-            None if line.in_flight > 1 => line.in_flight -= 1,
-            None => drop(lines.remove(&self.1)),
-        }
+        self.0.change(self.1, |line| line.in_flight -= self.2);
     }
 }

@@ -115,7 +115,7 @@ impl Network {
         message: Bytes,
     ) {
         let (network, link) = (self.clone(), self.link(to));
-        let turn = topic.map(|topic| link.topics.join(topic));
+        let turn = topic.map(|topic| link.topics.join(topic, message.len()));
         let is_empty = message.is_empty();
         let parcel = Parcel::admit(&self.room, lane, self.revocations.fingerprint(), message);
         // Only after the fingerprint is read, which would vouch for the message.

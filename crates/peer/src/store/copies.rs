@@ -2,15 +2,20 @@
 //!
 //! What is in the files is the same, but the file system knows better. An empty file, the anchor, is named after the
 //! inodes and times of itself and of the directory, which no copy can keep. A snapshot of a whole file system does.
+//! A restore in place may leave the anchor alone. So each record is stamped too, as changed just before its own birth.
 
-use protocol::Key;
+use super::OWNER;
+use protocol::{Bytes, Key, VERSION};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 const ANCHOR: &str = "anchor-";
+const STAMP: Duration = Duration::from_micros(1);
+/// No peer comes by a job and a keeper's place sooner.
+const SHORTEST_LIFE: Duration = Duration::from_millis(100);
 
 /// What became of a directory since it was last anchored.
 #[derive(Debug, PartialEq)]
@@ -21,29 +26,55 @@ pub enum Provenance {
     Copied,
 }
 
-/// `names` are all that it holds.
-pub fn provenance(directory: &Path, names: &[String]) -> Provenance {
+/// After the last write to it. Some file systems keep no such times.
+pub fn stamp(file: &File) {
+    let _ = file.metadata().and_then(|it| it.created()).and_then(|born| file.set_modified(born - STAMP));
+}
+
+fn is_stamped(file: &Metadata) -> bool {
+    matches!((file.created(), file.modified()), (Ok(born), Ok(changed)) if changed + STAMP == born)
+}
+
+/// `names` are all that it holds, and `records` those that a peer boots from.
+pub fn provenance(directory: &Path, names: &[String], records: &[(Key, Bytes)]) -> Provenance {
     let metadata = |name: &String| fs::symlink_metadata(directory.join(name)).ok();
     let anchors: Vec<&String> = names.iter().filter(|name| name.starts_with(ANCHOR)).collect();
-    let anchored = match anchors[..] {
+    let anchor = match anchors[..] {
         [] => None,
         [anchor] => {
             match metadata(anchor).filter(|file| name_of(directory, file).is_ok_and(|it| it == *anchor)) {
-                Some(file) => file.modified().ok(),
                 None => return Provenance::Copied,
+                file => file,
             }
         }
         _ => return Provenance::Copied,
     };
-    // A restore in place may skip the anchor, which never changes. It leaves files that are younger than their contents.
-    let is_restored = |file: Metadata| match (file.created(), file.modified()) {
-        (Ok(created), Ok(modified)) => created > modified && Some(created) > anchored,
+    let anchored = anchor.as_ref().and_then(|file| file.created().ok());
+    // A copy that keeps the times is younger than its contents.
+    let is_younger = |file: Metadata| match (file.created(), file.modified()) {
+        (Ok(created), Ok(modified)) => created > modified + STAMP && Some(created) > anchored,
         _ => false,
     };
-    let records = names.iter().filter(|name| name.parse::<Key>().is_ok());
-    match anchored {
-        _ if records.filter_map(metadata).any(is_restored) => Provenance::Copied,
+    // One that does not has lost its stamp. The previous release makes none, and damage is weighed record by record.
+    let is_unstamped = |(key, record): &(Key, Bytes)| {
+        let is_foreign = |file: Metadata| !is_stamped(&file) && file.modified().ok() > anchored;
+        record.first() == Some(&VERSION)
+            && metadata(&key.to_string()).is_some_and(is_foreign)
+            && protocol::is_intact(record)
+    };
+    let keys = || names.iter().filter_map(|name| Some((name.parse::<Key>().ok()?, metadata(name)?)));
+    // With no anchor, only the births are left. A peer claims its directory before it meets a job, and then goes on writing.
+    let was_made_at_once = || {
+        let claimed = metadata(names.iter().find(|name| name.starts_with(OWNER))?)?.created().ok()?;
+        let first_job = keys().filter_map(|(key, file)| key.job().and(file.created().ok())).min()?;
+        let last = keys().filter_map(|(_, file)| file.created().ok()).max()?;
+        Some(first_job <= claimed || last < claimed + SHORTEST_LIFE)
+    };
+    match anchor {
+        _ if keys().any(|(_, file)| is_younger(file)) => Provenance::Copied,
+        Some(anchor) if is_stamped(&anchor) && records.iter().any(is_unstamped) => Provenance::Copied,
         Some(_) => Provenance::Original,
+        None if was_made_at_once() == Some(true) => Provenance::Copied,
         None => Provenance::Unanchored,
     }
 }
@@ -51,7 +82,9 @@ pub fn provenance(directory: &Path, names: &[String]) -> Provenance {
 /// From now on the directory is the original. The next write of a record syncs that.
 pub fn anchor(directory: &Path, names: &[String]) -> io::Result<()> {
     let draft = directory.join("anchor.draft");
-    let name = name_of(directory, &File::create(&draft)?.metadata()?)?;
+    let file = File::create(&draft)?;
+    stamp(&file);
+    let name = name_of(directory, &file.metadata()?)?;
     fs::rename(draft, directory.join(&name))?;
     let mut older = names.iter().filter(|old| old.starts_with(ANCHOR) && **old != name);
     older.try_for_each(|old| fs::remove_file(directory.join(old)))

@@ -14,7 +14,7 @@ pub(crate) use vouched::note_vouched;
 
 use anyhow::{Context, Result, bail};
 use copies::Provenance;
-use protocol::{Bytes, Key, Version, check_format};
+use protocol::{Bytes, Key, ONLY_SPARE_ROOM, Version, check_format};
 use rustix::fs::{FlockOperation, flock};
 use spare_room::SpareRoom;
 use std::fs::{self, File};
@@ -82,15 +82,29 @@ impl Store {
                 "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
             );
         }
-        if store.note_if_copied(&names) {
+        if store.note_if_copied(&names, &records) {
             records.push((Key::Copied, Bytes::default()));
         }
+        records.extend(store.vanished_records(&names).map(|key| (key, Bytes::default())));
         Ok((store, records))
     }
 
+    /// Ledgers are written seconds after their job's record, so one that is missing beside them counts as damaged.
+    /// It does so once: the peer then takes a new identity.
+    fn vanished_records(&self, names: &[String]) -> impl Iterator<Item = Key> {
+        let written = |key| self.file(key).metadata().and_then(|file| file.modified()).ok();
+        let noted = written(Key::Identities);
+        names.iter().filter_map(move |name| match name.parse() {
+            Ok(ledgers @ Key::Ledgers(job)) if noted.is_some() && written(ledgers) > noted => {
+                Some(Key::Job(job)).filter(|&record| matches!(self.file(record).try_exists(), Ok(false)))
+            }
+            _ => None,
+        })
+    }
+
     /// A full disk must not keep its peer from searching, so what cannot be noted now is found again at the next start.
-    fn note_if_copied(&self, names: &[String]) -> bool {
-        let provenance = copies::provenance(&self.path, names);
+    fn note_if_copied(&self, names: &[String], records: &[(Key, Bytes)]) -> bool {
+        let provenance = copies::provenance(&self.path, names, records);
         let is_copy = provenance == Provenance::Copied;
         if is_copy {
             tracing::warn!(
@@ -198,15 +212,22 @@ impl Store {
         let replace = || {
             let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
             draft.write_all(value)?;
+            copies::stamp(draft.file());
             draft.commit()
         };
         let is_full = |error: &io::Error| {
             matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
         };
+        let is_small = matches!(key, Key::Job(_)) || key.job().is_none();
         match replace() {
-            // The old record's room comes back at once.
-            Err(error) if is_full(&error) && matches!(key, Key::Job(_)) && self.file(key).exists() => {
-                self.spare_room.lend(replace)
+            // The old record's room comes back at once. The pulse is there to tell of trouble, so it does that all the same.
+            Err(error) if is_full(&error) && is_small && self.file(key).exists() => {
+                self.spare_room.lend(replace)?;
+                if key == Key::Pulse {
+                    Err(io::Error::new(error.kind(), format!("{error}{ONLY_SPARE_ROOM}")))
+                } else {
+                    Ok(())
+                }
             }
             outcome => outcome,
         }

@@ -1,5 +1,5 @@
-//! Room that is held back on the disk. A job's files go only once its record says that they may, so without it
-//! `forget` could never empty a full disk.
+//! Room that is held back on the disk. A job's files go only once its record says that they may, and after a restart
+//! that takes a change of keepers. So without it `forget` could never empty a full disk.
 
 use std::fs;
 use std::io;

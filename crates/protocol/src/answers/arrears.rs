@@ -81,6 +81,7 @@ impl Arrears {
 
     /// Whether it has floors that nobody seems able to reach. Every copy of their verdicts may be lost.
     pub fn is_stranded(&self, out: &Outbox) -> bool {
-        !self.floors.is_empty() && out.since(self.last_step) > out.timing.stranded()
+        !self.floors.is_empty()
+            && (out.since(self.last_step) > out.timing.stranded() || self.floors.has_lost_job())
     }
 }

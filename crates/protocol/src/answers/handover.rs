@@ -7,6 +7,7 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
+use super::floors::floor_of_lost;
 use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub struct Handover {
+    me: PeerId,
     round: u64,
     target: Epoch,
     earlier: BTreeSet<Epoch>,
@@ -63,6 +65,7 @@ impl Handover {
     /// `round` is random. `own` is what the disk of the peer `me` holds, which spares the others listing the same.
     pub fn new(target: Epoch, epochs: &Epochs, me: PeerId, own: JobSet<Mark>, round: u64) -> Self {
         Self {
+            me,
             round,
             earlier: epochs.before(&target),
             target,
@@ -262,20 +265,24 @@ impl Handover {
         self.done.keys().copied().filter(|process| self.is_done(process)).collect()
     }
 
-    fn seal(&self, disks: &Disks) -> Option<Trust> {
+    fn seal(&mut self, disks: &Disks) -> Option<Trust> {
         if let Some(survivors) = &self.survivors {
             return survivors.iter().all(|survivor| self.is_done(survivor)).then(Trust::default);
         }
         let done = self.heard();
-        let mut trust = Trust::default();
+        let (mut trust, mut lost) = (Trust::default(), BTreeSet::new());
         for epoch in self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper))) {
             let is_heard = |keeper: &Process| done.iter().any(|one| disks.has_disk_of(one, keeper));
-            if !disks.can_seal(epoch, &done, |job| self.wanted.get(job).is_some_and(Mark::is_unbeatable)) {
-                return None;
-            }
+            lost.extend(
+                disks.seal(epoch, &done, |job| self.wanted.get(job).is_some_and(Mark::is_unbeatable))?,
+            );
             for &keeper in epoch.keepers().iter().filter(|keeper| !self.is_done(keeper)) {
                 if is_heard(&keeper) { &mut trust.restarted } else { &mut trust.unheard }.insert(keeper);
             }
+        }
+        for job in lost {
+            self.wanted.set(job, Some(floor_of_lost(self.wanted.get(job))));
+            self.holders.insert(job, self.me);
         }
         Some(trust)
     }

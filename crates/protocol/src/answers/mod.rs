@@ -348,5 +348,6 @@ impl Answers {
         all.iter().for_each(|DiskPast(process, formers)| disks.hear(*process, formers));
         let present: Vec<Process> = all.iter().map(|one| one.0).collect();
         disks.can_take_over(&self.keepers.epochs().chain(founding), &present, jobs)
+            && !self.keepers.arrears.floors().has_lost_job()
     }
 }

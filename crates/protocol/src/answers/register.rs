@@ -400,5 +400,5 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
         stored,
         lacks_file: Since((stored != job.stored()).then_some(())),
     };
-    out.send(to, Body::Vote(vote));
+    out.send(to, Body::Vote(Box::new(vote)));
 }

@@ -62,20 +62,30 @@ impl Disks {
         one.identity == keeper.identity || self.formers(one).any(|former| former.identity == keeper.identity)
     }
 
-    /// Whether these peers hold all that the epoch acknowledged, and no other peers could say the same. A damaged
+    /// `Some` if these peers hold all that the epoch acknowledged, and no other peers could say the same. A damaged
     /// record counts against its own job alone, and not at all if the job's verdict `is_final` elsewhere.
-    pub fn can_seal(&self, epoch: &Epoch, present: &[Process], is_final: impl Fn(JobId) -> bool) -> bool {
+    ///
+    /// It names the jobs that too many disks have lost. There are none while a keeper is unheard who may hold them.
+    pub fn seal(
+        &self,
+        epoch: &Epoch,
+        present: &[Process],
+        is_final: impl Fn(JobId) -> bool,
+    ) -> Option<BTreeSet<JobId>> {
         let lost = present.iter().flat_map(|one| self.formers(one)).flat_map(|former| &former.lost);
-        let lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_final(job)).collect();
-        let mut jobs = lost.into_iter().map(Some).chain([None]);
-        jobs.all(|job| self.outvote_any_disk(epoch, present, job) || self.are_all(epoch, present, job))
-            || is_planted(Flaw::SealsWithoutQuorum)
+        let mut lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_final(job)).collect();
+        lost.retain(|&job| {
+            self.believed(epoch, present, Some(job)).is_none() && !self.are_all(epoch, present, Some(job))
+        });
+        let holds = (self.outvote_any_disk(epoch, present) || self.are_all(epoch, present, None))
+            && (lost.is_empty() || self.leave_none_unheard(epoch, present));
+        (holds || is_planted(Flaw::SealsWithoutQuorum)).then_some(lost)
     }
 
     /// The same for each epoch of a chain, by the verdicts that this peer has.
     pub fn can_take_over(&self, chain: &[&Epoch], present: &[Process], jobs: &Jobs) -> bool {
         let is_final = |job| jobs.mark(job).is_some_and(|mark| mark.is_unbeatable());
-        !chain.is_empty() && chain.iter().all(|epoch| self.can_seal(epoch, present, is_final))
+        !chain.is_empty() && chain.iter().all(|epoch| self.seal(epoch, present, is_final).is_some())
     }
 
     /// Whether the epoch cannot have acknowledged a verdict of the job that these peers lack.
@@ -87,10 +97,10 @@ impl Disks {
         epoch.keepers().iter().all(|keeper| self.evidence(keeper, epoch, present, None) > Evidence::None)
     }
 
-    fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
+    fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process]) -> bool {
         // Those that are believed know of every verdict and of any rival's seal. A copy will do to make up the quorum that bars one.
-        let is_there = |keeper: &Process| self.evidence(keeper, epoch, present, job) >= Evidence::Doubted;
-        self.believed(epoch, present, job).is_some() && epoch.is_quorum(is_there)
+        let is_there = |keeper: &Process| self.evidence(keeper, epoch, present, None) >= Evidence::Doubted;
+        self.believed(epoch, present, None).is_some() && epoch.is_quorum(is_there)
     }
 
     /// The keepers here whose disks show no sign of harm, if each quorum has two of them, or one that has run throughout.
@@ -115,7 +125,14 @@ impl Disks {
         let is_in_place = |keeper: &Process| {
             present.iter().any(|one| one.peer == keeper.peer && self.has_disk_of(one, keeper))
         };
+        // The original of a copy that runs elsewhere may only be cut off. That is taken for a move if all disks are copies.
+        let is_sound = |keeper: &Process| evidence(keeper) >= Evidence::Restarted;
+        let may_be_a_clone = |keeper: &Process| evidence(keeper) == Evidence::Doubted && !is_in_place(keeper);
+        let passes_over_an_original = epoch.keepers().iter().any(may_be_a_clone)
+            && epoch.keepers().iter().any(is_sound)
+            && !epoch.meets_every_quorum(is_sound);
         self.leave_none_unheard(epoch, present)
+            && !passes_over_an_original
             && (epoch.is_quorum(is_held)
                 || epoch.meets_every_quorum(|keeper| is_held(keeper) && is_in_place(keeper)))
     }
@@ -148,16 +165,18 @@ mod tests {
 
     const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
 
-    /// A letter for each keeper: steady, restarted, copied, wiped, absent, or the number of a job that it has lost.
-    fn can_seal(sites: [&str; 3], is_final: bool) -> bool {
+    /// A letter for each keeper: steady, restarted, copied, copied and moved, wiped, absent, or the number of a job that it has lost.
+    fn seal(sites: [&str; 3], is_final: bool) -> Option<BTreeSet<JobId>> {
         let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
         let (mut disks, mut present) = (Disks::default(), Vec::new());
         for (keeper, state) in epoch.keepers().iter().zip(sites.concat().chars()) {
             let restarted = Process { incarnation: !keeper.incarnation, ..*keeper };
-            let renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
+            let mut renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
+            renamed.peer.address.set_port(keeper.peer.address.port() + 100 * u16::from(state == 'm'));
             let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
-            if state == 'c' || state.is_numeric() {
-                disks.hear(renamed, &[Former { identity: keeper.identity, is_doubted: state == 'c', lost }]);
+            let is_doubted = matches!(state, 'c' | 'm');
+            if is_doubted || state.is_numeric() {
+                disks.hear(renamed, &[Former { identity: keeper.identity, is_doubted, lost }]);
             }
             present.extend(match state {
                 '-' => None,
@@ -166,7 +185,20 @@ mod tests {
                 _ => Some(renamed),
             });
         }
-        disks.can_seal(&epoch, &present, |_| is_final)
+        disks.seal(&epoch, &present, |_| is_final)
+    }
+
+    /// For every job.
+    fn can_seal(sites: [&str; 3], is_final: bool) -> bool {
+        seal(sites, is_final).is_some_and(|lost| lost.is_empty())
+    }
+
+    #[test]
+    fn a_copy_at_another_address_does_not_stand_for_an_original_that_may_be_the_last_holder() {
+        assert!(!can_seal(["m", "w", "s"], false) && !can_seal(["mmm", "mmm", "sss"], false));
+        for sites in [["m", "m", "m"], ["m", "c", "w"], ["c", "w", "s"], ["m", "r", "r"], ["m", "s", ""]] {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
     }
 
     #[test]
@@ -193,6 +225,7 @@ mod tests {
     fn a_damaged_record_counts_against_its_own_job_alone() {
         assert!(can_seal(["0", "1", "r"], false) && can_seal(["0rr", "1rr", "rr-"], false));
         assert!(!can_seal(["0", "0", "r"], false) && can_seal(["0", "0", "r"], true));
-        assert!(!can_seal(["0", "s", "-"], false));
+        assert_eq!(seal(["0", "0", "r"], false), Some([JOBS[0]].into()));
+        assert_eq!(seal(["0", "s", "-"], false), None);
     }
 }

@@ -29,4 +29,4 @@ pub mod trie_bytes;
 pub mod tuning;
 pub mod verdict;
 pub mod version;
-mod writes;
+pub mod writes;

@@ -129,7 +129,7 @@ pub fn check_format(record: &[u8]) -> Result<(), OtherFormat> {
     }
 }
 
-pub(crate) fn is_intact(record: &[u8]) -> bool {
+pub fn is_intact(record: &[u8]) -> bool {
     open(record).is_some()
 }
 

@@ -4,6 +4,8 @@ use crate::{Key, Time, Timing, WriteId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// The host ends its error with this if the disk is full, and small records can still be replaced.
+pub const ONLY_SPARE_ROOM: &str = ". Only the room that was held back is left";
 const STUCK: &str = "writes to the disk do not end";
 const SLOW: &str = "writes to the disk take longer than any client waits";
 
@@ -18,6 +20,8 @@ pub struct Writes {
     /// The records that the disk has refused and that are still being tried, each with when it last did. A disk that is
     /// nearly full takes every small write.
     refused: BTreeMap<Key, Time>,
+    /// The last pulse failed with [`ONLY_SPARE_ROOM`].
+    has_spare_room: bool,
     /// What is wrong, and since when.
     trouble: Option<(String, Time)>,
     is_stuck: bool,
@@ -36,6 +40,9 @@ impl Writes {
     pub fn end(&mut self, id: WriteId, result: Result<(), String>, now: Time) -> Option<Key> {
         let (key, began) = self.pending.remove(&id)?;
         (self.error, self.last_ended) = (result.err(), now);
+        if key == Key::Pulse {
+            self.has_spare_room = self.error.as_ref().is_some_and(|error| error.ends_with(ONLY_SPARE_ROOM));
+        }
         if key.job().is_none() {
             self.own_times = [self.own_times[1], now - began];
         }
@@ -84,7 +91,8 @@ impl Writes {
 
     /// Whether the trouble is only with jobs' records.
     pub fn lacks_only_room(&self) -> bool {
-        !self.is_stuck && !self.refused.is_empty() && self.refused.keys().all(|key| key.job().is_some())
+        let is_excused = |&key: &Key| key.job().is_some() || (key == Key::Pulse && self.has_spare_room);
+        !self.is_stuck && !self.refused.is_empty() && self.refused.keys().all(is_excused)
     }
 }
 
@@ -102,6 +110,16 @@ mod tests {
             writes.watch(at(now), &Timing::default());
         }
         writes.trouble().map(String::from)
+    }
+
+    #[test]
+    fn a_full_disk_with_room_held_back_is_in_trouble_and_can_still_change_keepers() {
+        for (error, can_sync) in [("full".into(), false), (format!("full{ONLY_SPARE_ROOM}"), true)] {
+            let mut writes = Writes::default();
+            let pulse = writes.begin(Key::Pulse, Time::ZERO);
+            writes.end(pulse, Err(error), Time::ZERO);
+            assert_eq!((writes.trouble().is_some(), writes.lacks_only_room()), (true, can_sync));
+        }
     }
 
     #[test]

@@ -193,6 +193,12 @@ impl Overlay {
         self.chosen.entry(from).and_modify(|link| link.heard = out.now());
     }
 
+    /// Whether both that peer and this one know the version, whichever the fleet speaks.
+    pub fn both_know(&self, version: crate::Version, peer: PeerId, out: &Outbox) -> bool {
+        out.config().version >= version
+            && self.roster.get(peer).is_some_and(|member| member.version() >= version)
+    }
+
     pub fn is_linked(&self, peer: PeerId) -> bool {
         self.chosen.contains_key(&peer) || self.attached.contains_key(&peer)
     }

@@ -8,7 +8,7 @@ use super::plans::Plans;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
-use crate::base::record::seal;
+use crate::base::record::{is_intact, seal};
 use crate::base::tuning::AGES_PER_LIMIT;
 use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::Since;
@@ -43,29 +43,32 @@ impl JobRecord {
 struct Slot<Version> {
     stored: Option<Version>,
     writing: Option<Version>,
+    /// What was stored no longer reads back. It is still in memory, so the peer answers for it as before.
+    has_rotted: bool,
     not_before: Time,
 }
 
 impl<Version> Default for Slot<Version> {
     fn default() -> Self {
-        Self { stored: None, writing: None, not_before: Time::ZERO }
+        Self { stored: None, writing: None, has_rotted: false, not_before: Time::ZERO }
     }
 }
 
 impl<Version: Copy + PartialEq> Slot<Version> {
     /// Writes `version` when it can. Returns whether it is not yet on the disk.
     fn keep(&mut self, version: Version, key: Key, bytes: impl FnOnce() -> Bytes, out: &mut Outbox) -> bool {
-        if self.stored != Some(version) && self.writing.is_none() && out.is_due(self.not_before) {
+        let is_unsaved = self.stored != Some(version) || self.has_rotted;
+        if is_unsaved && self.writing.is_none() && out.is_due(self.not_before) {
             self.writing = Some(version);
             out.write(key, bytes());
         }
-        self.stored != Some(version) || self.writing.is_some()
+        is_unsaved || self.writing.is_some()
     }
 
     fn written(&mut self, synced: bool, out: &Outbox) {
         debug_assert!(self.writing.is_some(), "only a write that was asked for is confirmed");
         match self.writing.take() {
-            Some(version) if synced => self.stored = Some(version),
+            Some(version) if synced => (self.stored, self.has_rotted) = (Some(version), false),
             _ => self.not_before = out.now() + out.timing.back_off(),
         }
     }
@@ -148,6 +151,7 @@ impl Disk {
     pub(super) fn rests_at(&self, version: RecordVersion) -> bool {
         self.record.stored == Some(version)
             && self.record.writing.is_none()
+            && !self.record.has_rotted
             && self.file.writing.is_none()
             && self.age.writing.is_none()
     }
@@ -180,6 +184,7 @@ impl Disk {
     ) -> bool {
         self.mark().is_some_and(|stored| stored.covers(mark))
             && self.priority() >= priority
+            && !self.record.has_rotted
             && (!is_searched || Some(self.synced) >= checkpoint)
     }
 
@@ -195,6 +200,12 @@ impl Disk {
             Key::File(_) => self.file.written(synced, out),
             _ => self.progress.on_written(synced, out),
         }
+    }
+
+    /// Returns whether the record has turned out to be damaged.
+    pub fn on_record_read(&mut self, bytes: Option<&[u8]>) -> bool {
+        self.record.has_rotted = self.record.stored.is_some() && !bytes.is_some_and(is_intact);
+        self.record.has_rotted
     }
 
     /// It must be written again.

@@ -712,9 +712,10 @@ impl Job {
         self.file.is_being_read()
     }
 
-    /// Has the file and the progress read back. Returns about how many bytes that is.
+    /// Has the record, the file and the progress read back. Returns about how many bytes that is.
     pub(super) fn check_disk(&mut self, out: &mut Outbox) -> u64 {
         self.check_file(out);
+        out.read(Key::Job(self.id));
         let plan = self.disk.progress.stored().map(|plan| plan.id).filter(|&plan| self.fit.can_fetch(plan));
         if plan.is_some() && self.disk.progress.is_idle() {
             match self.is_running() {
@@ -764,6 +765,8 @@ impl Job {
                 self.disk.on_file_lost();
                 self.has_lost = true;
             }
+        } else if let (Key::Job(_), Ok(bytes)) = (key, &read) {
+            self.has_lost |= self.disk.on_record_read(bytes.as_deref());
         } else if let (Key::Age(_), Ok(bytes)) = (key, &read) {
             self.disk.awaits_age = false;
             self.was_submitted_ago(bytes.as_deref().and_then(unseal).unwrap_or_default(), out);

@@ -115,6 +115,30 @@ fn a_job_of_which_only_the_mark_was_handed_over_is_refused_until_a_holder_return
 }
 
 #[test]
+fn an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list() {
+    let subjects = vec![job(1 << 20, 0), job(1 << 20, 4 << 20)];
+    let Trial { mut fleet, .. } = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
+    fleet.world.network.shape.mbit = 2.try_into().unwrap();
+    fleet.submit(0, 1..2);
+    fleet.wait(1.0);
+    for (machine, damage) in [(1, Damage::None), (0, Damage::Wiped)] {
+        fleet.world.crash(machine, damage);
+        fleet.world.boot(machine);
+        fleet.wait(6.0);
+    }
+    fleet.wait(30.0);
+    let listed = |fleet: &mut Stage| match fleet.ask(1, Request::List) {
+        Reply::List(jobs) => jobs.len(),
+        other => panic!("{other:?}"),
+    };
+    known::fails("a-floor-outlives-a-broken-upload", "is listed", || {
+        assert_eq!(listed(&mut fleet), 1, "the broken upload is listed");
+    });
+    assert!(matches!(fleet.ask(1, Request::Recover), Reply::Recovered { was_needed: true, .. }));
+    assert_eq!(listed(&mut fleet), 1);
+}
+
+#[test]
 fn an_operator_can_give_up_on_a_verdict_that_was_lost_before_it_was_copied() {
     let (mut trial, cancelled) = with_a_job_left_behind();
     trial.lose(&[3, 4, 5]);

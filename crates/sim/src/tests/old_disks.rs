@@ -153,6 +153,63 @@ fn a_damaged_record_on_each_disk_stops_no_job() {
 }
 
 #[test]
+fn a_job_whose_record_most_disks_have_lost_stops_no_other() {
+    for disks in [2, 3] {
+        let subjects = (0..2).map(|_| job(1 << 20, 0)).collect();
+        let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
+        let lost = trial.fleet.submit(0, 1..2)[0];
+        trial.fleet.wait(4.0);
+        trial.fleet.cut_off(&[2]);
+        assert!(matches!(trial.fleet.ask(0, Request::Cancel { job: lost }), Reply::Job(_)));
+        let damage = |fleet: &mut Stage| {
+            (0..disks).for_each(|machine| flip_a_bit(fleet, machine, Key::Job(lost)));
+            fleet.wait(1.0);
+            fleet.world.network.heal();
+        };
+        black_out(&mut trial, damage, &[]);
+        trial.is_soon_readable_everywhere();
+        assert!((0..6).all(|turn| status(&mut trial.fleet, turn % 3, lost).is_none()));
+        assert!(matches!(trial.fleet.ask(0, Request::Recover), Reply::Recovered { was_needed: true, .. }));
+        assert_eq!(status(&mut trial.fleet, 0, lost), (disks == 2).then_some(Status::Running));
+        assert!(matches!(trial.fleet.ask(0, Request::List), Reply::List(jobs) if jobs.len() == 4 - disks));
+    }
+}
+
+/// Machines 0 and 1 acknowledge a cancel. Then a new machine 3 joins, and 0 and 1 meet with `harm`.
+fn a_holder_that_is_cut_off_is_waited_for(harm: impl Fn(&mut Stage, [Vec<(Key, Bytes)>; 2], JobId)) {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));
+    fleet.cut_off(&[2]);
+    let backups = [0, 1].map(|machine| fleet.world.machines[machine].disk.image().collect());
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.world.add_machine(0, 1, vec![2]);
+    fleet.world.network.heal();
+    fleet.cut_off(&[0]);
+    harm(&mut fleet, backups, job);
+    [0, 1, 3].into_iter().for_each(|machine| fleet.world.boot(machine));
+    assert!((0..10).all(|_| status(&mut fleet, 2, job).is_none()), "the cancel was taken back");
+}
+
+#[test]
+fn a_clone_does_not_stand_for_a_holder_that_is_only_cut_off() {
+    a_holder_that_is_cut_off_is_waited_for(|fleet, [backup, _], job| {
+        roll_back(fleet, 3, job, backup);
+        mark_as_copy(fleet, 3);
+        fleet.world.crash(1, Damage::Wiped);
+    });
+}
+
+#[test]
+fn an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for_it() {
+    known::fails("a-stranger-at-a-moved-keepers-address", "taken back", || {
+        a_holder_that_is_cut_off_is_waited_for(|fleet, [_, backup], job| {
+            fleet.world.crash(0, Damage::None);
+            fleet.world.relocate(&[0, 3], true);
+            roll_back(fleet, 1, job, backup);
+        });
+    });
+}
+
+#[test]
 fn an_identity_stays_given_up_if_the_power_goes_before_the_next_is_in_use() {
     let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));
     let identity = |fleet: &Stage| fleet.world.peer(0).unwrap().identity();

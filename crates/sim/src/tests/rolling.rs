@@ -132,6 +132,28 @@ fn small_peers_keep_the_search_of_the_only_large_one() {
 }
 
 #[test]
+fn and_do_so_while_another_peer_speaks_the_previous_version() {
+    let mut fleet = start(3, 1, Some(1), vec![endless(1000)]);
+    fleet.world.physics.mixes_versions = true;
+    let boot_as = |fleet: &mut Stage, machine: usize, version, damage| loop {
+        fleet.world.crash(machine, damage);
+        fleet.world.boot(machine);
+        if fleet.world.physics.version_of(fleet.world.machines[machine].incarnation) == version {
+            break;
+        }
+    };
+    boot_as(&mut fleet, 2, protocol::PREVIOUS_VERSION, Damage::None);
+    fleet.wait(10.0);
+    let job = fleet.submit_large(0);
+    fleet.wait(30.0);
+    let nodes = fleet.nodes_at(0, job);
+    fleet.await_all_but(0);
+    boot_as(&mut fleet, 0, protocol::VERSION, Damage::Wiped);
+    fleet.wait(10.0);
+    assert!(fleet.nodes_at(0, job) > nodes, "{} after {nodes}", fleet.nodes_at(0, job));
+}
+
+#[test]
 fn any_mixture_of_those_in_any_order_loses_nothing() {
     for seed in 0..24 {
         let mut dice = Dice::new(seed);
@@ -152,7 +174,14 @@ fn a_copy_that_rots_under_a_running_peer_is_replaced() {
     fleet.wait(10.0);
     fleet.ask(0, Request::Cancel { job: jobs[1] });
     fleet.wait(20.0);
-    let keys = [Key::File(jobs[0]), Key::Plan(jobs[1]), Key::Plan(jobs[2]), Key::File(jobs[2])];
+    let keys = [
+        Key::Job(jobs[0]),
+        Key::Job(jobs[1]),
+        Key::File(jobs[0]),
+        Key::Plan(jobs[1]),
+        Key::Plan(jobs[2]),
+        Key::File(jobs[2]),
+    ];
     let good = keys.map(|key| fleet.world.machines[1].disk.set(key, Some([0].into())));
     fleet.wait(30.0);
     assert_eq!(keys.map(|key| fleet.world.machines[1].disk.get(key).cloned()), good);

@@ -68,7 +68,7 @@ pub enum Body {
     Verdict(JobId, Verdict),
     WantVerdict(JobId),
     Keep(Box<Keep>),
-    Vote(Vote),
+    Vote(Box<Vote>),
     Change(Change),
 
     // Stealing.
@@ -105,9 +105,8 @@ impl Body {
     /// The one job that the message is about, which the receiver must already know.
     pub fn job(&self) -> Option<JobId> {
         match self {
-            Self::WantChunk { job, .. } | Self::Chunk { job, .. } | Self::Vote(Vote { job, .. }) => {
-                Some(*job)
-            }
+            Self::WantChunk { job, .. } | Self::Chunk { job, .. } => Some(*job),
+            Self::Vote(vote) => Some(vote.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
             Self::Kept(job, _) | Self::WantKept(job) | Self::Results(job, ..) => Some(*job),
             Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
@@ -144,7 +143,7 @@ impl Body {
         match self {
             Self::Forward(parcel) => parcel.lane,
             Self::Chunk { .. } | Self::Kept(..) | Self::Results(..) => Lane::Bulk,
-            Self::Vote(Vote { verdict: Some(_), .. }) => Lane::Gossip,
+            Self::Vote(vote) if vote.verdict.is_some() => Lane::Gossip,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Gossip,
             Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Canvassed(page) if page.is_long() => Lane::Bulk,

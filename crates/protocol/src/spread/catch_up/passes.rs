@@ -7,7 +7,6 @@ use crate::base::job_set::Difference;
 use crate::base::message::{Body, Comparison, Completeness, Differences, JobState, Reach, Source, Span};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
-use crate::base::version::UNOPENED_COPIES;
 use crate::overlay::Overlay;
 use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
@@ -85,7 +84,7 @@ impl Passes {
         &self,
         from: PeerId,
         Comparison { round, span, sketch, wants_reach }: Comparison,
-        completeness: Completeness,
+        (completeness, takes_unopened): (Completeness, bool),
         catalog: &Catalog,
         jobs: &Jobs,
         out: &mut Outbox,
@@ -103,7 +102,7 @@ impl Passes {
         let running = jobs.running().filter(|_| wants_reach);
         let reach = running
             .filter_map(|job| {
-                let is_offered = out.version() >= UNOPENED_COPIES && job.offer().is_some();
+                let is_offered = takes_unopened && job.offer().is_some();
                 let reach = if is_offered { job.plans.reach() } else { job.offered().map(Search::reach) };
                 Some((job.id, reach?))
             })
