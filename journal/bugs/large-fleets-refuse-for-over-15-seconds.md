@@ -20,7 +20,7 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 - A link has about 16 KiB of a part's solutions in flight, and of those that wait it keeps only the latest (`peer/network/latest.rs`). A message that fits in a packet passes them.
 - A vote only names a long tree, and the poller fetches it from one voter. A vote across the gateways only names its epochs (`answers/digests.rs`). Either counts once the poller has what it names, as if it had come late.
 - A poll repeats itself only to those that it still needs, and sends its tree only to those that have answered without it, unless the news is its own. A keeper that is a leaf asks its parent first.
-- A canvass that no client waits for goes once a beat at most. The others are spaced by how long the keepers take.
+- A canvass that no client waits for goes once a beat at most. The others are spaced by how long the keepers take, and only two may be overdue. One that needs only a quorum first asks two large sites of three.
 
 **Test.** `tests::thin_links` in the simulator, and `a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass`. They count messages.
 

@@ -147,6 +147,11 @@ impl Canvass {
         !epochs.is_empty() && epochs.iter().all(is_met)
     }
 
+    /// The same for any founding. Another may be gone for good.
+    pub fn has_met_every_quorum(&self) -> bool {
+        self.epochs.foundings().into_iter().any(|founding| self.has_revocations(founding))
+    }
+
     /// Whether the keepers' disks that have answered from these addresses are a quorum of every epoch.
     pub fn has_disks_of_quorums_at(&self, peers: &[PeerId]) -> bool {
         let is_there = |keeper: &Process| {

@@ -7,9 +7,11 @@ use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Buckets, Marks, Page, Question, Span};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::MOST_SLOW_CANVASSES;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
-use crate::{PeerId, Time};
+use crate::{Health, PeerId, Process, Site, Time};
+use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -101,6 +103,13 @@ impl Canvasses {
     fn may_begin(&self, entry: &Entry, out: &mut Outbox) -> bool {
         let alike =
             self.entries.iter().filter(|other| other.canvass.is_some() && other.buckets == entry.buckets);
+        let is_slow = |other: &&Entry| {
+            out.since(other.began) > out.timing.retry()
+                && other.canvass.as_ref().is_some_and(|canvass| !canvass.has_met_every_quorum())
+        };
+        if alike.clone().filter(is_slow).count() >= MOST_SLOW_CANVASSES {
+            return false;
+        }
         let began = alike.map(|other| other.began);
         match began.clone().min().zip(began.max()) {
             None => entry.is_hurried || out.is_due(self.last_began + out.timing.beat),
@@ -119,13 +128,26 @@ impl Entry {
 
     fn send(&mut self, overlay: &Overlay, out: &mut Outbox) {
         let Some(canvass) = self.canvass.as_ref().filter(|_| out.is_due(self.next_send)) else { return };
+        let is_first = self.next_send == self.began;
         self.next_send = out.timer(match self.is_hurried {
             true => (out.since(self.began) / 4).clamp(out.timing.retry(), out.timing.beat),
-            false => (out.since(self.began) * 2).clamp(out.timing.beat, out.timing.silence()),
+            false => out.timing.silence(),
         });
         let detector = overlay.detector(out);
         let keepers = canvass.epochs().all().flat_map(Epoch::keepers);
-        let peers: BTreeSet<PeerId> = keepers.flat_map(|keeper| detector.addresses_of(keeper)).collect();
+        let mut peers: BTreeSet<PeerId> = keepers.flat_map(|keeper| detector.addresses_of(keeper)).collect();
+        if is_first && self.buckets == 0 {
+            // Each answer from behind the gateways takes three hops, so a site is left out if the rest look enough.
+            let is_spare = |&site: &Site| {
+                let is_asked =
+                    |keeper: &Process| keeper.peer.site != site && detector.health_of(keeper) == Health::Well;
+                canvass.epochs().all().all(|epoch| epoch.spare(is_asked) > Some(0))
+            };
+            let far = peers.iter().filter(|&&peer| out.is_behind_gateways(peer)).map(|peer| peer.site);
+            let spare = Vec::from_iter(BTreeSet::from_iter(far).into_iter().filter(is_spare));
+            let left_out = spare.choose(&mut out.rng);
+            peers.retain(|peer| Some(&peer.site) != left_out);
+        }
         let mut due: BTreeMap<Buckets, Vec<PeerId>> = BTreeMap::new();
         for (peer, left) in peers.into_iter().filter_map(|peer| Some((peer, canvass.left_for(peer)?))) {
             due.entry(left).or_default().push(peer);

@@ -373,6 +373,8 @@ pub const MOST_FLOORS: usize = 10 * MOST_JOBS;
 pub const MOST_WAITING_SURVEYS: usize = 64;
 /// Cancellations and deletions that wait for a canvass. Every event walks them, and the rest are heard again.
 pub const MOST_ORDERS: usize = 1024;
+/// Of one kind, that wait for keepers who are slow to answer. More would only make them slower.
+pub const MOST_SLOW_CANVASSES: usize = 2;
 /// A recovery reads the disks of this many peers of each site.
 pub const SURVIVORS_PER_SITE: usize = 32;
 /// Requests to recover that wait at one peer.
