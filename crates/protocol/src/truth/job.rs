@@ -715,7 +715,9 @@ impl Job {
     /// Has the record, the file and the progress read back. Returns about how many bytes that is.
     pub(super) fn check_disk(&mut self, out: &mut Outbox) -> u64 {
         self.check_file(out);
-        out.read(Key::Job(self.id));
+        if !out.is_writing(Key::Job(self.id)) {
+            out.read(Key::Job(self.id));
+        }
         let plan = self.disk.progress.stored().map(|plan| plan.id).filter(|&plan| self.fit.can_fetch(plan));
         if plan.is_some() && self.disk.progress.is_idle() {
             match self.is_running() {
