@@ -24,7 +24,7 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 
 **Test.** `tests::thin_links` in the simulator, and `a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass`. They count messages.
 
-**Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later.
+**Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later, or 2.5 s if a message is lost or the keepers change. It takes no new work on the job meanwhile, or a wiped peer would search a cancelled job again.
 Polls, votes and canvasses have new fields.
 
 **Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last. With two solutions of each part in flight, whatever their size, two jobs filled a connection's window, and no ledger crossed.

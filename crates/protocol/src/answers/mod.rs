@@ -296,6 +296,7 @@ impl Answers {
 
     /// Does what is due about one job. Returns whether there is more to wait for.
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
+        job.hints.has_order = self.orders.has(job.id);
         let is_saving = self.keepers.arrears.advance_job(job, out);
         let register = self.registers.entry(job.id).or_default();
         let is_busy =

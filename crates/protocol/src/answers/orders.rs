@@ -59,6 +59,10 @@ impl Orders {
         is_cleared
     }
 
+    pub fn has(&self, job: JobId) -> bool {
+        [EndKind::Cancelled, EndKind::Forgotten].into_iter().any(|kind| self.0.contains_key(&(job, kind)))
+    }
+
     /// One that is dropped here is heard again from the catalog.
     pub fn advance(&mut self, canvasses: &Canvasses, out: &mut Outbox) {
         self.0.retain(|&(job, _), Order { from, founding, share, until }| {

@@ -41,6 +41,8 @@ pub struct Hints {
     pub is_history: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
     pub ended_at: Option<(PeerId, Mark)>,
+    /// A peer has said that it is cancelled or forgotten, and the keepers are being asked whether to believe that one.
+    pub has_order: bool,
 }
 
 /// What a job has had of this peer's threads and memory.
@@ -98,7 +100,13 @@ impl Hints {
             results_sent: None,
             is_history: false,
             ended_at: None,
+            has_order: false,
         }
+    }
+
+    /// New work on it would likely be a waste.
+    pub fn may_have_ended(&self) -> bool {
+        self.ended_at.is_some() || self.has_order
     }
 
     pub(super) fn on_plan(&mut self, parts: u32, out: &Outbox) {

@@ -190,7 +190,7 @@ impl Job {
 
     /// Whether to ask others for work on it. A peer that catches up holds many old jobs whose verdicts are on their way.
     pub fn is_worth_asking_about(&self) -> bool {
-        self.is_ready() && self.hints.ended_at.is_none() && !self.hints.is_left_to_others
+        self.is_ready() && !self.hints.may_have_ended() && !self.hints.is_left_to_others
     }
 
     /// Whether it is here and fits, and no plan or verdict is on its way that would make new work on it a waste.
@@ -200,7 +200,7 @@ impl Job {
             && self.fit.takes_work()
             && !self.hints.restrictions.unloaded
             && !self.plans.is_awaited()
-            && self.hints.ended_at.is_none()
+            && !self.hints.may_have_ended()
     }
 
     pub fn plan(&self) -> Option<Digest> {
