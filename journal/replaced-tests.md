@@ -254,3 +254,4 @@ By a reviewer who wrote none of those changes.
 | `a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it` was an expected failure, and now does the host's part when the peer rejoins | The simulator has no host, where [the fix](bugs/revoked-machine-submits-through-one-peer.md) begins | Stricter: it also tries a priority and a resumption. `end_to_end/late.rs` has the real host |
 | The brute force of reach and revenue lets a drop serve the sites that it passes | The behaviour changed. It demanded [the bug](bugs/a-neighbours-drop-serves-nobody.md) | The seeds and the slack are the same |
 | `a_failed_write_leaves_the_old_value` writes a plan, where it wrote the record of the keepers | The behaviour changed: [that record may now borrow the spare room](bugs/full-disks-could-not-restart.md), so its write succeeds | To be checked |
+| In `turns.rs`, two scenes wait longer before the easy job comes, and the light batch meets one thread and must leave half of it | They were written for a head start of 3 s, and never passed with the 6 s that it is. With more jobs than threads a heavy job keeps only one thread, as before | Each fails on the code before the fix |

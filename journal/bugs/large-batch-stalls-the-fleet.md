@@ -12,6 +12,7 @@ Three peers with a core each take 990 jobs in 3 s, and their protocol threads th
 **Test.** `a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch`, in `crates/sim/src/tests/turns.rs`, counts the jobs that are walked.
 `a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum`, in `crates/cli/tests/end_to_end/limits.rs`, has real peers.
 
-**Cost.** Nothing below 64 running jobs. With 1,000, a free thread, a thief or a timer may wait 40 ms.
+**Cost.** Nothing below 64 running jobs. With 1,000, a thief or a timer may wait 40 ms, and a free thread 5 ms.
 
-**Tried.** Making the worst walk cheaper stopped the false deaths, but left a flat profile and the refusals. Having each walk look only at what has changed would need twenty indexes to be kept true, and the next walk that someone adds would bring the bug back.
+**Tried.** With the whole rest for a free thread too, a batch of 4,000 easy jobs was not done in 80 s (`a_large_batch_of_easy_jobs_keeps_its_thread_busy`).
+Making the worst walk cheaper stopped the false deaths, but left a flat profile and the refusals. Having each walk look only at what has changed would need twenty indexes to be kept true, and the next walk that someone adds would bring the bug back.

@@ -137,7 +137,7 @@ impl Peer {
     }
 
     pub fn next_tick(&self) -> Time {
-        self.sweeps.next_tick(&self.out) - CLOCK_OFFSET
+        self.sweeps.next_tick(self.schedule.is_hungry(&self.out), &self.out) - CLOCK_OFFSET
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -350,7 +350,7 @@ impl Peer {
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs, overlay, out);
-        if !self.sweeps.begin(is_tick, jobs.swept(), out) {
+        if !self.sweeps.begin(is_tick, schedule.is_hungry(out), jobs.swept(), out) {
             return overlay.probes.advance(out);
         }
         out.stats.jobs_swept += jobs.swept() as u64;

@@ -236,6 +236,8 @@ pub const MAX_BLOB_BYTES: usize = 256 << 20;
 pub const LINGERING_WORKERS: usize = 2;
 /// Fewer running jobs than this are walked after every event, so that no worker waits.
 pub const JOBS_PER_REST: usize = 64;
+/// A rest is cut to this fraction while a thread waits. Each easy job of a batch takes a few sweeps.
+pub const HUNGRY_REST_FRACTION: u32 = 8;
 /// Addresses to join by. A name may resolve to new ones for ever.
 pub const MOST_SEEDS: usize = 1024;
 /// Of one forwarded message. It is more than a site has keepers and stand-ins.

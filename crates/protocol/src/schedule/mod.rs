@@ -47,6 +47,11 @@ impl Schedule {
         self.pool.queue.len()
     }
 
+    /// Whether a thread is free while work is queued.
+    pub fn is_hungry(&self, out: &Outbox) -> bool {
+        self.pool.queue.jobs().next().is_some() && self.pool.free_threads(out) > 0
+    }
+
     pub fn leave(&mut self, out: &mut Outbox) {
         self.pool.leave(out);
     }

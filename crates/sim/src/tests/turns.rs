@@ -202,6 +202,14 @@ fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
 }
 
 #[test]
+fn a_large_batch_of_easy_jobs_keeps_its_thread_busy() {
+    let mut fleet = lone_peer(1, (0..500).map(|_| job(1, 0)).collect());
+    let jobs = fleet.submit(0, 0..500);
+    // Each takes two steps.
+    fleet.assert_proved_within(60.0, &jobs);
+}
+
+#[test]
 fn a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch() {
     let [few, many] = [100, 400].map(|count| {
         let subjects = (0..count).map(|_| job(1 << 30, 0)).collect();

@@ -111,6 +111,10 @@ impl Turns {
 
     /// Whether the worker's line has had so much more than the `waiting` job's that it must give up its thread.
     pub fn is_ahead(&self, slot: &Slot, waiting: &Job, out: &mut Outbox) -> bool {
+        // A job and its own challenger have their own turns.
+        if slot.job == waiting.id {
+            return false;
+        }
         let (line, short) = (self.line_of(waiting, out), out.timing.short_slice());
         let lacking = (self.used[line as usize] + short).saturating_sub(self.used[slot.line as usize]);
         if slot.line != line && !lacking.is_zero() {
