@@ -53,6 +53,8 @@ Then the work and the nodes after the last restart were cut to a share, and both
 But work for each CPU second swung between 260 and 490 million in both runs. It did so in all three sites at once (correlations of 0.85 to 0.91, in steps of 5 s), and on different parts of the graph at once (0.91), which have only the cores in common.
 Its first crash comes at once, so its standard is the upper quartile of that swing. The check is unchanged, and needs a machine that keeps its speed.
 
+Later [runs with no fault](runs/pace-without-faults.md) found a second cause that moves all sites at once: every worker tried the other bounds at the same age.
+
 ## Nodes that a crash makes dearer
 
 Counting work alone would pass a crash that left the fleet with a weaker bound. So where there is a control, a graph's nodes count for no more than they cost in the control's dearest window at the same stage,
@@ -62,5 +64,5 @@ which is within a tenth of its nodes. The four records with controls from the la
 
 - Work that is done twice still counts, as nodes did. The simulator's `recovery` and the lab's `repeated_fraction` watch for that.
 - Without a control, a node that a crash has made dearer cannot be told from one that is dear. `scripts/check-promises` plays one for each of its generated graphs.
-- The bounds count their work differently, by up to a factor of two for a second. A change of the leading bound can hide a slowdown, or raise an alarm.
+- The bounds count their work differently, by up to a factor of four for a second. A change of the leading bound can hide a slowdown, or raise an alarm.
 - Presolve is not measured, and on real maps it is most of the job.

@@ -7,6 +7,8 @@ present figures, and [the journal](../README.md) has the decisions.
 |---|---|
 | [promise-checks](promise-checks.md) | Each check of the promises from recorded histories, and what failed |
 | [promise-list](promise-list.md) | The 74 promises that those checks cite, and which gives way where they conflict |
+| [scenarios-and-variants](scenarios-and-variants.md) | Every scenario once, and what variants of the known bugs found |
+| [pace-without-faults](pace-without-faults.md) | Why throughput on real graphs missed its promise: runs with no fault miss it too |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The solver and a small fleet, before and after the fixes in `../bugs/` |
 | [soak-of-jobs](soak-of-jobs.md) | 20,000 jobs come and go on three small peers, and what stays |
 | [quarter-912](quarter-912.md) | 40 real maps on 912 cores with power cuts and a partition, a search on the same machines, and a million seeds |

@@ -5,6 +5,23 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit 0574dbd4, as a release build, with seed 693798060, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on six cores of a busy machine: 110,519 calls, 976 faults and 763,163 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost.** 37 runs held. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P14 | `pace-graph-large` | Work came back to 89% | [Every worker tried the other bounds at the same age](../bugs/trials-stall-the-whole-fleet.md). [Runs with no fault](pace-without-faults.md) do the same |
+| P19 | `upgrade-in-faults` | A job that 0.2 had stopped at a bound of 950,000 was stopped again by a peer with an old disk, which then showed 0 | [Rival ends](../bugs/rival-ends-show-two-bounds.md), which was known |
+| P21 | `return-into-a-loss` | Five of nine were left, of which two had just restarted. They refused until `recover` | A cost. The dead and either of the two are a quorum, so one snapshot could take an answer back, which [must never happen](promise-list.md#where-the-promises-conflict) |
+
+`ill-equipped` drew small disks this time, and held. When it draws small memories it cannot be played, since half of its `--join` is silent and a new fleet waits. The list allows that too.
+
+The same reviewer played [every scenario, and variants of the known bugs](scenarios-and-variants.md). Those found what this check does not try.
+
+## The check at 67170f4f
+
 Commit 67170f4f, as a release build, with seed 522992089, by another reviewer who wrote none of the fixes. The recorder and the judge were those of [the checks before it](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on 11 cores of a busy machine: 110,844 calls, 954 faults and 743,972 cases.
 
