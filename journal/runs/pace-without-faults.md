@@ -34,3 +34,8 @@ So on few peers a miss says little, unless the workers' CPU time has fallen too,
 ## The machine's part
 
 On six peers, work for a second of CPU was a third higher from 120 s on than in the first 30 s, and the fixed loop was faster by as much or more. That alone is more than the promise's tenth.
+
+## After the mend
+
+Both runs with crashes held at 20129506, on the same seed, and so would a crash in any other second of them. That build had assertions and did half the work a second, so the 30 peers did not reach the age of the second dip.
+The six passed that of the first, and none of them fell below 40%.

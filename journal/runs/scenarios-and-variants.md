@@ -1,0 +1,40 @@
+# Every scenario once, and variants of the known bugs
+
+At 0574dbd4, as a release build, by a reviewer who wrote none of the fixes. It had six cores of a busy machine, and disks in memory. Up to 170 peers ran at once, so those cores were **not idle**.
+
+## The scenarios
+
+Of 58 that were played, each on a fresh seed, 53 held, among them `wide-sites` with 192 peers and both upgrades from the real release 0.2. **No cost or bound was wrong, and nothing was lost.**
+
+| Failed | Seed | What happened | Cause |
+|---|---|---|---|
+| `return-into-a-loss`, `flapping` | 88674952, 1185527864 | Five of nine were left, and refused to the end | Some had only just restarted, so [they must](../bugs/old-disk-takes-a-read-back.md). Both [are replaced](../replaced-tests.md), and then held |
+| `slow-disks` | 275135372 | A job was not readable within 15 s, 25 s after a site was wiped. The keepers changed five times | Saturated cores, most likely: peers took living ones for dead. On three calm cores the same seed held |
+| `slow-moved-and-old` | 1830751757 | One peer refused for 40 s after it returned with an old disk, while the rest answered | It was refilling, and heard of solutions up to 8 s after its neighbour. On three calm cores the same seed held |
+| `real-small` | 1775834583 | Its hard job did not end in time | Its twelve threads had three cores |
+
+The two replays were for diagnosis, and mend nothing: [a refill on busy cores](../bugs/large-fleets-refuse-for-over-15-seconds.md) can take longer than is promised. The real graphs had no controls.
+
+Not played, for want of cores: `certificate`, `certificate-gaps`, and the seven of 900 peers named `tessera-900`. Nor were those that are for the simulator
+(`cost-against-size`, `deaths-900`, `every-beat`, `short-jobs`, `tessera-30h`, `waves`) or for separate machines (`recorded/power-cuts`).
+
+## The variants
+
+The code of the keepers and the store was read, and each suspicion tried on real peers. [The index of bugs](../bugs/README.md) says what became of these.
+
+| Class | What was done | What clients saw |
+|---|---|---|
+| 1 | An upgrade, with a job whose `#toll` lines are now comments | A cost of 5, with edges that add up to 1,005 |
+| 2 | An upgrade with a job whose file has no `EOF`, or the way back with one that has an empty list of groups | The answer could not be read |
+| 2 | Two disks were restored by copying only what differed, by links, or from before the upgrade. Or one record was deleted on both | A cancelled job ran again |
+| 2 | A copy was started at a new address while its original was cut off, and another disk was wiped | The same |
+| 2 | Two records rotted under running peers, which stayed ready. The third was wiped, and the power failed | The job was lost, and the quorum too |
+| 2 | One running job's record was torn on two disks of three, in a blackout | Every job was refused |
+| 2 | All disks filled, and their peers restarted | Nothing could be forgotten to make room |
+| 2 | A keeper restarted during an upload whose machine was then lost. Or such a job had a time limit | It was listed for good, and unreadable |
+| 2 | One retry had a ticket from before the fleet was wiped | The list was refused until `recover` |
+| 2 | The three peers of `--join` were wiped and started together, with no cut. Seen once in eleven | An empty list |
+| 2 | At abeaa547, the only peers that held a search, or an answer without a quorum, missed the revocation of another machine | The search began again, and `optimal` went back to `running` |
+| 5 | A retry across the upgrade, with a gap that is no whole millionth | Two jobs |
+
+These held: a resumption whose predecessor was forgotten and whose peer was wiped, five resumptions through blackouts, files that were lost on every disk, and small peers with a large file.
