@@ -7,20 +7,23 @@ showed a running job as `optimal`. A priority, a resumption and a ledger went th
 
 **Cause.** A peer takes all that from any machine that it does not know to be revoked. It must: a lone site shares its ledgers, and an empty peer carries on the last survivor's search. When it learnt better, it passed everything on all the same.
 
-**Fix.** A peer now knows when it has learnt too late, and needs no guess or clock for that. `revoke` signs [a second and a third line](a-token-follows-an-unseen-revocation.md) only once a quorum has stored the first. A peer that gets them together,
+**Fix.** A peer now knows when it has learnt too late, and needs no guess for that. `revoke` signs [a second and a third line](a-token-follows-an-unseen-revocation.md) only once a quorum has stored the first. A peer that gets them together,
 from another peer, from the operator or in a new file, is *late*, and notes that with its revocations. It inverts the fingerprint on its messages, so that only other late peers hear it.
-It asks one that was in time what a quorum holds of every job, starts again, and keeps no more than that (`peer/http/late.rs`, `protocol/vouched.rs`). It drops its ledgers, its priorities, every end and bound that the quorum lacks, and every job that it lacks.
+It asks one that was in time what a quorum holds of every job, and how long ago the revocation succeeded. Then it starts again (`peer/http/late.rs`, `protocol/vouched.rs`). Of the records that it has written since then, it drops
+ledgers, priorities, every end and bound that the quorum lacks, and every job that it lacks. Each peer reads only its own clock, and if the other has not seen the revocation succeed, every record counts as written since.
 Files and verified trees stay. It need not know whom it has heard, so a word that came through other peers goes too.
 
-[The wipe of an earlier build](revoking-a-machine-undoes-acknowledged-ends.md) lost acknowledged ends. This cannot, since whatever was acknowledged is at one keeper of every quorum. Where no quorum answers without the late peers, they keep all.
+[The wipe of an earlier build](revoking-a-machine-undoes-acknowledged-ends.md) lost acknowledged ends. This loses none that a quorum has acknowledged, since one keeper of every quorum has it. Where no quorum answers without the late peers, they keep all.
 That and [one more case](a-thief-passes-for-an-operator.md) are left.
 
 **Test.** `end_to_end/late.rs`, on real peers. `crates/sim/src/tests/late.rs` has the job, the priority, the resumption, the proof and the deletion.
 
-**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. A site that was cut off then loses what it had searched meanwhile. A fleet that needs a late peer for its quorum waits 6 s longer for it, unless half of the keepers have run throughout.
+**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. One that went on running then loses its ledgers, and any proof that no quorum holds, even one that it has shown `without_quorum`.
+The fleet has the ledgers from before the cut, unless the job fits only such peers, and proves it again. A fleet that needs a late peer for its quorum waits 6 s longer for it, unless half of the keepers have run throughout.
 
 **Tried.** The first version asked a whole quorum, and gave a peer whose verdicts were struck a new identity. The check's `revocations` then lost the quorum in four runs of five: one keeper of six was revoked,
 two came back as old copies, and the other three were only half. Half meets every quorum, and so can vouch. And the peer now counts as a copy, which still makes up a quorum.
+It also dropped old records. So two peers that were only down lost the only ledgers of a large job, and a proof that they had shown. Hence the age.
 
 On paper: to screen new jobs as orders are would stop an empty peer from carrying on the last survivor's search. To hold them apart until a quorum is heard does nothing for ledgers, which a lone site must merge.
 And any test of whether the peer hears a quorum can be passed by a thief that chooses its keepers.

@@ -229,6 +229,10 @@ impl Host {
     /// Returns the effect's answer, if it has one at once.
     fn perform(&mut self, effect: Effect) -> Option<Event> {
         match effect {
+            // A record that is written now could not be told from one that the revoked machine has spoilt.
+            Effect::Write(id, key, _) if key.job().is_some() && self.network.is_being_judged() => {
+                return Some(Event::Written(id, Err("this peer has missed a machine's revocation".into())));
+            }
             Effect::Write(id, key, value) => return self.disk.push(key, Operation::Write(id, value)),
             Effect::Read(key) => return self.disk.push(key, Operation::Read),
             Effect::Delete(key) => return self.disk.push(key, Operation::Delete),

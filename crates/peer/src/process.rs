@@ -26,7 +26,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
@@ -91,6 +91,8 @@ pub fn run(mut options: Options) -> Result<Ending> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     options.fleet.revocations.extend(options.sites_handed_on.lines().map(String::from));
     options.fleet.check_site(&options.site)?;
+    let last_run = std::fs::metadata(&options.data).and_then(|data| data.modified()).ok();
+    let last_run = last_run.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or(Duration::MAX);
     let (store, records, revocations, site) = once_there_is_room(|| {
         let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
         let has_jobs = records.iter().any(|(key, _)| key.job().is_some());
@@ -144,7 +146,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     api_runtime.spawn(http::keep_machines(state.clone()));
     api_runtime.spawn(http::forget_orphans(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
-    let is_vouched_for = http::until_vouched_for(state.clone(), options.data.clone());
+    let is_vouched_for = http::until_vouched_for(state.clone(), options.data.clone(), last_run);
     let server = api_runtime.block_on(http::Server::bind(&options, state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = options.version, "started");
 

@@ -1,8 +1,7 @@
 //! What is left of a disk whose peer has missed a machine's revocation.
 //!
 //! That peer may have had a job, a proof, a ledger or new keepers from the machine, directly or through others, and
-//! cannot tell them from the rest. So before it meets the fleet again it keeps no more than a quorum holds. That is all
-//! that was ever acknowledged.
+//! cannot tell them from the rest. So of what it has written since the revocation, it keeps no more than a quorum holds.
 
 use crate::answers::KeepersRecord;
 use crate::base::epoch::Epoch;
@@ -23,8 +22,13 @@ pub(crate) struct Vouched {
 }
 
 /// The records to write, or with `None` to delete, in that order. `vouched` is a [`Reply::Vouched`](crate::Reply::Vouched),
-/// and `records` are those that a peer boots from. It can be repeated after a crash.
-pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, Option<Bytes>)>> {
+/// and `records` are those that a peer boots from. A key `is_new` if it may have been written since the revocation.
+/// It can be repeated after a crash.
+pub fn keep_only(
+    vouched: &[u8],
+    records: &[(Key, Bytes)],
+    is_new: impl Fn(Key) -> bool,
+) -> Option<Vec<(Key, Option<Bytes>)>> {
     let Vouched { epochs: mut theirs, marks } = unseal(vouched)?;
     let keepers = records.iter().find(|(key, _)| *key == Key::Keepers);
     let own =
@@ -39,18 +43,20 @@ pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, O
     let is_rival = unknown.iter().any(|(_, record)| !foundings.contains(&record.spec.ticket.founding));
 
     let (mut changes, mut goes_back) = (Vec::new(), theirs.merge(&own));
-    for (job, _) in unknown.into_iter().filter(|_| !is_recovered && !is_rival) {
+    for (job, _) in
+        unknown.into_iter().filter(|&(job, _)| is_new(Key::Job(job)) && !is_recovered && !is_rival)
+    {
         changes.extend(whole(job));
     }
     for (job, mut record) in known {
         let (held, mine) = (marks[&job], record.verdict.mark());
-        let is_covered = bears_out(held, mine);
+        let is_covered = bears_out(held, mine) || !is_new(Key::Job(job));
         if mine.is_forgotten() && !is_covered {
             goes_back = true;
             changes.extend(whole(job));
             continue;
         }
-        if !(is_covered && mine.is_final()) {
+        if progress(job).iter().any(|&(key, _)| is_new(key)) {
             changes.extend(progress(job));
         }
         if !is_covered {
@@ -61,7 +67,7 @@ pub fn keep_only(vouched: &[u8], records: &[(Key, Bytes)]) -> Option<Vec<(Key, O
             let bound = Since(trees.bound.0.min(held.bound.0));
             (record.verdict, record.settled) = (Verdict { end: None, bound, ..trees }, false);
         }
-        if record.priority.take().is_some() || !is_covered {
+        if record.priority.take_if(|_| is_new(Key::Job(job))).is_some() || !is_covered {
             changes.push((Key::Job(job), Some(seal(&record))));
         }
     }

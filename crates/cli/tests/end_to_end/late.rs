@@ -114,3 +114,26 @@ fn late_peers_keep_all_if_they_are_the_quorum_or_the_last() {
         eventually("it is excused", || fleet.desk.read("log-0").contains("keeps all"));
     }
 }
+
+#[test]
+fn a_peer_that_was_only_down_keeps_its_plans_and_a_proof_that_no_other_has() {
+    let mut fleet = fleet("abc", &[("ann", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    eventually("it has a tree", || {
+        fleet.ask_at(&fleet.api(2), &format!("status {job}"));
+        stored(&fleet, 2, &job).is_some_and(|it| it.cost < u64::MAX)
+    });
+    let plan = fleet.desk.path(format!("data-2/{}.plan", submit(&fleet, "ann", ENDLESS)));
+    eventually("it has ledgers", || plan.with_extension("ledgers").exists());
+    fleet.kill(2);
+    let plan_written = || plan.metadata().unwrap().modified().unwrap();
+    let before = plan_written();
+    // As if it had finished the search just before.
+    let record = fleet.desk.path(format!("data-2/{job}.job"));
+    let proved = ended(&fs::read(&record).unwrap(), Status::Optimal).unwrap();
+    fs::write(&record, &proved).unwrap();
+    revoke(&fleet, "machine revoke stolen --unlisted", 0);
+    fleet.start(2);
+    eventually("it has asked", || fleet.desk.read("log-2").contains(KEPT_VOUCHED));
+    assert_eq!((end_at(&fleet, 2, &job), plan_written()), (Some(Status::Optimal), before));
+}

@@ -9,6 +9,7 @@ mod eras;
 pub(crate) mod files;
 mod fleet_file;
 mod key_folder;
+mod lateness;
 mod rekey;
 mod revocations;
 mod sites;

@@ -5,7 +5,7 @@
 //! A peer is **late** if it learns of a machine's revocation only after that has succeeded. No other peer takes its word
 //! until `http/late.rs` has seen to what it may have had from that machine.
 
-use super::eras::era;
+use super::lateness::Lateness;
 use super::statement::{Statement, User, Verifier};
 use super::{FleetFile, Sites, files};
 use crate::lock;
@@ -21,8 +21,6 @@ use tokio::sync::watch;
 
 const FILE: &str = "revocations";
 pub(super) const OF_A_MACHINE: &str = "revoked-machine.";
-/// The line of that file which says so. It is saved with the revocations that made it true.
-const LATE: &str = "late";
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
 /// Forgetting that a set is held costs only a question.
 const MOST_SUBSETS: usize = 1024;
@@ -37,8 +35,8 @@ pub struct Revocations {
     pub sites: Sites,
     held: watch::Sender<Held>,
     path: Option<PathBuf>,
-    /// How many are on the disk, and whether that says that the peer is late. It is locked for the whole of a write.
-    saved: Mutex<(usize, bool)>,
+    /// How many are on the disk, with what it says of lateness. It is locked for the whole of a write.
+    saved: Mutex<(usize, Lateness)>,
     /// A peer with no jobs has been told nothing, and is never late.
     pub has_jobs: AtomicBool,
 }
@@ -55,7 +53,7 @@ struct Held {
     /// Sets that these are known to include, and how many lines of each concern peers.
     subsets: HashMap<Fingerprint, usize>,
     machines: usize,
-    is_late: bool,
+    lateness: Lateness,
 }
 
 impl Held {
@@ -66,22 +64,12 @@ impl Held {
         }
     }
 
-    /// A revocation that opens an era says that the one before has succeeded. So in time they come one by one.
-    fn has_missed(&self, new: &[(&str, Statement)]) -> bool {
-        let mut names: HashMap<&str, Vec<Serial>> = HashMap::new();
-        for (_, statement) in new {
-            if let Statement::Revoked(Holder { kind: Kind::Machine, name, serial }) = statement {
-                names.entry(name).or_default().push(*serial);
-            }
-        }
-        names.iter().any(|(name, serials)| {
-            let last = serials.iter().filter_map(|serial| serial.number()).max();
-            serials.len() > 1 && era(last) > era(self.ended.last(Kind::Machine, name))
-        })
+    fn is_late(&self) -> bool {
+        !self.lateness.missed.is_empty()
     }
 
-    fn state(&self) -> (usize, bool) {
-        (self.lines.len(), self.is_late)
+    fn state(&self) -> (usize, Lateness) {
+        (self.lines.len(), self.lateness.clone())
     }
 
     fn revoked(&self, serial: Serial) -> Option<&Holder> {
@@ -102,8 +90,7 @@ impl Revocations {
         let path = data.map(|data| data.join(FILE));
         let stored = path.as_deref().and_then(crate::store::read_at_start).unwrap_or_default();
         let stored = String::from_utf8_lossy(&stored);
-        let held =
-            watch::Sender::new(Held { is_late: stored.lines().any(|line| line == LATE), ..Held::default() });
+        let held = watch::Sender::new(Held { lateness: Lateness::read(&stored), ..Held::default() });
         let (verifier, first_sites) = (fleet.verifier.clone(), fleet.sites.clone());
         let (sites, saved) = Default::default();
         let mut revocations =
@@ -171,7 +158,7 @@ impl Revocations {
 
     pub fn fingerprint(&self) -> Fingerprint {
         let held = self.held.borrow();
-        if held.is_late { inverted(held.fingerprint) } else { held.fingerprint }
+        if held.is_late() { inverted(held.fingerprint) } else { held.fingerprint }
     }
 
     pub fn includes(&self, set: Fingerprint) -> bool {
@@ -189,11 +176,15 @@ impl Revocations {
     }
 
     pub fn is_late(&self) -> bool {
-        self.held.borrow().is_late
+        self.held.borrow().is_late()
+    }
+
+    pub fn lateness(&self) -> Lateness {
+        self.held.borrow().lateness.clone()
     }
 
     pub fn end_lateness(&self) {
-        self.held.send_modify(|held| held.is_late = false);
+        self.held.send_modify(|held| held.lateness.missed.clear());
     }
 
     /// The protocol must then be silent until the process has started again.
@@ -249,7 +240,9 @@ impl Revocations {
         let machines = offered.iter().filter(|line| Statement::concerns_peers(line)).count();
         self.held.send_if_modified(|held| {
             new.retain(|(line, _)| held.lines.insert((*line).to_owned()));
-            held.is_late |= self.has_jobs.load(Ordering::Relaxed) && held.has_missed(&new);
+            if self.has_jobs.load(Ordering::Relaxed) {
+                held.lateness.on_news(new.iter().map(|(_, statement)| statement), &held.ended);
+            }
             new.iter().for_each(|(_, statement)| held.add(statement));
             held.sites = Sites::new(&self.first_sites, held.site_changes.clone());
             if held.subsets.len() >= MOST_SUBSETS {
@@ -280,8 +273,8 @@ impl Revocations {
         let mut saved = lock(&self.saved);
         let (state, text) = {
             let held = self.held.borrow();
-            let lines = held.is_late.then_some(LATE).into_iter().chain(held.lines.iter().map(String::as_str));
-            (held.state(), String::from_iter(lines.flat_map(|line| [line, "\n"])))
+            let lines = String::from_iter(held.lines.iter().flat_map(|line| [line, "\n"]));
+            (held.state(), lines + &held.lateness.text())
         };
         if let Some(path) = self.path.as_ref().filter(|_| *saved != state) {
             files::replace(path, &text, files::PRIVATE)?;

@@ -1,14 +1,15 @@
 //! What a peer does that has learnt of a machine's revocation only after it had succeeded.
 //!
 //! Until then it may have believed that machine. So only other late peers hear it now, while it asks one that was in time
-//! what a quorum holds. It starts again, with [no more than that](protocol::keep_only).
+//! what a quorum holds, and how long ago the revocation succeeded. It starts again, and of what it has written since
+//! it keeps [no more than that](protocol::keep_only). Each peer reads only its own clock.
 //!
 //! If the fleet has no quorum without the late peers, they may hold the last copies, and keep all.
 
 use super::State;
 use super::news::hears_quorum;
 use crate::network::Topic;
-use crate::store::note_vouched;
+use crate::store::Note;
 use protocol::{Reply, Request};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,15 +21,18 @@ use tokio::time::{Instant, sleep};
 const LOOK_FOR_QUORUM: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 
-/// Returns once the process must start again.
-pub async fn until_vouched_for(state: Arc<State>, data: PathBuf) {
+/// Returns once the process must start again. The `data` had not been written since `last_run`, when this one began.
+pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Duration) {
     let (asked, runtime) = (state.clone(), tokio::runtime::Handle::current());
-    state.network.answer_with(Topic::Vouch, move |_| {
+    state.network.answer_with(Topic::Vouch, move |question| {
         // Its quorum would then be the late peers themselves.
-        match (!asked.network.is_excusing()).then(|| runtime.block_on(asked.ask(Request::Vouch))) {
-            Some(Ok(Reply::Vouched(vouched))) => vouched.to_vec(),
-            _ => Vec::new(),
-        }
+        let reply = (!asked.network.is_excusing()).then(|| runtime.block_on(asked.ask(Request::Vouch)));
+        let (Some(Ok(Reply::Vouched(vouched))), Ok(missed)) =
+            (reply, postcard::from_bytes::<Vec<u64>>(question))
+        else {
+            return Vec::new();
+        };
+        postcard::to_stdvec(&(asked.revocations.lateness().age_of(&missed), &vouched[..])).unwrap_or_default()
     });
     loop {
         state.revocations.until(|| state.revocations.is_late().then_some(())).await;
@@ -38,13 +42,18 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf) {
             vouched = ask_those_in_time(&state, &refused) => vouched,
             () = until_quorum_is_late(&state, &refused) => None,
         };
-        let Some(vouched) = vouched else {
+        let Some(mut vouched) = vouched else {
             tracing::warn!("the fleet has no quorum without the peers that missed it, so this one keeps all");
             state.network.excuse();
             continue;
         };
+        // A peer that was only down has saved its ledgers again at the start, and nothing while it was being judged.
+        if last_run < vouched.since {
+            vouched.since =
+                vouched.since.max(state.network.first_heard.get().copied().unwrap_or(Duration::MAX));
+        }
         let (revocations, data) = (state.revocations.clone(), data.clone());
-        let note = move || revocations.save().and_then(|()| note_vouched(&data, &vouched));
+        let note = move || revocations.save().and_then(|()| vouched.write(&data));
         match tokio::task::spawn_blocking(note).await {
             Ok(Ok(())) => return,
             _ => sleep(LOOK_FOR_QUORUM).await,
@@ -53,18 +62,23 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf) {
 }
 
 /// `None` if they hear no quorum. `refused` is when one was first asked in vain.
-async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<Vec<u8>> {
+async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<Note> {
     let (mut in_time, mut pause) = (state.network.in_time.subscribe(), BETWEEN_TRIES);
     loop {
         let peer = (*in_time.wait_for(Option::is_some).await.ok()?)?;
-        let began = Instant::now();
-        match state.network.ask(peer, Topic::Vouch, &[]).await {
-            Some(vouched) if !vouched.is_empty() => return Some(vouched),
+        let (began, time, missed) =
+            (Instant::now(), crate::since_1970(), state.revocations.lateness().missed);
+        let answer = state.network.ask(peer, Topic::Vouch, &postcard::to_stdvec(&missed).ok()?).await;
+        match answer.map(|answer| postcard::from_bytes::<(Option<Duration>, Vec<u8>)>(&answer)) {
+            Some(Ok((age, vouched))) => {
+                let since = age.and_then(|age| time.checked_sub(age)).unwrap_or_default();
+                return Some(Note { missed, since, vouched });
+            }
             Some(_) if refused.get_or_init(|| began).elapsed() > LOOK_FOR_QUORUM => return None,
             Some(_) => {}
             // A whole site may be asking over one thin link.
             None => {
-                state.network.in_time.send_if_modified(|last| last.take_if(|last| *last == peer).is_some());
+                state.network.put_off_judgement();
                 pause = (pause * 2).min(LOOK_FOR_QUORUM);
             }
         }

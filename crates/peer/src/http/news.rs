@@ -62,8 +62,7 @@ impl News {
 
 fn is_sure(state: &State) -> bool {
     let touch = *state.touch.borrow();
-    // A late peer that has found the fleet is about to drop what no quorum holds.
-    !(state.revocations.is_late() && state.network.in_time.borrow().is_some())
+    !state.network.is_being_judged()
         && touch.holds()
         && touch.pauses == state.news.pauses_made_good.load(Ordering::Relaxed)
 }

@@ -108,6 +108,9 @@ impl Network {
             self.send(machine.address(), Lane::Urgent, Bytes::default());
             return None;
         }
+        if !self.is_being_judged() {
+            self.first_heard.get_or_init(crate::since_1970);
+        }
         Some(message.into())
     }
 
@@ -115,6 +118,17 @@ impl Network {
     pub fn excuse(&self) {
         *lock(&self.excused) = Some(Instant::now());
         self.revocations.end_lateness();
+        self.put_off_judgement();
+    }
+
+    /// Whether this peer is late and has found the fleet, and so is about to drop what no quorum holds.
+    pub fn is_being_judged(&self) -> bool {
+        self.revocations.is_late() && self.in_time.borrow().is_some()
+    }
+
+    /// Until it hears of another that was in time. It may now store what it has heard meanwhile.
+    pub fn put_off_judgement(&self) {
+        self.first_heard.get_or_init(crate::since_1970);
         self.in_time.send_replace(None);
     }
 

@@ -23,7 +23,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -53,6 +53,8 @@ pub struct Network {
     pub revocations: Arc<Revocations>,
     /// While this peer is late: the last one that it has heard which is not.
     pub in_time: watch::Sender<Option<SocketAddr>>,
+    /// When it first took a message that might be a revoked machine's word, since 1970.
+    pub first_heard: OnceLock<Duration>,
     excused: Mutex<Option<std::time::Instant>>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
@@ -92,6 +94,7 @@ impl Network {
             peer_name: fleet.peer_name(),
             revocations,
             in_time: watch::Sender::default(),
+            first_heard: OnceLock::new(),
             excused: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),

@@ -10,7 +10,7 @@ mod vouched;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
 pub(crate) use reading::read_at_start;
-pub(crate) use vouched::note_vouched;
+pub(crate) use vouched::Note;
 
 use anyhow::{Context, Result, bail};
 use copies::Provenance;

@@ -3,14 +3,29 @@
 use super::{Store, read_at_start};
 use crate::access::Revocations;
 use protocol::{Bytes, Key};
-use std::collections::HashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 const FILE: &str = "vouched";
+/// The clock that dates files may lag by so much.
+const TICK: Duration = Duration::from_millis(10);
 
-pub fn note_vouched(data: &Path, vouched: &[u8]) -> io::Result<()> {
-    durable::replace(&data.join(FILE), vouched, 0o600)
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    /// The revocations that it is about.
+    pub missed: BTreeSet<u64>,
+    /// When the first of them succeeded, by this peer's clock. Zero if that is unknown.
+    pub since: Duration,
+    pub vouched: Vec<u8>,
+}
+
+impl Note {
+    pub fn write(&self, data: &Path) -> io::Result<()> {
+        durable::replace(&data.join(FILE), &postcard::to_stdvec(self).map_err(io::Error::other)?, 0o600)
+    }
 }
 
 impl Store {
@@ -21,8 +36,19 @@ impl Store {
         revocations: &Revocations,
     ) -> io::Result<()> {
         let path = self.path.join(FILE);
-        let Some(vouched) = read_at_start(&path) else { return Ok(()) };
-        if let Some(changes) = protocol::keep_only(&vouched, records).filter(|_| revocations.is_late()) {
+        let Some(note) = read_at_start(&path) else { return Ok(()) };
+        let note =
+            postcard::from_bytes::<Note>(&note).ok().filter(|it| it.missed == revocations.lateness().missed);
+        let changes = note.and_then(|Note { since, vouched, .. }| {
+            let is_new = |key| match self.file(key).metadata().and_then(|file| file.modified()) {
+                Ok(written) => {
+                    written.duration_since(UNIX_EPOCH).is_ok_and(|written| written + TICK >= since)
+                }
+                Err(error) => error.kind() != io::ErrorKind::NotFound,
+            };
+            protocol::keep_only(&vouched, records, is_new)
+        });
+        if let Some(changes) = changes {
             for (key, record) in &changes {
                 match record {
                     Some(record) => self.write(*key, record)?,

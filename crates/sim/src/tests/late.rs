@@ -44,7 +44,7 @@ impl Stage {
         let Reply::Vouched(vouched) = self.ask(0, Request::Vouch) else { panic!("nobody vouches") };
         let disk = &mut self.world.machines[machine].disk;
         let records = Vec::from_iter(disk.image().filter(|(key, _)| key.is_read_at_boot()));
-        for (key, record) in protocol::keep_only(&vouched, &records).unwrap() {
+        for (key, record) in protocol::keep_only(&vouched, &records, |_| true).unwrap() {
             disk.set(key, record);
         }
     }
