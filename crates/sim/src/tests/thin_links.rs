@@ -102,3 +102,17 @@ fn peers_that_only_hear_of_cancellations_canvass_for_many_at_once() {
         assert!(asked.count() <= 5);
     }
 }
+
+#[test]
+fn a_peer_whose_keepers_are_slow_does_not_canvass_for_each_request() {
+    let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));
+    fleet.cut_off(&[0]);
+    fleet.log.clear();
+    for id in 100..130 {
+        fleet.world.tell(0, Event::Request(id, Request::Cancel { job }));
+        fleet.wait(0.1);
+    }
+    let is_question = |(_, from, seen): &&(_, usize, Sighting)| matches!(seen, Sighting::Sent { to, message } if (*from, *to) == (0, 1) && inspect::message(message).starts_with("Canvass("));
+    let questions = fleet.log.iter().filter(is_question).count();
+    assert!(questions < 45, "{questions}");
+}
