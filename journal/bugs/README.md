@@ -208,6 +208,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [Where jobs outnumber a peer's threads, a job of high priority has only one of them](a-heavy-job-keeps-one-thread.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
