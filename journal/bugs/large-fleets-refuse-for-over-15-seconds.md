@@ -19,7 +19,7 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 
 - A link has about 16 KiB of a part's solutions in flight, and of those that wait it keeps only the latest (`peer/network/latest.rs`). A message that fits in a packet passes them.
 - A vote only names a long tree, and the poller fetches it from one voter. A vote across the gateways only names its epochs (`answers/digests.rs`). Either counts once the poller has what it names, as if it had come late.
-- A poll repeats itself only to those that it still needs, and sends its tree only to those that have answered without it, unless the news is its own. A keeper that is a leaf asks its parent first.
+- A poll repeats itself less often the more polls its peer has, and only to those that it still needs, and sends its tree only to those that have answered without it, unless the news is its own. A keeper that is a leaf asks its parent first.
 - A canvass that no client waits for goes once a beat at most. The others are spaced by how long the keepers take, and only two may be overdue. One that needs only a quorum first asks two large sites of three.
 
 **Test.** `tests::thin_links` in the simulator, and `a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass`. They count messages.
@@ -27,4 +27,4 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 **Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later, or 2.5 s if a message is lost or the keepers change. It takes no new work on the job meanwhile, or a wiped peer would search a cancelled job again.
 Polls, votes and canvasses have new fields.
 
-**Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last. With two solutions of each part in flight, whatever their size, two jobs filled a connection's window, and no ledger crossed.
+**Tried.** The first two floods alone were not enough: `thin-links` still broke after the blackout. Nor were the first three and the last. Without the first of the changes to polls, a peer with 64 clients on a busy core still refused for 45 s in `chaos`. With two solutions of each part in flight, whatever their size, two jobs filled a connection's window, and no ledger crossed.

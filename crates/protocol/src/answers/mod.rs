@@ -75,6 +75,8 @@ pub struct Answers {
     tombstones: Tombstones,
     /// Only for jobs that run, or that someone is waiting for.
     registers: BTreeMap<JobId, Register>,
+    /// How many of them have a poll under way.
+    polls: u32,
 }
 
 impl Answers {
@@ -83,7 +85,18 @@ impl Answers {
         let (founders, upkeep, surveys, inquiries, registers) = Default::default();
         let (keepers, (canvasses, orders, tombstones)) =
             (Keepers::boot(records, jobs, out), Default::default());
-        Self { keepers, founders, upkeep, surveys, inquiries, canvasses, orders, tombstones, registers }
+        Self {
+            keepers,
+            founders,
+            upkeep,
+            surveys,
+            inquiries,
+            canvasses,
+            orders,
+            tombstones,
+            registers,
+            polls: 0,
+        }
     }
 
     /// Whether the keepers are still those of a fleet that had only one site.
@@ -299,10 +312,14 @@ impl Answers {
         job.hints.has_order = self.orders.has(job.id);
         let is_saving = self.keepers.arrears.advance_job(job, out);
         let register = self.registers.entry(job.id).or_default();
+        self.polls -= u32::from(register.is_polling());
+        register.polls_at_peer = self.polls;
         let is_busy =
             register.advance(job, self.tombstones.may_skip_poll(job), &mut self.keepers, overlay, out);
         if !is_busy && !job.is_running() {
             self.registers.remove(&job.id);
+        } else {
+            self.polls += u32::from(register.is_polling());
         }
         is_busy || is_saving
     }

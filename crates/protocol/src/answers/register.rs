@@ -55,6 +55,8 @@ pub struct Register {
     waiters: Vec<Waiter>,
     polling: Option<Polling>,
     last_poll: Time,
+    /// How many polls this peer had under way at the job's last turn.
+    pub polls_at_peer: u32,
     /// When a poll was last seen to have read a quorum.
     quorum_heard: Option<Time>,
     /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
@@ -69,6 +71,7 @@ struct Polling {
     /// The round and the mark that were last sent, and when to repeat them.
     sent: Option<(u64, Mark)>,
     next_send: Time,
+    least_gap: Duration,
     /// When each peer was last sent the value itself, and not only its mark.
     sent_value: BTreeMap<PeerId, (Mark, Time)>,
     /// The verdict that a voter was last asked to send, and when to ask another.
@@ -85,6 +88,10 @@ impl Register {
     pub fn wait(&mut self, waiter: Waiter, job: &mut Job) {
         self.waiters.push(waiter);
         job.acknowledged.set_awaited(true);
+    }
+
+    pub fn is_polling(&self) -> bool {
+        self.polling.is_some()
     }
 
     pub fn waiters(&self) -> usize {
@@ -185,6 +192,7 @@ impl Register {
         }
         let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
         polling.is_behind = is_behind;
+        polling.least_gap = (out.timing.retry_per_poll() * self.polls_at_peer).min(out.timing.silence());
         polling.poll.awaited().for_each(|(_, mark)| job.assemble_if_short_of(mark, out));
         polling.poll.catch_up(job.verdict());
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
@@ -225,6 +233,7 @@ impl Register {
             started: out.now(),
             sent,
             next_send: out.now(),
+            least_gap: Duration::ZERO,
             sent_value,
             fetching,
             proof_stored,
@@ -364,7 +373,9 @@ impl Polling {
     }
 
     fn next_try(&self, out: &mut Outbox) -> Time {
-        out.timer((out.since(self.started) / 4).clamp(out.timing.retry(), out.timing.beat))
+        out.timer(
+            (out.since(self.started) / 4).clamp(out.timing.retry(), out.timing.beat).max(self.least_gap),
+        )
     }
 }
 

@@ -129,6 +129,9 @@ in_beats! {
 
     /// However many clients watch a job, its keepers see only a few polls a beat.
     poll_gap = 1 / 10;
+    /// A poll is repeated no sooner than this for each that its peer has under way. Or a busy peer would get votes faster
+    /// than it reads them, and each too late for its poll.
+    retry_per_poll = 1 / 25;
     /// A presolve improves its tree many times a beat. With no client waiting, one of them is sent to the keepers.
     unasked_poll_gap = 1;
     /// How long the keepers get before a client that can do without a quorum is answered without one.

@@ -116,3 +116,19 @@ fn a_peer_whose_keepers_are_slow_does_not_canvass_for_each_request() {
     let questions = fleet.log.iter().filter(is_question).count();
     assert!(questions < 45, "{questions}");
 }
+
+#[test]
+fn a_peer_with_many_polls_under_way_repeats_each_less_often() {
+    let subjects = (0..64).map(|_| super::stage::job(1 << 20, 0)).collect();
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), subjects);
+    let jobs = fleet.submit(0, 0..64);
+    fleet.wait(10.0);
+    fleet.cut_off(&[0]);
+    fleet.log.clear();
+    (100..)
+        .zip(jobs)
+        .for_each(|(id, job)| fleet.world.tell(0, Event::Request(id, Request::Status { job, seen: None })));
+    fleet.wait(3.0);
+    let polls = crossings(&fleet, &["read, and store"]).len() / 2;
+    assert!(polls < 64 * 4, "{polls}");
+}
