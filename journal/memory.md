@@ -30,7 +30,7 @@ Those two follow the file's size closely, so they are predicted (`Needs`) and tr
 | A process for each worker, with a hard limit | Not built. It is the only hard bound, but each would hold its own copy of the graph |
 
 Resident size does not say who took the memory. So a shortage stops all workers, and half as many start again. Only a job
-that is too much for one thread alone is blamed, and only the word of two peers rules out others of their size.
+that is too much for one thread alone, [with little else in memory](bugs/innocent-job-set-aside.md), is blamed, and only the word of two peers rules out others of their size.
 With four threads and 400M the grid peaked at 330 MiB, and two other jobs beside it were proved.
 
 ## Peers that cannot hold a job
@@ -48,6 +48,8 @@ A keeper that has the room still parses the file to verify a tree, and lets it g
 A file stayed in memory for ten seconds after it was fetched, served or parsed. That is no bound: a peer that refills its disk goes through a whole history in that time, and so does
 the one that serves it. With fifty old files of 3 MiB and `--memory 100M`, the two peaked at 150 and 142 MiB. A shorter time would only move the limit to a faster disk. Such files now share a quarter
 of the memory for jobs (`truth/cache.rs`). Beyond it the longest unused go, and no old job's download begins, since the disk and the parser may be slower than the network.
+
+[Plans](bugs/stopped-jobs-outgrow-memory.md) and [trees](bugs/trees-of-ended-jobs-fill-the-memory.md) have such a share too.
 
 An idle peer also said "cannot spare now" for ever to a file just under its limit. The prediction leaves out the upload itself, and parsed files that nothing used
 were never given up. Those now give way. And if the largest peer has no room while it holds nothing else, it says so for good. That is measured, since what an idle peer holds varies.
@@ -70,4 +72,4 @@ the top of each thread's heap, which `malloc_trim` does not return, so its thres
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
 A single step that takes over a quarter of the budget between two looks at its stop flag can still overrun it.
 A file whose every cost is rounded takes about a third more to parse than predicted, which that quarter has to cover.
-The packed files and plans that a peer holds are measured but not asked for in advance.
+The packed files and plans that a peer holds are measured but not asked for in advance. The ledgers and trees of running jobs are only measured.

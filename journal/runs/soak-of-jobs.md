@@ -8,3 +8,17 @@ GRIDWISE_TEST_SOAK=20000 cargo test -p gridwise --test end_to_end soak -- --noca
 ```
 
 Without that variable the test plays 200 jobs.
+
+At a264497f, in a test build on three busy cores, it took 522 s. These are the greatest of the three peers, each time that no job was left.
+
+| Jobs | Peak memory, MiB | Descriptors | Threads | Files, but for the records of jobs |
+|---|---|---|---|---|
+| 200 | 34 | 23 | 32 | 17 |
+| 4,000 | 39 | 22 | 34 | 16 |
+| 8,000 | 43 | 22 | 36 | 16 |
+| 12,000 | 46 | 22 | 37 | 16 |
+| 16,000 | 50 | 22 | 36 | 16 |
+| 20,000 | 53 | 22 | 39 | 16 |
+
+Descriptors, threads and files are flat. Two things are not, since a forgotten job must be remembered: each leaves one small file, and raised the peak by 0.9 KB, where it had been 5 KB.
+About half of that was a list of every job's mark, which a keeper made twice for each canvass. It now lists only the buckets that were asked for.

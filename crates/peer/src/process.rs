@@ -122,6 +122,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     let shelf = Arc::new(Shelf::open(&options.data, options.proof_limit));
     let network =
         join_network(&options, socket, me, &events, shelf.clone(), revocations.clone(), &host_runtime)?;
+    network.limit_backlog(memory.share());
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
     let touch = watch::Sender::new(Touch::default());
     let state = http::State::new(http::Wiring {

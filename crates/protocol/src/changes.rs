@@ -13,7 +13,7 @@ use crate::base::priority::PriorityChange;
 use crate::base::tuning::{ASSURED_RUNNING_JOBS, MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::{EndKind, Mark};
 use crate::requests::{Context, Handled, overloaded, unknown};
-use crate::truth::Jobs;
+use crate::truth::{Jobs, Need};
 use crate::{Bytes, Effect, Founding, JobId, JobOptions, Lineage, Reply, RequestId, Spec, Verified};
 use search::flaws::{Flaw, is_planted};
 use std::time::Duration;
@@ -173,7 +173,8 @@ fn resume(
     if lineage.is_none() || stopped.verdict().mark().is_forgotten() {
         return Handled::Replied(Reply::Refused("the job is forgotten, or was resumed too often".into()));
     }
-    if !stopped.file.is_held() || !stopped.kept.load(at.out) {
+    stopped.tree.need(Need::Now);
+    if !stopped.file.is_held() || !stopped.kept.load(at.out) || stopped.awaits_tree() {
         return not_yet("this peer is still fetching the job's file or progress");
     }
     let mut spec = stopped.spec.clone();

@@ -27,6 +27,14 @@ fn reseal<T: Serialize + DeserializeOwned>(record: &[u8], to: Version) -> Option
     unseal::<T>(record).map(|value| seal_in(to, &value))
 }
 
+/// An ended job's record without its tree, which serves for a boot and for nothing else. `None` for any other record.
+pub fn abridge(key: Key, record: &[u8]) -> Option<Bytes> {
+    let Key::Job(_) = key else { return None };
+    let mut job = unseal::<JobRecord>(record).filter(|job| job.verdict.end.is_some())?;
+    job.verdict.abridge();
+    Some(seal_in(*record.first()?, &job))
+}
+
 /// `None` unless it is the record of a job that has not been forgotten.
 pub fn job_of_record(record: &[u8]) -> Option<(JobId, JobOptions)> {
     let JobRecord { spec, .. } =

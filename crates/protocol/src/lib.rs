@@ -53,7 +53,7 @@ pub use base::tuning::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MOST_TEXT_BYTES, MOST_
 pub use base::version::{PREVIOUS_VERSION, VERSION, Version};
 pub use base::writes::ONLY_SPARE_ROOM;
 pub use conversion::{
-    convert, job_of_record, record_of_sites, sites_named, sites_of_record, sites_of_writer,
+    abridge, convert, job_of_record, record_of_sites, sites_named, sites_of_record, sites_of_writer,
 };
 pub use lone::{Found, Lone};
 pub use peer::Peer;

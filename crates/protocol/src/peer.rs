@@ -12,7 +12,7 @@ use crate::overlay::{Overlay, Seeds};
 use crate::requests::{Context, Requests};
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
-use crate::spread::{Spread, send_solution, takes_ends_on_trust};
+use crate::spread::{Spread, send_solution, send_verdict, takes_ends_on_trust};
 use crate::truth::{Job, Jobs, Scrub, Search, job_sample};
 use crate::{
     BlobId, Bytes, Census, Config, Effect, Event, Founding, Identity, JobId, JobSample, KeepersView, Key,
@@ -422,6 +422,7 @@ impl Peer {
                     self.receive(from, body);
                 }
             }
+            Body::Comparison(_) if self.scrub.hides_progress(jobs) => {}
             Body::Comparison(comparison) => {
                 let completeness = readiness.completeness(passes.is_refilling());
                 let takes_unopened = overlay.both_know(UNOPENED_COPIES, from, out);
@@ -491,9 +492,9 @@ impl Peer {
                 self.answers.screen(from, &mut verdict, job, out);
                 if is_trusted { job.merge_on_trust(&verdict, out) } else { _ = job.merge(&verdict, out) }
             }
-            Body::WantVerdict(id) => {
+            Body::WantVerdict(_) => {
                 job.assemble_best(out);
-                out.send(from, Body::Verdict(id, job.verdict().clone()));
+                send_verdict(from, job, out);
             }
             Body::Vote(vote) => self.answers.on_vote(from, *vote, job, out),
             _ => {}

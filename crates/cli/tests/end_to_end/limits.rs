@@ -147,6 +147,12 @@ fn certificates_that_were_asked_for_hold_few_descriptors() {
     });
 }
 
+/// Ledgers are written after their plan.
+fn count_plans(fleet: &Fleet, peer: usize) -> usize {
+    let records = std::fs::read_dir(fleet.desk.path(format!("data-{peer}"))).unwrap().flatten();
+    records.filter(|record| record.path().extension().is_some_and(|kind| kind == "ledgers")).count()
+}
+
 #[test]
 fn stopped_jobs_stay_within_the_memory_at_a_boot_and_in_catching_up() {
     let mut fleet = Fleet::stopped("aa");
@@ -165,10 +171,7 @@ fn stopped_jobs_stay_within_the_memory_at_a_boot_and_in_catching_up() {
     start(&mut fleet, 1, 128);
     for peer in 0..2 {
         eventually("it has every plan", || {
-            let records = std::fs::read_dir(fleet.desk.path(format!("data-{peer}"))).into_iter().flatten();
-            let plans =
-                records.flatten().filter(|it| it.path().extension().is_some_and(|kind| kind == "plan"));
-            plans.count() == 30 && fleet.http(peer, "GET /readyz", b"").0 == 200
+            count_plans(&fleet, peer) == 30 && fleet.http(peer, "GET /readyz", b"").0 == 200
         });
         assert_within(&fleet, peer, 128);
     }
@@ -189,6 +192,60 @@ fn a_proof_that_is_made_again_stays_within_the_memory() {
         std::thread::sleep(Duration::from_millis(200));
     }
     assert_within(&fleet, 0, 64);
+}
+
+#[test]
+fn running_jobs_stay_within_the_memory_at_a_boot_and_in_catching_up() {
+    let mut fleet = Fleet::stopped("aa");
+    start(&mut fleet, 0, 2048);
+    for seed in 0..30 {
+        submit(&fleet, &format!("SYNTHETIC nodes=10000001 pace_us=5000 plan_bytes=5000000 seed={seed}"), "");
+    }
+    eventually("it has every plan", || count_plans(&fleet, 0) == 30);
+    fleet.kill(0);
+    for peer in 0..2 {
+        start(&mut fleet, peer, 128);
+    }
+    for peer in 0..2 {
+        eventually("it is ready", || {
+            count_plans(&fleet, peer) == 30 && fleet.http(peer, "GET /readyz", b"").0 == 200
+        });
+    }
+    prove(&fleet, PATH_OF_THREE, "");
+    (0..2).for_each(|peer| assert_within(&fleet, peer, 128));
+}
+
+#[test]
+fn the_trees_of_ended_jobs_stay_within_the_memory() {
+    let mut fleet = Fleet::stopped("aa");
+    start(&mut fleet, 0, 128);
+    let jobs = Vec::from_iter((0..120).map(|seed| {
+        let file =
+            |nodes| format!("SYNTHETIC nodes={nodes} pace_us=100 lures=0 solution_bytes=1000000 seed={seed}");
+        if seed % 2 == 0 {
+            return prove(&fleet, &file(1), "");
+        }
+        let job = submit(&fleet, &file(1_000_000_001), "");
+        fleet.await_job(&job, "a tree", |answer| !answer["cost"].is_null());
+        fleet.ask(&format!("cancel {job}")).exits(0);
+        job
+    }));
+    assert_within(&fleet, 0, 128);
+    fleet.kill(0);
+    for peer in 0..2 {
+        start(&mut fleet, peer, 128);
+    }
+    for peer in 0..2 {
+        eventually("it is ready", || fleet.http(peer, "GET /readyz", b"").0 == 200);
+        eventually("the page has every job", || {
+            let (code, overview) = fleet.http(peer, "GET /v1/watch", b"");
+            code == 200 && overview.matches("\"status\"").count() == jobs.len()
+        });
+        for job in &jobs {
+            eventually("it is shown", || fleet.http(peer, &format!("GET /v1/jobs/{job}"), b"").0 == 200);
+        }
+        assert_within(&fleet, peer, 128);
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! Connections are dialled when a message needs one, used in both directions, and left to time out.
 
 mod admission;
+mod backlog;
 mod config;
 mod latest;
 mod link;
@@ -46,6 +47,7 @@ pub struct Network {
     /// Only addresses with a connection or a message in flight have a link.
     links: Mutex<HashMap<SocketAddr, Arc<Link>>>,
     room: Arc<Semaphore>,
+    backlog: backlog::Backlog,
     next_dial: Mutex<Instant>,
     events: mpsc::Sender<Event>,
     answerers: Mutex<Vec<(Topic, questions::Answerer)>>,
@@ -88,6 +90,7 @@ impl Network {
             versions,
             links: Mutex::default(),
             room: Arc::new(Semaphore::new(MOST_BYTES_IN_FLIGHT)),
+            backlog: backlog::Backlog::new(),
             next_dial: Mutex::new(Instant::now()),
             events,
             answerers: Mutex::default(),
@@ -104,6 +107,11 @@ impl Network {
         Ok(network)
     }
 
+    /// For the long messages that wait to be sent.
+    pub fn limit_backlog(&self, bytes: u64) {
+        self.backlog.limit.store(bytes, Ordering::Relaxed);
+    }
+
     /// Never waits. The message is dropped if it finds no room or no connection within seconds.
     pub fn send(self: &Arc<Self>, to: SocketAddr, lane: Lane, message: Bytes) {
         self.send_on(None, to, lane, message);
@@ -117,6 +125,10 @@ impl Network {
         lane: Lane,
         message: Bytes,
     ) {
+        let Some(held) = self.backlog.admit(&message) else {
+            self.counters.messages_dropped.fetch_add(1, Ordering::Relaxed);
+            return;
+        };
         let (network, link) = (self.clone(), self.link(to));
         let turn = topic.map(|topic| link.topics.join(topic, message.len()));
         let is_empty = message.is_empty();
@@ -135,6 +147,7 @@ impl Network {
                 Some(parcel) => link.deliver(&network, parcel).await,
                 None => false,
             };
+            drop(held);
             network.counters.messages_dropped.fetch_add(u64::from(!delivered), Ordering::Relaxed);
             network.release(link);
         });

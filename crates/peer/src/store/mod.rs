@@ -33,6 +33,9 @@ const SET_ASIDE: &str = "set-aside-";
 const DRAFT: &str = ".draft";
 /// A peer that was killed a moment ago may still hold the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// A boot holds all records at once. Beyond this many bytes it leaves out the trees of ended jobs, unless they are short.
+const WHOLE_AT_BOOT: usize = 4 << 20;
+const SHORT_RECORD: usize = 400;
 
 pub struct Store {
     path: PathBuf,
@@ -43,7 +46,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Also returns the records that a peer boots from.
+    /// Also returns the records that a peer boots from. Those of jobs may be [abridged](protocol::abridge), so never write one back.
     pub fn open(path: &Path, fleet_id: &str) -> Result<(Self, Vec<(Key, Bytes)>)> {
         Self::open_in(path, fleet_id).with_context(|| format!("cannot use {} for data", path.display()))
     }
@@ -73,10 +76,15 @@ impl Store {
         keys.sort_by_cached_key(|&key| {
             (store.file(key).metadata().and_then(|file| file.modified()).ok(), key)
         });
-        let mut records: Vec<_> = keys
-            .into_iter()
-            .filter_map(|key| Some((key, Bytes::from(read_at_start(&store.file(key))?))))
-            .collect();
+        let mut taken = 0;
+        let read = |key| {
+            let record = read_at_start(&store.file(key))?;
+            taken += record.len();
+            let abridged = (taken > WHOLE_AT_BOOT && record.len() > SHORT_RECORD)
+                .then(|| protocol::abridge(key, &record));
+            Some((key, abridged.flatten().unwrap_or_else(|| record.into())))
+        };
+        let mut records: Vec<_> = keys.into_iter().filter_map(read).collect();
         if let Some(other) = records.iter().find_map(|(_, record)| check_format(record).err()) {
             bail!(
                 "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
@@ -122,14 +130,15 @@ impl Store {
     pub fn convert(&self, records: &[(Key, Bytes)], to: Version) {
         let mut count = 0;
         for (key, record) in records {
-            let Some(record) = protocol::convert(*key, record, to) else { continue };
-            // Ledgers go first, since only their job's record tells of them.
+            if protocol::convert(*key, record, to).is_none() {
+                continue;
+            }
+            // Ledgers go first, since only their job's record tells of them. That is read again, since it may be abridged here.
             let convert = || {
-                if let Some(ledgers) = key.job().map(Key::Ledgers) {
-                    let converted = self.read(ledgers)?.and_then(|old| protocol::convert(ledgers, &old, to));
-                    converted.iter().try_for_each(|record| self.write(ledgers, record))?;
-                }
-                self.write(*key, &record)
+                key.job().map(Key::Ledgers).into_iter().chain([*key]).try_for_each(|key| {
+                    let converted = self.read(key)?.and_then(|old| protocol::convert(key, &old, to));
+                    converted.iter().try_for_each(|record| self.write(key, record))
+                })
             };
             count += usize::from(convert().is_ok());
         }

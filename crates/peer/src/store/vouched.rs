@@ -37,6 +37,10 @@ impl Store {
     ) -> io::Result<()> {
         let path = self.path.join(FILE);
         let Some(note) = read_at_start(&path) else { return Ok(()) };
+        // Some are written again, so none may be abridged.
+        for (key, record) in records.iter_mut().filter(|(key, _)| key.job().is_some()) {
+            *record = read_at_start(&self.file(*key)).unwrap_or_default().into();
+        }
         let note =
             postcard::from_bytes::<Note>(&note).ok().filter(|it| it.missed == revocations.lateness().missed);
         let changes = note.and_then(|Note { since, vouched, .. }| {

@@ -2,7 +2,7 @@
 
 use super::canvass::Canvass;
 use super::keepers::Keepers;
-use super::surveys::{on_disk, page};
+use super::surveys::{on_disk_in, page};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Buckets, Marks, Page, Question, Span};
@@ -160,7 +160,11 @@ impl Entry {
 pub fn answer(from: PeerId, question: Question, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
     if keepers.is_awake(out) {
         // Most ask for no bucket, and then cost nothing for each job.
-        let held = if question.buckets == 0 { Default::default() } else { on_disk(jobs, keepers, out) };
+        let held = if question.buckets == 0 {
+            Default::default()
+        } else {
+            on_disk_in(question.buckets, jobs, keepers, out)
+        };
         let held = held.within(Span::ALL).filter(|&(_, mark)| question.marks.include(mark)).collect();
         let (epochs, named_epochs) = keepers.in_full_or_named(from, question.epochs, question.is_brief, out);
         let survey = question.into_survey(Epochs::default());

@@ -9,7 +9,7 @@ use crate::base::tuning::{LONGEST_TREE_IN_VOTES, MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::{BRIEF_VOTES, FLOORS, Since};
 use crate::overlay::Overlay;
-use crate::truth::{Job, job_view};
+use crate::truth::{Job, Need, job_view};
 use crate::{Acknowledged, Effect, Incarnation, PeerId, Process, Reply, RequestId, Site, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -108,8 +108,10 @@ impl Register {
         let Keep { round, mark, read, epochs, brief, .. } = *keep;
         let until = out.now() + out.timing.request;
         let asker = Asker { round, mark, read, is_brief: brief.0.is_some(), epochs, until };
-        vote(from, asker, job, keepers, out);
-        if !can_vouch_for(mark, job, keepers, out) && self.askers.len() < MOST_ASKERS {
+        if !job.awaits_tree() {
+            vote(from, asker, job, keepers, out);
+        }
+        if (job.awaits_tree() || !can_vouch_for(mark, job, keepers, out)) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
             job.acknowledged.set_awaited(true);
         }
@@ -140,19 +142,25 @@ impl Register {
         let is_duty = job.acknowledged.is_still_owed(mark)
             || (mark.end.is_some() && overlay.place() == 0 && !job.acknowledged.covers(mark));
         let is_duty = is_duty && !job.is_hollow();
-        if may_skip_poll {
+        // With no client waiting, a peer does not call for ever on keepers that are gone.
+        let calls = is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out);
+        if job.awaits_tree() {
+            self.wait_for_tree(out);
+        } else if may_skip_poll {
             self.polling = None;
             self.show(|_| true, job.verdict(), Acknowledged::ByQuorum, job, out);
-        } else if !self.waiters.is_empty()
-            // With no client waiting, a peer does not call for ever on keepers that are gone.
-            || (is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out))
-        {
+        } else if !self.waiters.is_empty() || calls {
             self.advance_poll(job, keepers, overlay, out);
             self.refuse_late_waiters(job, keepers, overlay, out);
         } else {
             self.polling = None;
         }
         job.acknowledged.set_awaited(!self.waiters.is_empty() || !self.askers.is_empty());
+        if !self.askers.is_empty() {
+            job.tree.need(Need::Now);
+        } else if calls || !self.waiters.is_empty() {
+            job.tree.need(Need::InTime);
+        }
         job.acknowledged.is_awaited() || is_duty
     }
 
@@ -167,10 +175,19 @@ impl Register {
         }
     }
 
+    /// Until it has been read, this peer neither votes nor polls.
+    fn wait_for_tree(&mut self, out: &mut Outbox) {
+        self.polling = None;
+        for late in Vec::from_iter(self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline))) {
+            let reply = Reply::Unavailable("this peer has yet to read the job's tree from its disk".into());
+            out.emit(Effect::Reply(late.request, reply));
+        }
+    }
+
     fn answer_askers(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
         self.askers.retain(|&peer, &mut asker| {
             job.assemble_if_short_of(asker.mark, out);
-            let can_vouch = can_vouch_for(asker.mark, job, keepers, out);
+            let can_vouch = !job.awaits_tree() && can_vouch_for(asker.mark, job, keepers, out);
             if can_vouch {
                 vote(peer, asker, job, keepers, out);
             }

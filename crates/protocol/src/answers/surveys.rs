@@ -4,7 +4,7 @@
 use super::keepers::Keepers;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet, Value};
-use crate::base::message::{Body, Change, Fingerprint, Flooring, Page, Survey};
+use crate::base::message::{Body, Buckets, Change, Fingerprint, Flooring, Page, Survey};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_WAITING_SURVEYS, PAGE_MARKS};
 use crate::base::verdict::Mark;
@@ -35,8 +35,13 @@ pub fn listed(job: &Job, out: &Outbox) -> Option<Mark> {
 
 /// All that this peer answers for.
 pub fn on_disk(jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
-    let held = jobs.all().filter_map(|job| Some((job.id, listed(job, out)?)));
-    keepers.arrears.floors().with(held.chain(jobs.buried()).collect())
+    on_disk_in(Buckets::MAX, jobs, keepers, out)
+}
+
+/// The same, but it may lack what is in other buckets.
+pub fn on_disk_in(buckets: Buckets, jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
+    let held = jobs.all().filter_map(|job| Some((job.id, listed(job, out)?))).chain(jobs.buried());
+    keepers.arrears.floors().with(held.filter(|&(job, _)| Bucket::of(job).is_in(buckets)).collect())
 }
 
 /// What can still be shown, which is all that a recovery keeps.

@@ -215,6 +215,7 @@ impl Outbox {
     }
 
     fn encode_in(&self, version: Version, body: &Body) -> Bytes {
+        debug_assert!(body.verdict().is_none_or(|verdict| !verdict.is_abridged()), "a stub is no tree");
         version::encode(version, &Envelope { from: self.me(), body }).into()
     }
 

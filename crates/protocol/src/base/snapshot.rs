@@ -66,6 +66,12 @@ impl Snapshot {
         }
     }
 
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> u64 {
+        let parts = self.parts.iter().map(|(best, trie)| best.bytes.len() + trie.len());
+        parts.chain(self.results.0.iter().flatten().map(|(_, result)| result.len())).sum::<usize>() as u64
+    }
+
     pub fn nodes(&self) -> u64 {
         self.parts.iter().fold(0, |sum, (_, trie)| sum.saturating_add(decode(trie).nodes()))
     }

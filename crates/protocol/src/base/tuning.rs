@@ -301,6 +301,11 @@ pub const MOST_TILES: u32 = 1 << 20;
 pub const MOST_SAVED_RESULTS: usize = 8 << 20;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
+/// The bytes of a solution that is only on the disk. They are no solution of any problem.
+pub const STUB: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff stub";
+/// Bytes of old jobs' trees that a peer asks for at once, and how many trees until it has seen how large they are.
+pub const TREES_IN_FLIGHT: u64 = 8 << 20;
+pub const TREES_IN_FLIGHT_AT_FIRST: u64 = 8;
 /// Files that are read back side by side after a boot. The host has threads to spare beside them, for votes.
 pub const MOST_FILES_CHECKED: usize = 16;
 /// A job's age is stored this often within its time limit, so a blackout lengthens that by no more than such a part.

@@ -1,5 +1,6 @@
 //! What clients are told of a job: its best whole solution, a lower bound, and how it ended. It only grows.
 
+use super::tuning::STUB;
 use super::version::{SHOWN_BOUNDS, Since, Version};
 use crate::{Digest, PeerId, Status};
 use search::{Cost, Instance, Solution, Unrounded};
@@ -137,6 +138,45 @@ impl Mark {
     }
 }
 
+pub fn abridge(solution: &mut Arc<Solution>) {
+    *solution = Arc::new(Solution { cost: solution.cost, bytes: STUB.into() });
+}
+
+/// Its solutions, for a peer that has no room for them. An abridged verdict is never shown, sent or stored.
+impl Verdict {
+    pub fn solutions(&self) -> impl Iterator<Item = &Arc<Solution>> {
+        self.best.iter().chain(self.cheapest.iter().map(|(_, solution)| solution))
+    }
+
+    /// Of those that are here.
+    pub fn bytes(&self) -> u64 {
+        self.solutions().filter(|it| it.bytes != STUB).map(|it| it.bytes.len() as u64).sum()
+    }
+
+    /// Leaves only their costs.
+    pub fn abridge(&mut self) {
+        self.best.iter_mut().chain(self.cheapest.iter_mut().map(|(_, solution)| solution)).for_each(abridge);
+    }
+
+    pub fn is_abridged(&self) -> bool {
+        self.solutions().any(|solution| solution.bytes == STUB)
+    }
+
+    /// Takes the solutions of a whole verdict in place of stubs of the same costs.
+    pub fn fill_from(&mut self, whole: &Self) {
+        if let Some((stub, best)) = self.best.as_mut().zip(whole.best.as_ref())
+            && (&stub.bytes[..], stub.cost) == (STUB, best.cost)
+        {
+            stub.clone_from(best);
+        }
+        if let Some(((cost, stub), (same, cheapest))) = self.cheapest.as_mut().zip(whole.cheapest.as_ref())
+            && (&stub.bytes[..], &*cost) == (STUB, same)
+        {
+            stub.clone_from(cheapest);
+        }
+    }
+}
+
 impl Verdict {
     pub fn of(best: Arc<Solution>) -> Self {
         Self { best: Some(best), ..Self::default() }
@@ -178,10 +218,10 @@ impl Verdict {
 
     /// For a peer with no memory to read the file. The sender has verified the solution, and nothing here prunes with it.
     pub fn merge_unread(&mut self, other: &Self) {
-        if let Some((cost, solution)) = &other.cheapest {
+        if let Some((cost, solution)) = other.cheapest.as_ref().filter(|(_, it)| it.bytes != STUB) {
             self.offer_cheapest(*cost, solution);
         }
-        self.merge_if(other, |_| true, || true);
+        self.merge_if(other, |best| best.bytes != STUB, || true);
     }
 
     fn offer_cheapest(&mut self, cost: Unrounded, solution: &Arc<Solution>) {

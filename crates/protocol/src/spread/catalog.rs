@@ -4,6 +4,7 @@
 //! Every beat also carries a digest of all summaries, and where two differ, [passes](crate::spread::catch_up) repair that.
 
 use super::download::fed;
+use super::trees::Copies;
 use crate::base::codec;
 use crate::base::job_set::JobSet;
 use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
@@ -23,6 +24,7 @@ pub struct Catalog {
     digests: JobSet<Fingerprint>,
     untold: BTreeSet<JobId>,
     next_batch: Time,
+    copies: Copies,
 }
 
 /// A settled job has none, once its file is here and the neighbours have been told.
@@ -130,6 +132,7 @@ impl Catalog {
 
     /// Asks for a neighbour's greater verdict, once it could be verified. Returns whether that is still to do.
     pub(super) fn fetch_verdict(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
+        self.copies.notice(job);
         let mine = job.verdict().mark();
         job.hints.ended_at.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = job.hints.ended_at else { return false };
@@ -146,7 +149,10 @@ impl Catalog {
             return job.file.is_held();
         }
         let entry = self.entries.entry(job.id).or_default();
-        if out.is_due(entry.next_ask) {
+        if !out.is_due(entry.next_ask) {
+        } else if theirs.is_cheaper_than(mine) && !self.copies.admit(job, out) {
+            out.timer(out.timing.moment());
+        } else {
             job.hints.ended_at = None;
             entry.next_ask = out.now() + out.timing.moment();
             out.send(from, Body::WantVerdict(job.id));

@@ -20,11 +20,13 @@ mod results;
 mod solutions;
 mod spares;
 mod stopped;
+mod trees;
 
 pub use catalog::takes_ends_on_trust;
 pub use files::Files;
 pub use gossip::tell_all;
 pub use solutions::{flood_solution, send_solution};
+pub use trees::send_verdict;
 
 #[derive(Default)]
 pub struct Spread {
@@ -106,10 +108,12 @@ impl Spread {
         if job.plans.declined().is_some() && !overlay.is_leaf() && !spares::two_suit(job, overlay) {
             job.plans.reconsider();
         }
+        spares::ask_for_ledgers(job, overlay, out);
         send_second_copies(job, overlay, out);
         results::send_results(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);
+        trees::exchange(job, overlay, out);
         is_waiting | self.catalog.fetch_verdict(job, overlay, out)
     }
 }

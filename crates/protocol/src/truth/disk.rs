@@ -43,7 +43,7 @@ impl JobRecord {
 struct Slot<Version> {
     stored: Option<Version>,
     writing: Option<Version>,
-    /// What was stored no longer reads back. It is still in memory, so the peer answers for it as before.
+    /// What was stored no longer reads back. Its mark is still in memory, so the peer answers for that as before.
     has_rotted: bool,
     not_before: Time,
 }
@@ -57,12 +57,15 @@ impl<Version> Default for Slot<Version> {
 impl<Version: Copy + PartialEq> Slot<Version> {
     /// Writes `version` when it can. Returns whether it is not yet on the disk.
     fn keep(&mut self, version: Version, key: Key, bytes: impl FnOnce() -> Bytes, out: &mut Outbox) -> bool {
-        let is_unsaved = self.stored != Some(version) || self.has_rotted;
-        if is_unsaved && self.writing.is_none() && out.is_due(self.not_before) {
+        if !self.holds(version) && self.writing.is_none() && out.is_due(self.not_before) {
             self.writing = Some(version);
             out.write(key, bytes());
         }
-        is_unsaved || self.writing.is_some()
+        !self.holds(version) || self.writing.is_some()
+    }
+
+    fn holds(&self, version: Version) -> bool {
+        self.stored == Some(version) && !self.has_rotted
     }
 
     fn written(&mut self, synced: bool, out: &Outbox) {
@@ -149,9 +152,8 @@ impl Disk {
 
     /// Whether that is the record, and no write is waiting for its answer.
     pub(super) fn rests_at(&self, version: RecordVersion) -> bool {
-        self.record.stored == Some(version)
+        self.record.holds(version)
             && self.record.writing.is_none()
-            && !self.record.has_rotted
             && self.file.writing.is_none()
             && self.age.writing.is_none()
     }
@@ -213,6 +215,11 @@ impl Disk {
         self.file.forget();
     }
 
+    /// The mark still counts, since it may have been shown.
+    pub fn on_record_lost(&mut self) {
+        self.record.has_rotted = true;
+    }
+
     pub fn on_checkpoint_lost(&mut self) {
         self.is_damaged = true;
     }
@@ -238,7 +245,11 @@ impl Disk {
         );
 
         let record = || seal(&JobRecord::of(spec, verdict, settled, priority));
-        let mut unsaved = self.record.keep((mark, settled, priority), Key::Job(job), record, out);
+        let version = (mark, settled, priority);
+        let mut unsaved = match verdict.is_abridged() {
+            true => !self.record.holds(version),
+            false => self.record.keep(version, Key::Job(job), record, out),
+        };
         if let Some(bytes) = file.unsaved() {
             unsaved |= self.file.keep((), Key::File(job), || bytes.clone(), out);
         }

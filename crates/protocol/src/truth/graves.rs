@@ -6,7 +6,7 @@
 
 use super::{Job, JobRecord};
 use crate::base::message::Capacity;
-use crate::base::verdict::{EndKind, Mark};
+use crate::base::verdict::{EndKind, Mark, abridge};
 use crate::base::version::{self, VERSION};
 use crate::{JobId, Time};
 use search::{Cost, Solution};
@@ -82,6 +82,10 @@ impl Graves {
         debug_assert_eq!(grave.mark(), mark, "a mark that cannot be beaten has only a cost and an end");
         (self.me, self.proved) = (job.fit.capacity(), self.proved + usize::from(mark.is_proved()));
         self.each.insert(job.id, grave);
+    }
+
+    pub fn abridge(&mut self, job: JobId) {
+        self.each.get_mut(&job).and_then(|grave| grave.best.as_mut()).map(abridge);
     }
 
     /// As it would be if it were dug up.

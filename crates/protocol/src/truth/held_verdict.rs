@@ -85,11 +85,20 @@ impl HeldVerdict {
         self.raise_bound(theirs.bound.0);
     }
 
+    pub fn abridge(&mut self) {
+        self.verdict.abridge();
+    }
+
+    /// Unless it is this peer's own record, it comes on the sender's word.
+    pub fn fill_from(&mut self, whole: &Verdict, is_own: bool) {
+        self.verdict.fill_from(whole);
+        self.is_unread |= !is_own;
+    }
+
     /// Verifies what was taken on trust.
     pub fn read(&mut self, instance: &dyn Instance) {
-        let mut solutions = self.best.iter().chain(self.cheapest.iter().map(|(_, solution)| solution));
         let is_false = |solution: &Arc<Solution>| instance.cost_of(&solution.bytes) != Some(solution.cost);
-        self.is_unread = self.is_unread && solutions.any(is_false);
+        self.is_unread = self.is_unread && self.solutions().any(is_false);
     }
 }
 

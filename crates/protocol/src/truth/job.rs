@@ -13,6 +13,7 @@ use super::held_verdict::{Basis, HeldVerdict};
 use super::hints::Hints;
 use super::kept::Kept;
 use super::plans::Plans;
+use super::trees::{Need, Stored, Tree};
 use super::unopened::Unopened;
 use super::{Admission, JobRecord, SavePoint, Search};
 use crate::base::activity::Activity;
@@ -39,6 +40,7 @@ pub struct Job {
     pub plans: Plans,
     /// What is left of the search once the job has stopped unproved.
     pub kept: Kept,
+    pub tree: Tree,
     pub acknowledged: Acknowledgement,
     pub hints: Hints,
     pub alone: Option<Box<Alone>>,
@@ -73,6 +75,7 @@ impl Job {
             fit: Fit::new(spec.options.needs, me),
             plans: Plans::default(),
             kept: Kept::default(),
+            tree: Tree::default(),
             acknowledged: Acknowledgement::default(),
             hints: Hints::new(now),
             alone: None,
@@ -92,6 +95,11 @@ impl Job {
 
     pub fn held_verdict(&self) -> &HeldVerdict {
         &self.verdict
+    }
+
+    /// Whether the verdict must not be shown or sent until a tree has been read. Say that you [need](Tree::need) it.
+    pub fn awaits_tree(&self) -> bool {
+        self.verdict.is_abridged() || self.tree.awaits_predecessor
     }
 
     /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
@@ -181,6 +189,12 @@ impl Job {
         ];
         let plan = plans.into_iter().flatten().map(|plan| plan.length).max().unwrap_or(0);
         self.spec.options.needs.to_read.saturating_add(plan >> 19)
+    }
+
+    /// Whether its plan must go to the disk to free memory, and cannot for want of ledgers.
+    pub fn needs_ledgers(&self) -> bool {
+        self.disk.is_urgent
+            && self.plans.unopened().is_some_and(|plan| Some(plan.id) != self.plans.plan_of_progress())
     }
 
     /// What must be kept free for it.
@@ -370,6 +384,10 @@ impl Job {
         let before = self.verdict.mark();
         self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
         let after = self.verdict.mark();
+        if let Stored::Lost(_) = self.tree.copy {
+            self.verdict.fill_from(other, false);
+            self.file.instance().into_iter().for_each(|instance| self.verdict.read(&**instance));
+        }
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
             match (self.plans.end(), &mut self.alone) {
                 ((search @ Some(_), _), Some(alone)) => alone.last_search = search,
@@ -488,7 +506,13 @@ impl Job {
     /// Both have the same file, so what this peer has verified for one holds for the other.
     pub(super) fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
         let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
+        self.tree.awaits_predecessor = false;
         if mine.is_unbeatable() || theirs.is_forgotten() {
+            return;
+        } else if predecessor.tree.awaits_predecessor
+            || (theirs.is_cheaper_than(mine) && predecessor.awaits_tree())
+        {
+            self.tree.awaits_predecessor = true;
             return;
         }
         self.verdict.take_findings(&predecessor.verdict);
@@ -567,10 +591,37 @@ impl Job {
 
     /// Whether it is settled, and the disk says so and has its file.
     pub(super) fn can_be_buried(&self) -> bool {
-        let mark = self.verdict.mark();
         self.is_settled()
-            && self.disk.rests_at((mark, true, self.priority_change))
-            && (mark.is_forgotten() || self.file.is_at_rest())
+            && self.has_stored_record()
+            && (self.verdict.mark().is_forgotten() || self.file.is_at_rest())
+    }
+
+    pub(super) fn has_stored_record(&self) -> bool {
+        self.disk.rests_at((self.verdict.mark(), self.is_settled(), self.priority_change))
+    }
+
+    /// Its record must be stored.
+    pub(super) fn abridge(&mut self) {
+        self.verdict.abridge();
+    }
+
+    /// A record that is damaged is written again, once a neighbour has sent as good a tree.
+    fn on_record_read(&mut self, bytes: Option<Bytes>, out: &mut Outbox) {
+        self.has_lost |= self.disk.on_record_read(bytes.as_deref());
+        if !matches!(self.tree.copy, Stored::Reading | Stored::Unreadable) {
+            return;
+        }
+        let record = bytes.and_then(|bytes| unseal::<JobRecord>(&bytes)).filter(|it| it.spec.id() == self.id);
+        record.iter().for_each(|record| self.verdict.fill_from(&record.verdict, true));
+        self.tree.copy = Stored::AtRest;
+        if self.verdict.is_abridged() {
+            out.note(Note::trouble(
+                self.id,
+                "its record on this disk is damaged, so its tree is fetched again",
+            ));
+            (self.tree.copy, self.has_lost) = (Stored::Lost(out.now()), true);
+            self.disk.on_record_lost();
+        }
     }
 
     pub(super) fn remains(&self, is_swept: bool) -> Remains {
@@ -648,6 +699,11 @@ impl Job {
             kept: &mut self.kept,
         };
         let saving = self.disk.save(contents, is_leaf, out);
+        if !self.verdict.is_abridged() && matches!(self.tree.copy, Stored::Lost(_)) {
+            self.tree.copy = Stored::AtRest;
+        } else if self.verdict.is_abridged() && !self.has_stored_record() {
+            self.tree.need(Need::Now);
+        }
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || keeping
@@ -767,8 +823,12 @@ impl Job {
                 self.disk.on_file_lost();
                 self.has_lost = true;
             }
-        } else if let (Key::Job(_), Ok(bytes)) = (key, &read) {
-            self.has_lost |= self.disk.on_record_read(bytes.as_deref());
+        } else if let Key::Job(_) = key {
+            match read {
+                Ok(bytes) => self.on_record_read(bytes, out),
+                Err(_) if self.tree.copy == Stored::Reading => self.tree.copy = Stored::Unreadable,
+                Err(_) => {}
+            }
         } else if let (Key::Age(_), Ok(bytes)) = (key, &read) {
             self.disk.awaits_age = false;
             self.was_submitted_ago(bytes.as_deref().and_then(unseal).unwrap_or_default(), out);

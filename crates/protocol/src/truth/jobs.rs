@@ -5,6 +5,7 @@ use super::graves::Graves;
 use super::hints::Hints;
 use super::lineage::Inheritances;
 use super::shelf::Shelf;
+use super::trees::Trees;
 use super::{Admission, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
@@ -28,6 +29,7 @@ pub struct Jobs {
     inheritances: Inheritances,
     pub cache: Cache,
     pub shelf: Shelf,
+    pub trees: Trees,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
     has_lost: bool,
@@ -143,7 +145,10 @@ impl Jobs {
 
     pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
         match Job::from_record(key, bytes, out) {
-            Some(job) if job.can_be_buried() => self.graves.bury(&job, false),
+            Some(job) if job.can_be_buried() => {
+                self.trees.weigh(&job, out);
+                self.graves.bury(&job, false);
+            }
             Some(job) => {
                 self.touched.insert(job.id);
                 self.running.extend(job.is_running().then_some(job.id));
@@ -169,7 +174,7 @@ impl Jobs {
         kept.for_each(|job| job.acknowledged = Default::default());
     }
 
-    /// Frees the files and plans that no work needs. Returns about what they took, with those that it cannot free.
+    /// Frees the files, plans and trees that no work needs. Returns about what they took, with those that it cannot free.
     pub fn free_what_is_idle(&mut self, out: &mut Outbox) -> Mib {
         let mut freed: Mib = 0;
         for job in self.all.values_mut().filter(|job| job.file.instance().is_some()) {
@@ -179,9 +184,10 @@ impl Jobs {
                 self.cache.weigh(job);
             }
         }
-        let held = (self.cache.bytes() + self.shelf.bytes()) >> 20;
+        let held = (self.cache.bytes() + self.shelf.bytes() + self.trees.bytes()) >> 20;
         self.cache.shrink(true, &mut self.all, out);
         self.shelf.shrink(true, &mut self.all, out);
+        self.trees.shrink(true, &mut self.all, &mut self.graves, out);
         freed.saturating_add(Mib::try_from(held).unwrap_or(Mib::MAX))
     }
 
@@ -215,9 +221,11 @@ impl Jobs {
             let successor = self.hand_on(id, is_leaf, out);
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
+            job.tree.is_crowded = self.trees.is_full(out);
             // A forgotten job may be waiting for its successor's disk.
             let is_waiting =
                 turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released());
+            let is_waiting = self.trees.tend(job, out) || is_waiting;
             if is_waiting {
                 self.awake.insert(id);
             }
@@ -241,6 +249,7 @@ impl Jobs {
         }
         self.cache.shrink(false, &mut self.all, out);
         self.shelf.advance(&mut self.all, out);
+        self.trees.shrink(false, &mut self.all, &mut self.graves, out);
     }
 
     fn bury(&mut self, id: JobId) {

@@ -197,9 +197,10 @@ impl Kept {
         }
     }
 
-    /// The size of the plan, if it is in memory.
+    /// Of what is in memory.
     pub(super) fn bytes(&self) -> u64 {
-        self.progress.as_ref().map_or(0, |held| held.plan.len() as u64)
+        let held = self.progress.as_ref().map_or(0, |held| held.plan.len() as u64 + held.ledgers.bytes());
+        held + self.planless.as_ref().map_or(0, |ledgers| ledgers.bytes())
     }
 
     /// `None` if it cannot be let go.

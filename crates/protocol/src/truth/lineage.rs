@@ -5,7 +5,7 @@
 //! other. Nothing of that is sent, and what reaches the stopped job late still reaches its successor.
 
 use super::checkpoints::Progress;
-use super::{Job, SavePoint};
+use super::{Job, Need, SavePoint};
 use crate::JobId;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
@@ -25,9 +25,12 @@ struct Inheritance {
 impl Inheritances {
     /// Hands on what the successor lacks. Returns whether there was anything.
     pub fn hand_on(&mut self, job: &mut Job, successor: &mut Job, is_leaf: bool, out: &mut Outbox) -> bool {
-        let before = successor.verdict().mark();
+        let before = (successor.verdict().mark(), successor.tree.awaits_predecessor);
         successor.take_verdict(job, out);
-        let mut gave = successor.verdict().mark() != before;
+        let mut gave = (successor.verdict().mark(), successor.tree.awaits_predecessor) != before;
+        if successor.tree.awaits_predecessor {
+            job.tree.need(Need::Now);
+        }
         gave |= successor.merge_priority(job.priority_change());
         // Old disks can set a stopped job running again. Its trees are good, but its progress is its own again.
         if job.is_running() {

@@ -20,6 +20,7 @@ mod results;
 mod scrub;
 mod search;
 mod shelf;
+mod trees;
 mod unopened;
 mod view;
 
@@ -32,4 +33,5 @@ pub use job::{Alone, Job};
 pub use jobs::Jobs;
 pub use results::Results;
 pub use scrub::Scrub;
+pub use trees::Need;
 pub use view::{job_sample, job_view};

@@ -35,6 +35,12 @@ impl Scrub {
         self.rests_until.is_some() && self.looking.is_empty()
     }
 
+    /// Whether progress waits for its turn to be read since the boot. A neighbour would take it that there is none.
+    pub fn hides_progress(&self, jobs: &Jobs) -> bool {
+        !self.unseen.is_empty()
+            || jobs.running().any(|job| job.plans.awaits_disk && job.disk.progress.awaits_room().is_some())
+    }
+
     pub fn advance(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.look_at_progress(jobs, out);
         self.sweep(jobs, out);

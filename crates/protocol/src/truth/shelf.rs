@@ -39,6 +39,14 @@ impl Sizes {
         self.total
     }
 
+    pub fn contains(&self, job: JobId) -> bool {
+        self.each.contains_key(&job)
+    }
+
+    pub fn count(&self) -> usize {
+        self.each.len()
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.each.keys().copied()
     }
@@ -49,7 +57,7 @@ impl Sizes {
     }
 }
 
-fn share(out: &Outbox) -> u64 {
+pub(super) fn share(out: &Outbox) -> u64 {
     u64::from(out.config().memory / HELD_FRACTION) << 20
 }
 
@@ -138,7 +146,7 @@ impl Shelf {
     }
 
     fn hurry(&self, jobs: &mut BTreeMap<JobId, Box<Job>>, out: &mut Outbox) {
-        for id in self.unsaved.jobs() {
+        for id in self.held.jobs() {
             let running = jobs.get_mut(&id).filter(|job| job.is_running());
             if running.is_some_and(|job| !std::mem::replace(&mut job.disk.is_urgent, true)) {
                 out.timer(out.timing.moment());

@@ -13,6 +13,7 @@ pub fn job_sample(job: &Job, out: &Outbox) -> JobSample {
 
 pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Outbox) -> JobView {
     debug_assert!(job.verdict().mark().covers(shown.mark()), "a peer shows only what it holds");
+    debug_assert!(!shown.is_abridged(), "a stub is no tree");
     let Mark { cost, end, .. } = shown.mark();
     let figures = shown.end.as_ref().or(job.verdict().end.as_ref());
     let nodes = figures.map_or_else(|| job.nodes(), |end| end.nodes);

@@ -7,7 +7,7 @@ use crate::parallel::in_parallel;
 use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
-use crate::world::{AMPLE_MEMORY, Damage, Sighting, World};
+use crate::world::{AMPLE_MEMORY, Damage, SCANT_MEMORY, Sighting, World};
 use protocol::{JobId, JobOptions, JobView, Key, Mib, Needs, Note, Reply, Request, Status, inspect};
 use search::synthetic::Synthetic;
 use std::time::Duration;
@@ -102,6 +102,15 @@ fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
 }
 
 #[test]
+fn a_job_that_is_too_large_shows_it_in_a_turn_of_its_own_though_others_never_end() {
+    let mut fleet = small_but_for(&[], vec![job(1 << 30, 0), growing(101, 2 * SMALL)]);
+    let [endless, large] =
+        [0, 1].map(|subject| fleet.submit_needing(subject, Needs { to_read: 20, to_work: 20 }));
+    fleet.wait(180.0);
+    assert_eq!([endless, large].map(|job| fleet.status_of(job).status), [Status::Running, Status::Failed]);
+}
+
+#[test]
 fn a_job_is_not_blamed_for_memory_that_stays_taken_once_its_worker_has_stopped() {
     let mut fleet = small_but_for(&[], vec![growing(101, SMALL / 2)]);
     fleet.world.machines.iter_mut().for_each(|machine| machine.ballast = SMALL * 2 / 3);
@@ -111,6 +120,41 @@ fn a_job_is_not_blamed_for_memory_that_stays_taken_once_its_worker_has_stopped()
     fleet.world.machines.iter_mut().for_each(|machine| machine.ballast = 0);
     fleet.wait(15.0);
     assert_eq!(fleet.status_of(job).status, Status::Optimal);
+}
+
+/// Three peers of scant memory, and three jobs that have ended so. The first one's tree is only on the disks.
+fn with_trees_on_the_disks(nodes: u64) -> (Stage, JobId, JobView) {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(50), vec![job(nodes, 0); 3]);
+    (0..3).for_each(|machine| resize(&mut fleet.world, machine, SCANT_MEMORY));
+    fleet.wait(10.0);
+    let mut views = [0, 1, 2]
+        .map(|subject| {
+            let job = fleet.submit_needing(subject, Needs::default());
+            fleet.wait(10.0);
+            fleet.ask_first(Request::Cancel { job })
+        })
+        .into_iter();
+    fleet.wait(20.0);
+    let first = views.next().unwrap();
+    (fleet, first.job, first)
+}
+
+#[test]
+fn a_tree_that_was_left_in_a_record_which_then_rots_is_fetched_again() {
+    let (mut fleet, job, before) = with_trees_on_the_disks(11);
+    let (first, key) = (fleet.ranked[0], Key::Job(job));
+    fleet.world.machines[first].disk.set(key, Some(b"rotten".to_vec().into()));
+    assert_eq!(fleet.status_of(job).best, before.best);
+    fleet.wait(2.0);
+    assert_eq!(fleet.troubled_machines(), [first]);
+    assert!(inspect::job_record(fleet.world.machines[first].disk.get(key).unwrap()).is_some());
+}
+
+#[test]
+fn a_resumed_job_starts_from_a_tree_that_was_only_on_the_disks() {
+    let (mut fleet, job, before) = with_trees_on_the_disks(1 << 20);
+    let resumed = fleet.ask_first(Request::Resume { job, time_limit: None, gap_ppm: None });
+    assert!(resumed.best.unwrap().cost <= before.best.unwrap().cost);
 }
 
 #[test]
@@ -254,7 +298,7 @@ fn promises_hold_under_faults_when_peers_differ_in_memory() {
     assert!(broken.is_empty(), "{} {broken:#?}", broken.len());
 }
 
-/// A random run with more jobs, which stop and are resumed, on peers that keep only one idle plan in memory.
+/// A random run with more jobs, which stop and are resumed, on peers that keep only one idle plan and one tree in memory.
 fn play_with_no_room_for_plans(seed: u64) -> Option<String> {
     let mut dice = Dice::new(seed);
     let mut setup = Setup::random(&mut dice)
@@ -285,9 +329,10 @@ fn play_with_no_room_for_plans(seed: u64) -> Option<String> {
         setup.subjects.extend(vec![Subject::synthetic(tree, 1, 0); 2]);
     }
     setup.intents.iter_mut().for_each(|intent| intent.options.needs = Needs { to_read: 1, to_work: 1 });
+    let setup = setup.with_rounding(Dice::new(seed + 2)).with_mixed_versions(Dice::new(seed + 3));
     let mut nobody = Nobody;
     let mut run = Run::new(setup, &mut nobody, &mut dice);
-    (0..run.world.machines.len()).for_each(|machine| resize(&mut run.world, machine, 3));
+    (0..run.world.machines.len()).for_each(|machine| resize(&mut run.world, machine, SCANT_MEMORY));
     run.play().err().map(|breach| format!("seed {seed}: {breach:?}"))
 }
 

@@ -43,7 +43,11 @@ impl World {
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
-        let records = machine.disk.image().filter(|(key, _)| key.is_read_at_boot()).collect();
+        let has_room = machine.memory > super::memory::SCANT_MEMORY;
+        let abridge = |(key, record): (Key, Bytes)| {
+            (key, if has_room { None } else { protocol::abridge(key, &record) }.unwrap_or(record))
+        };
+        let records = machine.disk.image().filter(|(key, _)| key.is_read_at_boot()).map(abridge).collect();
         let peer = Peer::boot(config, uptime, records);
         machine.process = Some(Process { peer, leaving: false, threads, backlog: None, tick_due: None });
         self.sightings.push((index, Sighting::Booted));

@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// What a machine has, unless a test gives it less.
 pub(crate) const AMPLE_MEMORY: Mib = 4096;
 
+/// With this little, a peer keeps only one idle plan and one ended job's tree in memory.
+pub(crate) const SCANT_MEMORY: Mib = 3;
+
 /// How often a machine with less has no room to parse a file just now.
 const CROWDED_PERCENT: u32 = 20;
 

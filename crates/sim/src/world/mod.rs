@@ -15,6 +15,8 @@ mod thread;
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Damage;
 pub(crate) use memory::AMPLE_MEMORY;
+#[cfg(test)]
+pub(crate) use memory::SCANT_MEMORY;
 pub(crate) use network::{Partition, Weather};
 pub(crate) use sickness::{Sickness, Symptom};
 

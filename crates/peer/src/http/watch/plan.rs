@@ -189,6 +189,7 @@ async fn written(state: &State, _: &Turn, job: JobId, format: Format) -> Outcome
     if let Some((.., plan)) = lock(recent).iter().find(|kept| (kept.0, kept.1) == (key, version)) {
         return Ok(plan.clone());
     }
+    let view = readings::require_tree(state, job).await?;
     let plan = map_work::run(state, Task::Plan(format), Job::inputs(state, &view).await?).await?;
     let mut recent = lock(recent);
     recent.retain(|kept| kept.0 != key);

@@ -15,6 +15,7 @@ const BETWEEN_READS: Duration = Duration::from_secs(1);
 const MOST_READS_PER_SECOND: u32 = 10;
 /// A job that was stopped may yet turn out to have been proved.
 const BETWEEN_READS_OF_STOPPED: Duration = Duration::from_secs(30);
+const LONGEST_KEPT_TREE: usize = 1 << 10;
 const MOST_READS_AT_ONCE: usize = 64;
 /// Long enough for a round trip between sites. A slower read shows at the next request.
 const WAIT_FOR_READS: Duration = Duration::from_millis(250);
@@ -55,6 +56,28 @@ pub async fn require(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
     Ok(view.ok_or_else(|| ErrorKind::Unavailable.because("/v1/watch has not shown this job yet"))?)
 }
 
+/// The same, with its tree.
+pub async fn require_tree(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+    let view = require(state, job).await?;
+    match view.best.as_ref().is_some_and(|best| best.bytes.is_empty()) && has_ended(&view) {
+        true => answer::view(state, Request::Status { job, seen: None }).await.map(Arc::new),
+        false => Ok(view),
+    }
+}
+
+fn has_ended(view: &JobView) -> bool {
+    !matches!(view.status, Status::Queued | Status::Running)
+}
+
+/// There is a reading of every job. Only a rounded one needs its tree to be described.
+fn without_long_tree(mut view: JobView) -> JobView {
+    let is_idle = has_ended(&view) && answer::settings(&view.options).is_ok_and(|it| it.rounded_to.is_none());
+    if let Some(best) = view.best.as_mut().filter(|best| is_idle && best.bytes.len() > LONGEST_KEPT_TREE) {
+        *best = Arc::new(search::Solution { cost: best.cost, bytes: Vec::new() });
+    }
+    view
+}
+
 impl Readings {
     pub fn latest(&self, job: JobId) -> (Option<Arc<JobView>>, Option<String>) {
         self.0.get(&job).map_or((None, None), |reading| (reading.view.clone(), reading.doubt.clone()))
@@ -83,7 +106,7 @@ impl Readings {
         let running = self.0.values().filter(|reading| reading.is_running()).count() as u32;
         let Some(reading) = self.0.get_mut(&job) else { return };
         reading.is_under_way = false;
-        reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(view))).err();
+        reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(without_long_tree(view)))).err();
         let pause = match reading.view.as_ref().map(|view| view.status) {
             Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
             // A doubt sounds the page's alarm, so it is not left standing.
@@ -98,7 +121,7 @@ impl Readings {
 
 impl Reading {
     fn is_running(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| matches!(view.status, Status::Queued | Status::Running))
+        self.view.as_ref().is_some_and(|view| !has_ended(view))
     }
 
     fn is_outdated(&self, now: Instant) -> bool {

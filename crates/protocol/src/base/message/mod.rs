@@ -102,6 +102,15 @@ pub enum Body {
 }
 
 impl Body {
+    pub fn verdict(&self) -> Option<&Verdict> {
+        match self {
+            Self::Verdict(_, verdict) => Some(verdict),
+            Self::Keep(keep) => keep.verdict.as_ref(),
+            Self::Vote(vote) => vote.verdict.as_ref(),
+            _ => None,
+        }
+    }
+
     /// The one job that the message is about, which the receiver must already know.
     pub fn job(&self) -> Option<JobId> {
         match self {

@@ -166,7 +166,7 @@ pub fn tell_holder(job: &Job, overlay: &Overlay, out: &mut Outbox) {
 /// Whoever has the cheaper tree sends it.
 pub fn on_racing(from: PeerId, cost: Cost, job: &Job, out: &mut Outbox) {
     let own = job.verdict().mark().cost;
-    if own < cost {
+    if own < cost && !job.awaits_tree() {
         out.send(from, Body::Verdict(job.id, job.verdict().clone()));
     } else if cost < own {
         out.send(from, Body::WantVerdict(job.id));
