@@ -10,6 +10,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [scenarios-and-variants](scenarios-and-variants.md) | Every scenario once, and what variants of the known bugs found |
 | [pace-without-faults](pace-without-faults.md) | Why throughput on real graphs missed its promise: runs with no fault miss it too |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The solver and a small fleet, before and after the fixes in `../bugs/` |
+| [fuzzing-the-answers](fuzzing-the-answers.md) | Two core-hours against independent oracles, the published optima, and doctored answers |
 | [soak-of-jobs](soak-of-jobs.md) | 20,000 jobs come and go on three small peers, and what stays |
 | [quarter-912](quarter-912.md) | 40 real maps on 912 cores with power cuts and a partition, a search on the same machines, and a million seeds |
 | [twenty-billion](twenty-billion.md) | One search for two hours on a small fleet, with faults, and what stayed flat |
