@@ -17,4 +17,4 @@ That had 2.7 core-hours of a busy machine, and used 7,085 s of them. The build w
 
 **`check`** judged 2,916 doctored answers to tiny files, with honest certificates: other trees, bounds, statuses and claims of rounding. Brute force agreed with each of the 887 that it passed.
 
-**The reader** was given small files with odd line ends, encodings, comments and cuts, beside 0.2 and b1f776c. They differed only where they should: a file of ours with no `EOF`, and a `#toll` comment.
+**The reader** was given small files with odd line ends, encodings, comments and cuts, beside 0.2 and cc5add4. They differed only where they should: a file of ours with no `EOF`, and a `#toll` comment.
