@@ -20,6 +20,8 @@ Each of the 40 kinds of run was played once, on six cores of a busy machine: 110
 
 The same reviewer played [every scenario, and variants of the known bugs](scenarios-and-variants.md). Those found what this check does not try.
 
+After the mends, 16 kinds of run, most of which harm disks, upgrade or revoke, were played at 03ea57f0, with assertions and seed 593574739. All held, in 46,515 calls and 452 faults. The other 24 were not repeated there.
+
 ## The check at 67170f4f
 
 Commit 67170f4f, as a release build, with seed 522992089, by another reviewer who wrote none of the fixes. The recorder and the judge were those of [the checks before it](#the-checks-during-the-fixes).

@@ -4,23 +4,25 @@ At 0574dbd4, as a release build, by a reviewer who wrote none of the fixes. It h
 
 ## The scenarios
 
-Of 58 that were played, each on a fresh seed, 53 held, among them `wide-sites` with 192 peers and both upgrades from the real release 0.2. **No cost or bound was wrong, and nothing was lost.**
+Of 59 that were played, each on a fresh seed, 53 held, among them `wide-sites` with 192 peers and both upgrades from the real release 0.2. **No cost or bound was wrong, and nothing was lost.**
 
 | Failed | Seed | What happened | Cause |
 |---|---|---|---|
 | `return-into-a-loss`, `flapping` | 88674952, 1185527864 | Five of nine were left, and refused to the end | Some had only just restarted, so [they must](../bugs/old-disk-takes-a-read-back.md). Both [are replaced](../replaced-tests.md), and then held |
 | `slow-disks` | 275135372 | A job was not readable within 15 s, 25 s after a site was wiped. The keepers changed five times | Saturated cores, most likely: peers took living ones for dead. On three calm cores the same seed held |
 | `slow-moved-and-old` | 1830751757 | One peer refused for 40 s after it returned with an old disk, while the rest answered | It was refilling, and heard of solutions up to 8 s after its neighbour. On three calm cores the same seed held |
+| `certificate` | 1099897535 | Work came back to 61%. The graph was proved, and its certificate of 2.6 GB passed | Five workers stayed busy, but the work of a CPU second fell steadily from 960 to 400 million as the search went on. [The measure](pace-without-faults.md) is the likely cause. It had no control |
 | `real-small` | 1775834583 | Its hard job did not end in time | Its twelve threads had three cores |
 
 The two replays were for diagnosis, and mend nothing: [a refill on busy cores](../bugs/large-fleets-refuse-for-over-15-seconds.md) can take longer than is promised. The real graphs had no controls.
+`real-large` was played later, at 0820b3db with assertions (seed 21724427). It broke no promise, but its 54 peers on six cores did not prove the hard job in time.
 
-Not played, for want of cores: `certificate`, `certificate-gaps`, and the seven of 900 peers named `tessera-900`. Nor were those that are for the simulator
+Not played, for want of cores: `certificate-gaps`, and the seven of 900 peers named `tessera-900`. Nor were those that are for the simulator
 (`cost-against-size`, `deaths-900`, `every-beat`, `short-jobs`, `tessera-30h`, `waves`) or for separate machines (`recorded/power-cuts`).
 
 ## The variants
 
-The code of the keepers and the store was read, and each suspicion tried on real peers. [The index of bugs](../bugs/README.md) says what became of these.
+The code of the keepers and the store was read, and each suspicion tried on real peers.
 
 | Class | What was done | What clients saw |
 |---|---|---|
@@ -38,3 +40,6 @@ The code of the keepers and the store was read, and each suspicion tried on real
 | 5 | A retry across the upgrade, with a gap that is no whole millionth | Two jobs |
 
 These held: a resumption whose predecessor was forgotten and whose peer was wiped, five resumptions through blackouts, files that were lost on every disk, and small peers with a large file.
+
+Played again at 03ea57f0, and the revocations at 1acf2057, all that were mended held. These were left: the restore by links, the restart during an upload, the wiped `--join`, and the retry across the upgrade.
+And a job whose record is torn on every disk then stopped the list, though no other job, until `recover`.
