@@ -122,7 +122,7 @@ fn a_light_batch_leaves_half_of_the_peer_to_a_heavy_job() {
 
 #[test]
 fn a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads() {
-    let mut fleet = lone_peer(4, (0..9).map(|_| job(1 << 30, 0)).collect());
+    let mut fleet = lone_peer(4, (0..9).map(|_| job(1 << 30, 0)).chain([easy(0)]).collect());
     let heavy = fleet.add_with(0, JobOptions { priority: 5, ..options(0) });
     (1..9).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
     fleet.wait(100.0);
@@ -130,7 +130,9 @@ fn a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads() {
     fleet.wait(100.0);
     // Its weight is four fifths of all, and the peer does 8,000 nodes.
     let nodes = fleet.answer_for(heavy).nodes - before;
-    known::fails("a-heavy-job-keeps-one-thread", "it had", || assert!(nodes > 5000, "it had {nodes}"));
+    assert!(nodes > 5000, "it had {nodes}");
+    let job = fleet.add(9, SMALL_FILE);
+    fleet.assert_proved_within(1.0, &[job]);
 }
 
 #[test]

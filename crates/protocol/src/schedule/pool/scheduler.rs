@@ -46,6 +46,8 @@ impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.turns.count(&mut self.workers, jobs, out);
+        let held: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && self.holds(job.id)).collect();
+        self.turns.reserve(&held, out);
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
             && let is_presolve = jobs.get(job).is_some_and(|job| job.search().is_none())
@@ -134,7 +136,8 @@ impl Pool {
         jobs.running().for_each(|job| self.make_way_for_part(job, out));
         let richest = self.richest(jobs);
         for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
-            if self.workers_on(job.id) > 0 && self.overserved_beside(job, richest).is_some() {
+            let is_short = self.is_owed_a_thread(job) || self.overserved_beside(job, richest).is_some();
+            if self.workers_on(job.id) > 0 && is_short {
                 self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
             }
         }
@@ -175,9 +178,18 @@ impl Pool {
         });
         // The bits of floats that are not negative are in their order.
         queued.sort_by_cached_key(|job| {
-            (self.share_of(job, 0).to_bits(), self.turns.place_of(job), waiting_since(job))
+            (
+                !self.is_owed_a_thread(job),
+                self.share_of(job, 0).to_bits(),
+                self.turns.place_of(job),
+                waiting_since(job),
+            )
         });
         queued.into_iter().map(|job| job.id).collect()
+    }
+
+    fn is_owed_a_thread(&self, job: &Job) -> bool {
+        self.workers_on(job.id) < self.turns.kept_for(job.id)
     }
 
     /// The job with the largest share of those that could spare a thread, and that share.
@@ -212,13 +224,21 @@ impl Pool {
         if self.workers.count(Slot::is_active) < threads && will_have_thread {
             return has_thread;
         }
+        let is_within_its_due =
+            |job: &JobId| self.turns.kept_for(*job) > 0 && self.workers_on(*job) <= self.turns.kept_for(*job);
+        let keeping: Vec<JobId> =
+            self.workers.iter().map(|slot| slot.job).filter(is_within_its_due).collect();
+        let is_owed = self.is_owed_a_thread(job);
         let mut must_yield = |slot: &Slot| {
             slot.task.only_fills_time()
+                || (is_owed && !slot.task.is_spare())
                 || (!slot.task.is_spare() && Some(slot.job) == overserved)
                 || (starved && self.turns.is_ahead(slot, job, out))
                 || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
         };
-        let able = self.workers.iter_mut().filter(|slot| slot.is_active() && must_yield(slot));
+        let is_kept = |slot: &Slot| slot.is_working() && keeping.contains(&slot.job);
+        let able =
+            self.workers.iter_mut().filter(|slot| slot.is_active() && !is_kept(slot) && must_yield(slot));
         let Some(slot) = able.min_by_key(|slot| (!slot.task.is_spare(), slot.since)) else { return false };
         match slot.task {
             Task::Challenge { .. } => slot.stop(Order::Yield, State::Dismissed, out),

@@ -10,6 +10,7 @@ use crate::base::tuning::{MOST_LINE_WEIGHT, NEWEST_SHARES};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Time};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Each is named after the job at its head.
@@ -39,6 +40,8 @@ pub struct Turns {
     counted: Time,
     /// The line that has had least comes first.
     heads: Vec<(Line, JobId)>,
+    /// The threads that heavy jobs keep, in no line. Only the others go by turns.
+    kept: BTreeMap<JobId, usize>,
 }
 
 pub fn is_new(job: &Job, out: &Outbox) -> bool {
@@ -57,7 +60,9 @@ impl Turns {
             let weight =
                 jobs.get(slot.job).map_or(1.0, Job::weight).clamp(MOST_LINE_WEIGHT.recip(), MOST_LINE_WEIGHT);
             let share = if slot.line == Line::Newest { NEWEST_SHARES } else { 1.0 };
-            self.used[slot.line as usize] += time.div_f64(weight * share);
+            if !self.kept.contains_key(&slot.job) {
+                self.used[slot.line as usize] += time.div_f64(weight * share);
+            }
             if let Some(hints) = jobs.hints_mut(slot.job).filter(|_| !slot.task.is_spare()) {
                 (hints.service.total, hints.service.last) = (hints.service.total + time, Some(out.now()));
             }
@@ -71,6 +76,18 @@ impl Turns {
         // A line that was empty saves up no more than a slice.
         let least = self.used.into_iter().max().unwrap_or_default().saturating_sub(out.timing.slice());
         (self.used, self.counted) = (self.used.map(|used| used.max(least)), out.now());
+    }
+
+    /// Where the `held` jobs outnumber the threads, each keeps the whole ones that its weight is due. That leaves at
+    /// least one. A single thread is not kept, since longer turns do as much.
+    pub fn reserve(&mut self, held: &[&Job], out: &Outbox) {
+        let total: f64 = held.iter().map(|job| job.weight()).sum();
+        let due = held.iter().map(|job| (job.id, (out.threads() as f64 * job.weight() / total) as usize));
+        self.kept = due.filter(|&(_, threads)| threads > 1 && held.len() > out.threads()).collect();
+    }
+
+    pub fn kept_for(&self, job: JobId) -> usize {
+        self.kept.get(&job).copied().unwrap_or(0)
     }
 
     /// The `waiting` jobs have work here, and no worker.
