@@ -169,6 +169,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certificate stayed at `searching` for good if its collector could not start a thread](certificate-waits-for-a-thread.md) | Fixed |
 | [A thousand certificates left a peer with no file descriptor](certificates-use-up-the-descriptors.md) | Fixed |
 | [A certified job ended `failed` if the proof of its presolve was over 256 MiB](certified-plan-too-large.md) | Fixed |
+| [A job that only its challenger could end ran for ever beside others](challengers-starve-among-many-jobs.md) | Fixed |
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
@@ -178,6 +179,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
+| [A stopped job whose file was lost everywhere kept a peer from being ready](hollow-job-never-stores-its-progress.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
 | [An import of 1 MB took a peer far past its memory](import-outgrows-memory.md) | Fixed |
 | [An upload that does not compress took a peer past its memory](incompressible-upload-outgrows-memory.md) | Fixed |
@@ -202,6 +204,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [Every ended job's tree stayed in every peer's memory](trees-of-ended-jobs-fill-the-memory.md) | Fixed |
+| [A peer with no memory for two rounds of tiles spun](two-rounds-without-room-spin.md) | Fixed |
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
 | [Wide sheets of tariffs held a peer's threads for minutes](wide-tariffs-block-every-import.md) | Fixed |

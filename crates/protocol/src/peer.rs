@@ -224,7 +224,7 @@ impl Peer {
 
     /// Whether it knows of any job, and so may have been told something false.
     pub fn has_jobs(&self) -> bool {
-        self.jobs.all().next().is_some()
+        self.jobs.all().next().is_some() || self.jobs.buried().next().is_some()
     }
 
     /// Those that are not forgotten.

@@ -263,11 +263,12 @@ impl Disk {
             }
         }
         self.note_synced(kept);
-        if mark.end.is_none() {
-            self.checkpoint(job, elapsed, plans, is_leaf, out);
-        } else if let Some((offer, progress)) = kept.unsaved().filter(|_| self.progress.is_idle()) {
+        // A hollow job may have stopped, and keep progress, though its record has no end.
+        if let Some((offer, progress)) = kept.unsaved().filter(|_| self.progress.is_idle()) {
             self.writing_kept = Some(offer);
             self.progress.write(job, elapsed, progress.clone());
+        } else if mark.end.is_none() {
+            self.checkpoint(job, elapsed, plans, is_leaf, out);
         }
         if self.has_ended_for_good(mark, is_acknowledged) {
             if kept.is_released() {

@@ -56,6 +56,8 @@ pub struct Service {
     pub last: Option<Time>,
     /// Since when it has held its memory, or waited for some.
     pub room_since: Time,
+    /// When it first had to, since all jobs last fitted together.
+    pub first_waited: Option<Time>,
     /// When its presolve last gave up its memory to a job that is not new.
     pub gave_way: Time,
     /// The `total` when it last did so for any.

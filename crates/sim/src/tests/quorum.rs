@@ -105,6 +105,25 @@ fn a_job_whose_upload_broke_off_is_on_no_list_though_it_has_ended() {
 }
 
 #[test]
+fn a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored() {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(1 << 20, 0)]);
+    let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
+    let options = JobOptions { time_limit: Some(Duration::from_secs(30)), ..options(0) };
+    let file = fleet.world.library.subjects[0].file.clone();
+    let job = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) }.id();
+    fleet.ask(0, Request::Submit { ticket, options, file });
+    fleet.wait(10.0);
+    for (machine, damage) in [(0, Damage::None), (1, Damage::None), (2, Damage::Wiped)] {
+        fleet.world.crash(machine, damage);
+        fleet.world.machines[machine].disk.set(Key::File(job), None);
+    }
+    (0..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(90.0);
+    assert!((0..3).all(|machine| fleet.world.peer(machine).unwrap().readiness().is_ok()));
+    assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Ledgers(job)), 3);
+}
+
+#[test]
 fn a_retry_with_the_ticket_of_a_fleet_that_is_gone_stops_nothing_else() {
     for is_founded_first in [true, false] {
         let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(1, 0), job(1, 1)]);

@@ -193,6 +193,33 @@ fn a_search_that_has_given_way_keeps_its_progress_and_can_be_stopped_and_resumed
 }
 
 #[test]
+fn searches_that_take_turns_are_still_ended_by_their_challengers() {
+    for needs in [SMALL_FILE, LARGE_FILE] {
+        // Only a challenger can end one. It needs 15 s, and begins again whenever its search is closed.
+        let mut fleet = lone_peer(1, (0..3).map(|_| Subject::shrinking(1 << 40, 101, 300)).collect());
+        let jobs = [0, 1, 2].map(|subject| fleet.add(subject, needs));
+        fleet.assert_proved_within(1000.0, &jobs);
+    }
+}
+
+#[test]
+fn a_peer_with_no_room_for_either_of_two_rounds_does_not_spin() {
+    let (hard, tiled) = (job(1 << 30, 0), job(1, 0).with_tiles(1200, 1));
+    let mut fleet = Stage::new(3, 1, STEP, vec![hard.clone(), hard, tiled.clone(), tiled]);
+    (0..2).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
+    fleet.wait(3.0);
+    (2..4).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
+    let end = fleet.world.now() + Duration::from_secs(10);
+    for steps in 0.. {
+        fleet.step();
+        assert!(steps < 100_000, "it spins");
+        if fleet.world.now() > end {
+            break;
+        }
+    }
+}
+
+#[test]
 fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
     // Their need is declared, or is found by a shortage.
     for (to_work, worker_memory) in [(AMPLE_MEMORY, 0), (1, AMPLE_MEMORY)] {

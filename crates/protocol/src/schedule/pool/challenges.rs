@@ -37,6 +37,12 @@ impl Challenges {
         std::mem::take(&mut self.contests).values().any(has_begun)
     }
 
+    /// Whether closing the job's search would undo some of its challenger's work.
+    pub fn has_begun(&self, job: &Job) -> bool {
+        let contest = job.plan().and_then(|plan| self.contests.get(&(job.id, plan)));
+        contest.is_some_and(|contest| contest.turns != Turns::default())
+    }
+
     /// True once a beat, or two challengers could pass one subtree to and fro.
     pub fn may_make_way(&mut self) -> bool {
         !std::mem::replace(&mut self.has_made_way, true)

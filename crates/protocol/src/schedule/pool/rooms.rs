@@ -61,7 +61,8 @@ impl Pool {
     pub(super) fn admit_jobs(&mut self, wanted: &BTreeSet<JobId>, jobs: &mut Jobs, out: &mut Outbox) {
         let (all, mut held) =
             (Vec::from_iter(wanted.iter().filter_map(|&job| jobs.get(job))), Held::default());
-        let (tenants, guests) = match all.iter().all(|job| held.add(job, out)) {
+        let all_fit = all.iter().all(|job| held.add(job, out));
+        let (tenants, guests) = match all_fit {
             true => (wanted.clone(), Vec::new()),
             false => self.share_rooms(all, jobs, out),
         };
@@ -87,7 +88,9 @@ impl Pool {
             {
                 out.timer(Duration::from_micros(1));
             }
+            job.hints.service.first_waited.take_if(|_| all_fit);
             if admission == Admission::Waiting {
+                job.hints.service.first_waited.get_or_insert(out.now());
                 self.vacate(job, out);
             }
         });
@@ -108,12 +111,21 @@ impl Pool {
         };
         let rival = all.iter().filter(|job| !is_tenant(job)).map(|job| job.weight()).fold(0.0, f64::max);
         // Long enough for each to have had a thread.
-        let round = all.iter().filter(|job| is_tenant(job)).count().div_ceil(out.threads().max(1)) as u32;
-        let turn = out.timing.room_turn().max(out.timing.slice() * round);
+        let (rooms, takers) = (all.iter().filter(|job| is_tenant(job)).count() as u32, all.len() as u32);
+        let turn =
+            out.timing.room_turn().max(out.timing.slice() * rooms.div_ceil(out.threads().max(1) as u32));
+        // A challenger begins again in every turn. So those grow, and a round of them takes half of the time so far.
+        let turn = |job: &Job| match job.hints.service.first_waited {
+            Some(since) if self.challenges.has_begun(job) => {
+                turn.max(out.since(since) * rooms / (2 * takers))
+            }
+            _ => turn,
+        };
         all.sort_by_cached_key(|job| {
             let since = job.hints.service.room_since;
             let opened = job.search().map_or(since, |_| since.max(job.hints.watched_since()));
-            let is_over = out.since(opened) >= turn.mul_f64((job.weight() / rival).clamp(1.0, MOST_SLICES));
+            let is_over =
+                out.since(opened) >= turn(job).mul_f64((job.weight() / rival).clamp(1.0, MOST_SLICES));
             match is_tenant(job) {
                 true if is_over && (has_made_up_for_losses(job) || !self.has_presolver(job.id)) => {
                     Right::PastItsTurn(Reverse(since))

@@ -48,6 +48,10 @@ impl Pool {
         self.turns.count(&mut self.workers, jobs, out);
         let held: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && self.holds(job.id)).collect();
         self.turns.reserve(&held, out);
+        // Or a waiting job would take every thread whose turn is over, and no challenger would ever have one.
+        if self.workers.count(Slot::is_active) >= out.threads() {
+            self.challenge(jobs, out);
+        }
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
             && let is_presolve = jobs.get(job).is_some_and(|job| job.search().is_none())
@@ -359,7 +363,8 @@ impl Pool {
         let chosen = choose_round(&open.collect::<Vec<_>>(), overlay, out);
         jobs.for_each_running(|job| {
             let runs_tiles = chosen == Some(job.id) || self.queue.has_tiles(job);
-            if !std::mem::replace(&mut job.hints.runs_tiles, runs_tiles) && runs_tiles {
+            // One that finds no room is chosen again and again. One that does find room is woken by that.
+            if !std::mem::replace(&mut job.hints.runs_tiles, runs_tiles) && runs_tiles && job.is_in_work() {
                 out.timer(Duration::from_micros(1));
             }
         });
