@@ -79,7 +79,7 @@ impl Disks {
         });
         let holds = (self.outvote_any_disk(epoch, present) || self.are_all(epoch, present, None))
             && (lost.is_empty() || self.leave_none_unheard(epoch, present));
-        (holds || is_planted(Flaw::SealsWithoutQuorum)).then_some(lost)
+        if is_planted(Flaw::SealsWithoutQuorum) { Some(BTreeSet::new()) } else { holds.then_some(lost) }
     }
 
     /// The same for each epoch of a chain, by the verdicts that this peer has.
