@@ -90,6 +90,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
+| [A queued job whose file was torn left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
@@ -164,6 +165,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
+| [A peer that could not read an ended job's record refused the job for good](an-unreadable-record-hides-its-tree.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
 | [A small peer that was asked for a certificate searched far past its memory](certificate-outgrows-memory.md) | Fixed |
 | [A certificate stayed at `searching` for good if its collector could not start a thread](certificate-waits-for-a-thread.md) | Fixed |

@@ -10,7 +10,8 @@ use crate::base::job_set::Bucket;
 use crate::base::message::Buckets;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
-use crate::truth::Jobs;
+use crate::base::version::FLOORS;
+use crate::truth::{Job, Jobs};
 use crate::{JobId, Process, Time};
 use std::collections::BTreeSet;
 
@@ -52,14 +53,21 @@ impl Listing {
             && self.looked.is_none_or(|(_, heard)| heard != canvass.heard().len())
         {
             self.looked = Some((self.looked.map_or(out.now(), |(first, _)| first), canvass.heard().len()));
-            self.open.get_or_insert_with(|| canvass.jobs()).retain(|&id| {
-                let is_acknowledged = jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
-                match stage(canvass, id, is_acknowledged) {
-                    Some(Stage::Stored) if jobs.knows(id) => !self.listed.insert(id),
-                    Some(Stage::Absent | Stage::Forgotten) => false,
-                    Some(Stage::Stored) | None => true,
-                }
-            });
+            // In the previous version a keeper whose file is torn cannot say so, and this peer's word alone is no quorum.
+            let is_in_doubt = |job: &Job| out.version() < FLOORS && job.file.is_torn();
+            let in_doubt = jobs.all().filter(|job| is_in_doubt(job)).map(|job| job.id);
+            self.open.get_or_insert_with(|| canvass.jobs().into_iter().chain(in_doubt).collect()).retain(
+                |&id| {
+                    let is_acknowledged =
+                        jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
+                    match stage(canvass, id, is_acknowledged) {
+                        Some(Stage::Stored) if jobs.knows(id) => !self.listed.insert(id),
+                        Some(Stage::Absent) => jobs.get(id).is_some_and(is_in_doubt),
+                        Some(Stage::Forgotten) => false,
+                        Some(Stage::Stored) | None => true,
+                    }
+                },
+            );
         }
         let open = self.open.as_ref().ok_or(Pending::Quorum)?;
         let Some(&first) = open.first() else { return Ok(&self.listed) };

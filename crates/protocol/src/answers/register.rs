@@ -145,7 +145,7 @@ impl Register {
         // With no client waiting, a peer does not call for ever on keepers that are gone.
         let calls = is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out);
         if job.awaits_tree() {
-            self.wait_for_tree(out);
+            self.wait_for_tree(job, out);
         } else if may_skip_poll {
             self.polling = None;
             self.show(|_| true, job.verdict(), Acknowledged::ByQuorum, job, out);
@@ -176,11 +176,16 @@ impl Register {
     }
 
     /// Until it has been read, this peer neither votes nor polls.
-    fn wait_for_tree(&mut self, out: &mut Outbox) {
+    fn wait_for_tree(&mut self, job: &Job, out: &mut Outbox) {
         self.polling = None;
+        let why = match job.tree.is_lost() {
+            true => {
+                "the job's record is damaged on this peer's disk, and no other peer has sent its tree yet"
+            }
+            false => "this peer has yet to read the job's tree from its disk",
+        };
         for late in Vec::from_iter(self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline))) {
-            let reply = Reply::Unavailable("this peer has yet to read the job's tree from its disk".into());
-            out.emit(Effect::Reply(late.request, reply));
+            out.emit(Effect::Reply(late.request, Reply::Unavailable(why.into())));
         }
     }
 

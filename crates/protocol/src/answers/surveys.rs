@@ -27,10 +27,12 @@ impl Value for Mark {
 }
 
 /// How far this peer's record of the job has come, if it answers for one. A verdict counts though its file is gone,
-/// since it may have been shown. But nobody can copy that, so without floors it would hold up every handover.
+/// since it may have been shown, and so does a job whose file is torn, which is no broken upload.
+/// But nobody can copy those, so without floors they would hold up every handover.
 pub fn listed(job: &Job, out: &Outbox) -> Option<Mark> {
-    let has_verdict = |mark: &Mark| (mark.cost < Cost::MAX || mark.end.is_some()) && out.version() >= FLOORS;
-    job.on_disk().or(job.recorded().filter(|mark| has_verdict(mark) || job.is_too_large()))
+    let had_file = |mark: &Mark| mark.cost < Cost::MAX || mark.end.is_some() || job.file.is_torn();
+    let counts = |mark: &Mark| (had_file(mark) && out.version() >= FLOORS) || job.is_too_large();
+    job.on_disk().or(job.recorded().filter(counts))
 }
 
 /// All that this peer answers for.

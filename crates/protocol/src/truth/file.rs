@@ -24,6 +24,8 @@ pub struct File {
     bytes: Option<Bytes>,
     instance: Option<Arc<dyn Instance>>,
     on_disk: OnDisk,
+    /// The disk has something else in its place. Files are written whole, so it once had the file.
+    is_torn: bool,
     loading: bool,
     /// The greatest verdict that came while the file was not parsed.
     unverified: Option<Box<Verdict>>,
@@ -43,6 +45,7 @@ impl File {
             bytes: None,
             instance: None,
             on_disk: if was_on_disk { OnDisk::Perhaps } else { OnDisk::No },
+            is_torn: false,
             loading: false,
             unverified: None,
             no_memory_until: None,
@@ -124,6 +127,10 @@ impl File {
         self.on_disk != OnDisk::No
     }
 
+    pub fn is_torn(&self) -> bool {
+        self.is_torn && self.on_disk == OnDisk::No
+    }
+
     pub(super) fn on_synced(&mut self) {
         if self.is_to_be_written() {
             self.on_disk = OnDisk::Yes;
@@ -132,7 +139,8 @@ impl File {
 
     /// Returns whether the disk should have had it, and has not.
     pub(super) fn on_read(&mut self, id: BlobId, bytes: Option<Bytes>) -> bool {
-        let intact = bytes.filter(|bytes| BlobId::of(bytes) == id);
+        self.is_torn = bytes.as_ref().is_some_and(|bytes| BlobId::of(bytes) != id);
+        let intact = bytes.filter(|_| !self.is_torn);
         let was_in_doubt = self.is_being_read() || self.on_disk == OnDisk::Unreadable;
         if was_in_doubt {
             self.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };

@@ -384,7 +384,7 @@ impl Job {
         let before = self.verdict.mark();
         self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
         let after = self.verdict.mark();
-        if let Stored::Lost(_) = self.tree.copy {
+        if self.tree.is_lost() {
             self.verdict.fill_from(other, false);
             self.file.instance().into_iter().for_each(|instance| self.verdict.read(&**instance));
         }
@@ -608,7 +608,7 @@ impl Job {
     /// A record that is damaged is written again, once a neighbour has sent as good a tree.
     fn on_record_read(&mut self, bytes: Option<Bytes>, out: &mut Outbox) {
         self.has_lost |= self.disk.on_record_read(bytes.as_deref());
-        if !matches!(self.tree.copy, Stored::Reading | Stored::Unreadable) {
+        if self.tree.copy == Stored::AtRest {
             return;
         }
         let record = bytes.and_then(|bytes| unseal::<JobRecord>(&bytes)).filter(|it| it.spec.id() == self.id);
@@ -621,6 +621,14 @@ impl Job {
             ));
             (self.tree.copy, self.has_lost) = (Stored::Lost(out.now()), true);
             self.disk.on_record_lost();
+        }
+    }
+
+    /// The read is being repeated. Meanwhile the tree stays in memory or is fetched, and the record is written again.
+    fn on_record_unreadable(&mut self, out: &Outbox) {
+        self.disk.on_record_lost();
+        if self.tree.copy == Stored::Reading {
+            self.tree.copy = Stored::Lost(out.now());
         }
     }
 
@@ -699,7 +707,7 @@ impl Job {
             kept: &mut self.kept,
         };
         let saving = self.disk.save(contents, is_leaf, out);
-        if !self.verdict.is_abridged() && matches!(self.tree.copy, Stored::Lost(_)) {
+        if !self.verdict.is_abridged() && self.tree.is_lost() {
             self.tree.copy = Stored::AtRest;
         } else if self.verdict.is_abridged() && !self.has_stored_record() {
             self.tree.need(Need::Now);
@@ -826,8 +834,7 @@ impl Job {
         } else if let Key::Job(_) = key {
             match read {
                 Ok(bytes) => self.on_record_read(bytes, out),
-                Err(_) if self.tree.copy == Stored::Reading => self.tree.copy = Stored::Unreadable,
-                Err(_) => {}
+                Err(_) => self.on_record_unreadable(out),
             }
         } else if let (Key::Age(_), Ok(bytes)) = (key, &read) {
             self.disk.awaits_age = false;

@@ -40,9 +40,7 @@ pub(super) enum Stored {
     #[default]
     AtRest,
     Reading,
-    /// The read is being repeated.
-    Unreadable,
-    /// The record is damaged. A neighbour is next asked for its tree at this time.
+    /// The record is damaged, or cannot be read. A neighbour is next asked for its tree at this time.
     Lost(Time),
 }
 
@@ -50,6 +48,10 @@ impl Tree {
     /// It is read if need be, and stays until the job's next turn.
     pub fn need(&mut self, need: Need) {
         self.need = self.need.max(Some(need));
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.copy, Stored::Lost(_))
     }
 
     /// Whether to ask a neighbour for it now.

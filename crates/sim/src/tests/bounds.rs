@@ -68,7 +68,7 @@ fn a_cancellation_at_a_peer_that_lags_keeps_the_bound() {
 
 impl Stage {
     /// Restarts the machine until it speaks only the previous version.
-    fn hold_back(&mut self, machine: usize) {
+    pub fn hold_back(&mut self, machine: usize) {
         self.world.physics.mixes_versions = true;
         (0..).find(|_| {
             self.world.crash(machine, Damage::None);

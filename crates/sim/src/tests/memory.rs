@@ -151,6 +151,27 @@ fn a_tree_that_was_left_in_a_record_which_then_rots_is_fetched_again() {
 }
 
 #[test]
+fn a_tree_that_was_left_in_a_record_which_cannot_be_read_is_fetched_again() {
+    let (mut fleet, job, before) = with_trees_on_the_disks(11);
+    fleet.world.machines[fleet.ranked[0]].disk.unreadable_until = Duration::MAX;
+    assert_eq!(fleet.status_of(job).best, before.best);
+}
+
+#[test]
+fn a_tree_whose_every_record_has_rotted_is_shown_once_one_is_put_back() {
+    let (mut fleet, job, before) = with_trees_on_the_disks(11);
+    let rot =
+        |machine: usize| fleet.world.machines[machine].disk.set(Key::Job(job), Some(Default::default()));
+    let [record, ..] = [0, 1, 2].map(rot);
+    let refusal = fleet.ask(0, Request::Status { job, seen: None });
+    assert!(matches!(&refusal, Reply::Unavailable(why) if why.contains("damaged")), "{refusal:?}");
+    fleet.world.machines[0].disk.set(Key::Job(job), record);
+    fleet.wait(300.0);
+    assert_eq!(fleet.status_of(job).best, before.best);
+    assert!((0..3).all(|machine| fleet.world.peer(machine).unwrap().readiness().is_ok()));
+}
+
+#[test]
 fn a_resumed_job_starts_from_a_tree_that_was_only_on_the_disks() {
     let (mut fleet, job, before) = with_trees_on_the_disks(1 << 20);
     let resumed = fleet.ask_first(Request::Resume { job, time_limit: None, gap_ppm: None });

@@ -3,8 +3,10 @@
 use super::stage::{Stage, job};
 use crate::intruders::REVOKING;
 use crate::setup::options;
-use crate::world::Damage;
-use protocol::{Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Spec, Status, inspect};
+use crate::world::{Damage, Sickness, Symptom};
+use protocol::{
+    Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Site, Spec, Status, inspect,
+};
 use search::flaws::{Flaw, plant};
 use std::time::Duration;
 
@@ -102,6 +104,45 @@ fn a_job_whose_upload_broke_off_is_on_no_list_though_it_has_ended() {
         assert!(fleet.status_after(1, submit()).is_some());
         assert_eq!(fleet.listed(2).unwrap().len(), 2);
     }
+}
+
+/// One peer in each site, with a job that was shown before it had a tree. They have yet to find that its files are torn.
+fn with_torn_files(sites: Site) -> (Stage, JobId) {
+    let mut fleet = Stage::new(sites, 1, Duration::from_millis(200), vec![job(1, 0)]);
+    let sickness = Sickness { symptom: Symptom::NoMemory, percent: 100, job: None };
+    fleet.world.machines.iter_mut().for_each(|machine| machine.sickness = Some(sickness));
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(2.0);
+    assert_eq!(fleet.status_at(0, job), Some(Status::Queued));
+    for machine in &mut fleet.world.machines {
+        machine.sickness = None;
+        machine.disk.set(Key::File(job), Some(b"torn".to_vec().into()));
+    }
+    (fleet, job)
+}
+
+#[test]
+fn a_queued_job_whose_files_are_torn_stays_on_the_list_and_runs_once_it_is_sent_again() {
+    for sites in [1, 3] {
+        let (mut fleet, job) = with_torn_files(sites);
+        fleet.blackout();
+        fleet.wait(20.0);
+        (0..sites.into()).for_each(|machine| assert_eq!(fleet.listed(machine), Some(vec![job])));
+        fleet.submit_with(fleet.ticket.clone().unwrap(), 0, 0..1);
+        fleet.wait(10.0);
+        assert_eq!(fleet.status_at(0, job), Some(Status::Optimal));
+    }
+}
+
+#[test]
+fn a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn() {
+    let (mut fleet, job) = with_torn_files(1);
+    fleet.hold_back(0);
+    fleet.wait(20.0);
+    assert_eq!(fleet.listed(0), None);
+    fleet.ask(0, Request::Cancel { job });
+    assert_eq!(fleet.status_after(0, Request::Forget { job }), Some(Status::Forgotten));
+    assert_eq!(fleet.listed(0), Some(Vec::new()));
 }
 
 #[test]
