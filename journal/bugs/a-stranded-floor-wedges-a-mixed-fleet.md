@@ -9,6 +9,8 @@ Before the others had, a peer came back speaking the previous version. No epoch 
 
 **Fix.** None yet. By the code, it ends once every peer speaks version 10 again. Releases do not mix for long, and it takes a job that most disks have lost at just that time.
 
-**Test.** None yet. A seed holds only until the protocol next changes, so it needs a scene.
+**Test.** `a_lost_job_stops_no_other_once_releases_mix` in `sim/src/tests/old_disks.rs`, which is expected to fail.
 
 **Cost.** None.
+
+**Tried.** Only on paper. A keeper could leave such a floor out of its pages in version 9, but the lost job might then be shown with an older answer. Better, it could lift its floors when it sees a recovery proposed, and `recover` could count a stalled handover as a need.

@@ -175,6 +175,28 @@ fn a_job_whose_record_most_disks_have_lost_stops_no_other() {
     }
 }
 
+#[test]
+fn a_lost_job_stops_no_other_once_releases_mix() {
+    let subjects = (0..2).map(|_| job(1 << 20, 0)).collect();
+    let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
+    let lost = trial.fleet.submit(0, 1..2)[0];
+    trial.fleet.wait(4.0);
+    black_out(&mut trial, |fleet| (0..2).for_each(|machine| flip_a_bit(fleet, machine, Key::Job(lost))), &[]);
+    trial.is_soon_readable_everywhere();
+    let Trial { mut fleet, job, .. } = trial;
+    for machine in [2, 1] {
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.hold_back(machine);
+        fleet.wait(30.0);
+    }
+    fleet.hold_back(2);
+    fleet.wait(30.0);
+    fleet.ask(0, Request::Recover);
+    known::fails("a-stranded-floor-wedges-a-mixed-fleet", "is refused", || {
+        assert!(status(&mut fleet, 0, job).is_some(), "the other job is refused");
+    });
+}
+
 /// Machines 0 and 1 acknowledge a cancel. Then a new machine 3 joins, and 0 and 1 meet with `harm`.
 fn a_holder_that_is_cut_off_is_waited_for(harm: impl Fn(&mut Stage, [Vec<(Key, Bytes)>; 2], JobId)) {
     let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));
