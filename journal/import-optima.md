@@ -62,7 +62,6 @@ The shorter the reach, the more sites lie out of reach of any road, side by side
 `crates/maps/tests/imports/properties.rs` holds random maps to this, and to the same for existing cable. The rules for drops leave four exceptions, all in [the documents](../docs/roads.md#what-the-optimum-is-over):
 the new road takes the place of a site's third, or makes a drop 100 m longer than its shortest; it leads to another at the same price; it comes within reach of a site that had drops;
 or it is nearer than a drop that slanted round the end of a river. In longer runs of the tests the last first showed at seed 1,668 for a road, and 2,111 for a cable.
-A road or a cable that joins two parts of the roads also takes away the long drops that led from one to the other, and a cable may take the place of a further one. On 600 sparse random maps,
-one more cable raised the optimum once by the first of these, and ten times by the second, all with `--drops 1`.
+A road that joins two parts of the roads also takes away the long drops that led from one to the other. Existing cable did too, [and no longer does](bugs/existing-cable-took-drops-away.md).
 Offering every drop would end them all, and let a plan leave the roads for the fields.
-[Nothing less would](bugs/a-saving-from-other-drops-was-proved.md), so `what-if` proves no difference that comes of them alone.
+[Nothing less would](bugs/a-nearer-line-takes-a-drop-away.md), so `what-if` proves no difference that goes against its change.

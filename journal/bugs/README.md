@@ -6,14 +6,19 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
+| [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
+| [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
+| [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
@@ -35,11 +40,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
 | [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |
 | [Existing cable could not be linked where it crossed a road, or ran beside one](existing-cable-crossing-a-road.md) | Fixed |
+| [One more existing cable took a site's drops away, and so raised the optimum](existing-cable-took-drops-away.md) | Fixed |
 | [Between towns, a loose existing cable kept the routes from their towns](existing-cable-unjoins-the-routes.md) | Fixed |
 | [The LP started from an invalid cut, and proved a wrong optimum](false-cut-gives-a-wrong-optimum.md) | Fixed |
 | [Features, attributes and names of layers were passed over without a word](features-dropped-unsaid.md) | Fixed |
 | [A file that was cut short was solved without its groups](file-cut-at-a-section-is-solved.md) | Fixed |
 | [A drop was laid across a railway that the tariffs forbade](forbidden-crossing-is-laid.md) | Fixed |
+| [`--tariff crosses:yes=never` still laid drops across a river that had a row of its own](forbidding-all-crossings-spared-a-river.md) | Fixed |
 | [A GeoPackage's generated column was left out without a word](geopackage-computed-column-dropped.md) | Fixed |
 | [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |

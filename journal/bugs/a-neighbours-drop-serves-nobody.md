@@ -6,7 +6,7 @@ Class 5. Fixed.
 
 **Cause.** Such a drop was one edge to a leaf, so nothing else could hang from it. A site that cable may pass through could have no free edges, since they would be a free way. Drops were left out of the cable that may lie wholly within a circle.
 
-**Fix.** A drop that passes other sites ends at a vertex of its own, its *tip*, which has a free edge to each (`roads/tips.rs`). With no exchange a tip alone would pass for a plan with no cable. Where that might be the best plan, one more required leaf holds the plan to the roads. With a reach, a site that cable may pass through is a leaf beside a vertex for that.
+**Fix.** A drop that passes other sites ends at a vertex of its own, its *tip*, which has a free edge to each (`roads/tips.rs`). With no exchange a tip alone would pass for a plan with no cable. Where that might be the best plan, one more required leaf holds the plan to the roads (`roads/spurs.rs`). With a reach, a site that cable may pass through is a leaf beside a vertex for that.
 
 **Test.** `the_drop_of_a_site_serves_the_sites_within_its_reach` and the three after it in `crates/maps/tests/imports/drops.rs`. The brute force of `optima.rs` knows the rule too.
 

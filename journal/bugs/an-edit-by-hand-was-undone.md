@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `an_edit_by_hand_is_not_undone_and_is_no_part_of_a_proved_difference` and `a_site_whose_id_has_an_equals_sign_is_moved` in `crates/maps/tests/imports/variants.rs`.
 
-**Cost.** One more pass over the file for each plan. A file without that line is believed.
+**Cost.** One more pass over the file for each plan. A file without that line is [imported again to see](a-change-of-rules-was-a-proved-saving.md).

@@ -12,4 +12,4 @@ Class 1. Fixed.
 
 **Cost.** None.
 
-**Tried.** Counting dead ends by file was not enough. The random test found that ties between equally near lines fell by the index's order, and that a cable's neighbouring vertex could veto a route's join. Judging all cables together was not enough either: a second one with a loose end raised the optimum of 34 of 300 random maps. One of them still rises, as the documents allow: a town was joined to a cable 46 m off only while it met no line, and the new cable starts at it.
+**Tried.** Counting dead ends by file was not enough. The random test found that ties between equally near lines fell by the index's order, and that a cable's neighbouring vertex could veto a route's join. Judging all cables together was not enough either: a second one with a loose end raised the optimum of 34 of 300 random maps. One of them still rises, [as the documents allow](a-nearer-line-takes-a-drop-away.md): a town was joined to a cable 46 m off only while it met no line, and the new cable starts at it.

@@ -22,6 +22,8 @@ pub enum Entry {
     VariantOf(Vec<String>),
     /// It follows that. See [`crate::lineage::Lineage::trend`].
     Trend(i32),
+    /// It follows those. See [`crate::lineage::Lineage::has_new_rules`].
+    NewRules,
     /// The Coordinates section holds longitudes and latitudes.
     Geographic,
     /// For whoever reads a plan: where the data is from, or what the optimum is over.

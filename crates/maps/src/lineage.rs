@@ -12,16 +12,20 @@ pub struct Lineage {
     /// The changes since so many of those can only add to the cost. If it is negative, they can only save.
     #[serde(default)]
     pub trend: i32,
+    /// The first of those is from an older release, which found other drops on the same map.
+    #[serde(default)]
+    pub has_new_rules: bool,
 }
 
 impl Lineage {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &steiner::Instance) -> Self {
         let mut lineage = Self { instance: Some(instance.hash().into()), ..Self::default() };
-        for entry in legend::read(file).take(2).flatten() {
+        for entry in legend::read(file).take(3).flatten() {
             match entry {
                 Entry::VariantOf(hashes) => lineage.variant_of = hashes,
                 Entry::Trend(trend) => lineage.trend = trend,
+                Entry::NewRules => lineage.has_new_rules = true,
                 _ => {}
             }
         }
@@ -39,11 +43,18 @@ impl Lineage {
 
     /// 1 if what was asked between the two can only make this one the dearer, and -1 if only the cheaper. Otherwise 0.
     pub fn trend_from(&self, other: &Self) -> i32 {
-        let own = |later: &Self, earlier: &Self| {
-            let mut nearest = later.variant_of.iter().take(later.trend.unsigned_abs() as usize);
-            later.trend.signum() * i32::from(nearest.any(|hash| Some(hash) == earlier.instance.as_ref()))
-        };
-        own(self, other) - own(other, self)
+        let is_dearer =
+            |one: &Self, other: &Self| one.since(1).any(|own| other.since(-1).any(|its| its == own));
+        if self.instance == other.instance {
+            return 0;
+        }
+        i32::from(is_dearer(self, other)) - i32::from(is_dearer(other, self))
+    }
+
+    /// Its own hash, and those of the ancestors since which every change has gone this way.
+    fn since(&self, sign: i32) -> impl Iterator<Item = &String> {
+        let count = usize::try_from(self.trend.saturating_mul(sign)).unwrap_or(0);
+        self.instance.iter().chain(self.variant_of.iter().take(count))
     }
 
     /// Whether only `what-if` lies between the two.

@@ -107,6 +107,16 @@ impl Fields {
         names.iter().find_map(named)
     }
 
+    /// A way that was merged of several lists their values, as `a;b`, as `["a", "b"]` or `['a', 'b']`, or as GDAL's `(2:a,b)`.
+    pub fn items(text: &str) -> Vec<&str> {
+        let counted = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')?.split_once(':'));
+        let counted = counted.filter(|(count, _)| count.parse::<usize>().is_ok()).map(|(_, list)| list);
+        match counted.or_else(|| text.strip_prefix('[')?.strip_suffix(']')) {
+            Some(list) => list.split([',', ';']).map(|item| item.trim().trim_matches(['"', '\''])).collect(),
+            None => text.split(';').map(str::trim).collect(),
+        }
+    }
+
     /// One of ours, which a GeoPackage holds as a number.
     pub fn flag(&self, name: &str) -> Option<bool> {
         self.text(&[name]).map(|text| text == "true" || text == "1")

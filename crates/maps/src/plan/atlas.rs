@@ -139,7 +139,12 @@ impl Atlas {
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(held.insert(vertex, revenue)),
             Entry::Banned(polyline) => self.banned.push(polyline),
-            Entry::Recipe(_) | Entry::VariantOf(_) | Entry::Trend(_) | Entry::Tips(_) | Entry::Anchor(_) => {}
+            Entry::Recipe(_)
+            | Entry::VariantOf(_)
+            | Entry::Trend(_)
+            | Entry::NewRules
+            | Entry::Tips(_)
+            | Entry::Anchor(_) => {}
         }
     }
 

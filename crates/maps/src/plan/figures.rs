@@ -23,6 +23,7 @@ const COLUMNS: &[&str] = &[
     "proved",
 ];
 
+const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
 const OTHER_DROPS: &str =
     "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
 /// A new tariff may have every stretch priced to another number of places. Either of these is more than that comes to.
@@ -87,6 +88,7 @@ impl Figures {
                 instance: head.text(&["instance"]),
                 variant_of: ancestors.split_whitespace().map(str::to_owned).collect(),
                 trend: head.text(&["trend"]).and_then(|trend| trend.parse().ok()).unwrap_or(0),
+                has_new_rules: head.flag("new_rules") == Some(true),
             },
             status,
         }
@@ -134,7 +136,8 @@ impl Figures {
         } else if plans.iter().any(|plan| plan.terms.is_none()) {
             Some("the instance of one of them is not beside it")
         } else if self.lineage.is_kin_of(&earlier.lineage) {
-            self.defies_trend_from(earlier).then_some(OTHER_DROPS)
+            let has_other_rules = self.lineage.has_new_rules != earlier.lineage.has_new_rules;
+            has_other_rules.then_some(OTHER_RULES).or(self.defies_trend_from(earlier).then_some(OTHER_DROPS))
         } else {
             self.has_other_terms_than(earlier).then_some("they are not over the same sites and revenues")
         }

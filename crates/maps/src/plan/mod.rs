@@ -126,6 +126,7 @@ impl Atlas {
             let ancestors = Some(self.lineage.variant_of.join(" ")).filter(|hashes| !hashes.is_empty());
             head = head.with("instance", &answer.instance).with("variant_of", ancestors).with("tree", tree);
             head.set("trend", Some(self.lineage.trend).filter(|&trend| trend != 0));
+            head.set("new_rules", self.lineage.has_new_rules.then_some(true));
         }
         let ban = |polyline: &Vec<earth::Position>| {
             let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));

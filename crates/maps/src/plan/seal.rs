@@ -10,7 +10,7 @@ pub const SEAL: &str = "seal";
 
 /// All that is read of a head.
 pub fn facts() -> Vec<&'static str> {
-    [&["name", "trend", SEAL][..], &SEALED].concat()
+    [&["name", "trend", "new_rules", SEAL][..], &SEALED].concat()
 }
 
 /// It is the same in every format, and in any order of the rows. A row with no place is never read back.

@@ -47,7 +47,58 @@ pub fn find(
     budget: &Budget,
     report: &mut Report,
 ) -> Result<Vec<Access>, ImportError> {
-    let place = |site: &Site| site.at.filter(|_| !site.is_unwanted);
+    let (mut all, mut parts) = search(sites, streets, ground, rules, budget)?;
+    // Existing cable changes which parts are near, and which are of use. It must take away nothing that a site had without it.
+    let as_imported = || Vec::from_iter(sites.iter().map(|site| Site { stays: false, ..site.clone() }));
+    let bare = streets.without_cable(|streets| search(&as_imported(), streets, ground, rules, budget));
+    if let Some((bare, clusters)) = bare.transpose()? {
+        let has_exchange = sites.iter().any(|site| site.is_source && place(site).is_some());
+        for (taps, bare) in all.iter_mut().zip(bare) {
+            // With no exchange, one tree must be able to serve them all.
+            if has_exchange || taps.is_in_reach || !taps.feet.is_empty() {
+                taps.feet.extend(bare.feet);
+                taps.rim.extend(bare.rim);
+                taps.is_in_reach |= bare.is_in_reach;
+            }
+        }
+        let roads = streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Road);
+        parts.extend(roads.filter(|piece| clusters.contains(&piece.cluster)).map(|piece| piece.part));
+    }
+    streets.keep(&parts, report);
+    let mut found = Vec::new();
+    for (site, mut taps) in sites.iter().zip(all) {
+        budget.go_on()?;
+        taps.report(site, rules, report);
+        // A built drop of a few centimetres has become one node, and still serves its site.
+        let is_built = |foot: &mut Foot| {
+            streets.way_of(foot.spot.piece).role == Role::ExistingDrop
+                && foot.metres > 0.0
+                && foot.metres <= TOUCH_METRES
+        };
+        taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot));
+        let [drops, rim] = [taps.feet.iter().map(|foot| foot.spot).collect(), taps.rim].map(|spots| {
+            let mut nodes: Vec<_> = spots.into_iter().map(|spot| streets.cut(spot)).collect();
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes
+        });
+        found.push(Access { drops, rim, is_in_reach: taps.is_in_reach });
+    }
+    Ok(found)
+}
+
+fn place(site: &Site) -> Option<Position> {
+    site.at.filter(|_| !site.is_unwanted)
+}
+
+/// Each site's taps, and the parts that a plan can use.
+fn search(
+    sites: &[Site],
+    streets: &Streets,
+    ground: &Ground,
+    rules: Rules,
+    budget: &Budget,
+) -> Result<(Vec<Taps>, Net), ImportError> {
     let [exchanges, others] = [true, false].map(|is_source| {
         Vec::from_iter(sites.iter().filter(|site| site.is_source == is_source).filter_map(place))
     });
@@ -64,8 +115,8 @@ pub fn find(
         [] => islands::others(&nets, sites, drops, budget)?,
         _ => vec![Net::new(); sites.len()],
     };
-    streets.keep(&nets.iter().chain(&beyond).flatten().copied().collect(), report);
-    let (mut found, mut of_exchanges) = (Vec::new(), feet.into_iter());
+    let parts = nets.iter().chain(&beyond).flatten().copied().collect();
+    let (mut all, mut of_exchanges) = (Vec::new(), feet.into_iter());
     for (site, beyond) in sites.iter().zip(beyond) {
         budget.go_on()?;
         let mut taps = Taps::default();
@@ -74,30 +125,14 @@ pub fn find(
             Some(_) if site.is_source => taps.feet.extend(of_exchanges.next().into_iter().flatten()),
             Some(at) => {
                 let own = Vec::from_iter(beyond.into_iter().map(|part| Net::from([part])));
-                nets.iter()
-                    .chain(&own)
-                    .try_for_each(|net| taps.add(at, net, Drops { streets, ground, rules, places }))?
+                nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?
             }
             None => {}
         }
-        taps.report(site, rules, report);
-        // A built drop of a few centimetres has become one node, and still serves its site.
-        let is_built = |foot: &mut Foot| {
-            streets.way_of(foot.spot.piece).role == Role::ExistingDrop
-                && foot.metres > 0.0
-                && foot.metres <= TOUCH_METRES
-        };
-        taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot));
         budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
-        let [drops, rim] = [taps.feet.iter().map(|foot| foot.spot).collect(), taps.rim].map(|spots| {
-            let mut nodes: Vec<_> = spots.into_iter().map(|spot| streets.cut(spot)).collect();
-            nodes.sort_unstable();
-            nodes.dedup();
-            nodes
-        });
-        found.push(Access { drops, rim, is_in_reach: taps.is_in_reach });
+        all.push(taps);
     }
-    Ok(found)
+    Ok((all, parts))
 }
 
 impl Taps {

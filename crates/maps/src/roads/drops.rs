@@ -29,15 +29,36 @@ pub type Wanted<'a> = &'a dyn Fn(&Piece) -> bool;
 impl Drops<'_> {
     /// Nearest first. Roads are chosen as if there were no existing cable, so that more of it never takes a drop away.
     pub fn all(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let (mut feet, mut most) = (self.own(at, is_wanted)?, self.rules.longest_drop);
-        for role in [Role::Road, Role::Existing] {
-            if let Some(shortest) = self.shortest(at, role, most, is_wanted)? {
-                most = most.min(shortest.metres + SPARE_METRES);
-                feet.extend(self.nearest(at, role, most, self.rules.drops, is_wanted)?);
-            }
+        let (mut feet, longest) = (self.own(at, is_wanted)?, self.rules.longest_drop);
+        let shortest = match self.shortest(at, Role::Road, longest, is_wanted)? {
+            None => self.shortest(at, Role::Existing, longest, is_wanted)?,
+            road => road,
+        };
+        if let Some(most) = shortest.map(|foot| longest.min(foot.metres + SPARE_METRES)) {
+            feet.extend(self.nearest(at, Role::Road, most, self.rules.drops, is_wanted)?);
+            feet.extend(self.to_cables(at, most, is_wanted)?);
         }
         feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
         Ok(feet)
+    }
+
+    /// To each existing cable, so that none takes another's place. Beyond the first few, a drop is left out if it is of no use:
+    /// free cable leads to its end from one that costs no more, and there is no reach by which it might serve a neighbour.
+    fn to_cables(self, at: Position, most: f64, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let (mut kept, mut clusters) = (Vec::new(), HashMap::new());
+        if !self.streets.has(Role::Existing) {
+            return Ok(kept);
+        }
+        for foot in self.nearest(at, Role::Existing, most, usize::MAX, is_wanted)? {
+            let cost = self.ground.rate([at, foot.spot.at])?.map_or(0.0, |rate| rate.price * foot.metres);
+            let (count, least) =
+                clusters.entry(self.streets.pieces[foot.spot.piece].cluster).or_insert((0, cost));
+            if *count < self.rules.drops || cost < *least || self.rules.reach.is_some() {
+                (*count, *least) = (*count + 1, least.min(cost));
+                kept.push(foot);
+            }
+        }
+        Ok(kept)
     }
 
     /// On the drops that were built to this place. One that was surveyed ends at a wall, or some metres off, and is then the
@@ -87,7 +108,7 @@ impl Drops<'_> {
         }
     }
 
-    /// So `few` on each connected part, lest scraps of road crowd out the street. Nearest first.
+    /// So `few` on each cluster, lest scraps of road crowd out the street. Nearest first.
     fn nearest(
         self,
         at: Position,
@@ -106,15 +127,16 @@ impl Drops<'_> {
         let (mut done, mut passed) = (HashSet::new(), HashSet::new());
         while let Some((foot, is_last_resort)) = feet.pop() {
             let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
-            let (count, price) = (counts.entry(piece.part).or_insert(0), way(piece).price.to_bits());
+            let (count, price) = (counts.entry(piece.cluster).or_insert(0), way(piece).price.to_bits());
             if *count == few || done.contains(&piece.whole.0) || (is_last_resort && !chosen.is_empty()) {
                 continue;
             }
             // A road that only leads on from a nearer one, at the same price, is not another road.
-            let is_sequel = end.is_some_and(|end| {
-                passed.contains(&(end, price))
-                    || chosen.iter().any(|other| streets.end_at(other.spot) == Some(end))
-            });
+            let is_sequel = role == Role::Road
+                && end.is_some_and(|end| {
+                    passed.contains(&(end, price))
+                        || chosen.iter().any(|other| streets.end_at(other.spot) == Some(end))
+                });
             if !is_sequel {
                 if !self.ground.allows([at, foot.spot.at])? {
                     let is_last_resort = !self.ground.areas.blocks([at, foot.spot.at])?;

@@ -2,6 +2,7 @@
 //! plan that is partly outside the circle passes the rim. So the vertices inside get edges only where a best plan might
 //! never cross it: beside an exchange, or where the whole plan might be that small.
 
+use super::spurs::{self, Spurs};
 use super::tips;
 use crate::draft::{Demand, Draft};
 use crate::earth::{self, Plane, Position};
@@ -23,13 +24,13 @@ struct Map<'a> {
     /// With the edges' costs in units.
     neighbours: Vec<Vec<(usize, u64)>>,
     reach: f64,
-    tips: BTreeMap<usize, Vec<usize>>,
+    spurs: Spurs,
 }
 
 /// It may be called again after a change, and adds only what is missing.
 pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
-    let trunk = trunk(draft, &map.tips);
+    let trunk = trunk(draft, &tips::all(draft));
     let mut added = Vec::new();
     for site in map.may_hold_a_plan(budget)? {
         budget.go_on()?;
@@ -42,7 +43,7 @@ pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Im
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
     }
     added.into_iter().for_each(|ends| draft.add_edge(ends, 0));
-    tips::anchor(draft, |draft| Map::new(draft, reach).has_a_rich_tip());
+    spurs::anchor(draft, |draft| Map::new(draft, reach).has_a_rich_spur());
     Ok(())
 }
 
@@ -74,7 +75,7 @@ impl<'a> Map<'a> {
             neighbours[from].push((to, cost));
             neighbours[to].push((from, cost));
         }
-        Self { draft, neighbours, reach, tips: tips::all(draft) }
+        Self { draft, neighbours, reach, spurs: Spurs::of(draft) }
     }
 
     fn at(&self, vertex: usize) -> Position {
@@ -151,9 +152,9 @@ impl<'a> Map<'a> {
             .collect())
     }
 
-    /// Whether the sites of some tip are worth more than any plan is known to gain.
-    fn has_a_rich_tip(&self) -> bool {
-        let worths = self.tips.values().map(|sites| sites.iter().map(|&site| self.prize(site)).sum());
+    /// Whether the sites of some spur are worth more than any plan is known to gain.
+    fn has_a_rich_spur(&self) -> bool {
+        let worths = self.spurs.shared().map(|spur| spur.sites.iter().map(|&site| self.prize(site)).sum());
         let richest = worths.fold(0.0, f64::max);
         // Some of the sites may lie on islands.
         let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.len() / STARTS);
@@ -181,11 +182,8 @@ impl<'a> Map<'a> {
         for vertex in order.into_iter().rev() {
             let branch = |&child: &usize| f64::max(0.0, worth[child] - (distance(child) - distance(vertex)));
             worth[vertex] = self.prize(vertex) + children[vertex].iter().map(branch).sum::<f64>();
-            best = if is_site(vertex) || self.tips.contains_key(&vertex) {
-                best
-            } else {
-                f64::max(best, worth[vertex])
-            };
+            best =
+                if is_site(vertex) || self.spurs.has(vertex) { best } else { f64::max(best, worth[vertex]) };
         }
         best
     }

@@ -64,8 +64,9 @@ impl Survey {
 
         let mut draft =
             Draft { scale, positions: served.iter().map(|(site, _)| site.at).collect(), ..Draft::default() };
-        let lets_through =
-            |site: &Site, access: &Access| rules.transit && !site.is_building && !access.is_in_reach;
+        let lets_through = |site: &Site, access: &Access| {
+            rules.transit && !site.is_building && !(access.is_in_reach && access.drops.is_empty())
+        };
         for (vertex, (site, access)) in served.iter().enumerate() {
             draft.demands.extend(site.demand().map(|demand| (vertex, demand)));
             // The edges to a rim are no cable, so none can pass through a site that may get them.
@@ -78,8 +79,8 @@ impl Survey {
         let pieces = graph.add_streets()?;
         for (vertex, (site, access)) in served.iter().enumerate() {
             budget.go_on()?;
-            let vertex = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
-            graph.add_site(vertex, site, access, &mut report)?;
+            let start = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
+            graph.add_site([vertex, start], site, access, &mut report)?;
         }
         let Graph { mut draft, rims, tips, .. } = graph;
         draft.legend.extend((!tips.is_empty()).then_some(Entry::Tips(tips)));
@@ -351,15 +352,17 @@ impl<'a> Graph<'a> {
         stops.len() - 1
     }
 
+    /// Its drops begin at `start`.
     fn add_site(
         &mut self,
-        vertex: usize,
+        [vertex, start]: [usize; 2],
         site: &Site,
         access: &Access,
         report: &mut Report,
     ) -> Result<(), ImportError> {
-        let [drops, rim] = [&access.drops, &access.rim]
-            .map(|nodes| Vec::from_iter(nodes.iter().map(|&node| [vertex, self.vertex(node)])));
+        let [drops, rim] =
+            [(start, &access.drops), (if access.is_in_reach { vertex } else { start }, &access.rim)]
+                .map(|(vertex, nodes)| Vec::from_iter(nodes.iter().map(|&node| [vertex, self.vertex(node)])));
         self.rims.extend(rim);
         let crossed = self.add_straights(drops, Role::Drop, DROP)?;
         if let Some(Some(what)) = crossed.last() {

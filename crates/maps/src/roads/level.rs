@@ -39,8 +39,10 @@ impl Level {
     pub fn of(fields: &Fields) -> Self {
         let [is_bridge, is_tunnel] = [BRIDGE, TUNNEL].map(|tag| is(fields, tag));
         let layers = fields.text(&["layer"]).unwrap_or_default();
-        let layer =
-            layers.split(';').map(|text| text.trim().parse().unwrap_or(0.0) as i8).find(|&layer| layer != 0);
+        let layer = Fields::items(&layers)
+            .iter()
+            .map(|text| text.parse().unwrap_or(0.0) as i8)
+            .find(|&layer| layer != 0);
         Self {
             layer: layer.unwrap_or(i8::from(is_bridge) - i8::from(is_tunnel)),
             is_on_ground: !is_bridge && !is_tunnel,
@@ -50,14 +52,16 @@ impl Level {
 
 /// Whether it is a [`BRIDGE`] or a [`TUNNEL`] from end to end. A plan lists the values along a cable with semicolons.
 pub fn is(fields: &Fields, tag: &str) -> bool {
-    fields.text(&[tag]).is_some_and(|text| text.split(';').all(|word| meaning(word) == Some(true)))
+    fields
+        .text(&[tag])
+        .is_some_and(|text| Fields::items(&text).iter().all(|word| meaning(word) == Some(true)))
 }
 
 /// Each tag whose word is not known, and so counts as no.
 pub fn unknown_words(fields: &Fields) -> impl Iterator<Item = String> {
     [BRIDGE, TUNNEL].into_iter().filter_map(|tag| {
         let text = fields.text(&[tag])?;
-        text.split(';').any(|word| meaning(word).is_none()).then(|| format!("{tag}={text}"))
+        Fields::items(&text).iter().any(|word| meaning(word).is_none()).then(|| format!("{tag}={text}"))
     })
 }
 

@@ -32,21 +32,23 @@ pub fn add(
 ) -> Result<(), ImportError> {
     let mut links = Links { streets, ground, budget, found: Vec::new() };
     links.close_gaps(snap, report)?;
+    let (between_roads, mut gaps) = (links.found.len(), 0);
     if streets.has(Role::Existing) {
         links.tie_in_existing()?;
         links.tie_in_crossings()?;
     }
     let mut known = HashSet::new();
-    for spots @ [from, to] in links.found {
+    for (number, spots @ [from, to]) in links.found.into_iter().enumerate() {
         let ends @ [one, other] = spots.map(|spot| streets.cut(spot));
         if one != other && known.insert([one.min(other), one.max(other)]) {
             streets.links.push(ends);
+            gaps += usize::from(number < between_roads);
             let metres = earth::metres(from.at, to.at);
             let detail = format!("cable may cross a gap of {metres:.1} m to it, at the price of a drop");
             report.add(Kind::Linked, &streets.way_of(to.piece).name, detail, Some(from.at));
         }
     }
-    streets.find_parts();
+    streets.find_parts(gaps);
     Ok(())
 }
 

@@ -15,6 +15,7 @@ mod links;
 mod recipe;
 mod report;
 mod spare;
+mod spurs;
 mod streets;
 mod tariffs;
 pub(crate) mod tips;

@@ -20,11 +20,13 @@ pub struct Piece {
     pub ends: [usize; 2],
     /// Each position, and how many metres from the start it is.
     pub polyline: Vec<(Position, f64)>,
-    /// The first piece, and the two ends, of as much of its way as meets no other line. That is more than the piece where a
-    /// variant has forbidden a side road.
+    /// The first piece, and the two ends, of as much of its way as meets no other line. That is more than the piece
+    /// where a road meets only existing cable, or a variant has forbidden a side road.
     pub whole: (usize, [usize; 2]),
     /// The same for all pieces that are joined, or linked.
     pub part: usize,
+    /// The same for roads that are joined without existing cable, and for free cables that are joined without roads.
+    pub cluster: usize,
     /// False on an island.
     pub is_used: bool,
 }
@@ -78,6 +80,7 @@ impl Piece {
             polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(),
             whole: (0, ends),
             part: 0,
+            cluster: 0,
             is_used: true,
         }
     }
@@ -89,7 +92,7 @@ impl Piece {
 
 impl Streets {
     pub fn new(ways: Vec<Way>, nodes: Vec<Position>, mut pieces: Vec<Piece>) -> Self {
-        find_wholes(&mut pieces, nodes.len());
+        find_wholes(&mut pieces, &ways, nodes.len());
         let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
             piece
                 .polyline
@@ -239,21 +242,57 @@ impl Streets {
         first.into_iter().chain(cuts.map(|(&(_, along), &node)| (node, along as f64 / 100.0))).chain(last)
     }
 
-    pub fn find_parts(&mut self) {
+    /// The first `gaps` links are between roads.
+    pub fn find_parts(&mut self, gaps: usize) {
+        let is_free = |way: &Way| way.role != Role::Road && way.price == 0.0;
+        let all = self.joined(|_| true, &self.links);
+        let roads = self.joined(|way| way.role == Role::Road, &self.links[..gaps]);
+        let free = self.joined(is_free, &[]);
+        for (number, piece) in self.pieces.iter_mut().enumerate() {
+            piece.part = all.root_of(piece.ends[0]);
+            piece.cluster = match &self.ways[piece.way] {
+                way if way.role == Role::Road => roads.root_of(piece.ends[0]),
+                way if is_free(way) => free.root_of(piece.ends[0]),
+                _ => self.nodes.len() + number,
+            };
+        }
+    }
+
+    fn joined(&self, is_wanted: impl Fn(&Way) -> bool, links: &[[usize; 2]]) -> DisjointSet {
         let mut parts = DisjointSet::with_len(self.nodes.len());
-        let cuts = self.cuts.iter().map(|(&(piece, _), &node)| [self.pieces[piece].ends[0], node]);
+        let cuts = self.cuts.iter().map(|(&(piece, _), &node)| (piece, node));
+        let ends = self.pieces.iter().map(|piece| piece.ends[1]).enumerate();
+        let own = ends.chain(cuts).filter(|&(piece, _)| is_wanted(self.way_of(piece)));
         for [one, other] in
-            self.pieces.iter().map(|piece| piece.ends).chain(cuts).chain(self.links.iter().copied())
+            own.map(|(piece, node)| [self.pieces[piece].ends[0], node]).chain(links.iter().copied())
         {
             parts.join(one, other);
         }
-        self.pieces.iter_mut().for_each(|piece| piece.part = parts.root_of(piece.ends[0]));
+        parts
+    }
+
+    /// Looks at the streets as they would be with no existing cable, if there is any. Their parts are then the clusters.
+    pub fn without_cable<T>(&mut self, look: impl FnOnce(&Self) -> T) -> Option<T> {
+        (self.has(Role::Road) && self.roles.len() > 1).then(|| {
+            let roles = std::mem::replace(&mut self.roles, vec![Role::Road]);
+            let parts = Vec::from_iter(self.pieces.iter().map(|piece| piece.part));
+            for piece in &mut self.pieces {
+                (piece.part, piece.is_used) = (piece.cluster, self.ways[piece.way].role == Role::Road);
+            }
+            let seen = look(self);
+            self.pieces
+                .iter_mut()
+                .zip(parts)
+                .for_each(|(piece, part)| (piece.part, piece.is_used) = (part, true));
+            self.roles = roles;
+            seen
+        })
     }
 
     /// Each part's metres, and its first piece.
     pub fn lengths(&self) -> BTreeMap<usize, (f64, usize)> {
         let mut lengths = BTreeMap::new();
-        for (number, piece) in self.pieces.iter().enumerate() {
+        for (number, piece) in self.pieces.iter().enumerate().filter(|(_, piece)| piece.is_used) {
             lengths.entry(piece.part).or_insert((0.0, number)).0 += piece.metres();
         }
         lengths
@@ -273,11 +312,15 @@ impl Streets {
     }
 }
 
-fn find_wholes(pieces: &mut [Piece], nodes: usize) {
-    let (mut degrees, mut first) = (vec![0u8; nodes], 0);
-    pieces.iter().flat_map(|piece| piece.ends).for_each(|end| degrees[end] = degrees[end].saturating_add(1));
+fn find_wholes(pieces: &mut [Piece], ways: &[Way], nodes: usize) {
+    // At each node: of all pieces, and of the roads alone.
+    let (mut degrees, mut first) = (vec![[0u8; 2]; nodes], 0);
+    let kind = |piece: &Piece| usize::from(ways[piece.way].role == Role::Road);
+    for (end, kind) in pieces.iter().flat_map(|piece| piece.ends.map(|end| (end, kind(piece)))) {
+        degrees[end][..=kind].iter_mut().for_each(|degree| *degree = degree.saturating_add(1));
+    }
     let leads_on = |one: &Piece, next: &Piece| {
-        one.way == next.way && one.ends[1] == next.ends[0] && degrees[one.ends[1]] == 2
+        one.way == next.way && one.ends[1] == next.ends[0] && degrees[one.ends[1]][kind(one)] == 2
     };
     for own in pieces.chunk_by_mut(leads_on) {
         let whole = (first, [own[0].ends[0], own[own.len() - 1].ends[1]]);

@@ -7,7 +7,7 @@ use crate::ImportError;
 use crate::avoid::Areas;
 use crate::earth::{self, Position};
 use crate::error::quote;
-use crate::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, Shape};
+use crate::gis::{Attributes, Dataset, Feature, Fields, Format, Geometry, Purpose, Reader, Shape};
 use crate::join::Line;
 use crate::legend::{Role, strip_plan};
 use std::collections::HashSet;
@@ -15,6 +15,7 @@ use std::collections::HashSet;
 /// These have a `highway`, but are no road on the ground. They are used only if a tariff names them.
 const UNBUILT: &[&str] =
     &["proposed", "planned", "abandoned", "razed", "demolished", "dismantled", "removed", "no"];
+const HIGHWAY: &str = "highway";
 const UNCLASSED: &str = "road";
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;
@@ -66,8 +67,9 @@ impl Ways {
                 }
             };
             let (fields, at) = (feature.attributes.fields(), Some(geometry.parts[0][0]));
-            let class = fields.text(CLASS).unwrap_or_else(|| UNCLASSED.into());
-            if is_osm && UNBUILT.contains(&&*class) && !tariffs.names(&class, &fields) {
+            let class =
+                fields.text(if is_osm { &[HIGHWAY] } else { CLASS }).unwrap_or_else(|| UNCLASSED.into());
+            if let Some(class) = unbuilt(&class, &fields, tariffs) {
                 report.add(
                     Kind::Unbuilt,
                     &name,
@@ -144,6 +146,17 @@ impl Ways {
         }
         self.ways.push(way);
     }
+}
+
+/// The word for it, if its `highway` says so, in whatever format.
+fn unbuilt(class: &str, fields: &Fields, tariffs: &Tariffs) -> Option<String> {
+    let highway = fields.text(&[HIGHWAY])?;
+    let is_named = |word: &str| {
+        let plain = fields.clone().with(HIGHWAY, word);
+        tariffs.names(word, &plain) || (class != highway && tariffs.names(class, fields))
+    };
+    let mut words = Fields::items(&highway).into_iter();
+    words.find(|word| UNBUILT.contains(word) && !is_named(word)).map(str::to_owned)
 }
 
 fn tidy(mut parts: Vec<Vec<Position>>, name: &str, report: &mut Report) -> Vec<Vec<Position>> {

@@ -13,6 +13,7 @@ const GROWTH: usize = 16;
 const MOST_GROWTH: u64 = 200;
 const BYTES_PER_CELL: usize = 100;
 const BYTES_PER_ROW: usize = 500;
+const PLACEHOLDERS: &[&str] = &["", "0", "false"];
 
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
 type Fault = Box<dyn std::error::Error>;
@@ -28,7 +29,11 @@ pub fn read(dataset: &Dataset, usual: &str, table: &mut Table, budget: &Budget) 
         budget.spend(GROWTH * (bytes.len() + unpacked_size(bytes)?))?;
         let mut workbook = Xlsx::new(Cursor::new(bytes))?;
         let sheet = choose(&mut workbook, dataset.layer, usual)?;
-        fill(&mut workbook, &sheet, awaits_calculation(bytes)?, table, budget)?;
+        let awaits = match awaits_calculation(bytes)? {
+            Some(awaits) => awaits,
+            None => !has_a_result(&mut workbook, &sheet, budget)?,
+        };
+        fill(&mut workbook, &sheet, awaits, table, budget)?;
         workbook
             .merge_cells_by_sheet_name(&sheet)?
             .into_iter()
@@ -65,14 +70,29 @@ fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<S
 }
 
 /// Whether it says that its formulas are still to be worked out. A program that writes one stores a 0 for each.
-fn awaits_calculation(bytes: &[u8]) -> Result<bool, Fault> {
+/// `None` if it has no word of calculation, which a spreadsheet would have left.
+fn awaits_calculation(bytes: &[u8]) -> Result<Option<bool>, Fault> {
     let mut text = Vec::new();
     zip::ZipArchive::new(Cursor::new(bytes))?.by_name("xl/workbook.xml")?.read_to_end(&mut text)?;
     let text = String::from_utf8_lossy(&text)
         .replace(['"', '\'', ' '], "")
         .replace("=true", "=1")
         .replace("=false", "=0");
-    Ok(["fullCalcOnLoad=1", "calcOnSave=0", "calcCompleted=0"].iter().any(|sign| text.contains(sign)))
+    let awaits =
+        ["fullCalcOnLoad=1", "calcOnSave=0", "calcCompleted=0"].iter().any(|sign| text.contains(sign));
+    Ok(text.contains("calcPr").then_some(awaits))
+}
+
+/// Whether some formula has more than a placeholder, so that the sheet has been worked out.
+fn has_a_result(workbook: &mut Workbook, sheet: &str, budget: &Budget) -> Result<bool, Fault> {
+    let mut cells = workbook.worksheet_cells_reader(sheet)?;
+    while let Some(cell) = cells.next_cell_with_formula()? {
+        budget.go_on()?;
+        if cell.formula.is_some() && !PLACEHOLDERS.contains(&&*value(cell.value).text) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A merged cell stands for all of its rows, and a number for all of its columns too. Whatever it covers is not seen.
@@ -104,7 +124,7 @@ fn fill(
     while let Some(cell) = cells.next_cell_with_formula()? {
         let is_blank = cell.value == DataRef::Empty;
         let mut value = value(cell.value);
-        let is_placeholder = awaits_calculation && ["", "0", "false"].contains(&&*value.text);
+        let is_placeholder = awaits_calculation && PLACEHOLDERS.contains(&&*value.text);
         if cell.formula.is_some() && (is_blank || is_placeholder) {
             value = Value { text: NOT_WORKED_OUT.into(), is_number: false };
         }

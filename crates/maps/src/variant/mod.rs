@@ -5,6 +5,7 @@
 
 mod forcing;
 mod notes;
+mod origin;
 mod routes;
 mod sites;
 mod trend;
@@ -55,11 +56,11 @@ impl Change {
         budget: &Budget,
     ) -> Result<Variant, ImportError> {
         if instance.tolls().total() > 0 {
-            return Err(ImportError("this file was made by an older release; import it again first".into()));
+            return Err(origin::too_old());
         }
         budget.spend(12 * file.len())?;
         let mut draft = Draft::of(file, instance, budget)?;
-        let lineage = Lineage::of(file, instance);
+        let mut lineage = Lineage::of(file, instance);
         let mut ancestors = Vec::from_iter(lineage.hashes().cloned());
         let mut trend = Trend { may_rise: self.force.len() + self.ban.len() > 0, may_fall: false };
         let (origin, mut words) = notes::take(&mut draft).unwrap_or((old_name.replace('`', "'"), Vec::new()));
@@ -67,13 +68,12 @@ impl Change {
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
         if is_imported_again {
-            if crate::stamp::fits(file) == Some(false) {
-                let fault = "its graph was edited by hand, and this change would undo that; import it again";
-                return Err(ImportError(fault.into()));
-            }
+            let has_new_rules = !origin::is_as_today(file, instance, &draft, budget)?;
             let (Drafted { draft: anew, remarks, warnings }, left_out) =
                 self.import_again(draft, &mut words, &mut trend, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);
+            lineage.has_new_rules |= has_new_rules;
+            imported.warnings.extend(has_new_rules.then(|| origin::NEW_RULES.into()));
             if let Some(warning) = sites::newcomers(&draft, &left_out) {
                 imported.warnings.push(warning);
                 ancestors.clear();
@@ -92,7 +92,7 @@ impl Change {
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
-        notes::write(&mut draft, ancestors, trend, &origin, &words);
+        notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words);
         imported.file = draft.file(name);
         Ok(Variant { imported, origin, words, keeps_numbers: !is_imported_again })
     }
@@ -116,11 +116,7 @@ impl Change {
         trend: &mut Trend,
         budget: &Budget,
     ) -> Result<(Drafted, HashSet<String>), ImportError> {
-        if draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_))) {
-            return Err(ImportError("change the original first, and then force or ban its routes".into()));
-        }
-        let old = || ImportError("this file was made by an older release; import it again first".into());
-        let mut recipe = recipe(&draft).filter(|recipe| recipe.is_current()).ok_or_else(old)?.clone();
+        let mut recipe = origin::recipe(&draft)?;
         let (prices, rules) = (recipe.prices(&draft), recipe.rules);
         for tariff in &self.tariff {
             words.push(recipe.change_tariff(tariff, &draft)?);

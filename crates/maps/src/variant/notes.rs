@@ -2,6 +2,7 @@
 
 use crate::draft::{Demand, Draft, NO_PLAN};
 use crate::legend::Entry;
+use crate::lineage::Lineage;
 use crate::sites::FORGONE_NOTE;
 
 /// The page looks for a job's relatives among those with this note.
@@ -10,7 +11,7 @@ const CUT_OFF: &str = "This cuts off ";
 
 /// Takes the notes out. Returns the name of the first instance, and the changes since in words.
 pub fn take(draft: &mut Draft) -> Option<(String, Vec<String>)> {
-    draft.legend.retain(|entry| !matches!(entry, Entry::VariantOf(_) | Entry::Trend(_)));
+    draft.legend.retain(|entry| !matches!(entry, Entry::VariantOf(_) | Entry::Trend(_) | Entry::NewRules));
     let Some(Entry::Note(note)) = draft.legend.first() else { return None };
     let (origin, words) = note.strip_prefix(VARIANT)?.strip_suffix('.')?.split_once("`: ")?;
     let history = (origin.into(), vec![words.into()]);
@@ -26,14 +27,15 @@ pub fn cut_off(draft: &Draft) -> Option<String> {
     (count > 0).then(|| format!("{CUT_OFF}{names}. Revenues that are forgone for that: {count}."))
 }
 
-pub fn write(draft: &mut Draft, ancestors: Vec<String>, trend: i32, origin: &str, words: &str) {
+pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str) {
     let has_revenues = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
     let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
     draft.legend.retain(|entry| has_revenues || !is_forgone(entry));
     let forgone = (has_revenues && !draft.legend.iter().any(is_forgone)).then(|| FORGONE_NOTE.to_owned());
     let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
     let notes = notes.chain(draft.obstacle().or_else(|| cut_off(draft))).chain(forgone);
-    let lineage =
-        [Entry::VariantOf(ancestors)].into_iter().chain((trend != 0).then_some(Entry::Trend(trend)));
+    let Lineage { variant_of, trend, has_new_rules, .. } = lineage;
+    let others = [(trend != 0).then_some(Entry::Trend(trend)), has_new_rules.then_some(Entry::NewRules)];
+    let lineage = [Entry::VariantOf(variant_of)].into_iter().chain(others.into_iter().flatten());
     draft.legend.splice(..0, lineage.chain(notes.map(Entry::Note)));
 }

@@ -223,3 +223,13 @@ fn a_built_drop_that_ends_at_the_wall_is_the_nearest_sites_own() {
     town(&[[0.0, 0.0], [500.0, 100.0]]).plan().assert_costs(4.0);
     town(&[[0.0, 0.0], [500.0, 100.0], [508.0, 100.0]]).plan().assert_costs(104.0);
 }
+
+#[test]
+fn with_no_exchange_a_drop_through_a_site_still_leads_to_a_road() {
+    let rules = Rules { transit: true, ..reach(50.0) };
+    for revenue in [None, Some(400)] {
+        let sites = layer([[100.0, 300.0], [110.0, 290.0]].map(|at| point(at, json!({"revenue": revenue}))));
+        let plan = Town { roads: lines(&[STREET]), sites, rules, ..Town::default() }.plan();
+        assert!((240.0..=290.1).contains(&plan.cost), "{}", plan.cost);
+    }
+}

@@ -212,3 +212,16 @@ fn a_loose_cable_keeps_no_other_cable_from_its_town() {
         (line(&[[20.0, -5.0], [4980.0, -5.0]], json!({})), line(&[[9000.0, 0.0], [9900.0, 0.0]], json!({})));
     assert_eq!(cost_with(&towns, &routes, &[built, far]).unwrap(), "0");
 }
+
+#[test]
+fn a_cable_that_starts_at_a_town_keeps_no_other_from_it() {
+    known::fails("a-nearer-line-takes-a-drop-away", "the optimum rose", || {
+        let (towns, routes) =
+            ([[0.0, 0.0], [5000.0, 0.0]], [road(&[[0.0, 46.0], [-900.0, 2000.0], [5000.0, 0.0]], 10)]);
+        let passing = line(&[[-900.0, -30.0], [4000.0, -30.0], [5000.0, 0.0]], json!({}));
+        let own = line(&[[0.0, 0.0], [900.0, 300.0]], json!({}));
+        let routes = [&routes[..], &[road(&[[-900.0, 2000.0], [-900.0, 3000.0]], 1)]].concat();
+        let less = cost_with(&towns, &routes, std::slice::from_ref(&passing));
+        assert_eq!(less, cost_with(&towns, &routes, &[passing, own]), "the optimum rose");
+    });
+}

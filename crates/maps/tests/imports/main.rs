@@ -6,6 +6,7 @@ mod files;
 mod formats;
 mod generate;
 mod joining;
+mod more;
 mod optima;
 mod places;
 mod plans;

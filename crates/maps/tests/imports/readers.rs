@@ -29,6 +29,16 @@ fn a_formulas_placeholder_is_no_value() {
 }
 
 #[test]
+fn a_workbook_that_has_no_word_of_calculation_is_believed_only_if_some_formula_has_a_result() {
+    let book = |other: &str| {
+        let cells = format!("lat|lon|revenue\n#48|#9|<f>A1</f><v>0</v>\n#48|#9.001|{other}");
+        town(workbook_with(&[("a", &cells)], "", ""))
+    };
+    assert_refused(book("#7"), "row 2, column `revenue`");
+    assert_eq!(column(&book("<f>A2</f><v>7</v>"), "revenue"), json!([0, 7]));
+}
+
+#[test]
 fn a_merged_cell_holds_for_each_of_its_rows() {
     let cells = "lat|lon|revenue|name\n|||\n#48|#9||a\n#48|#9.0005|#70|b\n#48|#9.001||c\n#48|#9.001|#5|d";
     let merged = r#"<mergeCells><mergeCell ref="C4:C6"/><mergeCell ref="A1:A2"/><mergeCell ref="D3:F3"/></mergeCells>"#;

@@ -205,3 +205,71 @@ fn a_class_is_forbidden_with_its_exceptions_and_repriced_with_a_word_of_them() {
     assert!(old.what_if(json!({"tariff": ["track=never"]})).billed("track", "metres") == 0.0);
     assert!(old.variant(json!({"tariff": ["track=3"]})).unwrap().words.contains("but for row 2"));
 }
+
+#[test]
+fn a_road_that_lists_several_values_costs_what_the_dearest_does() {
+    let tariffs = "class,surface,price\n*,sett,7\nlane,,2\nmain,,5\nlane;path,,3\nfast,,never\ndrop,,0\n*,,1";
+    for (tags, cost) in [
+        (json!({"highway": "lane;main"}), 500.0),
+        (json!({"highway": ["main", "lane"]}), 500.0),
+        (json!({"highway": "['path', 'lane']"}), 200.0),
+        (json!({"class": "(2:path,lane)"}), 200.0),
+        (json!({"class": "lane;path"}), 300.0),
+        (json!({"class": "lane", "surface": "asphalt; sett"}), 700.0),
+    ] {
+        street(tags, tariffs).plan().assert_costs(cost);
+    }
+    assert!(street(json!({"highway": ["lane", "fast"]}), tariffs).fault().contains("forbid"));
+    let old = street(json!({"highway": "path;track"}), tariffs).plan();
+    old.what_if(json!({"tariff": ["track=4"]})).assert_costs(400.0);
+    old.what_if(json!({"tariff": ["track=0.5"]})).assert_costs(100.0);
+}
+
+#[test]
+fn a_class_that_no_row_is_for_does_not_hide_the_highway() {
+    let town =
+        |class| street(json!({"class": class, "highway": "main"}), "class,price\nmain,5\nB,2\ndrop,0\n*,1");
+    town("A").plan().assert_costs(500.0);
+    town("B").plan().assert_costs(200.0);
+    town("A").plan().what_if(json!({"tariff": ["main=3"]})).assert_costs(300.0);
+    let nodes = [[0.0, 0.0], [100.0, 0.0]].map(crate::town::degrees);
+    let ways = [(vec![0, 1], vec![["highway", "main"], ["class", "B"]])];
+    Town { roads: crate::files::extract(&nodes, &ways, "DenseNodes"), ..town("B") }
+        .plan()
+        .assert_costs(500.0);
+}
+
+#[test]
+fn a_road_that_is_only_proposed_is_none_in_any_format() {
+    let town = |tags, tariffs| {
+        let round = line(&[[0.0, 0.0], [0.0, -200.0], [100.0, -200.0], [100.0, 0.0]], json!({}));
+        Town { roads: layer([round, line(&[[0.0, 0.0], [100.0, 0.0]], tags)]), ..street(json!({}), tariffs) }
+    };
+    for (tags, tariffs, is_used) in [
+        (json!({"highway": "proposed"}), "class,price\n*,1", false),
+        (json!({"highway": ["path", "abandoned"]}), "class,price\n*,1", false),
+        (json!({"highway": "proposed"}), "class,price\nproposed,1\n*,1", true),
+        (json!({"highway": "proposed"}), "highway,price\nproposed,1\n*,1", true),
+        (json!({"class": "planned"}), "class,price\n*,1", true),
+    ] {
+        assert_eq!(town(tags.clone(), tariffs).plan().found("unbuilt").is_empty(), is_used, "{tags}");
+    }
+}
+
+#[test]
+fn to_forbid_all_crossings_forbids_those_that_have_a_row_of_their_own() {
+    let barriers = Some(layer([
+        line(&[[-50.0, 10.0], [200.0, 10.0]], json!({"waterway": "river"})),
+        line(&[[-50.0, -50.0], [200.0, -50.0]], json!({"railway": "rail"})),
+    ]));
+    let old = Town {
+        roads: lines(&[&[[0.0, 0.0], [100.0, 0.0]], &[[100.0, 0.0], [100.0, 30.0], [50.0, 30.0]]]),
+        sites: sites(&[[0.0, 0.0], [0.0, 30.0]]),
+        barriers,
+        tariffs: Some("class,crosses,price\ndrop,river,2\n*,,1"),
+        ..Town::default()
+    }
+    .plan();
+    old.assert_costs(60.0);
+    assert!(old.what_if(json!({"tariff": ["crosses:yes=never"]})).cost > 100.0);
+}

@@ -224,6 +224,20 @@ fn no_saving_is_proved_of_a_change_that_cannot_save() {
 }
 
 #[test]
+fn no_saving_is_proved_between_two_variants_that_go_opposite_ways() {
+    let roads = layer([
+        line(&[[0.0, 0.0], [1000.0, 0.0]], json!({"class": "street"})),
+        line(&[[1000.0, 0.0], [1000.0, 290.0], [0.0, 290.0]], json!({"class": "track"})),
+    ]);
+    let old = Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default() }.plan();
+    let [closed, cheaper, dearer] =
+        ["track=never", "track=0.5", "track=2"].map(|tariff| old.what_if(json!({"tariff": [tariff]})));
+    assert_eq!(difference(&cheaper, &closed)["proved"], false);
+    assert_eq!(difference(&closed, &cheaper)["proved"], false);
+    assert_eq!(difference(&cheaper, &dearer)["proved"], true);
+}
+
+#[test]
 fn a_road_is_one_road_again_once_its_side_road_is_forbidden() {
     let street = line(&[[0.0, 0.0], [500.0, 0.0], [500.0, 80.0], [0.0, 80.0]], json!({"class": "street"}));
     let roads = layer([street, line(&[[500.0, 0.0], [600.0, 0.0]], json!({"class": "track"}))]);
@@ -256,4 +270,25 @@ fn a_site_whose_id_has_an_equals_sign_is_moved() {
         layer([point([0.0, 10.0], json!({})), point([900.0, 10.0], json!({"id": "Qg==", "revenue": 50}))]);
     let old = Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default() }.plan();
     old.what_if(json!({"site": [format!("Qg==@{}", place([500.0, 10.0]))]})).assert_costs(60.0);
+}
+
+#[test]
+fn no_difference_is_proved_from_a_file_whose_drops_were_found_by_other_rules() {
+    let sites = sites(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
+    let rules = Rules { reach: Some(50.0), ..Rules::default() };
+    let file =
+        Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, rules, ..Town::default() }.plan().file;
+    let proved = |file: String| {
+        let old = Solved::new(file);
+        let new = old.what_if(json!({"tariff": ["drop=0.9"]}));
+        let next = new.what_if(json!({"tariff": ["drop=0.8"]}));
+        [[&old, &new], [&old, &next], [&new, &next]]
+            .map(|[one, other]| difference(one, other)["proved"] == true)
+    };
+    let unstamped = String::from_iter(file.split_inclusive('\n').filter(|line| !line.starts_with("#stamp")));
+    // As it was before a drop served its neighbours.
+    let tip = unstamped.lines().rfind(|line| line.starts_with("E 3 ") && line.ends_with(" 0")).unwrap();
+    assert_eq!(proved(unstamped.replace(tip, &tip.replace("E 3 ", "E 2 "))), [false, false, true]);
+    assert_eq!(proved(unstamped), [true; 3]);
+    assert_eq!(proved(file.replace("SECTION Graph", "# Seen by Ann\nSECTION Graph")), [true; 3]);
 }

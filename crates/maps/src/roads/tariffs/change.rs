@@ -44,7 +44,11 @@ impl Tariffs {
         if self.forbid_drops() {
             return Err(fault("drops cannot be forbidden"));
         }
-        let lines = known.iter().map(|(role, class, fields)| match role {
+        let parts = known.iter().flat_map(|(role, class, fields)| {
+            self.readings(class, fields).into_iter().map(|(class, fields)| (*role, class, fields))
+        });
+        let parts = Vec::from_iter(parts);
+        let lines = known.iter().chain(&parts).map(|(role, class, fields)| match role {
             Role::Road => Line::Road(class, fields),
             _ => Line::Existing(fields),
         });
@@ -76,7 +80,8 @@ impl Tariffs {
                     || says(own, DROP, self.kinds.as_deref())
             };
             if new.price.is_none() || more.iter().all(is_usual) {
-                self.insert(Tariff { conditions: [new.conditions.clone(), more].concat(), ..new.clone() });
+                // A row ranks by the first thing that it says is crossed.
+                self.insert(Tariff { conditions: [more, new.conditions.clone()].concat(), ..new.clone() });
             } else if old.price != new.price {
                 exceptions.insert(old.words().replace('`', ""));
             }

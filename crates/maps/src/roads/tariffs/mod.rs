@@ -1,6 +1,7 @@
 //! What a metre costs. Each price that is given out is counted, so that a row that does not do what it says is found.
 
 mod change;
+mod readings;
 mod row;
 mod sheet;
 mod tally;
@@ -129,6 +130,10 @@ impl Tariffs {
 
     /// The places of the rows that fit a line and rank highest.
     fn best(&self, line: Line) -> Vec<usize> {
+        self.dearest_reading(line).unwrap_or_else(|| self.best_of_plain(line))
+    }
+
+    fn best_of_plain(&self, line: Line) -> Vec<usize> {
         let (mut best, mut highest) = (Vec::new(), None);
         for (place, row) in self.rows.iter().enumerate() {
             let rank = Some(row.rank(line));

@@ -87,13 +87,13 @@ impl Tariff {
         }
     }
 
-    fn holds(&self, (name, value): &(String, String), class: &str, fields: &Fields) -> bool {
+    fn holds(&self, condition @ (name, value): &(String, String), class: &str, fields: &Fields) -> bool {
         if let (level::BRIDGE | level::TUNNEL, Some(flag)) = (&**name, yes_or_no(value)) {
             return flag == level::is(fields, name);
         }
-        match fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)]) {
-            own if is_class(name) => is_same(own.as_deref().unwrap_or(class), value),
-            Some(own) => is_same(&own, value) || is_same_flag(&own, value),
+        match self::value(fields, name).filter(|_| name != CLASS[0]) {
+            Some(own) => is_for(condition, &own),
+            None if is_class(name) => is_for(condition, class),
             // Some sheets have every cell filled in.
             None => {
                 name == CROSSES
@@ -108,6 +108,15 @@ impl Tariff {
             self.conditions.iter().map(|(name, value)| format!("{name}={value}")).collect();
         format!("row {} ({})", self.row, quote(&conditions.join(" ")))
     }
+}
+
+/// Of the attribute that a column is for.
+pub fn value(fields: &Fields, name: &str) -> Option<String> {
+    fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)])
+}
+
+pub fn is_for((name, value): &(String, String), own: &str) -> bool {
+    is_same(own, value) || (!is_class(name) && is_same_flag(own, value))
 }
 
 pub fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool {

@@ -3,6 +3,7 @@
 use super::row::{Key, Line, Tariff, is_class, is_implied, says};
 use super::{CLASS, DROP, EXISTING, Tariffs};
 use crate::error::quote;
+use crate::gis::Fields;
 use crate::roads::barriers::{self, Barrier};
 use crate::roads::report::{Kind, Report};
 use crate::table::yes_or_no;
@@ -49,7 +50,10 @@ impl Tally {
         match line {
             Line::Road(class, fields) => {
                 let others = CLASS.chunks(1).filter_map(|name| fields.text(name));
-                self.classes.extend(others.chain([class.into()]).map(|class| class.to_lowercase()));
+                for class in others.chain([class.into()]).map(|class| class.to_lowercase()) {
+                    self.classes
+                        .extend(Fields::items(&class).into_iter().chain([&*class]).map(str::to_owned));
+                }
             }
             Line::Existing(_) => _ = self.classes.insert(EXISTING.into()),
             Line::Drop(_) => {}
