@@ -17,6 +17,7 @@ unless free cable leads there from a drop that costs no more. A site that has dr
 **Test.** The first four in `crates/maps/tests/imports/more.rs`. On the same kind of random maps 3 of 1,956 cables still raise the optimum, [by the stated limits](a-nearer-line-takes-a-drop-away.md).
 
 **Cost.** With existing cable the drops are sought twice: up to 0.3 s more on three real towns. They got 0.4% more edges with no reach, and 7% and 18% with one. `andorra-full` falls by 0.2%, to 4,478,421.
+A town's whole plan as existing cable that has a price gave three times the edges, and took 4 s to solve in place of 1.
 A site may now have more than `--drops` drops to cables. A road that a cable cuts in two no longer gets a second drop, so an optimum can also rise to what the rule says.
 
 **Tried.** Counting a cable as one line through its junctions with roads, as is now done for roads. A long bent cable then lost drops, and 1 of 250 maps got dearer.
