@@ -116,6 +116,32 @@ fn late_peers_keep_all_if_they_are_the_quorum_or_the_last() {
 }
 
 #[test]
+fn a_late_peer_keeps_its_old_proof_though_only_one_peer_saw_the_revocation_succeed() {
+    let mut fleet = fleet("aabbc", &[("ann", "admin")]);
+    let job = submit(&fleet, "ann", ENDLESS);
+    eventually("it has a tree", || {
+        fleet.ask_at(&fleet.api(4), &format!("status {job}"));
+        stored(&fleet, 4, &job).is_some_and(|it| it.cost < u64::MAX)
+    });
+    fleet.kill(4);
+    let record = fleet.desk.path(format!("data-4/{job}.job"));
+    fs::write(&record, ended(&fs::read(&record).unwrap(), Status::Optimal).unwrap()).unwrap();
+    revoke(&fleet, "machine revoke stolen --unlisted", 0);
+    let revocations = |fleet: &Fleet, peer| fleet.desk.path(format!("data-{peer}/revocations"));
+    let has_seen =
+        |peer| fs::read_to_string(revocations(&fleet, peer)).is_ok_and(|it| it.matches("seen ").count() == 2);
+    let witness = (0..4).rfind(|&peer| has_seen(peer)).expect("a quorum was in time");
+    for peer in (0..4).filter(|&peer| peer != witness) {
+        fleet.wipe(peer);
+        fleet.start(peer);
+        await_ready(&fleet, 0..4);
+    }
+    fleet.start(4);
+    eventually("it has asked", || fleet.desk.read("log-4").contains(KEPT_VOUCHED));
+    assert_eq!(end_at(&fleet, 4, &job), Some(Status::Optimal));
+}
+
+#[test]
 fn a_peer_that_was_only_down_keeps_its_plans_and_a_proof_that_no_other_has() {
     let mut fleet = fleet("abc", &[("ann", "admin")]);
     let job = submit(&fleet, "ann", ENDLESS);

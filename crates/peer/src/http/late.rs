@@ -8,17 +8,25 @@
 
 use super::State;
 use super::news::hears_quorum;
+use crate::access::Revocations;
 use crate::network::Topic;
 use crate::store::Note;
-use protocol::{Reply, Request};
+use futures_util::{StreamExt, stream};
+use protocol::{MemberView, Reply, Request};
+use rand::seq::SliceRandom;
+use std::future::ready;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::OnceLock;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// One that was in time may itself have just started. It refuses after 3 s, so this gives it two tries.
 const LOOK_FOR_QUORUM: Duration = Duration::from_secs(5);
+/// No longer than a canvass may take.
+const LOOK_FOR_AGE: Duration = Duration::from_secs(3);
+const MOST_ASKED_AT_ONCE: usize = 8;
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 
 /// Returns once the process must start again. The `data` had not been written since `last_run`, when this one began.
@@ -26,13 +34,18 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
     let (asked, runtime) = (state.clone(), tokio::runtime::Handle::current());
     state.network.answer_with(Topic::Vouch, move |question| {
         // Its quorum would then be the late peers themselves.
-        let reply = (!asked.network.is_excusing()).then(|| runtime.block_on(asked.ask(Request::Vouch)));
-        let (Some(Ok(Reply::Vouched(vouched))), Ok(missed)) =
-            (reply, postcard::from_bytes::<Vec<u64>>(question))
-        else {
-            return Vec::new();
-        };
-        postcard::to_stdvec(&(asked.revocations.lateness().age_of(&missed), &vouched[..])).unwrap_or_default()
+        let vouch = async { asked.ask(Request::Vouch).await.ok() };
+        let both = || runtime.block_on(async { tokio::join!(vouch, find_age(&asked, question)) });
+        match (!asked.network.is_excusing()).then(both) {
+            Some((Some(Reply::Vouched(vouched)), age)) => {
+                postcard::to_stdvec(&(age, &vouched[..])).unwrap_or_default()
+            }
+            _ => Vec::new(),
+        }
+    });
+    let revocations = state.revocations.clone();
+    state.network.answer_with(Topic::Age, move |missed| {
+        postcard::to_stdvec(&own_age(&revocations, missed)).unwrap_or_default()
     });
     loop {
         state.revocations.until(|| state.revocations.is_late().then_some(())).await;
@@ -59,6 +72,25 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
             _ => sleep(LOOK_FOR_QUORUM).await,
         }
     }
+}
+
+fn own_age(revocations: &Revocations, missed: &[u8]) -> Option<Duration> {
+    revocations.lateness().age_of(&postcard::from_bytes::<Vec<u64>>(missed).ok()?)
+}
+
+/// A peer that is new, was wiped or was late itself has not seen the revocations succeed, so it asks others.
+async fn find_age(state: &State, missed: &[u8]) -> Option<Duration> {
+    if let age @ Some(_) = own_age(&state.revocations, missed) {
+        return age;
+    }
+    let (mut members, _) = state.members().await.ok()?;
+    members.retain(|member| member.alive);
+    members.shuffle(&mut rand::rng());
+    let ask = async |member: MemberView| {
+        postcard::from_bytes(&state.network.ask(member.peer.address, Topic::Age, missed).await?).ok()?
+    };
+    let ages = stream::iter(members).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE).filter_map(ready);
+    timeout(LOOK_FOR_AGE, pin!(ages).next()).await.ok()?
 }
 
 /// `None` if they hear no quorum. `refused` is when one was first asked in vain.

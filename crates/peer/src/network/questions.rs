@@ -26,6 +26,8 @@ pub enum Topic {
     EndsNames,
     /// What a quorum holds. The answer is empty if none is heard, and from a peer of 0.2.
     Vouch,
+    /// How long ago some machines' revocations succeeded.
+    Age,
 }
 
 impl Topic {

@@ -121,6 +121,26 @@ fn a_light_batch_leaves_half_of_the_peer_to_a_heavy_job() {
 }
 
 #[test]
+fn a_light_batch_shuts_no_heavy_job_out_of_a_small_peer() {
+    let percents = [1, 2].map(|threads| {
+        let subjects = [job(1 << 30, 0)].into_iter().chain((0..20).map(|_| presolving(10_000, 0)));
+        let mut fleet = lone_peer(threads, subjects.collect());
+        let heavy = fleet.add_with(0, JobOptions { priority: 4, ..options(0) });
+        fleet.wait(10.0);
+        (1..21)
+            .for_each(|subject| _ = fleet.add_with(subject, JobOptions { priority: -4, ..options(subject) }));
+        let before = fleet.answer_for(heavy).nodes;
+        fleet.wait(200.0);
+        (fleet.answer_for(heavy).nodes - before) / 40 / threads as u64
+    });
+    assert!(percents.iter().all(|&percent| percent > 30), "{percents:?}");
+    // Its weight is 93% of all.
+    known::fails("a-heavy-job-gets-half-of-a-small-peer", "it had", || {
+        assert!(percents.iter().all(|&percent| percent > 75), "it had {percents:?}")
+    });
+}
+
+#[test]
 fn a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads() {
     let mut fleet = lone_peer(4, (0..9).map(|_| job(1 << 30, 0)).chain([easy(0)]).collect());
     let heavy = fleet.add_with(0, JobOptions { priority: 5, ..options(0) });

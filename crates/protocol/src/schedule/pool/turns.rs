@@ -6,7 +6,7 @@
 
 use super::workers::{Slot, Workers};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{MOST_LINE_WEIGHT, NEWEST_SHARES};
+use crate::base::tuning::{MOST_LINE_WEIGHT, MOST_SLICES, NEWEST_SHARES};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Time};
 use std::cmp::Reverse;
@@ -79,11 +79,11 @@ impl Turns {
     }
 
     /// Where the `held` jobs outnumber the threads, each keeps the whole ones that its weight is due. That leaves at
-    /// least one. A single thread is not kept, since longer turns do as much.
+    /// least one.
     pub fn reserve(&mut self, held: &[&Job], out: &Outbox) {
         let total: f64 = held.iter().map(|job| job.weight()).sum();
         let due = held.iter().map(|job| (job.id, (out.threads() as f64 * job.weight() / total) as usize));
-        self.kept = due.filter(|&(_, threads)| threads > 1 && held.len() > out.threads()).collect();
+        self.kept = due.filter(|&(_, threads)| threads > 0 && held.len() > out.threads()).collect();
     }
 
     pub fn kept_for(&self, job: JobId) -> usize {
@@ -93,6 +93,11 @@ impl Turns {
     /// The `waiting` jobs have work here, and no worker.
     pub fn line_up(&mut self, waiting: &[&Job], out: &Outbox) {
         let new = || waiting.iter().filter(|job| is_new(job, out));
+        let old = || waiting.iter().filter(|job| !is_new(job, out));
+        // New jobs cut every turn short, so a heavy job must then have more turns, and not longer ones.
+        let most = if new().next().is_some() { MOST_SLICES } else { 1.0 };
+        let lightest = old().map(|job| job.weight()).fold(f64::MAX, f64::min);
+        let waited = |job: &Job| out.since(waiting_since(job)).mul_f64((job.weight() / lightest).min(most));
         let head = |line| match line {
             Line::Newest => new().max_by_key(|job| job.submitted()),
             Line::Smallest => new().min_by_key(|job| {
@@ -103,9 +108,7 @@ impl Turns {
                 (service.last.map(|_| service.total), Reverse(job.weight() as u64), job.submitted())
             }),
             Line::Oldest => new().min_by_key(|job| job.submitted()),
-            Line::LongestWaiting => {
-                waiting.iter().filter(|job| !is_new(job, out)).min_by_key(|job| waiting_since(job))
-            }
+            Line::LongestWaiting => old().min_by_key(|job| Reverse(waited(job))),
         };
         self.heads = LINES.into_iter().filter_map(|line| Some((line, head(line)?.id))).collect();
         self.heads.sort_by_key(|&(line, _)| self.ranks[line as usize]);
