@@ -353,18 +353,19 @@ impl Pool {
 
     /// A peer that presolves is on another job's critical path, and opens only the rounds whose tiles it holds.
     fn help_with_a_round(&self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        // If it were dropped for want of room it would wait for none, and so be chosen again, at every sweep.
+        let awaits_room = |job: &Job| job.hints.runs_tiles && job.fit.admission == Admission::Waiting;
         let open = jobs.running().filter(|job| {
             job.plans.round().is_some()
                 && self.has_thread_beside_presolves(out)
                 && job.trie(Some(0)).is_some_and(|tiles| !tiles.is_finished())
-                && job.is_worth_asking_about()
+                && (job.is_worth_asking_about() || awaits_room(job))
                 && self.has_memory_for(job, jobs, out)
         });
         let chosen = choose_round(&open.collect::<Vec<_>>(), overlay, out);
         jobs.for_each_running(|job| {
             let runs_tiles = chosen == Some(job.id) || self.queue.has_tiles(job);
-            // One that finds no room is chosen again and again. One that does find room is woken by that.
-            if !std::mem::replace(&mut job.hints.runs_tiles, runs_tiles) && runs_tiles && job.is_in_work() {
+            if !std::mem::replace(&mut job.hints.runs_tiles, runs_tiles) && runs_tiles {
                 out.timer(Duration::from_micros(1));
             }
         });
