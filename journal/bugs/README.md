@@ -99,6 +99,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [A queued job whose file was torn left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
+| [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |

@@ -191,9 +191,9 @@ impl Job {
         self.spec.options.needs.to_read.saturating_add(plan >> 19)
     }
 
-    /// Whether its plan must go to the disk to free memory, and cannot for want of ledgers.
+    /// Whether its plan cannot go to the disk for want of ledgers, and will not be opened soon or must free its memory.
     pub fn needs_ledgers(&self) -> bool {
-        self.disk.is_urgent
+        (self.disk.is_urgent || self.fit.admission == Admission::Waiting)
             && self.plans.unopened().is_some_and(|plan| Some(plan.id) != self.plans.plan_of_progress())
     }
 
