@@ -170,8 +170,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
 | [An upload that breaks off after a change of keepers can stay on the list](a-floor-outlives-a-broken-upload.md) | Open |
-| [A floor that nobody can reach stops the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
+| [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
+| [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
 | [A peer that could not read an ended job's record refused the job for good](an-unreadable-record-hides-its-tree.md) | Fixed |

@@ -7,18 +7,10 @@
 use crate::JobId;
 use crate::base::job_set::JobSet;
 use crate::base::tuning::MOST_FLOORS;
-use crate::base::verdict::{EndKind, Mark};
-use search::Cost;
+use crate::base::verdict::Mark;
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// For a job of which too many disks have lost their records, where `left` is the most that the others hold. Anything
-/// may have been shown, so only a verdict that none could beat reaches it. After rounding there is no such verdict.
-pub fn floor_of_lost(left: Option<Mark>) -> Mark {
-    let exact = left.filter(|left| left.cost < Cost::MAX && left.unrounded.is_none());
-    Mark { end: Some(EndKind::Infeasible), ..Mark::of_cost(exact.map_or(0, |left| left.cost)) }
-}
 
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Floors(BTreeMap<JobId, Mark>);
@@ -48,9 +40,8 @@ impl Floors {
             && !is_planted(Flaw::VotesBelowFloor)
     }
 
-    /// Whether one is a [`floor_of_lost`]. No verdict has both a cost and that end.
     pub fn has_lost_job(&self) -> bool {
-        self.0.values().any(|floor| floor.end == Some(EndKind::Infeasible) && floor.cost < Cost::MAX)
+        self.0.values().any(|floor| floor.is_of_lost_job())
     }
 
     pub fn remove(&mut self, job: JobId) {

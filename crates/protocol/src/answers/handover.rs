@@ -7,7 +7,6 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
-use super::floors::floor_of_lost;
 use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
@@ -91,6 +90,11 @@ impl Handover {
 
     pub fn is_recovery(&self) -> bool {
         self.survivors.is_some()
+    }
+
+    /// Whether it wants what no copy can give, so that it needs floors.
+    pub fn wants_lost_job(&self) -> bool {
+        self.wanted.within(Span::ALL).any(|(_, mark)| mark.is_of_lost_job())
     }
 
     pub fn is_sealing(&self) -> bool {
@@ -281,7 +285,7 @@ impl Handover {
             }
         }
         for job in lost {
-            self.wanted.set(job, Some(floor_of_lost(self.wanted.get(job))));
+            self.wanted.set(job, Some(Mark::of_lost_job()));
             self.holders.insert(job, self.me);
         }
         Some(trust)

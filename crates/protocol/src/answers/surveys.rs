@@ -95,7 +95,10 @@ impl Surveys {
             return;
         }
         keepers.learn(&survey.epochs, out);
-        if let Some(flooring) = &survey.flooring.0 {
+        // A survey in the previous version cannot ask for that.
+        let implied =
+            (out.version() < FLOORS && keepers.epochs().has_pending_recovery()).then_some(&Flooring::Lift);
+        if let Some(flooring) = survey.flooring.0.as_ref().or(implied) {
             keepers.arrears.on_survey(survey.round, flooring, jobs, out);
         }
         survey.flooring.0.take_if(|flooring| *flooring != Flooring::Lift);

@@ -173,7 +173,11 @@ impl Upkeep {
         if self.operators.are_waiting() {
             let all = keepers.foundings_with(jobs);
             let is_stranded = |epoch| self.last_round.words.are_stranded(epoch);
-            if all != in_reach || epochs.installed().any(is_stranded) {
+            // The previous version can neither lay a floor nor say that one is stranded.
+            let is_stuck = out.version() < FLOORS
+                && (keepers.arrears.floors().has_lost_job()
+                    || self.change.as_ref().is_some_and(|change| change.handover.wants_lost_job()));
+            if all != in_reach || is_stuck || epochs.installed().any(is_stranded) {
                 return self.begin_recovery(all, keepers, jobs, overlay, out);
             }
             self.operators

@@ -93,8 +93,23 @@ impl Mark {
         self.unrounded.is_none_or(|own| cost < own)
     }
 
+    /// For a job of which too many disks have lost their records. Anything may have been shown, so it is above every
+    /// verdict but those that none could beat. No verdict has both a cost and this end.
+    pub fn of_lost_job() -> Self {
+        Self { end: Some(EndKind::Infeasible), ..Self::of_cost(0) }
+    }
+
+    pub fn is_of_lost_job(self) -> bool {
+        self.end == Some(EndKind::Infeasible) && self.cost < Cost::MAX
+    }
+
     /// Whether this says at least as much as `other`.
     pub fn covers(self, other: Self) -> bool {
+        match (self.is_of_lost_job(), other.is_of_lost_job()) {
+            (true, false) => return !other.is_unbeatable(),
+            (false, true) => return self.is_unbeatable(),
+            _ => {}
+        }
         let reaches =
             |mine: Option<Cost>, theirs| mine.zip(theirs).is_none_or(|(mine, theirs)| mine >= theirs);
         let has_bounds = reaches(self.bound.0, other.bound.0)
@@ -107,6 +122,8 @@ impl Mark {
         let end = self.end.max(other.end);
         if end == Some(EndKind::Forgotten) {
             return Self { end, ..Self::of_cost(Cost::MAX) };
+        } else if self.is_of_lost_job() || other.is_of_lost_job() {
+            return if self.covers(other) { self } else { other };
         }
         let unrounded = self.unrounded.into_iter().chain(other.unrounded).min();
         Self { unrounded, end, ..Self::of_cost(self.cost.min(other.cost)) }
@@ -253,6 +270,19 @@ impl Verdict {
         if self.mark().is_forgotten() {
             (self.best, self.cheapest) = (None, None);
         }
+    }
+}
+
+#[test]
+fn only_a_verdict_that_none_could_beat_makes_up_for_a_lost_job() {
+    let (lost, ended) = (Mark::of_lost_job(), |end, cost| Mark { end: Some(end), ..Mark::of_cost(cost) });
+    let optimal = ended(EndKind::Optimal, 7);
+    let rounded = Mark { unrounded: Some(Unrounded([1; 4])), ..optimal };
+    let above = [optimal, ended(EndKind::Infeasible, Cost::MAX), ended(EndKind::Forgotten, Cost::MAX)];
+    let below = [rounded, ended(EndKind::Cancelled, 7), Mark::of_cost(0)];
+    for (high, low) in above.map(|it| (it, lost)).into_iter().chain(below.map(|it| (lost, it))) {
+        assert!(high.covers(low) && !low.covers(high));
+        assert_eq!([high.join(low), low.join(high)], [high; 2]);
     }
 }
 

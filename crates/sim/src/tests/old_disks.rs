@@ -176,6 +176,25 @@ fn a_job_whose_record_most_disks_have_lost_stops_no_other() {
 }
 
 #[test]
+fn a_job_that_most_disks_had_lost_before_its_first_tree_is_shown_once_it_is_proved() {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(201, 0)]);
+    let lost = fleet.submit(0, 0..1)[0];
+    while fleet.have_stored(&[0, 1, 2], Key::File(lost)) < 3 {
+        fleet.step();
+    }
+    (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    (0..2).for_each(|machine| flip_a_bit(&mut fleet, machine, Key::Job(lost)));
+    (0..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(60.0);
+    for _ in 0..2 {
+        assert!((0..3).all(|machine| status(&mut fleet, machine, lost) == Some(Status::Optimal)));
+        assert!(matches!(fleet.ask(0, Request::Recover), Reply::Recovered { was_needed: false, .. }));
+        fleet.blackout();
+        fleet.wait(20.0);
+    }
+}
+
+#[test]
 fn a_lost_job_stops_no_other_once_releases_mix() {
     let subjects = (0..2).map(|_| job(1 << 20, 0)).collect();
     let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
@@ -192,9 +211,7 @@ fn a_lost_job_stops_no_other_once_releases_mix() {
     fleet.hold_back(2);
     fleet.wait(30.0);
     fleet.ask(0, Request::Recover);
-    known::fails("a-stranded-floor-wedges-a-mixed-fleet", "is refused", || {
-        assert!(status(&mut fleet, 0, job).is_some(), "the other job is refused");
-    });
+    assert!(status(&mut fleet, 0, job).is_some(), "the other job is refused");
 }
 
 /// Machines 0 and 1 acknowledge a cancel. Then a new machine 3 joins, and 0 and 1 meet with `harm`.
