@@ -14,3 +14,4 @@ Class 4. Open.
 
 **Tried.** On paper. Dropping a floor that nobody has reached for a while lets one snapshot take a job off the list, if its holder is only cut off. What would do is that the uploader's site stores, with the job,
 that it has not yet voted on it, and lists it in no seal until then. That costs a sync before the first vote, and every way in which a keeper comes by a job must clear the mark.
+Nor do the sealed answers show that the job was never acknowledged. A handover already gives up on those for which they do (`give_up_on_the_unacknowledged`). Here a1 holds the job, and the only other member of the quorum {a1, b1} is a restarted disk.

@@ -21,7 +21,7 @@ word that the fleet is new. Candidates are drawn from the whole roster.
 
 **What cannot be had.** Wiped peers that are cut off together with all their seeds see just what a new fleet sees, so they still found one, and pass `/readyz` if they span every site. So do wiped peers of every site
 that have most of their seeds, and a lone one whose file has one site and whose list has only itself and one other. Such a fleet never answers for the old one's jobs, and the two become one when they meet with a quorum each. Name two peers of each site in `--join`.
-The others call a lost seed all the time, but a handshake is repeated only every second or two. So if all of `--join` is wiped and restarts at one moment, it can found a fleet before it is found, even with no cut.
+With no cut, [the others find them first](wiped-seeds-found-before-they-are-called.md).
 
 One peer of each site, with two of each in `--join`, is no better off: it looks just like three wiped peers of a fleet that has jobs and revocations. So it waits, names the entry, and takes an operator's word.
 

@@ -11,4 +11,4 @@ Class 1. Fixed.
 **Test.** `a_job_of_the_last_release_keeps_its_costs_though_its_file_would_now_be_read_otherwise`, end to end.
 
 **Cost.** A peer parses a newly submitted file with tolls twice. `check` reads the file alone, so it refuses such an old job's answer, rightly: the file's own costs are the higher ones.
-Such a file is another problem now, so a submission of it that is retried across the upgrade makes a second job, or is refused.
+Such a file is another problem now, so [a retry across the upgrade looks for its old job](a-retry-across-the-upgrade-makes-a-twin.md).

@@ -43,3 +43,4 @@ These held: a resumption whose predecessor was forgotten and whose peer was wipe
 
 Played again at 03ea57f0, and the revocations at 1acf2057, all that were mended held. These were left: the restore by links, the restart during an upload, the wiped `--join`, and the retry across the upgrade.
 And a job whose record is torn on every disk then stopped the list, though no other job, until `recover`.
+The links, the wiped `--join` and the retry have since been mended, and their reproducers hold.

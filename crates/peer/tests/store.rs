@@ -179,6 +179,27 @@ fn a_copy_is_told_from_the_original_until_the_peer_has_taken_note() {
     }
 }
 
+#[test]
+fn hard_links_that_are_put_back_are_told_from_those_that_are_only_kept() {
+    let home = tempfile::tempdir().unwrap();
+    let data = home.path().join("data");
+    let run = |script: &str| {
+        let script = format!("sleep 0.05; {script}; sleep 0.05");
+        assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
+    };
+    let write = |key| Store::open(&data, "ours").unwrap().0.write(key, &intact_record()).unwrap();
+    [Key::Keepers, Key::Roster].into_iter().for_each(write);
+    let running = Store::open(&data, "ours").unwrap().0;
+    run("cp -al data backup");
+    running.write(Key::Keepers, &intact_record()).unwrap();
+    drop(running);
+    assert!(!recovered(&data).contains_key(&Key::Copied));
+    run("rm data/*; cp -al backup/* data");
+    assert!(recovered(&data).contains_key(&Key::Copied));
+    Store::open(&data, "ours").unwrap().0.delete(Key::Copied);
+    assert!(!recovered(&data).contains_key(&Key::Copied));
+}
+
 fn intact_record() -> Bytes {
     // An empty list of sites reads as an empty roster.
     protocol::convert(Key::Roster, &protocol::record_of_sites(&[]), protocol::VERSION).unwrap()

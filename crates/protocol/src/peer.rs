@@ -48,6 +48,7 @@ impl Peer {
         let mut out = Outbox::new(config, now + CLOCK_OFFSET);
         let (mut overlay, mut jobs) = (Overlay::default(), Jobs::default());
         overlay.seeds = Seeds::new(&out.config().join);
+        overlay.roster.booted = out.now();
         let mut is_filled = false;
         for (key, bytes) in &records {
             match key {

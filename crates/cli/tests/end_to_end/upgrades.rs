@@ -68,6 +68,39 @@ fn jobs_and_disks_carry_over_an_upgrade_and_back() {
     });
 }
 
+/// The last release rounded a gap of 1.9 millionths to 2, so the first attempt here makes the job that it would have.
+#[test]
+fn a_retry_across_the_upgrade_finds_the_job_that_the_last_release_made() {
+    let mut fleet = Fleet::stopped("abc");
+    PEERS.for_each(|peer| start(&mut fleet, peer, PREVIOUS_VERSION));
+    solve_anew(&fleet);
+    let post = |fleet: &Fleet, target: &str, body: &str, field: &str| {
+        let mut reply = (0, String::new());
+        eventually(target, || {
+            reply = fleet.http(0, &format!("POST {target}"), body.as_bytes());
+            reply.0 == 200
+        });
+        serde_json::from_str::<Value>(&reply.1).unwrap()[field].as_str().unwrap().to_owned()
+    };
+    let ticket = post(&fleet, "/v1/tickets", "", "ticket");
+    let submit =
+        |fleet: &Fleet, query, file| post(fleet, &format!("/v1/jobs?ticket={ticket}&{query}"), file, "job");
+    let named = submit(&fleet, "gap=0.000002&name=north", PATH_OF_THREE);
+    let unnamed = submit(&fleet, "gap=0.000002", PATH_OF_THREE);
+    PEERS.for_each(|peer| restart(&mut fleet, peer, VERSION));
+    assert_eq!(submit(&fleet, "gap=0.0000019&name=north", PATH_OF_THREE), named);
+    assert_eq!(submit(&fleet, "gap=0.0000019", PATH_OF_THREE), unnamed);
+
+    let other_file = format!("{PATH_OF_THREE}\n");
+    let mut jobs = BTreeSet::from([named, unnamed, submit(&fleet, "gap=0.000002", &other_file)]);
+    for query in
+        ["gap=0.000003", "gap=0.000002&name=south", "gap=0.000002&priority=1", "gap=0.000002&assurance=plain"]
+    {
+        jobs.insert(submit(&fleet, query, PATH_OF_THREE));
+    }
+    assert_eq!(jobs.len(), 7);
+}
+
 #[test]
 fn the_program_has_the_changelogs_latest_version() {
     let latest =

@@ -11,6 +11,8 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -188,8 +190,23 @@ fn of_readiness(registry: &mut Registry, readiness: &Result<(), NotReady>, censu
             ),
         ],
     );
-    let reason = readiness.is_err().then(|| (vec![("reason", reason.to_owned())], 1));
-    family(registry, "not_ready", "1, with the reason that /readyz fails", reason);
+    let reason = NotReadyGauge(readiness.is_err().then(|| reason.to_owned()));
+    registry.register("not_ready", "1, with the reason that /readyz fails", reason);
+}
+
+/// A ready peer declares it too, which it would not an empty [`Family`].
+#[derive(Debug)]
+struct NotReadyGauge(Option<String>);
+
+impl EncodeMetric for NotReadyGauge {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let Some(reason) = &self.0 else { return Ok(()) };
+        encoder.encode_family(&[("reason", reason.as_str())])?.encode_gauge(&1_i64)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
 }
 
 /// No cost is given, since a client is shown only one that is acknowledged.

@@ -18,6 +18,7 @@ mod page;
 mod peers;
 mod places;
 mod queues;
+mod retries;
 mod revoke;
 mod rounds;
 mod server;
@@ -186,6 +187,10 @@ impl State {
             Reply::Fleet(members, keepers) => Ok((members, keepers)),
             other => Err(other.into()),
         }
+    }
+
+    async fn has_an_older_peer(&self) -> Outcome<bool> {
+        Ok(self.members().await?.0.iter().any(|peer| peer.alive && peer.version < protocol::VERSION))
     }
 
     async fn health(&self) -> Outcome<Health> {

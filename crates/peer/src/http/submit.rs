@@ -2,6 +2,7 @@
 
 use super::audit::Entry;
 use super::gate::require_owner;
+use super::retries::{Attempt, default_name};
 use super::ticket::Dated;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
@@ -66,16 +67,35 @@ pub async fn submit(
         drop(body);
         Ok(upload.0[..].into())
     };
-    let file = state.offload(pack).await?;
+    let file: Bytes = state.offload(pack).await?;
     room.empty();
+    if let Some(ticket) = ticket.clone().filter(|ticket| !ticket.is_since_the_upgrade) {
+        let (options, settings) = (options.clone(), settings.clone());
+        let attempt = Attempt { ticket, options, settings, gap: parameters.gap, file: file.clone() };
+        if let Some(spec) = attempt.earlier(&state).await? {
+            drop(turn);
+            entry.set_job(spec.id());
+            entry.begin().await?;
+            return acknowledge(&state, spec.ticket, spec.options, file).await;
+        }
+    }
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
     drop(turn);
-    let Dated { ticket, milliseconds } = ticket::or_fresh(&state, ticket).await?;
+    let Dated { ticket, milliseconds, .. } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
     let (options, file) = draft.finish(&ticket, &entry).await?;
-    let view = answer::view(&state, Request::Submit { ticket, options, file }).await?;
+    acknowledge(&state, ticket, options, file).await
+}
+
+async fn acknowledge(
+    state: &Shared,
+    ticket: Ticket,
+    options: JobOptions,
+    file: Bytes,
+) -> Outcome<Json<Answer>> {
+    let view = answer::view(state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
-    answer::describe(&state, &view, Edges::Always).await
+    answer::describe(state, &view, Edges::Always).await
 }
 
 /// A job whose file has loaded.
@@ -97,8 +117,7 @@ impl Draft {
         let library = state.library.clone();
         let allow_synthetic = state.allow_synthetic;
         let (largest, held) = (largest_peer(state).await?, file.clone());
-        let is_held_back =
-            state.members().await?.0.iter().any(|peer| peer.alive && peer.version < protocol::VERSION);
+        let is_held_back = state.has_an_older_peer().await?;
         // A peer that has yet to meet the fleet may have a larger one to come.
         let too_large =
             if has_met_the_fleet(state).await? { ErrorKind::TooLarge } else { ErrorKind::Unavailable };
@@ -141,7 +160,7 @@ impl Draft {
                 )));
             }
             if options.name.is_empty() {
-                options.name = job_name(loaded.name().unwrap_or("unnamed"));
+                options.name = default_name(&loaded);
             }
             Ok((Self { options, settings, blob: BlobId::of(&file), file }, loaded))
         };

@@ -70,8 +70,14 @@ pub fn provenance(directory: &Path, names: &[String], records: &[(Key, Bytes)]) 
         let last = keys().filter_map(|(_, file)| file.created().ok()).max()?;
         Some(first_job <= claimed || last < claimed + SHORTEST_LIFE)
     };
+    // A hard link keeps all times but that of the last change. A peer goes on writing after a backup, and not after a restore.
+    let last_birth = keys().filter_map(|(_, file)| file.created().ok()).max().max(anchored);
+    let is_linked_back = |file: &Metadata| {
+        let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+        file.nlink() > 1 && last_birth.is_some_and(|born| SystemTime::UNIX_EPOCH + changed > born)
+    };
     match anchor {
-        _ if keys().any(|(_, file)| is_younger(file)) => Provenance::Copied,
+        _ if keys().any(|(_, file)| is_linked_back(&file) || is_younger(file)) => Provenance::Copied,
         Some(anchor) if is_stamped(&anchor) && records.iter().any(is_unstamped) => Provenance::Copied,
         Some(_) => Provenance::Original,
         None if was_made_at_once() == Some(true) => Provenance::Copied,

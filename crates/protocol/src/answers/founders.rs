@@ -115,7 +115,9 @@ impl Founders {
         } else if !first.spans_enough_sites(out) {
             // The first answers may be to pings from before the operator spoke.
             Err(if is_new && !out.is_due(grew + calm) { Hindrance::Joining } else { Hindrance::NoDisks })
-        } else if !out.is_due(grew.min(overlay.roster.last_arrival) + calm) {
+        } else if !out.is_due(grew.min(overlay.roster.last_arrival) + calm)
+            || !out.is_due(overlay.roster.booted + out.timing.time_to_be_found())
+        {
             Err(Hindrance::Joining)
         } else if !is_new && !are_most(round, overlay, out) {
             Err(Hindrance::Minority)

@@ -160,6 +160,8 @@ in_beats! {
     founding_calm = 1;
     /// The same, while a site, a seed or a peer that has been met has yet to answer.
     founding_calm_with_absentees = 2;
+    /// Nor sooner after a boot. An old fleet calls its lost seeds all the time, but its handshakes come up to 1.7 s apart.
+    time_to_be_found = 2;
 
     // ---- schedule
 

@@ -5,8 +5,8 @@ use super::stage::{Stage, job};
 use super::steady;
 use crate::dice::Dice;
 use crate::workload::Library;
-use crate::world::{Damage, World};
-use protocol::{Reply, Request, Site};
+use crate::world::{Damage, Sighting, World};
+use protocol::{Event, Reply, Request, Site};
 use std::time::Duration;
 
 /// Three sites of machines that have yet to boot.
@@ -47,6 +47,25 @@ fn wiped_peers_that_are_cut_off_found_no_fleet_of_their_own() {
         assert!((0..10).all(|_| refusal(&mut fleet, 0).is_some()), "{wiped:?}");
         assert!(refusal(&mut fleet, 3).unwrap().contains("of --join"));
     }
+}
+
+/// The cut stands for the longest gap between two handshakes, which the simulator's network does not have.
+#[test]
+fn wiped_seeds_wait_to_be_called_before_they_vouch_for_an_empty_list() {
+    let (mut fleet, seeds) = (Trial::begin(fleet(3)).fleet, [0, 3, 6]);
+    fleet.cut_off(&seeds);
+    for machine in seeds {
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].join = seeds.to_vec();
+    }
+    seeds.into_iter().for_each(|machine| fleet.world.boot(machine));
+    fleet.log.clear();
+    fleet.world.tell(0, Event::Request(0, Request::List));
+    fleet.wait(1.7);
+    let is_list =
+        |(.., sighting): &(_, _, Sighting)| matches!(sighting, Sighting::Replied(_, Reply::List(_)));
+    assert!(!fleet.log.iter().any(is_list), "they have founded a rival");
+    assert_eq!(founders(&mut fleet, 0), 3, "and if nobody calls, they are a new fleet");
 }
 
 #[test]

@@ -214,6 +214,20 @@ fn a_lost_job_stops_no_other_once_releases_mix() {
     assert!(status(&mut fleet, 0, job).is_some(), "the other job is refused");
 }
 
+#[test]
+fn a_job_whose_record_every_disk_has_lost_leaves_the_others_on_the_list() {
+    let subjects = (0..2).map(|_| job(1 << 20, 0)).collect();
+    let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
+    let lost = Key::Job(trial.fleet.submit(0, 1..2)[0]);
+    trial.fleet.wait(4.0);
+    black_out(&mut trial, |fleet| (0..3).for_each(|machine| flip_a_bit(fleet, machine, lost)), &[]);
+    trial.is_soon_readable_everywhere();
+    let reply = trial.fleet.ask(0, Request::List);
+    known::fails("a-lost-job-stops-the-list", "gridwise recover", || {
+        assert!(matches!(reply, Reply::List(_)), "{reply:?}");
+    });
+}
+
 /// Machines 0 and 1 acknowledge a cancel. Then a new machine 3 joins, and 0 and 1 meet with `harm`.
 fn a_holder_that_is_cut_off_is_waited_for(harm: impl Fn(&mut Stage, [Vec<(Key, Bytes)>; 2], JobId)) {
     let Trial { mut fleet, job, .. } = Trial::begin(fleet(1));

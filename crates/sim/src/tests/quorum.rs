@@ -341,3 +341,18 @@ fn each_of_these_fails_on_its_flaw() {
     }
     plant(None);
 }
+
+#[test]
+fn two_sites_without_a_quorum_show_no_job_that_the_rest_has_forgotten() {
+    let mut fleet = Stage::new(3, 3, Duration::from_millis(1), vec![job(11, 0)]);
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(10.0);
+    let is_shown = |fleet: &mut Stage| matches!(fleet.ask(0, Request::Status { job, seen: None }), Reply::Job(it) if it.status == Status::Optimal);
+    assert!(is_shown(&mut fleet));
+    fleet.cut_off(&[0, 3]);
+    assert!(matches!(fleet.ask(1, Request::Forget { job }), Reply::Job(_)));
+    fleet.wait(20.0);
+    known::fails("a-cut-off-peer-shows-a-forgotten-job", "it is shown", || {
+        assert!(!is_shown(&mut fleet), "it is shown");
+    });
+}

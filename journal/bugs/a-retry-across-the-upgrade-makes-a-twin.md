@@ -1,0 +1,17 @@
+# A submission that was retried across the upgrade made a second job, or was refused
+
+Class 5. Fixed.
+
+**Seen.** An earlier release took a job, the peers were upgraded, and the client retried with the same ticket. It got another job if the gap was no whole millionth, or the file had `#toll` lines, prizes, roots or groups.
+For one of Gridwise's files with no `EOF` it got 400, though the job was running.
+
+**Cause.** A job's id is the hash of its ticket, its file and its options. The options hold what the peer made of the request, and several fixes changed that.
+
+**Fix.** A ticket now says whether every live peer spoke the present protocol when it was issued. With any other ticket, a peer first looks among its own jobs for one with that ticket, that file and the parameters
+that a client chooses (`peer/http/retries.rs`). If there is one, it is submitted again as it stands, whatever this release would make of the file.
+
+A peer of 0.2 does not look, so a retry there can still make a twin of a job with such a gap that an upgraded peer took. So can a retry at a peer that has yet to hear of the first job.
+
+**Test.** `a_retry_across_the_upgrade_finds_the_job_that_the_last_release_made`, end to end.
+
+**Cost.** A ticket is one byte longer, which 0.2 passes over. During an upgrade, each submission with a ticket reads the peer's list of jobs.
