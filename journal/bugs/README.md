@@ -177,6 +177,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
+| [An import that a small peer used to serve was refused now and then](an-import-at-the-edge-of-its-memory.md) | Fixed |
 | [A peer that could not read an ended job's record refused the job for good](an-unreadable-record-hides-its-tree.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
 | [A small peer that was asked for a certificate searched far past its memory](certificate-outgrows-memory.md) | Fixed |

@@ -69,17 +69,15 @@ impl Network {
 
     /// Takes out each new route that enters an area, and says which. One with no polyline of its own is taken to be straight.
     pub fn avoid(&mut self, areas: &Areas, budget: &Budget) -> Result<Option<String>, ImportError> {
-        let (places, mut gone) = (Vec::from_iter(self.positions()), Vec::new());
-        for route in std::mem::take(&mut self.routes) {
+        let (places, mut enters) = (Vec::from_iter(self.positions()), Vec::new());
+        for route in &self.routes {
             budget.go_on()?;
             let polyline = [&[places[route.ends[0]]], &route.bends[..], &[places[route.ends[1]]]].concat();
-            if route.is_existing || areas.clip(polyline)?.1.is_none() {
-                self.routes.push(route)
-            } else {
-                gone.push(route.ends)
-            }
+            enters.push(!route.is_existing && areas.clip(polyline)?.1.is_some());
         }
-        let gone = gone.into_iter().map(|ends| ends.map(|end| self.name(end)).join(" to "));
+        let mut enters = enters.into_iter();
+        let gone = Vec::from_iter(self.routes.extract_if(.., |_| enters.next() == Some(true)));
+        let gone = gone.into_iter().map(|route| route.ends.map(|end| self.name(end)).join(" to "));
         Ok(super::lines::list("Routes that enter an area to avoid, and were left out", gone))
     }
 
@@ -91,13 +89,16 @@ impl Network {
             draft.legend.push(Entry::Town(vertex as u32 + 1, id, name));
             draft.demands.extend(demand.map(|demand| (vertex, demand)));
         }
-        for (Route { ends, cost, bends, is_existing }, number) in self.routes.into_iter().zip(1..) {
-            draft.edges.push(Edge { ends, cost: Cost::Units(cost) });
+        let edge = |(Route { ends, cost, bends, is_existing }, number)| {
             draft.legend.extend((!bends.is_empty()).then_some(Entry::Bends(number, bends)));
             let existing =
                 || Entry::Stretch(Stretch((number, 1), Role::Existing, "route".into(), Default::default()));
             draft.legend.extend(is_existing.then(existing));
-        }
+            Edge { ends, cost: Cost::Units(cost) }
+        };
+        // The edges take the routes' own memory, which is most of an import's.
+        draft.edges = self.routes.into_iter().zip(1..).map(edge).collect();
+        draft.edges.shrink_to_fit();
         draft
     }
 }
