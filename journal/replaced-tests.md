@@ -243,7 +243,6 @@ By a reviewer who wrote none of those changes.
 | The test of a verdict without its file waits until the spared disk has that verdict | Yes. On some draws it destroyed every copy | Yes |
 | A probe of readiness that gets no reply counts as not ready, in the tests of sites | Yes. A peer starts again when its sites change | Yes, with the same deadline |
 | The audit tests of `access.rs` pass over the new `begun` lines | The behaviour changed | Yes. They expect the same outcomes, and a new test reads those lines |
-| The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off | The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused |
 | `rule_7_records_without_checksums` flips each bit of a peer's ledgers in turn, where it played 2,000 seeds | Yes. [About one seed in a thousand caught the flaw](bugs/a-missing-checksum-went-unnoticed.md) | The same flaw must break one of the same three promises, and the same runs must pass without it. It no longer shows that random faults find it. Its reviewer agrees |
 | The warning for a column of tariffs that no road has is tested on a row that has a twin without it | Yes. It demanded only a warning where a remark turned its row off, so a road was priced at 1 where the sheet meant 5 | Stricter. The same warning is demanded, and `no_row_is_turned_off_by_what_may_be_a_remark` demands that the old sheet is refused. A second reviewer imported both sheets: the code before the fixes took the old one, and 67170f4f refuses it and warns of the new one |
 | The blackout within a round lasts a second, and the rest must take 42 s, not 45 | Yes. [No message outlives a real blackout](bugs/tests-rest-on-their-own-draws.md) | Stricter: 43 s with the darkness, on the same seeds. A real restart ends every connection, so no such message arrives. Its reviewer agrees |
@@ -258,17 +257,7 @@ By a reviewer who wrote none of those changes.
 | `a_plan_stays_within_the_memory`, an expected failure, is now `a_large_plan_is_written_within_the_memory` | The behaviour changed: a child process writes the plan | Stricter. It has as many terminals and the same limit, counts the children, and takes no refusal. Its reviewer agrees |
 | The simulator's solutions have 8, 300 or 3,000 bytes, where two in three had 8 | No. Long ones are now named in votes, which no run would have met | Yes. Both old sizes are still drawn, with the same checks. Its reviewer agrees |
 | `a_small_job_is_not_failed_for_the_plans_of_others` has searches of 201 nodes for 1,001, and waits for their proofs | No. The old ones take 150 s to end | It adds the proofs and the limit on memory. The plans are as many and as large. Its reviewer played the old workload too: all were proved in 165 s within 75 MiB, and none was blamed |
-| In `turns.rs`, two scenes wait longer before the easy job comes, and the light batch meets one thread and must leave half of it | They were written for a head start of 3 s, and never passed with the 6 s that it is. With more jobs than threads a heavy job keeps only one thread, as before | Each fails on the code before the fix. Its reviewer finds them **looser**, and the old ones not wrong: no promise names the head start. An easy job among jobs that are still new is held only to 3 s, by another test. The heavy job's share went from 58% to 50%, and only in the first 30 s. `a_heavy_job_has_its_share_…` now covers several threads |
 | `return-into-a-loss` demands a refusal, and service within 15 s of a sixth peer's return. `wake-into-a-loss` is the old scenario with a pause for the restart | Yes. It demanded [what one old disk could mislead](bugs/old-disk-takes-a-read-back.md), and failed at 0574dbd4 | The same faults and limits. The old demand stands wherever it is safe. Its reviewer agrees, and notes that it is **looser** by just the recorded cost: the five need not answer. The two now return after the deaths, not a moment before. A second reviewer played both, and agrees: the dead and one restarted disk are a quorum. `until no_quorum` is met by any one refusal, so that they refuse *throughout* rests on `answers/seal.rs` and `tests::old_disks` |
 | In `flapping` the dead return after 10 s, and die again once all are ready | Yes, for the same reason: four of the five that were left had restarted since the last handover | The same faults come first. The bare quorum must now also take a job and show one within 15 s. Its reviewer agrees, and notes that it is **looser** by the same cost: nothing is demanded of the bare quorum straight after the flapping. A second reviewer played it, and agrees: the same four die again, and the bare quorum then serves to the end |
-| `a_plan_stays_within_the_memory`, an expected failure, is now `a_large_plan_is_written_within_the_memory` | The behaviour changed: a child process writes the plan | Stricter. It has as many terminals and the same limit, counts the children, and takes no refusal. Its reviewer agrees |
-| The simulator's solutions have 8, 300 or 3,000 bytes, where two in three had 8 | No. Long ones are now named in votes, which no run would have met | Yes. Both old sizes are still drawn, with the same checks. Its reviewer agrees |
-| `a_small_job_is_not_failed_for_the_plans_of_others` has searches of 201 nodes for 1,001, and waits for their proofs | No. The old ones take 150 s to end | It adds the proofs and the limit on memory. The plans are as many and as large. Its reviewer played the old workload too: all were proved in 165 s within 75 MiB, and none was blamed |
-| `the_size_of_a_plan_alone_fails_no_job`, an expected failure, is now `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` | Yes. Its plan was 256 MiB of zeros for a synthetic tree, which has no proof to leave out | The plan is as large. It must be sent, and the whole must reach the shelf. A plan that is too large without its proof still fails |
-| `certificates_that_were_asked_for_hold_few_descriptors` demands that no thread is left for finished certificates, where it demanded one | The behaviour changed: a task of the API looks after them | Stricter |
-| Three tests of `access.rs` and `a_peer_of_another_fleet` saw what a peer that is cut off holds through the list that it gave `shared`. Three now look at its disk, and `the_last_machine_keeps_its_jobs_when_the_only_other_is_revoked` allows stale revocations | The behaviour changed: [that list was a hole](bugs/revoked-shared-token-reads-at-a-cut-off-peer.md) | Yes. The same jobs must be there, or not be |
-| `a_revoked_machine_submits_nothing_through_a_peer_that_is_cut_off_with_it` was an expected failure, and now does the host's part when the peer rejoins | The simulator has no host, where [the fix](bugs/revoked-machine-submits-through-one-peer.md) begins | Stricter: it also tries a priority and a resumption. `end_to_end/late.rs` has the real host |
-| The brute force of reach and revenue lets a drop serve the sites that it passes | The behaviour changed. It demanded [the bug](bugs/a-neighbours-drop-serves-nobody.md) | The seeds and the slack are the same |
-| `a_failed_write_leaves_the_old_value` writes a plan, where it wrote the record of the keepers | The behaviour changed: [that record may now borrow the spare room](bugs/full-disks-could-not-restart.md), so its write succeeds | To be checked |
-| In `turns.rs`, two scenes wait longer before the easy job comes, and the light batch meets one thread and must leave half of it | They were written for a head start of 3 s, and never passed with the 6 s that it is. With more jobs than threads a heavy job keeps only one thread, as before | Each fails on the code before the fix |
-| The brute force of reach and revenue lets a drop serve the sites that it passes | The behaviour changed. It demanded [the bug](bugs/a-neighbours-drop-serves-nobody.md) | As strict, says its reviewer. The seeds and the slack are the same, it still bounds the cost from both sides, and it finds the passed sites by its own geometry. A second brute force, over every set of drops, agreed with the solver on 250 other maps |
+| The local run that is stopped within a round has slow tiles, is stopped without patience, and must have been stopped | Yes. [It was never stopped](bugs/a-test-of-a-stop-never-stopped.md) | To be checked |
+| The scenes of a torn file keep their job queued by having no threads, not by killing each peer that begins it | Yes. On other draws the peer died while it was asked, and the test waited for ever | To be checked |

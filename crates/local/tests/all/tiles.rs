@@ -4,6 +4,7 @@ use crate::{assert_proved, begin, finish};
 use search::synthetic::Synthetic;
 use search::{Context, Cost, Failure, Instance, Plan, Presolver, Racer, Round, Slice, Tiler};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// Each tile that was run to its end, with its round's draft.
 type Log = Arc<Mutex<Vec<(Vec<u8>, u32)>>>;
@@ -94,9 +95,13 @@ fn every_tile_is_merged_once_on_any_number_of_threads() {
 fn a_run_that_is_stopped_within_a_round_keeps_its_results() {
     for threads in [1, 2] {
         let instance = tiled(4000);
-        let stopped = begin(&instance, threads, None);
-        finish(&stopped, |_| instance.1.lock().unwrap().len() < 20);
+        let slow = Counted(tiled(100_000).0, instance.1.clone());
+        let stopped = begin(&slow, threads, None);
+        // With any patience it would wait for a first solution, which comes after the last round.
+        stopped.finish(Duration::ZERO, || instance.1.lock().unwrap().len() < 6).unwrap();
+        finish(&stopped, |_| true);
         let before = instance.1.lock().unwrap().clone();
+        assert!(before.len() < 100, "it was not stopped within the round");
         assert_proved(finish(&begin(&instance, threads, Some(stopped.checkpoint())), |_| true), 1);
         assert!(instance.1.lock().unwrap()[before.len()..].iter().all(|tile| !before.contains(tile)));
         assert_run_once(&instance, threads);

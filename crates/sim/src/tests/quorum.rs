@@ -3,7 +3,7 @@
 use super::stage::{Stage, job};
 use crate::intruders::REVOKING;
 use crate::setup::options;
-use crate::world::{Damage, Sickness, Symptom};
+use crate::world::Damage;
 use protocol::{
     Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Site, Spec, Status, inspect,
 };
@@ -109,13 +109,14 @@ fn a_job_whose_upload_broke_off_is_on_no_list_though_it_has_ended() {
 /// One peer in each site, with a job that was shown before it had a tree. They have yet to find that its files are torn.
 fn with_torn_files(sites: Site) -> (Stage, JobId) {
     let mut fleet = Stage::new(sites, 1, Duration::from_millis(200), vec![job(1, 0)]);
-    let sickness = Sickness { symptom: Symptom::NoMemory, percent: 100, job: None };
-    fleet.world.machines.iter_mut().for_each(|machine| machine.sickness = Some(sickness));
+    fleet.world.machines.iter_mut().for_each(|machine| machine.threads = 0);
+    fleet.blackout();
+    fleet.wait(10.0);
     let job = fleet.submit(0, 0..1)[0];
     fleet.wait(2.0);
     assert_eq!(fleet.status_at(0, job), Some(Status::Queued));
     for machine in &mut fleet.world.machines {
-        machine.sickness = None;
+        machine.threads = 1;
         machine.disk.set(Key::File(job), Some(b"torn".to_vec().into()));
     }
     (fleet, job)

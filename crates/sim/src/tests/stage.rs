@@ -58,7 +58,12 @@ impl Stage {
 
     pub fn ask(&mut self, machine: usize, request: Request) -> Reply {
         self.world.tell(machine, Event::Request(ASKED, request));
+        let incarnation = self.world.machines[machine].incarnation;
         loop {
+            assert_eq!(
+                self.world.machines[machine].incarnation, incarnation,
+                "the peer died before it answered"
+            );
             let reply = self.world.sightings.iter().find_map(|(_, sighting)| match sighting {
                 Sighting::Replied(ASKED, reply) => Some(reply.clone()),
                 _ => None,
