@@ -11,6 +11,17 @@ Commit b1f776c, the last before the fixes in [bugs/](../bugs/README.md), against
 
 The solver's speed has not changed. The fleet's batch takes a second longer, probably because a new fleet now waits for its peers before it takes its first job.
 
+The same for cc5add4, where the bugs were listed, against 2f05ca97, which also has the turns at threads and memory, and the slower trials:
+
+| | cc5add4 | 2f05ca97 |
+|---|---|---|
+| One thread: proved | 119, 119, 119 | 119, 119, 119 |
+| Their shifted geometric mean, in seconds | 0.910, 0.868, 0.849 | 0.902, 0.892, 0.909 |
+| The quarter: proved | 30, 34, 34 | 34, 36, 36 |
+| The whole batch, in seconds | 27.2, 26.2, 26.2 | 27.1, 27.2, 27.2 |
+
+These runs are too short to show what [slower trials](../bugs/trials-stall-the-whole-fleet.md) cost a long search.
+
 ```sh
 gridwise bench TABLE.csv --suite fibre --suite streets --suite tariffs --suite classic --time-limit 15 --parallel 16
 scripts/bench-quarter TABLE.csv target/release/gridwise 3x3 25
