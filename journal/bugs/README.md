@@ -233,6 +233,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |

@@ -13,4 +13,4 @@ While the fleet speaks the previous protocol, as it did in that run, a keeper ca
 **Test.** `a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn` and `a_queued_job_whose_files_are_torn_stays_on_the_list_and_runs_once_it_is_sent_again` in `crates/sim/src/tests/quorum.rs`.
 
 **Cost.** If every copy is torn, the job stays listed and unreadable until it is cancelled and forgotten. A queued job whose file somebody has deleted from every disk still passes for a broken upload.
-Under the previous protocol, a peer whose own file is not torn leaves the job out for as long as a quorum's are.
+Under the previous protocol, a peer whose own file is not torn leaves the job out for as long as a quorum's are. Each of these two has an expected failure beside those tests.

@@ -14,6 +14,6 @@ All other jobs stand in a fifth. The lines share the threads' time, the newest h
 `a_stream_of_easy_jobs_that_would_fill_the_peer_starves_no_large_one`. On real peers: `an_easy_job_does_not_wait_for_a_fresh_batch`, in `crates/cli/tests/end_to_end/limits.rs`.
 
 **Cost.** While new jobs wait, a thread changes hands up to five times a second, and a job that passes a batch has only a seventh to a half of the time.
-An easy job in the middle of a fresh batch of smaller files still waits until they have begun: nothing tells it from them but trying it.
+An easy job in the middle of a fresh batch of smaller files still waits until they have begun: nothing tells it from them but trying it. `an_easy_job_passes_a_fresh_batch_of_smaller_files_from_its_middle` is expected to fail.
 
 **Tried.** With the last two lines as one, a large job had one node in 45 s, since the stream's backlog stood in front of it. Shorter first turns alone would have a thousand presolves in memory before the easy job's began.

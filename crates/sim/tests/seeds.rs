@@ -32,7 +32,7 @@ fn seeds_that_once_broke_a_promise_keep_it() {
     let seeds = [
         10018644, 10223977, 10111742, 10417950, 10318968, 10417066, 730012225, 730013747, 731041874,
         31063852, 33004429, 33637445, 33648250, 33890442, 33377443, 41199339, 41457183, 41727018, 817902717,
-        15077132, 40360563, 40661047, 40726533,
+        15077132, 40360563, 40661047, 40726533, 10401862,
     ];
     let broken = seeds.into_iter().flat_map(|seed| play(seed, None).promises_broken);
     assert_eq!(broken.map(|broken| broken.to_string()).collect::<Vec<_>>(), [""; 0]);

@@ -1,12 +1,13 @@
 //! Rule 15: lists, cancels and deletions go by all that any client was told before they were asked for.
 
+use super::durability::held;
 use super::lost_disks::LostDisks;
 use super::{Checked, Promise::NeverWorse, require};
 use crate::clients::{Ask, Call, Job, has_ended};
 use crate::world::World;
 use protocol::inspect::Stored;
 use protocol::{Acknowledged, JobId, Reply, Status, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fact {
@@ -22,11 +23,28 @@ pub(crate) struct Changes {
     /// Jobs that were shown as stopped at their limits before anybody had cancelled them, and when that was asked.
     stopped_first: BTreeMap<usize, Time>,
     booted: BTreeMap<usize, Time>,
+    /// The disks that have stored each job as forgotten. Only damage takes one out, so a peer that drops it is not excused.
+    deletions: BTreeMap<JobId, BTreeSet<usize>>,
 }
 
 impl Changes {
     pub fn booted(&mut self, machine: usize, world: &World) {
         self.booted.insert(machine, world.now());
+    }
+
+    pub fn synced(&mut self, machine: usize, job: JobId, world: &World) {
+        if holds_deletion(machine, job, world) {
+            self.deletions.entry(job).or_default().insert(machine);
+        }
+    }
+
+    pub fn damaged(&mut self, machine: usize, world: &World) {
+        for (&job, disks) in &mut self.deletions {
+            match holds_deletion(machine, job, world) {
+                true => disks.insert(machine),
+                false => disks.remove(&machine),
+            };
+        }
     }
 
     pub fn reply(
@@ -68,7 +86,9 @@ impl Changes {
             Reply::Job(view) if view.acknowledged == Acknowledged::ByQuorum => {
                 let (job, status) = (&jobs[call.job], view.status);
                 let was_down = is_known(call.job, Fact::Forgotten, self.booted[&call.machine]);
-                require(!was_down || status == Status::Forgotten, NeverWorse, || {
+                // A final answer needs no change of keepers, so it can be shown before `lost` knows of any loss.
+                let is_on_no_disk = self.deletions.get(&view.job).is_some_and(BTreeSet::is_empty);
+                require(!was_down || is_on_no_disk || status == Status::Forgotten, NeverWorse, || {
                     format!(
                         "{call:?} was shown {status:?}, of a job that was forgotten before that peer started"
                     )
@@ -94,6 +114,10 @@ impl Changes {
         news.into_iter().for_each(|key| _ = self.told.entry(key).or_insert((call.sent_at, world.now())));
         Ok(())
     }
+}
+
+fn holds_deletion(machine: usize, job: JobId, world: &World) -> bool {
+    held(machine, job, world).is_some_and(|stored| Fact::Forgotten.is_in(&stored))
 }
 
 impl Fact {

@@ -101,12 +101,18 @@ impl Checks {
                 self.coverage.ledgers(machine, jobs, world)?;
             }
             Sighting::Damaged(damage) => {
+                self.changes.damaged(machine, world);
                 self.durability.damaged(machine);
                 self.reads.lost_disks.damaged(machine, *damage);
             }
             Sighting::Stopped => self.recovery.stopped(machine, world),
             Sighting::Booted => self.reads.lost_disks.booted(machine, world),
-            Sighting::Synced(key) => self.durability.synced(machine, *key, world),
+            Sighting::Synced(key) => {
+                if let protocol::Key::Job(job) = *key {
+                    self.changes.synced(machine, job, world);
+                }
+                self.durability.synced(machine, *key, world);
+            }
             Sighting::Deleted(protocol::Key::File(job)) => self.durability.file_deleted(*job)?,
             Sighting::Noted(note) => {
                 self.reads.lost_disks.noted(note);

@@ -147,6 +147,30 @@ fn a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_i
 }
 
 #[test]
+fn a_queued_job_whose_file_is_deleted_on_every_disk_is_not_left_off_the_list() {
+    let (mut fleet, job) = with_torn_files(3);
+    fleet.world.machines.iter_mut().for_each(|machine| _ = machine.disk.set(Key::File(job), None));
+    fleet.blackout();
+    fleet.wait(20.0);
+    let listed = fleet.listed(0);
+    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
+        assert_ne!(listed, Some(Vec::new()), "it is left out")
+    });
+}
+
+#[test]
+fn a_list_in_the_previous_version_lacks_no_job_whose_file_is_torn_at_the_other_peers() {
+    let (mut fleet, job) = with_torn_files(3);
+    fleet.world.machines[2].disk.set(Key::File(job), None);
+    (0..3).for_each(|machine| fleet.hold_back(machine));
+    fleet.wait(20.0);
+    let listed = fleet.listed(2);
+    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
+        assert_ne!(listed, Some(Vec::new()), "it is left out")
+    });
+}
+
+#[test]
 fn a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored() {
     let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(1 << 20, 0)]);
     let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };

@@ -81,6 +81,19 @@ fn an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest() {
 }
 
 #[test]
+fn an_easy_job_passes_a_fresh_batch_of_smaller_files_from_its_middle() {
+    let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
+    subjects[20] = easy(9000);
+    let mut fleet = lone_peer(1, subjects);
+    let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
+    fleet.wait(3.0);
+    let status = fleet.answer_for(jobs[20]).status;
+    known::fails("easy-job-waits-for-a-fresh-batch", "it waits", || {
+        assert_eq!(status, Status::Optimal, "it waits")
+    });
+}
+
+#[test]
 fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
     let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
     (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
