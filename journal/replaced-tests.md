@@ -261,4 +261,4 @@ By a reviewer who wrote none of those changes.
 | In `flapping` the dead return after 10 s, and die again once all are ready | Yes, for the same reason: four of the five that were left had restarted since the last handover | The same faults come first. The bare quorum must now also take a job and show one within 15 s. Its reviewer agrees, and notes that it is **looser** by the same cost: nothing is demanded of the bare quorum straight after the flapping. A second reviewer played it, and agrees: the same four die again, and the bare quorum then serves to the end |
 | The local run that is stopped within a round has slow tiles, is stopped without patience, and must have been stopped | Yes. [It was never stopped](bugs/a-test-of-a-stop-never-stopped.md) | Stricter, says its reviewer. The old first run did all 300 tiles. With a checkpoint that drops its round's results, the old test passes and the new one fails |
 | The scenes of a torn file keep their job queued by having no threads, not by killing each peer that begins it | Yes. On other draws the peer died while it was asked, and the test waited for ever | As strict, says its reviewer. The demands are the same, and each scene fails without its half of the fix. The old peer died unanswered on 11 of 40 draws, and the new scenes pass on all |
-| The simulator's `changes` lets a peer show a forgotten job's final answer once damage has taken the deletion from every disk | Yes. [It demanded what no peer could know](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) | **Looser** by just that case. It still catches `SettledAtBoot`, at seed 1112. Two others found the check wrong, and the change itself is to be checked |
+| The simulator's `changes` lets a peer show a forgotten job's final answer once damage has taken the deletion from every disk | Yes. [It demanded what no peer could know](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) | **Looser** by just that case. It still catches `SettledAtBoot`, at seed 1112. Two others found the check wrong, and a third has read the change and agrees |

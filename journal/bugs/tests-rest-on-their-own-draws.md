@@ -25,6 +25,9 @@ Class 5. Fixed.
 
 **Test.** Those, on other draws.
 
+**Not done.** With draws 42, `a_calm_fleet_never_doubts_a_live_peer` begins after eight beats, and its 240 peers take ten to meet. They then hold, and 30 other sets need no more than eight. Why that set is slower is not traced.
+The five transcripts are of the usual draws, and differ on any others.
+
 **Cost.** About 20 s more of one core in the simulator's tests.
 
 **Tried.** For the shares, the old limit on 14 peers, which do divide into sevenths: the lightest job then has 0.26 of the first minute if it comes first. A single minute after 20 s of settling still failed 1 of 48.
