@@ -232,6 +232,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job of high priority gets only about half of a small peer that holds a batch](a-heavy-job-gets-half-of-a-small-peer.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
+| [Peers that are starved of CPU refuse for too long, and may lose their quorum](starved-peers-refuse-for-too-long.md) | Open |
+| [On a real graph, throughput can count as under 90% while every worker is busy](work-has-no-one-unit.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |

@@ -5,6 +5,32 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit 346479e6, as a release build, with seed 665148055, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on 14 cores: 112,518 calls, 975 faults and 771,222 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 36 runs held, three broke a promise, and one could not be played. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P20 and P21. **New** | `blows` | Seven of nine disks hung, in four blows 25 s apart. The keepers changed too slowly, and the fleet refused until `recover` | [Its peers were starved of CPU](../bugs/starved-peers-refuse-for-too-long.md). With a core to itself the schedule held, as it did at 0574dbd4. That mends nothing |
+| P21. A known cost | `absences`, `return-into-a-loss` | Five of nine were left, of which one and two had restarted 0.1 s before the others died. Both fleets refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+Not played: `ill-equipped`. It drew small memories, so three of nine peers started first, and waited for the rest of their `--join`. Peers that are too small for a file went unchecked.
+
+Four runs that had broken before were replayed on their seeds, at ca878045, on seven cores.
+
+| Run | Seed | Result |
+|---|---|---|
+| `thin-links`, `sites-wiped-in-turn` | 522992089 | Held, on 54 peers each |
+| `upgrade-in-faults` | 693798060 | Held |
+| `pace-graph-large` | 693798060 | **P14 broke**, at 89.8%. The dip of the trials is gone, but [one worker's work counted threefold](../bugs/work-has-no-one-unit.md) while the standard was taken. On the fresh seed it held, as did `pace-graph` |
+
+The scripts that show the 218 bugs of cc5add4 were played at both commits, and 217 held each time. The other is `a-remembered-seed-is-not-dialled`, which has [30 peers on one core](../bugs/starved-peers-refuse-for-too-long.md).
+At ca878045 it could not be played, since its control took 24 s. At 346479e6 it showed: one of 29 peers refused for 16 s, where 15 are allowed.
+Three passes say little. In `revoking-a-machine-undoes-acknowledged-ends` nothing is acknowledged any more, and `lost-quorum-seeds` and `recovery-check-ignores-tiles` replay seeds that now draw other runs.
+
+## The check at 0574dbd4
+
 Commit 0574dbd4, as a release build, with seed 693798060, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on six cores of a busy machine: 110,519 calls, 976 faults and 763,163 cases.
 
