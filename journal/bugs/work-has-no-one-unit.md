@@ -9,6 +9,6 @@ This is what a change of the leading bound looks like, since [each bound has its
 
 **Fix.** None.
 
-**Test.** None yet.
+**Test.** `every_bound_counts_about_as_much_work_in_a_second` in `steiner/src/branch/cursor/tests.rs`, which is expected to fail.
 
 **Tried.** [One unit for all bounds](trials-stall-the-whole-fleet.md). No constant would do.

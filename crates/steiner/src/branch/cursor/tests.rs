@@ -63,6 +63,26 @@ fn a_long_search_keeps_its_pace_through_a_round_of_trials() {
     assert!((1..=cursor.last_work / 10).contains(&(cursor.credit as u64)), "{}", cursor.credit);
 }
 
+#[test]
+fn every_bound_counts_about_as_much_work_in_a_second() {
+    let shared = badly_led();
+    let rate = |engine: Engine| {
+        let (notes, mut best) = (Notes::default(), Best(shared.first_solution().into()));
+        let (mut searcher, began) =
+            (engine.searcher(shared.part.clone(), notes.clone()), std::time::Instant::now());
+        searcher.jump(&[]);
+        crate::branch::DepthFirst::default().run(&mut *searcher, &notes, &mut best, 20_000_000);
+        searcher.work() as f64 / began.elapsed().as_secs_f64()
+    };
+    let rates = Vec::from_iter(Engine::ALL.into_iter().filter(|it| it.can_search(&shared.part)).map(rate));
+    known::may_fail("work-has-no-one-unit", "no one unit", || {
+        assert!(
+            rates.iter().all(|one| rates.iter().all(|other| *one >= 0.9 * other)),
+            "no one unit: {rates:?}"
+        );
+    });
+}
+
 /// Words of three letters that differ in one are joined, by an edge that costs more for each terminal that it has.
 fn words(letters: u32, seed: u64) -> oracle::Case {
     let (random, vertices) = (&mut Pcg64Mcg::seed_from_u64(seed), letters.pow(3));
