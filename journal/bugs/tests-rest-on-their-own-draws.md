@@ -26,6 +26,7 @@ Class 5. Fixed.
 **Test.** Those, on other draws.
 
 **Not done.** With draws 42, `a_calm_fleet_never_doubts_a_live_peer` begins after eight beats, and its 240 peers take ten to meet. They then hold, and 30 other sets need no more than eight. Why that set is slower is not traced.
+With draws 44, [an easy job waits too long](an-easy-job-waits-two-seconds.md). Nothing else failed on draws 41 to 44.
 The five transcripts are of the usual draws, and differ on any others.
 
 **Cost.** About 20 s more of one core in the simulator's tests.

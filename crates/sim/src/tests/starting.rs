@@ -67,18 +67,32 @@ fn an_idle_fleet_rescues_a_dead_peers_presolve_within_a_beat() {
     assert_eq!(fleet.log.iter().filter(|(.., sighting)| is_rescue(sighting)).count(), 1);
 }
 
-#[test]
-fn an_easy_job_gets_a_worker_behind_any_number_of_long_presolves() {
+/// It comes so many seconds after ten long presolves.
+fn is_an_easy_job_planned_within_a_second(delay: f64) -> bool {
     const HARD: usize = 10;
     let mut subjects: Vec<_> = (0..HARD).map(|_| job(1, 0)).chain([job(1000, 100_000)]).collect();
     subjects[..HARD].iter_mut().for_each(|subject| subject.slow_presolve(400, 10));
     let mut fleet = Stage::new(3, 1, Duration::from_millis(100), subjects);
     fleet.submit(fleet.ranked[0], 0..HARD);
-    fleet.wait(20.0);
+    fleet.wait(delay);
     let easy = fleet.submit(fleet.ranked[0], HARD..HARD + 1)[0];
     fleet.wait(1.1);
     let has_plan = |machine| fleet.world.peer(machine).is_some_and(|peer| peer.ledgers(easy).is_some());
-    assert!(fleet.world.live().any(has_plan));
+    fleet.world.live().any(has_plan)
+}
+
+#[test]
+fn an_easy_job_gets_a_worker_behind_any_number_of_long_presolves() {
+    assert!(is_an_easy_job_planned_within_a_second(20.0));
+}
+
+#[test]
+fn an_easy_job_gets_a_worker_within_a_second_whenever_it_comes() {
+    known::may_fail("an-easy-job-waits-two-seconds", "it waits", || {
+        for delay in (0..40).map(|step| 18.0 + f64::from(step) / 10.0) {
+            assert!(is_an_easy_job_planned_within_a_second(delay), "it waits, after {delay} s");
+        }
+    });
 }
 
 #[test]
