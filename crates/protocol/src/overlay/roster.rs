@@ -46,6 +46,7 @@ impl Roster {
     pub fn remember(&mut self, peers: Vec<(PeerId, Identity)>, out: &Outbox) {
         let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
         self.admit(peers.map(|(peer, identity)| Member::remembered(peer, identity)).collect());
+        self.booted = out.now();
     }
 
     /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
