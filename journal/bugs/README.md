@@ -319,5 +319,3 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |
-
-The first version of this fix no longer let `Roster::remember` note the time of the boot, which its unit test caught in the full suite. A peer was not affected.

@@ -14,3 +14,5 @@ at 0, 0.2, 0.6, 1.5 and 3.2 s, and we begin again at 4 s. The callers had all be
 **Cost.** A job that is sent in a new fleet's first second waits up to a second longer. By then the peers may be ready, and a test of the metrics had counted on their not being so: a ready peer now declares `not_ready` too, with no series.
 
 **Tried.** On paper. Two beats after the last arrival would often outlast the 3 s of a request. Beginning a handshake again sooner would starve those of a large fleet that is short of CPU.
+
+The first version of this fix no longer let `Roster::remember` note the time of the boot, which its unit test caught in the full suite. A peer was not affected.
