@@ -245,6 +245,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
+| [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |

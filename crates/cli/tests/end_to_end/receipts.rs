@@ -15,6 +15,8 @@ fn fleet_with(flaw: &'static str) -> Fleet {
     eventually("the fleet forms", || {
         fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3
     });
+    // A client that waits for the founding asks the next peer too, which may then get the job.
+    eventually("it is founded", || fleet.http(0, "POST /v1/tickets", b"").0 == 200);
     fleet.desk.write("job.stp", uneven_hypercube());
     fleet
 }
