@@ -22,6 +22,8 @@ fn peers_that_panic_in_two_sites_do_not_fail_a_job() {
     eventually("the fleet forms", || {
         fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3
     });
+    // Or the client may turn to the next peer meanwhile.
+    eventually("it is founded", || fleet.http(0, "POST /v1/tickets", b"").0 == 200);
     let case = Case::tied(1);
     fleet.desk.write("case.stp", case.stp());
     assert_right(&case, &fleet.ask("submit case.stp --wait").exits(0).answer());
