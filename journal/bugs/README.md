@@ -92,7 +92,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A job whose record is lost on every disk stops the list](a-lost-job-stops-the-list.md) | Open |
-| [A resumed job once searched some nodes again](a-resumed-job-repeats-some-nodes.md) | Open |
+| [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |

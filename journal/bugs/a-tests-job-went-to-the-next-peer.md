@@ -6,7 +6,8 @@ Class 5. Fixed.
 
 **Cause.** The test submitted before the fleet was founded, which now takes [two seconds from a boot](wiped-seeds-found-before-they-are-called.md). The client had turned to the next peer by then.
 
-**Fix.** The test waits for the founding first. Its demands are the same. `peers_that_panic_in_two_sites_do_not_fail_a_job` then failed in what looks like the same way, and waits too. Other tests that count on the first peer of a new fleet were not searched for.
+**Fix.** `peers_that_panic_in_two_sites_do_not_fail_a_job` failed in the same way. Both now give their client only the first peer, so it cannot turn. Their demands are the same.
+And `Fleet::of` waits for the founding, so that no other test begins with this race.
 
 **Test.** That one, in `cli/tests/end_to_end/receipts.rs`.
 

@@ -122,7 +122,9 @@ fn wiping_each_peer_as_soon_as_the_last_is_ready_loses_nothing() {
 
 #[test]
 fn wiped_peers_are_not_ready_while_one_that_may_hold_jobs_is_down() {
-    let mut fleet = Fleet::of("abb");
+    // It is never founded, so it has no quorum to lose.
+    let mut fleet = Fleet::stopped("abb");
+    fleet.start_all();
     let readiness = |fleet: &Fleet, peer| fleet.http(peer, "GET /readyz", b"");
     eventually("a new fleet is ready", || (0..3).all(|peer| readiness(&fleet, peer).0 == 200));
     fleet.kill(2);

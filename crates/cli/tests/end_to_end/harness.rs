@@ -106,14 +106,21 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Starts a peer for each letter, in the site of that name, and waits until all know each other.
+    /// Starts a peer for each letter, in the site of that name, and waits until they are a fleet.
     pub fn of(sites: &str) -> Self {
         let mut fleet = Self::stopped(sites);
         fleet.start_all();
-        let knows_all =
-            |peer| fleet.http(peer, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == sites.len();
-        eventually("the fleet forms", || (0..sites.len()).all(knows_all));
+        fleet.await_founding();
         fleet
+    }
+
+    /// A client that waits for the founding asks the next peer too, and then either may get its job.
+    pub fn await_founding(&self) {
+        let count = self.peers.len();
+        let knows_all =
+            |peer| self.http(peer, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == count;
+        eventually("the fleet forms", || (0..count).all(knows_all));
+        eventually("it is founded", || self.http(0, "POST /v1/tickets", b"").0 == 200);
     }
 
     pub fn stopped(sites: &str) -> Self {

@@ -12,11 +12,7 @@ fn fleet_with(flaw: &'static str) -> Fleet {
         fleet.flaw = (peer == 0).then_some(flaw);
         fleet.start(peer);
     }
-    eventually("the fleet forms", || {
-        fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3
-    });
-    // A client that waits for the founding asks the next peer too, which may then get the job.
-    eventually("it is founded", || fleet.http(0, "POST /v1/tickets", b"").0 == 200);
+    fleet.await_founding();
     fleet.desk.write("job.stp", uneven_hypercube());
     fleet
 }
@@ -27,7 +23,7 @@ fn a_fleet_proves_the_optimum_though_one_peer_has_a_bug_and_another_is_killed() 
         [("GiftsFinish", REFUSAL), ("HalfFinishes", REFUSAL), ("DamagedPlan", "not what presolve left")]
     {
         let mut fleet = fleet_with(flaw);
-        fleet.ask(&format!("submit job.stp {BY_LONG_SEARCH} --verify")).exits(0);
+        fleet.ask_at(&fleet.api(0), &format!("submit job.stp {BY_LONG_SEARCH} --verify")).exits(0);
         eventually(complaint, || fleet.desk.read("log-0").contains(complaint));
         fleet.kill(2);
         fleet.start(2);

@@ -3,6 +3,7 @@
 use crate::crashes::{traced, tree};
 use crate::harness::{ENDLESS, Fleet, eventually};
 use serde_json::Value;
+use std::fs;
 
 fn id(answer: &Value) -> &str {
     answer["job"].as_str().unwrap()
@@ -20,6 +21,12 @@ fn a_cancelled_job_goes_on_after_a_blackout_and_the_wiping_of_every_peer() {
     fleet.await_job(&job, "a third is done", |answer| answer["nodes"].as_u64() > Some(NODES / 3));
     let stopped = fleet.ask(&format!("cancel {job}")).exits(0).answer();
     assert_eq!(stopped["status"], "cancelled");
+    // A machine takes with it the work that it has yet to tell of.
+    eventually("the disks agree", || {
+        let ledgers =
+            [0, 1, 2].map(|peer| fs::read(fleet.desk.path(format!("data-{peer}/{job}.ledgers"))).ok());
+        ledgers.iter().all(|own| own.is_some() && *own == ledgers[0])
+    });
     let has_progress = |fleet: &Fleet, peer| fleet.desk.path(format!("data-{peer}/{job}.ledgers")).exists();
     for peer in 0..3 {
         fleet.wipe(peer);
@@ -38,10 +45,7 @@ fn a_cancelled_job_goes_on_after_a_blackout_and_the_wiping_of_every_peer() {
     let searches = (0..3).flat_map(|peer| traced(&fleet, peer, "searched"));
     let since = searches.filter(|line| id(line) == id(&resumed)).map(|line| line["nodes"].as_u64().unwrap());
     let (before, since) = (stopped["nodes"].as_u64().unwrap(), since.sum::<u64>());
-    assert!(since > 0 && since < NODES, "the progress was lost: {since}");
-    known::may_fail("a-resumed-job-repeats-some-nodes", "nodes before", || {
-        assert!(since <= NODES - before, "{before} nodes before, and {since} since");
-    });
+    assert!(since > 0 && since <= NODES - before, "{before} nodes before, and {since} since");
     eventually("the progress is deleted", || !(0..3).any(|peer| has_progress(&fleet, peer)));
 }
 
@@ -78,7 +82,7 @@ fn a_certificate_takes_in_what_the_stopped_job_proved() {
     let shelf = format!("proofs/{}", id(&stopped));
     fleet.ask(&format!("forget {}", id(&stopped))).exits(0);
     for peer in 0..3 {
-        _ = std::fs::remove_dir_all(fleet.desk.path(format!("data-{peer}/proofs/{}", id(&proved))));
+        _ = fs::remove_dir_all(fleet.desk.path(format!("data-{peer}/proofs/{}", id(&proved))));
     }
     let result = fleet.ask_at(&fleet.api(0), "result job --certificate proof").exits(0);
     fleet.desk.write("answer.json", result.stdout);

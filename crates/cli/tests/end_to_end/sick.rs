@@ -19,14 +19,10 @@ fn start(fleet: &mut Fleet, peer: usize) {
 fn peers_that_panic_in_two_sites_do_not_fail_a_job() {
     let fleet = fleet_of("abc");
     (0..2).for_each(|peer| fleet.desk.write(&format!("sick-{peer}"), "panics"));
-    eventually("the fleet forms", || {
-        fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count() == 3
-    });
-    // Or the client may turn to the next peer meanwhile.
-    eventually("it is founded", || fleet.http(0, "POST /v1/tickets", b"").0 == 200);
+    fleet.await_founding();
     let case = Case::tied(1);
     fleet.desk.write("case.stp", case.stp());
-    assert_right(&case, &fleet.ask("submit case.stp --wait").exits(0).answer());
+    assert_right(&case, &fleet.ask_at(&fleet.api(0), "submit case.stp --wait").exits(0).answer());
     assert!(fleet.desk.read("log-0").contains("this peer failed while presolving"));
 }
 

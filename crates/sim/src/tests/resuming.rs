@@ -92,6 +92,24 @@ fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_noth
 }
 
 #[test]
+fn a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it() {
+    for tenths in 0..10 {
+        let (mut fleet, job) = searching(1);
+        fleet.wait(f64::from(tenths) / 10.0);
+        fleet.shown(0, Request::Cancel { job });
+        let machine = fleet.ranked[0];
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].join.clone_from(&fleet.ranked);
+        fleet.world.boot(machine);
+        fleet.wait_until_all_are_ready();
+        let resumed = fleet.shown(1, resume(job)).job;
+        // Ten nodes take it a second. It hears from its worker once a beat, and tells the others once a beat.
+        let repeats = fleet.repeats_until_proved(resumed);
+        assert!(repeats <= 20, "{repeats} at {tenths}");
+    }
+}
+
+#[test]
 fn what_was_finished_within_a_gap_is_searched_again_only_for_a_proof() {
     for (gap_ppm, status) in [(Some(200_000), Status::TimeLimit), (None, Status::Optimal)] {
         let (mut fleet, job) = searching(2);
