@@ -91,13 +91,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A job whose record is lost on every disk stops the list](a-lost-job-stops-the-list.md) | Open |
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A peer that was only down during a revocation dropped its proofs, if it happened to ask a new machine](a-late-peer-asks-a-newcomer.md) | Fixed |
+| [A job whose record was lost on every disk stopped the list](a-lost-job-stops-the-list.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [A queued job whose file was torn left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |

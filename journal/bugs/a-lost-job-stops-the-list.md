@@ -1,17 +1,18 @@
-# A job whose record is lost on every disk stops the list
+# A job whose record was lost on every disk stopped the list
 
-Class 2. Open.
+Class 2. Fixed.
 
 **Seen.** In three sites of one, the record of one job was torn on all three disks during a blackout. Every other job could be read by its id, and new ones were taken.
-But the list was refused, and with it names, `status` and `export --all`, until `gridwise recover`.
+But the list was refused, and with it names, `status`, `restore` and `export --all`, until `gridwise recover`.
 
 **Cause.** The keepers know that they have lost a job, and keep a floor for it. An entry of the list has the job's name and what it resumes, and no disk has those any more.
 
-**Fix.** None. The refusal names the job and `recover`, which gives the job up and changes nothing else. `GET /v1/jobs?without_quorum=true` lists the others meanwhile.
+**Fix.** The list names such jobs apart, by their ids (`Reply::PartialList`, and `lost` in the API). `status` and `export --all` do their work for the others, name each lost job, and exit with 4.
+A name is looked up with a warning. If it is that of a stopped job it is refused, with the id: the lost job may have resumed that one, and have shown a better answer.
 
-**Test.** `a_job_whose_record_every_disk_has_lost_leaves_the_others_on_the_list` in the simulator is expected to fail.
+**Test.** `a_job_whose_record_every_disk_has_lost_leaves_the_others_on_the_list` in the simulator, and `a_job_whose_record_is_torn_on_every_disk_is_named_as_lost_and_stops_no_command`, end to end.
 
-**Cost.** None.
+**Cost.** A client must ask for such a list, with `?with_lost=true`. One that does not is refused as before, and told of the parameter: it would pass `lost` over, and `export --all` of 0.2 would report success.
+A peer that has yet to hear of a job which one keeper still holds names it as lost for that moment.
 
-**Tried.** On paper. Leaving the job out loses it unsaid, and `export --all` would report success. Listing it without a name misleads clients, which look names up in the list: if the lost job had resumed another,
-`result NAME` would give that older job's worse answer. What would do is a list that names lost jobs apart, for clients that ask for it, and that then refuse every name.
+**Tried.** On paper, an entry with no name, which any client would try to read. But an old client would then take the name for that of an older job, and say nothing.

@@ -159,10 +159,13 @@ pub enum Acknowledged {
     ByOneSite,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct JobList {
     /// Oldest first.
     pub jobs: Vec<JobEntry>,
+    /// The ids of jobs whose records the keepers have lost. Any of them may have had any name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<String>,
     /// It is only what one peer has heard of, so it may lack jobs, or have some that are forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub without_quorum: bool,

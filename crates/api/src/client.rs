@@ -165,8 +165,9 @@ impl Client {
         }
     }
 
+    /// The caller must heed those that are `lost`.
     pub async fn jobs(&self) -> Result<JobList, Error> {
-        self.json(call(Method::GET, "/v1/jobs".into())).await
+        self.json(call(Method::GET, "/v1/jobs?with_lost=true".into())).await
     }
 
     /// Those that one peer has heard of. It is for people to look at, and nothing should act on it.

@@ -26,7 +26,7 @@ pub use error::{Error, ErrorKind, Reason};
 pub use export::Export;
 pub use fleet::{Fleet, Health, Keepers, Machine, MachineList, Member, Recovery, Site};
 pub use request::{
-    Assurance, Edges, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, QuorumParameters, ReadParameters,
-    RestoreParameters, ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
+    Assurance, Edges, ListParameters, MAX_FILE_BYTES, MAX_NAME_BYTES, PriorityParameters, QuorumParameters,
+    ReadParameters, RestoreParameters, ResumeParameters, SubmitParameters, Ticket, Upload, job_name,
 };
 pub use revocation::{Ended, Holder, Kind, Subject, Verifier};

@@ -114,8 +114,18 @@ pub struct ReadParameters {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct ListParameters {
+    /// Accept a list that is only this peer's.
+    pub without_quorum: Option<bool>,
+    /// Accept a list that lacks the jobs which it names as `lost`.
+    pub with_lost: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct QuorumParameters {
-    /// Accept a list that is only this peer's, or the file of a proved job that two sites have stored.
+    /// Accept the file of a proved job that two sites have stored.
     pub without_quorum: Option<bool>,
 }
 

@@ -1,9 +1,10 @@
 //! What the commands that talk to a fleet share.
 
+use crate::exit::Exit;
 use crate::progress::Line;
 use crate::{input, seen, show};
 use anyhow::{Result, bail};
-use api::{Answer, Client, Credential, Edges, ErrorKind, JobList, QuorumParameters, ReadParameters};
+use api::{Answer, Client, Credential, Edges, ErrorKind, JobList, QuorumParameters, ReadParameters, Status};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -86,13 +87,40 @@ impl Session {
             }
             list => list?,
         };
+        let lost = list.lost.clone();
+        if let Some(job) = lost.iter().find(|job| is_start_of(wanted, job)) {
+            return Err(loss(job).into());
+        }
         match going_by(wanted, list).as_slice() {
-            [only] => Ok(only.clone()),
+            [only] if lost.is_empty() || is_start_of(wanted, only) => Ok(only.clone()),
+            [only] => self.despite_losses(wanted, only, &lost.join(", ")).await,
+            [] if !lost.is_empty() => {
+                let why = format!(
+                    "no known job is called `{wanted}`. These lost jobs may have been: {}",
+                    lost.join(", ")
+                );
+                Err(ErrorKind::Unavailable.because(why).into())
+            }
             [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),
             several => {
                 bail!("several jobs go by `{wanted}`, so give an id. Oldest first: {}", several.join(", "))
             }
         }
+    }
+
+    /// The name of a stopped job may have passed to a lost one, which has shown a better answer.
+    async fn despite_losses(&self, name: &str, job: &str, lost: &str) -> Result<String> {
+        if matches!(
+            self.read(job, Edges::Never).await?.status,
+            Status::TimeLimit | Status::Cancelled | Status::Failed
+        ) {
+            let why = format!(
+                "`{name}` was job {job}, but one of these lost jobs may have resumed it, so give an id: {lost}"
+            );
+            return Err(ErrorKind::Unavailable.because(why).into());
+        }
+        eprintln!("warning: `{name}` is job {job}. These lost jobs may have had that name too: {lost}");
+        Ok(job.into())
     }
 
     /// A final answer can be read without a quorum, but only its user can say which job is meant.
@@ -156,9 +184,26 @@ impl Session {
 
 /// Their ids, oldest first.
 fn going_by(wanted: &str, JobList { mut jobs, .. }: JobList) -> Vec<String> {
-    jobs.retain(|entry| entry.name == wanted || (wanted.len() >= 4 && entry.job.starts_with(wanted)));
+    jobs.retain(|entry| entry.name == wanted || is_start_of(wanted, &entry.job));
     let resumed: Vec<String> = jobs.iter().filter_map(|entry| entry.resumes.clone()).collect();
     jobs.into_iter().map(|entry| entry.job).filter(|job| !resumed.contains(job)).collect()
+}
+
+fn is_start_of(wanted: &str, job: &str) -> bool {
+    wanted.len() >= 4 && job.starts_with(wanted)
+}
+
+fn loss(job: &str) -> api::Error {
+    ErrorKind::Unavailable.because(format!(
+        "job {job} is lost, since its record is damaged on the keepers' disks. Restore it from an export, or submit it again. \
+         `gridwise recover` gives it up"
+    ))
+}
+
+/// For a command that is about all jobs.
+pub fn report_losses(lost: &[String]) -> Exit {
+    lost.iter().for_each(|job| eprintln!("error: {}", loss(job)));
+    if lost.is_empty() { Exit::Done } else { Exit::Unavailable }
 }
 
 pub fn warn_if_exposed(secret: &Path) {

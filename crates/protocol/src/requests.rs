@@ -1,6 +1,6 @@
 //! Clients' requests. Whatever speaks for the fleet waits for a quorum: a job's own for a poll, and the rest for a canvass.
 
-use crate::answers::{Answers, Listing, Pending, Share, Waiter};
+use crate::answers::{Answers, Listed, Listing, Pending, Share, Waiter};
 use crate::base::message::Buckets;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
@@ -11,7 +11,7 @@ use crate::overlay::Overlay;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
 use crate::vouched::Vouched;
-use crate::{BlobId, Effect, Founding, JobId, PeerId, Reply, Request, RequestId, Spec, Time};
+use crate::{BlobId, Effect, Founding, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Time};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};
 
@@ -159,14 +159,24 @@ impl Task {
             Self::List(listing) => {
                 let listing = listing.get_or_insert_with(|| at.answers.begin_list());
                 match at.answers.list(listing, at.jobs, at.out) {
-                    Ok(listed) => list(listed.iter().copied(), at.jobs, at.out),
+                    Ok(Listed { jobs, lost }) => {
+                        let jobs = oldest_first(jobs.iter().copied(), at.jobs, at.out);
+                        Handled::Replied(match lost.is_empty() {
+                            true => Reply::List(jobs),
+                            false => Reply::PartialList { jobs, lost: lost.iter().copied().collect() },
+                        })
+                    }
                     Err(Pending::Quorum) => Handled::NoQuorum(None),
                     Err(Pending::Job(job)) => Handled::NotYet(Reply::Unavailable(format!(
                         "job {job} is still on its way to this peer, or to the keepers. If every copy of it is lost, run `gridwise recover`"
                     ))),
                 }
             }
-            Self::OwnList => list(at.jobs.listed().map(|(job, _)| job), at.jobs, at.out),
+            Self::OwnList => Handled::Replied(Reply::List(oldest_first(
+                at.jobs.listed().map(|(job, _)| job),
+                at.jobs,
+                at.out,
+            ))),
             Self::Fleet => {
                 let members = at.overlay.detector(at.out).members();
                 Handled::Replied(Reply::Fleet(members, at.answers.view(at.overlay, at.out)))
@@ -261,9 +271,9 @@ fn too_many() -> Reply {
     Reply::Unavailable("too many requests are waiting at this peer".into())
 }
 
-fn list(ids: impl Iterator<Item = JobId>, jobs: &Jobs, out: &Outbox) -> Handled {
+fn oldest_first(ids: impl Iterator<Item = JobId>, jobs: &Jobs, out: &Outbox) -> Vec<(JobId, JobOptions)> {
     let mut listed = Vec::from_iter(ids);
     listed.sort_by_cached_key(|&id| std::cmp::Reverse(jobs.look_at(id, |job| out.since(job.submitted()))));
     let with_options = |id| Some((id, jobs.look_at(id, Job::options)?));
-    Handled::Replied(Reply::List(listed.into_iter().filter_map(with_options).collect()))
+    listed.into_iter().filter_map(with_options).collect()
 }

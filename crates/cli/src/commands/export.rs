@@ -1,8 +1,8 @@
 use crate::exit::Exit;
-use crate::remote::Remote;
+use crate::remote::{Remote, report_losses};
 use crate::show;
 use anyhow::{Context, Result};
-use api::{Edges, Status};
+use api::{Edges, JobList, Status};
 use std::path::PathBuf;
 
 /// Save ended jobs as tar files, each with its instance and its answer, for `restore`
@@ -27,8 +27,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Exit> {
     durable::create_folder(&args.output, 0o777).with_context(|| args.output.display().to_string())?;
     args.remote.session(async |session| {
-        let listed = if args.all { session.client.jobs().await?.jobs } else { Vec::new() };
-        let mut exit = Exit::Done;
+        let JobList { jobs: listed, lost, .. } =
+            if args.all { session.client.jobs().await? } else { JobList::default() };
+        let mut exit = report_losses(&lost);
         for wanted in args
             .jobs
             .iter()

@@ -1,8 +1,8 @@
 use crate::exit::Exit;
-use crate::remote::{Remote, Session};
+use crate::remote::{Remote, Session, report_losses};
 use crate::show;
 use anyhow::Result;
-use api::{Edges, Status};
+use api::{Edges, JobList, Status};
 use futures_util::{StreamExt, stream};
 
 const READS_AT_ONCE: usize = 32;
@@ -38,12 +38,12 @@ pub fn run(args: Args) -> Result<Exit> {
 }
 
 async fn all_jobs(session: &Session, json: bool) -> Result<Exit> {
-    let jobs = session.client.jobs().await?.jobs;
+    let JobList { jobs, lost, .. } = session.client.jobs().await?;
     let edges = if json { Edges::Always } else { Edges::Never };
     let reads =
         stream::iter(jobs.iter().rev()).map(async |entry| (entry, session.read(&entry.job, edges).await));
     let mut reads = reads.buffered(READS_AT_ONCE);
-    let (mut answers, mut exit) = (Vec::new(), Exit::Done);
+    let (mut answers, mut exit) = (Vec::new(), report_losses(&lost));
     while let Some((entry, outcome)) = reads.next().await {
         match outcome {
             Ok(answer) if answer.status == Status::Forgotten => {}

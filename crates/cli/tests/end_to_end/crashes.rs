@@ -202,3 +202,31 @@ fn a_paused_peer_has_stopped_when_the_harness_says_so() {
         fleet.signal(0, Signal::CONT);
     }
 }
+
+#[test]
+fn a_job_whose_record_is_torn_on_every_disk_is_named_as_lost_and_stops_no_command() {
+    let mut fleet = Fleet::of("abc");
+    let submit = |name: &str, file: &str| {
+        fleet.desk.write(name, file);
+        fleet.ask(&format!("submit {name}")).exits(0).answer()["job"].as_str().unwrap().to_owned()
+    };
+    let (proved, stopped) = (submit("proved", &tree(1)), submit("stopped", ENDLESS));
+    fleet.ask("result proved --wait").exits(0);
+    fleet.ask("cancel stopped");
+    let lost = fleet.ask("resume stopped").answer()["job"].as_str().unwrap().to_owned();
+    fleet.kill_all();
+    (0..3).for_each(|peer| fleet.desk.write(&format!("data-{peer}/{lost}.job"), "torn"));
+    fleet.start_all();
+    eventually("the others are listed", || fleet.http(0, "GET /v1/jobs?with_lost=true", b"").0 == 200);
+
+    let (code, refusal) = fleet.http(0, "GET /v1/jobs", b"");
+    assert!(code == 503 && refusal.contains(&lost), "{refusal}");
+    assert_eq!(fleet.ask("status").complains(4, &lost).answers().len(), 2);
+    assert_eq!(fleet.ask("export --all -o exports").complains(4, &lost).answers().len(), 2);
+    assert_eq!(fleet.ask("result proved").complains(0, &lost).answer()["job"], proved);
+    fleet.ask("result stopped").complains(4, &stopped);
+    fleet.ask("result other").complains(4, &lost);
+    fleet.ask(&format!("result {}", &lost[..8])).complains(4, "is lost");
+    fleet.ask("recover").exits(0);
+    fleet.ask("status").exits(0);
+}

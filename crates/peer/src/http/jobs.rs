@@ -6,9 +6,11 @@ use super::gate::require_owner;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
 use crate::access::User;
 use crate::loader::JobSettings;
-use api::{Answer, Edges, ErrorKind, JobList, PriorityParameters, QuorumParameters, ReadParameters};
+use api::{
+    Answer, Edges, ErrorKind, JobList, ListParameters, PriorityParameters, QuorumParameters, ReadParameters,
+};
 use axum::{Extension, Json};
-use protocol::{JobId, JobView, Request, Status};
+use protocol::{JobId, JobView, Reply, Request, Status};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use steiner::format::Amount;
@@ -22,17 +24,24 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 /// List the fleet's jobs. A quorum vouches for the list
 #[utoipa::path(
-    get, path = "/v1/jobs", params(QuorumParameters),
+    get, path = "/v1/jobs", params(ListParameters),
     responses((status = 200, body = JobList), (status = "default", body = api::Error)),
 )]
 pub async fn list(
     state: Shared,
-    Parameters(parameters): Parameters<QuorumParameters>,
+    Parameters(parameters): Parameters<ListParameters>,
 ) -> Outcome<Json<JobList>> {
     let without_quorum = parameters.without_quorum.unwrap_or(false);
     let request = if without_quorum { Request::OwnList } else { Request::List };
-    let (jobs, _turn) = state.jobs_in_turn(request).await?;
-    Ok(Json(JobList { jobs: super::listing::entries(jobs), without_quorum }))
+    let (reply, _turn) = state.list_in_turn(request).await?;
+    let (jobs, lost) = match reply {
+        Reply::List(jobs) => (jobs, Vec::new()),
+        // A client that does not ask for them would pass them over, and lose them unsaid.
+        Reply::PartialList { jobs, lost } if parameters.with_lost == Some(true) => (jobs, lost),
+        other => return Err(other.into()),
+    };
+    let lost = lost.iter().map(JobId::to_string).collect();
+    Ok(Json(JobList { jobs: super::listing::entries(jobs), lost, without_quorum }))
 }
 
 /// Read a job, or wait for it to end

@@ -174,11 +174,18 @@ impl State {
 
     /// The same for a client, who keeps the turn until the reply is made.
     async fn jobs_in_turn(self: &Arc<Self>, request: Request) -> Outcome<(Vec<(JobId, JobOptions)>, Turn)> {
+        match self.list_in_turn(request).await? {
+            (Reply::List(jobs), turn) => Ok((jobs, turn)),
+            (other, _) => Err(other.into()),
+        }
+    }
+
+    async fn list_in_turn(self: &Arc<Self>, request: Request) -> Outcome<(Reply, Turn)> {
         let turn = self.queues.for_a_list(self.question(Question::JobCount).await?).await;
         // The protocol makes the list even if the client hangs up, so the turn must last as long.
         let state = self.clone();
         let list =
-            gate::on_behalf_of(gate::credential(), async move { Ok((state.jobs(request).await?, turn)) });
+            gate::on_behalf_of(gate::credential(), async move { Ok((state.ask(request).await?, turn)) });
         tokio::spawn(list).await.map_err(|error| ErrorKind::Unavailable.because(error))?
     }
 
@@ -287,6 +294,12 @@ impl From<Reply> for Refusal {
                 };
                 api::Error { kind: ErrorKind::Unavailable, message, reason: Some(reason) }
             }
+            Reply::PartialList { lost, .. } => ErrorKind::Unavailable.because(format!(
+                "the records of {} jobs are lost, among them {}. `?with_lost=true` lists the others, and names those apart. \
+                 `gridwise recover` gives them up",
+                lost.len(),
+                lost[0]
+            )),
             _ => ErrorKind::Unavailable.because("the peer answered another question"),
         })
     }

@@ -19,9 +19,16 @@ pub struct Listing {
     share: Share,
     /// When the canvass was first seen to have a quorum, and how many it had heard when it was last looked at.
     looked: Option<(Time, usize)>,
-    listed: BTreeSet<JobId>,
+    listed: Listed,
     /// The jobs of the first quorum that are still on their way from one stage to the next.
     open: Option<BTreeSet<JobId>>,
+}
+
+#[derive(Default)]
+pub struct Listed {
+    pub jobs: BTreeSet<JobId>,
+    /// Too many keepers have lost their records, and this peer has none. Only their ids are left.
+    pub lost: BTreeSet<JobId>,
 }
 
 /// What a list waits for.
@@ -39,7 +46,7 @@ enum Stage {
 
 impl Listing {
     pub(super) fn new(canvasses: &mut Canvasses) -> Self {
-        Self { share: canvasses.join(Buckets::MAX), looked: None, listed: BTreeSet::new(), open: None }
+        Self { share: canvasses.join(Buckets::MAX), looked: None, listed: Listed::default(), open: None }
     }
 
     /// The jobs, once each is decided and known here.
@@ -48,7 +55,7 @@ impl Listing {
         canvasses: &mut Canvasses,
         jobs: &Jobs,
         out: &mut Outbox,
-    ) -> Result<&BTreeSet<JobId>, Pending> {
+    ) -> Result<&Listed, Pending> {
         if let Some(canvass) = canvasses.get(&self.share).filter(|canvass| canvass.has_all_quorums())
             && self.looked.is_none_or(|(_, heard)| heard != canvass.heard().len())
         {
@@ -61,7 +68,10 @@ impl Listing {
                     let is_acknowledged =
                         jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
                     match stage(canvass, id, is_acknowledged) {
-                        Some(Stage::Stored) if jobs.knows(id) => !self.listed.insert(id),
+                        Some(Stage::Stored) if jobs.knows(id) => !self.listed.jobs.insert(id),
+                        Some(Stage::Stored) if canvass.mark(id).is_some_and(Mark::is_of_lost_job) => {
+                            !self.listed.lost.insert(id)
+                        }
                         Some(Stage::Absent) => jobs.get(id).is_some_and(is_in_doubt),
                         Some(Stage::Forgotten) => false,
                         Some(Stage::Stored) | None => true,

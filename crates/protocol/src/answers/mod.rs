@@ -39,7 +39,7 @@ mod upkeep;
 mod word;
 
 pub use canvasses::Share;
-pub use listing::{Listing, Pending};
+pub use listing::{Listed, Listing, Pending};
 pub use record::KeepersRecord;
 pub use register::Waiter;
 pub use seal::DiskPast;
@@ -229,7 +229,7 @@ impl Answers {
         listing: &'a mut Listing,
         jobs: &Jobs,
         out: &mut Outbox,
-    ) -> Result<&'a BTreeSet<JobId>, Pending> {
+    ) -> Result<&'a Listed, Pending> {
         listing.advance(&mut self.canvasses, jobs, out)
     }
 

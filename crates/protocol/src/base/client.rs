@@ -78,6 +78,11 @@ pub enum Reply {
     /// The answer to `Submit`, `Status`, `Cancel`, `SetPriority`, `Resume` and `Forget`.
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
+    /// The same, if some jobs have lost their records. Nobody may take `jobs` for all.
+    PartialList {
+        jobs: Vec<(JobId, JobOptions)>,
+        lost: Vec<JobId>,
+    },
     File(JobOptions, Bytes),
     /// The answer to `AreQuorum`.
     Quorum,

@@ -63,14 +63,17 @@ impl Changes {
         };
         let mut news = Vec::new();
         match reply {
-            Reply::List(listed) => {
+            Reply::List(listed) | Reply::PartialList { jobs: listed, .. } => {
                 let is_listed = |id: JobId| listed.iter().any(|(one, _)| *one == id);
+                let is_named_lost =
+                    |id| matches!(reply, Reply::PartialList { lost, .. } if lost.contains(&id));
                 for (index, job) in jobs.iter().enumerate() {
                     let (Some(id), Some(ticket)) = (job.id, &job.ticket) else { continue };
                     // A rival founding that has yet to meet this one is another fleet.
                     let is_ours =
                         world.peer(call.machine).is_some_and(|peer| peer.knows_keepers_of(ticket.founding));
-                    let is_due = is_known(index, Fact::Exists, call.sent_at) && !job.forget_sent;
+                    let is_due =
+                        is_known(index, Fact::Exists, call.sent_at) && !job.forget_sent && !is_named_lost(id);
                     let is_gone = is_known(index, Fact::Forgotten, call.sent_at);
                     require(!is_ours || if is_listed(id) { !is_gone } else { !is_due }, NeverWorse, || {
                         format!("{call:?} is wrong about job {index}: {listed:?}")

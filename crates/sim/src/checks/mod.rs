@@ -140,7 +140,7 @@ impl Checks {
             Reply::File(_, file) => {
                 require(*file == subject.file, Promise::Durable, || "the file has changed".into())?
             }
-            Reply::List(listed) => {
+            Reply::List(listed) | Reply::PartialList { jobs: listed, .. } => {
                 let is_known = |(id, _): &(_, _)| jobs.iter().any(|job| job.id == Some(*id));
                 require(listed.iter().all(is_known), Promise::NeverWorse, || {
                     "a job is listed that nobody submitted".into()

@@ -218,14 +218,22 @@ fn a_lost_job_stops_no_other_once_releases_mix() {
 fn a_job_whose_record_every_disk_has_lost_leaves_the_others_on_the_list() {
     let subjects = (0..2).map(|_| job(1 << 20, 0)).collect();
     let mut trial = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
-    let lost = Key::Job(trial.fleet.submit(0, 1..2)[0]);
+    let torn = trial.fleet.submit(0, 1..2)[0];
     trial.fleet.wait(4.0);
-    black_out(&mut trial, |fleet| (0..3).for_each(|machine| flip_a_bit(fleet, machine, lost)), &[]);
-    trial.is_soon_readable_everywhere();
-    let reply = trial.fleet.ask(0, Request::List);
-    known::fails("a-lost-job-stops-the-list", "gridwise recover", || {
-        assert!(matches!(reply, Reply::List(_)), "{reply:?}");
-    });
+    black_out(&mut trial, |fleet| (0..3).for_each(|machine| flip_a_bit(fleet, machine, Key::Job(torn))), &[]);
+    // The loss is remembered, even by keepers that never had the job.
+    for wiped in 0..3 {
+        trial.is_soon_readable_everywhere();
+        trial.fleet.wait(10.0);
+        for machine in 0..3 {
+            let reply = trial.fleet.ask(machine, Request::List);
+            let Reply::PartialList { jobs, lost } = reply else { panic!("{reply:?}") };
+            assert_eq!((jobs.len(), lost), (1, vec![torn]));
+        }
+        trial.fleet.world.crash(wiped, Damage::Wiped);
+        trial.fleet.world.machines[wiped].join = vec![(wiped + 1) % 3];
+        trial.fleet.world.boot(wiped);
+    }
 }
 
 /// Machines 0 and 1 acknowledge a cancel. Then a new machine 3 joins, and 0 and 1 meet with `harm`.
