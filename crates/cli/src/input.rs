@@ -63,6 +63,10 @@ impl Verifying {
 }
 
 impl Solving {
+    pub fn open_start(&self) -> Result<Option<Opened>> {
+        self.start.as_deref().map(Opened::new).transpose()
+    }
+
     pub fn settings(&self) -> JobSettings {
         JobSettings {
             without: self.without.clone(),
@@ -105,7 +109,7 @@ impl Input {
     }
 
     /// The tree of `answer` takes the place of any that the file has in front.
-    pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Path>) -> Result<Self> {
+    pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Opened>) -> Result<Self> {
         let read = || {
             let mut bytes = Vec::new();
             std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
@@ -133,22 +137,23 @@ impl Input {
 }
 
 /// By place, unless it is about this very file, or is an answer that has no places.
-fn read_start(path: &Path, input: &Input) -> Result<Vec<u8>> {
-    if let Some(edges) = layers::own_answer(path, input)?.and_then(|answer| answer.edges) {
+fn read_start(given: &Opened, input: &Input) -> Result<Vec<u8>> {
+    if let Some(edges) = given.own_answer(input).and_then(|answer| answer.edges) {
         return Ok(start::write(edges.into_iter().map(|(from, to, _)| [from, to])));
     }
-    let by_numbers = || start_of_answer(path, &input.name).with_context(|| path.display().to_string());
-    let Some(plan) = Opened::plan(path)? else { return by_numbers() };
+    let by_numbers =
+        || start_of_answer(given.bytes(), &input.name).with_context(|| given.path.display().to_string());
+    let Some(plan) = given.plan()? else { return by_numbers() };
     let atlas = input.loaded.atlas(&input.bytes)?;
     // The tree of an answer that names no instance may still be one of this file's, and is then best left as it is.
-    let fits = layers::answers(path).iter().any(|answer| layers::fits(answer, input));
-    if plan.was_answer() && (fits || !atlas.is_geographic()) {
+    let fits = given.answers().iter().any(|answer| layers::fits(answer, input));
+    if given.is_answer() && (fits || !atlas.is_geographic()) {
         return by_numbers();
     }
-    Ok(start::write(atlas.edges_along(&plan.drawing()?)?.into_iter()))
+    Ok(start::write(atlas.edges_along(&plan)?.into_iter()))
 }
 
-fn start_of_answer(path: &Path, name: &str) -> Result<Vec<u8>> {
+fn start_of_answer(text: &[u8], name: &str) -> Result<Vec<u8>> {
     #[derive(serde::Deserialize)]
     struct Tree {
         name: Option<String>,
@@ -157,19 +162,18 @@ fn start_of_answer(path: &Path, name: &str) -> Result<Vec<u8>> {
     #[derive(serde::Deserialize)]
     struct Ends(u32, u32, #[serde(default)] serde::de::IgnoredAny);
 
-    let edges = read_answer(path, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
+    let edges = read_answer(text, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
     Ok(start::write(edges.iter().map(|&Ends(from, to, _)| [from, to])))
 }
 
 /// The one answer in a file, or of several the one with this name.
 pub fn read_answer<T: DeserializeOwned>(
-    path: &Path,
+    text: &[u8],
     name: &str,
     name_of: fn(&T) -> &Option<String>,
 ) -> Result<T> {
-    let text = std::fs::read(path)?;
     let mut answers: Vec<T> =
-        serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?;
+        serde_json::Deserializer::from_slice(text).into_iter().collect::<Result<_, _>>()?;
     if answers.len() > 1 {
         answers.retain(|answer| name_of(answer).as_deref() == Some(name));
     }

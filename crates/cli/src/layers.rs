@@ -11,11 +11,12 @@ use serde::de::IgnoredAny;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
 
+/// It is read once, since it may be a pipe.
 pub struct Opened {
+    pub path: PathBuf,
     /// Each with its name. A Shapefile's companions follow it.
     files: Vec<(String, Vec<u8>)>,
     layer: Option<String>,
-    was_answer: bool,
 }
 
 /// `FILE:LAYER` names one layer of several.
@@ -44,32 +45,11 @@ impl Opened {
             Some(Format::GeoPackage) => crate::output::ensure_closed(&path)?,
             _ => {}
         }
-        Ok(Self { files, layer, was_answer: false })
+        Ok(Self { path, files, layer })
     }
 
-    /// A plan's file, or an answer that is made one. `None` for an answer whose instance is not to be found.
-    pub fn plan(path: &Path) -> Result<Option<Self>> {
-        #[derive(serde::Deserialize)]
-        struct Keys {
-            r#type: Option<IgnoredAny>,
-            features: Option<IgnoredAny>,
-        }
-        let mut opened = Self::new(path)?;
-        let bytes = &mut opened.files[0].1;
-        let keys =
-            serde_json::Deserializer::from_slice(bytes).into_iter::<Keys>().next().and_then(Result::ok);
-        if keys.is_some_and(|keys| keys.features.or(keys.r#type).is_none()) {
-            let Some(plan) = <[_; 1]>::try_from(answers(path)).ok().and_then(|[answer]| draw(&answer, path))
-            else {
-                return Ok(None);
-            };
-            (*bytes, opened.was_answer) = (plan, true);
-        }
-        Ok(Some(opened))
-    }
-
-    pub fn was_answer(&self) -> bool {
-        self.was_answer
+    pub fn bytes(&self) -> &[u8] {
+        &self.files[0].1
     }
 
     pub fn dataset(&self) -> Dataset<'_> {
@@ -77,43 +57,67 @@ impl Opened {
         Dataset { file: companions.remove(0), companions, layer: self.layer.as_deref() }
     }
 
-    pub fn drawing(&self) -> Result<Drawing> {
+    /// Whether it is JSON, and no GeoJSON.
+    pub fn is_answer(&self) -> bool {
+        #[derive(serde::Deserialize)]
+        struct Keys {
+            r#type: Option<IgnoredAny>,
+            features: Option<IgnoredAny>,
+        }
+        let keys = serde_json::Deserializer::from_slice(self.bytes()).into_iter::<Keys>().next();
+        keys.and_then(Result::ok).is_some_and(|keys| keys.features.or(keys.r#type).is_none())
+    }
+
+    /// Those at its start. A plan has none.
+    pub fn answers(&self) -> Vec<Answer> {
+        serde_json::Deserializer::from_slice(self.bytes()).into_iter().map_while(Result::ok).collect()
+    }
+
+    /// Its one answer as a plan's file, if the instance is to be found and has places.
+    pub fn drawn(&self) -> Option<Self> {
+        let [answer] = <[_; 1]>::try_from(self.answers()).ok()?;
+        let Input { bytes, loaded, .. } =
+            answer.edges.as_ref().and_then(|_| instance_of(&answer, &self.path))?;
+        let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
+        atlas.plan(&answer).write_geojson(&mut plan).ok()?;
+        Some(Self { path: self.path.clone(), files: vec![(self.files[0].0.clone(), plan)], layer: None })
+    }
+
+    /// `None` for an answer that cannot be [drawn](Self::drawn).
+    pub fn plan(&self) -> Result<Option<Drawing>> {
+        if self.is_answer() { self.drawn().map(|plan| plan.drawing()) } else { Some(self.drawing()) }
+            .transpose()
+    }
+
+    fn drawing(&self) -> Result<Drawing> {
         Ok(Drawing::read(&self.dataset(), &Budget::unlimited())?)
     }
-}
 
-/// Those at the start of a file. A plan has none.
-pub fn answers(path: &Path) -> Vec<Answer> {
-    let text = std::fs::read(path).unwrap_or_default();
-    serde_json::Deserializer::from_slice(&text).into_iter().map_while(Result::ok).collect()
-}
-
-/// Of a plan, or of each answer in a file.
-pub fn figures(path: &Path) -> Result<Vec<Figures>> {
-    let answers = answers(path);
-    if answers.is_empty() {
-        return Ok(vec![Opened::new(path)?.drawing()?.figures()]);
+    /// Of its plan, or of each of its answers.
+    pub fn figures(&self) -> Result<Vec<Figures>> {
+        let answers = self.answers();
+        if answers.is_empty() {
+            return Ok(vec![self.drawing()?.figures()]);
+        }
+        let atlas =
+            |answer| instance_of(answer, &self.path).and_then(|input| input.loaded.atlas(&input.bytes).ok());
+        let of = |answer| {
+            atlas(answer).map_or_else(|| Figures::of_answer(answer), |atlas| atlas.plan(answer).figures())
+        };
+        Ok(answers.iter().map(of).collect())
     }
-    let of = |answer| match instance_of(answer, path).and_then(|input| input.loaded.atlas(&input.bytes).ok())
-    {
-        Some(atlas) => atlas.plan(answer).figures(),
-        None => Figures::of_answer(answer),
-    };
-    Ok(answers.iter().map(of).collect())
-}
 
-/// The answer to this very instance that a file holds, as such or as a plan. Of several it is the last.
-pub fn own_answer(path: &Path, input: &Input) -> Result<Option<Answer>> {
-    let mut answers = answers(path);
-    if answers.is_empty()
-        && let Some(plan) = Opened::plan(path)?
-    {
-        // A plan with no places on Earth cannot be read as one, and is refused later.
-        answers.extend(
-            plan.drawing().ok().and_then(|plan| input.loaded.atlas(&input.bytes).ok()?.answer_of(&plan)),
-        );
+    /// The answer to this very instance that it holds, as such or as a plan. Of several it is the last.
+    pub fn own_answer(&self, input: &Input) -> Option<Answer> {
+        let mut answers = self.answers();
+        if !self.is_answer() {
+            // A plan with no places on Earth cannot be read as one, and is refused later.
+            answers.extend(
+                self.drawing().ok().and_then(|plan| input.loaded.atlas(&input.bytes).ok()?.answer_of(&plan)),
+            );
+        }
+        answers.into_iter().rfind(|answer| answer.instance.is_some() && fits(answer, input))
     }
-    Ok(answers.into_iter().rfind(|answer| answer.instance.is_some() && fits(answer, input)))
 }
 
 /// Whether it names no other instance, and its tree, or that there is none, is true of this one.
@@ -136,10 +140,4 @@ fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
         |file: PathBuf| Input::read(&file, input::any_rounding()).ok().filter(|input| fits(answer, input));
     let folder = path.parent()?;
     names.iter().flat_map(|name| [folder.join(name), name.clone()]).find_map(read)
-}
-
-fn draw(answer: &Answer, path: &Path) -> Option<Vec<u8>> {
-    let Input { bytes, loaded, .. } = answer.edges.as_ref().and_then(|_| instance_of(answer, path))?;
-    let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
-    atlas.plan(answer).write_geojson(&mut plan).ok().map(|()| plan)
 }

@@ -27,8 +27,10 @@ pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs:
 
 /// SQLite lays a log that it finds beside a GeoPackage over it, whichever file of that name the log was made for.
 pub fn ensure_closed(path: &Path) -> Result<()> {
+    // It keeps that where the name's links lead.
+    let place = path.canonicalize().unwrap_or_else(|_| path.into());
     for ending in ["-wal", "-journal"] {
-        let (mut log, mut first) = (path.as_os_str().to_owned(), [0]);
+        let (mut log, mut first) = (place.as_os_str().to_owned(), [0]);
         log.push(ending);
         // A log that is done with is empty, or begins with zeros.
         let _ = File::open(&log).and_then(|mut log| log.read_exact(&mut first));

@@ -69,8 +69,8 @@ pub fn run(args: Args) -> Result<Exit> {
     else {
         bail!("{}: a synthetic tree has no edges to check", args.file.display());
     };
-    let claim = input::read_answer(&args.answer, &name, |claim: &Claim| &claim.name)
-        .with_context(|| args.answer.display().to_string())?;
+    let read = || input::read_answer(&std::fs::read(&args.answer)?, &name, |claim: &Claim| &claim.name);
+    let claim = read().with_context(|| args.answer.display().to_string())?;
     let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
     let proof = args.certificate.as_ref().map(open).transpose()?;
     let proof = proof.map(|proof| (BufReader::new(proof), args.threads.count()));

@@ -1,5 +1,5 @@
 use crate::exit::Exit;
-use crate::layers::{self, Opened};
+use crate::layers::Opened;
 use crate::{input, output, show};
 use anyhow::{Context, Result, ensure};
 use api::Edge;
@@ -7,7 +7,7 @@ use maps::Budget;
 use maps::gis::write;
 use maps::plan::{Comparison, Difference, Figures};
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use steiner::format::Amount;
 
 /// So many ids are listed in words. The JSON and the layers have them all.
@@ -45,26 +45,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let inputs: Vec<_> = args.plans.iter().map(|path| layers::split(path).0).collect();
+    let files = args.plans.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>()?;
     let outputs = [&args.geojson, &args.gpkg, &args.csv, &args.plot].into_iter().flatten();
-    output::ensure_usable(outputs, &Vec::from_iter(&inputs))?;
+    output::ensure_usable(outputs, &Vec::from_iter(files.iter().map(|file| &file.path)))?;
     let wants_map = args.geojson.is_some() || args.gpkg.is_some();
-    let ([a, b], None, None) = (&args.plans[..], &args.csv, &args.plot) else {
+    let ([a, b], None, None) = (&files[..], &args.csv, &args.plot) else {
         ensure!(!wants_map, "a map is of two plans");
-        return tabulate(&args).map(|()| Exit::Done);
+        return tabulate(&files, &args).map(|()| Exit::Done);
     };
-    let Some((a, b)) = Opened::plan(a)?.zip(Opened::plan(b)?) else {
+    let Some((a, b)) = a.plan()?.zip(b.plan()?) else {
         ensure!(!wants_map, "an answer without its tree or its instance cannot be drawn");
         return by_numbers([a, b], args.json).map(|()| Exit::Done);
     };
-    let comparison = Comparison::new(&a.drawing()?, &b.drawing()?, &Budget::unlimited())?;
+    let comparison = Comparison::new(&a, &b, &Budget::unlimited())?;
     args.geojson.iter().try_for_each(|path| output::write(path, |out| comparison.write_geojson(out)))?;
     args.gpkg.iter().try_for_each(|path| output::write(path, |out| comparison.write_geopackage(out)))?;
     show_changes(&comparison, args.json).map(|()| Exit::Done)
 }
 
-fn tabulate(args: &Args) -> Result<()> {
-    let plans = args.plans.iter().map(|path| layers::figures(path)).collect::<Result<Vec<_>>>()?.concat();
+fn tabulate(files: &[Opened], args: &Args) -> Result<()> {
+    let plans = files.iter().map(Opened::figures).collect::<Result<Vec<_>>>()?.concat();
     let table = Figures::table(&plans);
     args.csv.iter().try_for_each(|path| output::write(path, |out| write::csv(&table, out)))?;
     args.plot
@@ -93,14 +93,14 @@ pub fn show_changes(comparison: &Comparison, as_json: bool) -> Result<()> {
 }
 
 /// For answers that have no places.
-fn by_numbers(paths: [&PathBuf; 2], as_json: bool) -> Result<()> {
+fn by_numbers(files: [&Opened; 2], as_json: bool) -> Result<()> {
     #[derive(serde::Deserialize)]
     struct Tree {
         name: Option<String>,
         edges: Option<Vec<Edge>>,
     }
-    let read = |path: &Path| {
-        let edges = input::read_answer(path, "", |tree: &Tree| &tree.name)
+    let read = |file @ Opened { path, .. }: &Opened| {
+        let edges = input::read_answer(file.bytes(), "", |tree: &Tree| &tree.name)
             .and_then(|tree| tree.edges.context("it has no edges"));
         let edges =
             edges.with_context(|| format!("{}: expected two plans, or two answers", path.display()))?;
@@ -114,7 +114,7 @@ fn by_numbers(paths: [&PathBuf; 2], as_json: bool) -> Result<()> {
         };
         edges.into_iter().map(edge).collect::<Result<BTreeSet<_>>>()
     };
-    let figures = paths.map(|path| layers::figures(path).unwrap_or_default());
+    let figures = files.map(|file| file.figures().unwrap_or_default());
     let difference: Option<Difference> = match figures.each_ref().map(Vec::as_slice) {
         [[a], [b]] => Some(b.difference_from(a)),
         _ => None,
@@ -128,7 +128,7 @@ fn by_numbers(paths: [&PathBuf; 2], as_json: bool) -> Result<()> {
     {
         return Ok(show::line(if as_json { format!("{{{entry}}}") } else { words.clone() })?);
     }
-    let (a, b) = (read(paths[0])?, read(paths[1])?);
+    let (a, b) = (read(files[0])?, read(files[1])?);
     eprintln!(
         "No instance with places is beside these answers, so edges are matched by their vertex numbers."
     );

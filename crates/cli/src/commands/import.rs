@@ -4,7 +4,7 @@ use crate::output;
 use anyhow::{Context, Result};
 use maps::gis::{Crs, Dataset, Fields, write};
 use maps::{Budget, DecimalMark, Hints, Import, Imported, Rules};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
 ///
@@ -158,10 +158,10 @@ impl Args {
             opened.as_ref().map(Opened::dataset)
         }
         let open = |path: &Option<PathBuf>| path.as_deref().map(Opened::new).transpose();
-        let plan = |path: &Path| {
-            Opened::plan(path)?.with_context(|| {
-                format!("{}: an answer has no places; give its --geojson or --gpkg", path.display())
-            })
+        let plan = |file: Opened| {
+            let fault =
+                format!("{}: an answer has no places; give its --geojson or --gpkg", file.path.display());
+            if file.is_answer() { file.drawn().context(fault) } else { Ok(file) }
         };
         let crs = self.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
         let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
@@ -169,7 +169,7 @@ impl Args {
             name: &self.output.file_stem().unwrap_or_default().to_string_lossy(),
             attribution: self.attribution.as_deref(),
             hints: Hints { crs, decimal_mark: self.decimal_mark },
-            existing: dataset(&self.existing.as_deref().map(plan).transpose()?),
+            existing: dataset(&open(&self.existing)?.map(plan).transpose()?),
             avoid: dataset(&open(&self.avoid)?),
             roads: dataset(&open(&self.roads.roads)?),
             sites: dataset(&open(&self.roads.sites)?),

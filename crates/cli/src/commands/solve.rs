@@ -1,6 +1,7 @@
 use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
 use crate::input::{Input, Solving, Threads};
+use crate::layers::Opened;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving};
@@ -76,7 +77,7 @@ impl Args {
 pub fn run(args: Args) -> Result<Exit> {
     logging::show_remarks();
     output::ensure_usable(args.outputs(), &[&args.file])?;
-    prove(&args, &args.file, args.solving.start.as_deref(), |atlas, answer, _| {
+    prove(&args, &args.file, args.solving.open_start()?, |atlas, answer, _| {
         args.plan_files.deliver(atlas, answer, args.json)
     })
 }
@@ -85,7 +86,7 @@ pub fn run(args: Args) -> Result<Exit> {
 pub(super) fn prove(
     args: &Args,
     file: &Path,
-    start: Option<&Path>,
+    start: Option<Opened>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
 ) -> Result<Exit> {
     let stop = Stop::new(args.solving.time_limit)?;
@@ -175,13 +176,13 @@ impl Stop {
 /// The largest files take seconds.
 fn read_unless_stopped(
     file: &Path,
-    start: Option<&Path>,
+    start: Option<Opened>,
     mut settings: JobSettings,
     stop: &Stop,
 ) -> Result<Option<(Input, JobSettings)>> {
-    let (file, start) = (file.to_owned(), start.map(Path::to_owned));
+    let file = file.to_owned();
     let read_input = move || {
-        let input = Input::read_with_start(&file, settings.solver()?, start.as_deref())?;
+        let input = Input::read_with_start(&file, settings.solver()?, start.as_ref())?;
         let again = |finer: &JobSettings| {
             anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
         };

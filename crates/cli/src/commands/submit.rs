@@ -97,9 +97,9 @@ pub fn run(args: Args) -> Result<Exit> {
 
 /// Prints the fault of every bad file, and returns `None` if there was one.
 fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
-    let settings = args.settings().solver()?;
+    let (settings, start) = (args.settings().solver()?, args.solving.open_start()?);
     let read = |path: &PathBuf| {
-        let input = Input::read_with_start(path, settings, args.solving.start.as_deref())?;
+        let input = Input::read_with_start(path, settings, start.as_ref())?;
         anyhow::Ok(Submission { file: Upload::new(&[input.start, input.bytes].concat())?, name: input.name })
     };
     let read: Vec<_> = args.files.par_iter().map(read).collect();

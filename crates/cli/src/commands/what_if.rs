@@ -1,7 +1,8 @@
 use super::{compare, solve};
 use crate::exit::Exit;
 use crate::input::{self, Input};
-use crate::{layers, logging, output, show};
+use crate::layers::Opened;
+use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Answer, Status};
 use maps::plan::{Comparison, Drawing};
@@ -68,9 +69,10 @@ struct ChangeFlags {
 
 pub fn run(args: Args) -> Result<Exit> {
     let Args { output, changes, original, .. } = &args;
-    let (file, start) = (&original.file, original.solving.start.as_ref());
+    let (file, start) = (&original.file, original.solving.open_start()?);
     let outputs = || original.outputs().chain(changes);
-    output::ensure_usable(outputs().chain([output]), &Vec::from_iter([file].into_iter().chain(start)))?;
+    let inputs = Vec::from_iter(start.iter().map(|start| &start.path).chain([file]));
+    output::ensure_usable(outputs().chain([output]), &inputs)?;
     let solves = args.solve || outputs().next().is_some() || original.plan_files.are_wanted();
     let input = Input::read(file, input::any_rounding())?;
     let mut variant = args.change.apply(&input, output)?;
@@ -80,7 +82,7 @@ pub fn run(args: Args) -> Result<Exit> {
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 
     logging::show_remarks();
-    let old = old_answer(original, &input, solves)?;
+    let old = old_answer(original, &input, start, solves)?;
     let (status, plan) = (old.status, draw(&input, &old)?.1);
     old.edges.iter().try_for_each(|edges| variant.start_from(&plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
@@ -102,18 +104,24 @@ pub fn run(args: Args) -> Result<Exit> {
 }
 
 /// The original's. One that is about another version of the file proves nothing of this one, and is only a start.
-fn old_answer(original: &solve::Args, input: &Input, solves: bool) -> Result<Answer> {
-    let (file, mut start) = (&original.file, original.solving.start.as_deref());
-    if let Some(path) = start {
-        if let Some(own) = layers::own_answer(path, input)? {
+fn old_answer(
+    original: &solve::Args,
+    input: &Input,
+    mut start: Option<Opened>,
+    solves: bool,
+) -> Result<Answer> {
+    let file = &original.file;
+    if let Some(given) = &start {
+        if let Some(own) = given.own_answer(input) {
             return Ok(own);
         }
-        eprintln!("{} does not name this version of {}, so it is only a start.", path.display(), input.name);
-        start = start.filter(|path| !matches!(&layers::answers(path)[..], [Answer { edges: None, .. }]));
+        let path = given.path.display();
+        eprintln!("{path} does not name this version of {}, so it is only a start.", input.name);
+        start.take_if(|given| matches!(&given.answers()[..], [Answer { edges: None, .. }]));
     }
     if !solves {
         let mend = |start| Input::read_with_start(file, input::any_rounding(), Some(start));
-        let edges = start.map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
+        let edges = start.as_ref().map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
         return Ok(Answer { edges, ..Answer::default() });
     }
     let mut solved = None;

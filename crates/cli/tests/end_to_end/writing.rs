@@ -187,6 +187,45 @@ fn a_plan_is_not_written_under_the_log_of_another() {
 }
 
 #[test]
+fn the_log_of_a_geopackage_is_found_behind_a_link() {
+    let desk = furnished();
+    desk.run("solve q.stp --gpkg p.gpkg").exits(0);
+    symlink("p.gpkg", desk.path("link.gpkg")).unwrap();
+    desk.write("p.gpkg-wal", "edits");
+    for words in ["solve q.stp --gpkg link.gpkg", "import --towns link.gpkg -o i.stp"] {
+        desk.run(words).complains(2, "close it first");
+    }
+}
+
+#[test]
+fn a_start_that_is_named_with_its_layer_is_not_overwritten() {
+    let desk = furnished();
+    desk.run("solve q.stp --gpkg p.gpkg").exits(0);
+    desk.run("what-if q.stp --ban ks:hef -o v.stp --start p.gpkg:cables --gpkg p.gpkg")
+        .complains(2, "is an input");
+}
+
+#[test]
+fn a_plan_or_an_answer_may_come_through_a_pipe() {
+    let desk = furnished();
+    desk.write("q.json", desk.run("solve q.stp --json --geojson p.geojson").exits(0).stdout);
+    desk.run("what-if q.stp --ban ks:hef -o v.stp").exits(0);
+    for words in [
+        "solve v.stp --start /dev/stdin",
+        "what-if q.stp --ban ks:hef -o v.stp --solve --start /dev/stdin",
+        "compare q.json /dev/stdin",
+        "compare q.json q.json /dev/stdin",
+    ] {
+        for file in ["p.geojson", "q.json"] {
+            let (reader, mut writer) = std::io::pipe().unwrap();
+            std::io::Write::write_all(&mut writer, desk.read(file).as_bytes()).unwrap();
+            drop(writer);
+            Ran::from(desk.command(words).stdin(reader).output().unwrap()).exits(0);
+        }
+    }
+}
+
+#[test]
 fn layers_overwrite_no_input() {
     let desk = furnished();
     desk.run("solve q.stp --layers l").exits(0);

@@ -1,6 +1,6 @@
 //! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
 
-use super::{BYTE_ORDER_MARK, Fault, Feature, Fields, Found, Geometry, Shape, Source, Taker};
+use super::{BYTE_ORDER_MARK, Fault, Feature, Fields, Found, Geometry, MIXED, Shape, Source, Taker};
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -120,7 +120,7 @@ fn parts(value: GeometryValue) -> Result<Geometry, String> {
             coordinates.iter().for_each(|rings| outlines.push(outlines[outlines.len() - 1] + rings.len()));
             (Shape::Area, coordinates.concat())
         }
-        GeometryValue::GeometryCollection { .. } => return Err("a collection of shapes is not read".into()),
+        GeometryValue::GeometryCollection { geometries } => return collection(geometries),
     };
     // A height may follow.
     let flat = |at: Position| at.as_slice().first_chunk().copied().ok_or("a position needs two numbers");
@@ -130,4 +130,12 @@ fn parts(value: GeometryValue) -> Result<Geometry, String> {
         super::wind(ring, outlines.binary_search(&index).is_ok());
     }
     Ok(Geometry { shape, parts })
+}
+
+/// A GIS makes one of a line or an area that it has clipped or mended.
+fn collection(members: Vec<geojson::Geometry>) -> Result<Geometry, String> {
+    let all = members.into_iter().map(|member| parts(member.value)).collect::<Result<Vec<_>, _>>()?;
+    let shape =
+        all.first().map(|first| first.shape).filter(|&shape| all.iter().all(|own| own.shape == shape));
+    Ok(Geometry { shape: shape.ok_or(MIXED)?, parts: all.into_iter().flat_map(|own| own.parts).collect() })
 }

@@ -1,6 +1,6 @@
 //! GeoPackage, read by an SQLite that is compiled in, from memory.
 
-use super::{Crs, Fault, Feature, Fields, Found, Geometry, Shape, UNREADABLE, is_same_word};
+use super::{Crs, Fault, Feature, Fields, Found, Geometry, MIXED, Shape, UNREADABLE, is_same_word};
 use crate::error::quote;
 use geozero::GeomProcessor;
 use geozero::error::{GeozeroError, Result as Processed};
@@ -155,55 +155,94 @@ fn feature(row: &Row, mut number: i64, columns: &[(String, bool)], shapes: &str)
 }
 
 fn decode(mut blob: &[u8]) -> Result<Option<Geometry>, String> {
-    let mut parts = Parts(None);
+    let mut parts = Parts::default();
     geozero::wkb::process_gpkg_geom(&mut blob, &mut parts).map_err(|error| error.to_string())?;
-    Ok(parts.0)
+    Ok(parts.geometry)
 }
 
 /// The library's own builder reserves whatever a damaged count asks for.
-struct Parts(Option<Geometry>);
+#[derive(Default)]
+struct Parts {
+    geometry: Option<Geometry>,
+    /// Of the present polygon.
+    rings_left: usize,
+    /// The lines of a compound curve are one line, or one ring.
+    is_compound: bool,
+    is_collection: bool,
+}
 
 impl Parts {
-    fn begin(&mut self, shape: Shape) -> &mut Vec<Vec<[f64; 2]>> {
-        &mut self.0.get_or_insert(Geometry { shape, parts: Vec::new() }).parts
+    fn begin(&mut self, shape: Shape) -> Processed<()> {
+        let geometry = self.geometry.get_or_insert(Geometry { shape, parts: Vec::new() });
+        geometry.parts.push(Vec::new());
+        if geometry.shape == shape { Ok(()) } else { refuse(MIXED) }
+    }
+
+    fn last(&mut self) -> Option<&mut Vec<[f64; 2]>> {
+        self.geometry.as_mut()?.parts.last_mut()
     }
 }
 
-fn refuse(what: &str) -> Processed<()> {
-    Err(GeozeroError::Geometry(format!("{what} is not read")))
+fn refuse(fault: &str) -> Processed<()> {
+    Err(GeozeroError::Geometry(fault.into()))
 }
 
 impl GeomProcessor for Parts {
     fn xy(&mut self, x: f64, y: f64, _: usize) -> Processed<()> {
-        match self.begin(Shape::Point) {
-            parts if parts.is_empty() => parts.push(vec![[x, y]]),
-            parts => parts.iter_mut().rev().take(1).for_each(|part| part.push([x, y])),
-        }
+        self.last().into_iter().for_each(|part| part.push([x, y]));
         Ok(())
+    }
+
+    fn point_begin(&mut self, _: usize) -> Processed<()> {
+        self.begin(Shape::Point)
+    }
+
+    fn multipoint_begin(&mut self, _: usize, _: usize) -> Processed<()> {
+        self.begin(Shape::Point)
     }
 
     fn linestring_begin(&mut self, _: bool, _: usize, _: usize) -> Processed<()> {
-        self.begin(Shape::Line).push(Vec::new());
-        Ok(())
+        let shape = if self.rings_left > 0 { Shape::Area } else { Shape::Line };
+        if self.is_compound { Ok(()) } else { self.begin(shape) }
     }
 
     fn linestring_end(&mut self, _: bool, index: usize) -> Processed<()> {
-        if let Some(Geometry { shape: Shape::Area, parts }) = &mut self.0 {
-            parts.iter_mut().rev().take(1).for_each(|ring| super::wind(ring, index == 0));
+        if self.rings_left > 0 && !self.is_compound {
+            self.rings_left -= 1;
+            self.last().into_iter().for_each(|ring| super::wind(ring, index == 0));
         }
         Ok(())
     }
 
-    fn polygon_begin(&mut self, _: bool, _: usize, _: usize) -> Processed<()> {
-        self.begin(Shape::Area);
+    fn compoundcurve_begin(&mut self, size: usize, index: usize) -> Processed<()> {
+        self.linestring_begin(false, size, index).inspect(|()| self.is_compound = true)
+    }
+
+    fn compoundcurve_end(&mut self, index: usize) -> Processed<()> {
+        self.is_compound = false;
+        self.linestring_end(false, index)
+    }
+
+    fn polygon_begin(&mut self, _: bool, rings: usize, _: usize) -> Processed<()> {
+        self.rings_left = rings;
         Ok(())
     }
 
-    fn circularstring_begin(&mut self, _: usize, _: usize) -> Processed<()> {
-        refuse("an arc")
+    fn curvepolygon_begin(&mut self, rings: usize, index: usize) -> Processed<()> {
+        self.polygon_begin(false, rings, index)
     }
 
+    fn triangle_begin(&mut self, is_tagged: bool, rings: usize, index: usize) -> Processed<()> {
+        self.polygon_begin(is_tagged, rings, index)
+    }
+
+    fn circularstring_begin(&mut self, _: usize, _: usize) -> Processed<()> {
+        refuse("an arc is not read")
+    }
+
+    /// The library recurses with no limit.
     fn geometrycollection_begin(&mut self, _: usize, _: usize) -> Processed<()> {
-        refuse("a collection of shapes")
+        let is_nested = std::mem::replace(&mut self.is_collection, true);
+        if is_nested { refuse("a collection of collections is not read") } else { Ok(()) }
     }
 }

@@ -26,6 +26,7 @@ pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 /// Stands for a value that is there and cannot be read, which must not pass for a blank.
 const UNREADABLE: &str = "(binary data)";
+const MIXED: &str = "a collection of shapes is read only if they are of one kind";
 
 /// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
 const BYTES_PER_FEATURE: usize = 600;

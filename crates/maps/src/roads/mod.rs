@@ -31,6 +31,7 @@ use crate::gis::{Dataset, Format, Purpose, Region};
 use crate::import::{Import, Imported, Rules};
 use crate::legend::Entry;
 use crate::sites::{Site, Sites};
+use crate::table::{DecimalMark, Table};
 use crate::{Budget, ImportError};
 use barriers::Barriers;
 use ground::Ground;
@@ -63,11 +64,15 @@ impl Import<'_> {
     ) -> Result<Imported, ImportError> {
         self.rules.check()?;
         let (reader, mut report) = (self.reader(budget), Report::default());
-        let read_tariffs = |dataset| Tariffs::read(dataset, &self.hints, budget);
-        let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
         let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
         let credit = [roads, sites].iter().any(is_osm).then_some(OSM_CREDIT);
         let mut sites = Sites::read(sites, "sites", Some(roads), &self.hints, budget)?;
+        let has_commas = sites.table.places_have(DecimalMark::Comma);
+        let read_tariffs = |dataset| {
+            let table = Table::read(dataset, "tariffs", Purpose::Roads, &self.hints, budget)?;
+            Tariffs::read(table.beside_places(has_commas), budget)
+        };
+        let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
         let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
         let sites = tidy(sites, &mut report);
         let region = Region::of(sites.iter().filter_map(|site| site.at));

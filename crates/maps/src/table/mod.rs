@@ -192,11 +192,13 @@ impl<'a> Table<'a> {
     /// Fails with the first few bad rows and their count, so that they can all be mended at once.
     pub fn each<T>(&self, read: impl FnMut(&Row) -> Result<T, ImportError>) -> Result<Vec<T>, ImportError> {
         let all = all_or_faults(self.rows.iter().map(read))?;
+        self.require_whole().map(|()| all)
+    }
+
+    pub fn require_whole(&self) -> Result<(), ImportError> {
         let fault = "it has fewer cells than others and no line ending, so the file may be cut short; if not, end the line";
-        self.rows
-            .last()
-            .filter(|_| self.may_be_cut_short)
-            .map_or(Ok(all), |row| Err(self.row_fault(row, fault)))
+        let last = self.rows.last().filter(|_| self.may_be_cut_short);
+        last.map_or(Ok(()), |row| Err(self.row_fault(row, fault)))
     }
 
     pub fn cell(&'a self, row: &'a Row, column: Column) -> Cell<'a> {

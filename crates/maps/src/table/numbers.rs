@@ -77,14 +77,21 @@ pub struct Numbers {
 }
 
 impl Table<'_> {
+    /// Points in coordinates show little, since they are pasted from elsewhere. Commas come from the user's settings.
+    pub fn places_have(&self, mark: DecimalMark) -> bool {
+        let mut places =
+            self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
+        places.any(|cell| cell.text.contains(mark.letter()))
+    }
+
+    /// For a sheet of costs, which has no places. Some spreadsheets put commas between the cells in every country.
+    pub fn beside_places(mut self, have_commas: bool) -> Self {
+        self.usual_mark.take_if(|_| have_commas);
+        self
+    }
+
     pub fn numbers(&self, column: Column) -> Numbers {
-        // Points in coordinates show little, since they are pasted from elsewhere. Commas come from the user's settings.
-        let places_have = |mark: DecimalMark| {
-            let mut places =
-                self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
-            places.any(|cell| cell.text.contains(mark.letter()))
-        };
-        let usual = places_have(DecimalMark::Comma).then_some(DecimalMark::Comma).or(self.usual_mark);
+        let usual = self.places_have(DecimalMark::Comma).then_some(DecimalMark::Comma).or(self.usual_mark);
         // A price or a length may well have three decimals. A revenue hardly has, so all else must speak for the point: commas
         // between the cells, points in the coordinates, and no `1.200`, whose last zero is of no use in a fraction.
         let is_round = |row| {
@@ -96,7 +103,7 @@ impl Table<'_> {
         let is_sure = |&mark: &DecimalMark| {
             mark == DecimalMark::Point
                 && !self.is_layer
-                && places_have(mark)
+                && self.places_have(mark)
                 && !self.rows.iter().any(is_round)
         };
         let usual = usual.filter(|mark| column != REVENUE || is_sure(mark));
@@ -146,8 +153,8 @@ impl Numbers {
     fn mark_of(&self, text: &str) -> Option<DecimalMark> {
         let own = if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma };
         let [is_used, is_other_used] = [own, own.other()].map(|mark| self.is_used[mark as usize]);
-        // Those who put the euro last put points between their thousands.
-        let is_usual = self.usual == Some(own) && !(own == DecimalMark::Point && text.ends_with('€'));
+        // Most who count in euros put points between their thousands.
+        let is_usual = self.usual == Some(own) && !(own == DecimalMark::Point && text.contains('€'));
         let is_decimal = !is_other_used && (is_used || is_usual);
         let marks_thousands = !is_used && self.has_thousands[own.other() as usize];
         self.given.or(is_decimal.then_some(own)).or(marks_thousands.then_some(own.other()))

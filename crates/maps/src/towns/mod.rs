@@ -9,8 +9,8 @@ use crate::avoid::Areas;
 use crate::gis::{Dataset, Purpose};
 use crate::import::{Import, Imported};
 use crate::sites::{FORGONE_NOTE, Site, Sites};
-use crate::table::Table;
 use crate::table::columns::SERVE;
+use crate::table::{DecimalMark, Table};
 use crate::{Budget, ImportError};
 use network::{Network, Town};
 
@@ -30,11 +30,12 @@ struct Words {
 impl Import<'_> {
     pub(crate) fn between_towns(&self, towns: &Dataset, budget: &Budget) -> Result<Imported, ImportError> {
         let mut words = Words::default();
-        let mut network = Network::new(budget.for_now(|| self.read_towns(towns, &mut words, budget))?);
+        let (towns, has_commas) = budget.for_now(|| self.read_towns(towns, &mut words, budget))?;
+        let mut network = Network::new(towns);
         let per_town = if self.junctions { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
         budget
             .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
-        self.add_routes(&mut network, &mut words, budget)?;
+        self.add_routes(&mut network, has_commas, &mut words, budget)?;
         let areas = Areas::read(self.avoid.as_ref(), self.reader(budget), &network.region())?;
         words.notes.extend(network.avoid(&areas, budget)?);
         let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
@@ -53,12 +54,13 @@ impl Import<'_> {
         })
     }
 
+    /// With whether their places have decimal commas.
     fn read_towns(
         &self,
         towns: &Dataset,
         words: &mut Words,
         budget: &Budget,
-    ) -> Result<Vec<Town>, ImportError> {
+    ) -> Result<(Vec<Town>, bool), ImportError> {
         let towns = Sites::read(towns, "towns", self.routes.as_ref(), &self.hints, budget)?;
         towns.require_ids()?;
         let Sites { all, table, remark } = towns;
@@ -78,18 +80,21 @@ impl Import<'_> {
             let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
             Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
         };
-        all.into_iter().zip(&table.rows).map(town).collect()
+        let towns = all.into_iter().zip(&table.rows).map(town).collect::<Result<_, ImportError>>()?;
+        Ok((towns, table.places_have(DecimalMark::Comma)))
     }
 
     fn add_routes(
         &self,
         network: &mut Network,
+        has_commas: bool,
         words: &mut Words,
         budget: &Budget,
     ) -> Result<(), ImportError> {
         let mut drawn = Vec::new();
         if let Some(given) = &self.routes {
-            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?;
+            let table =
+                Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?.beside_places(has_commas);
             table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
             words.remarks.extend(table.unread(&routes::COLUMNS)?);
             check_place(&table, network)?;

@@ -26,6 +26,8 @@ pub fn read(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportEr
 
 pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
     table.require(&[FROM, TO])?;
+    table.unread(&[FROM, TO])?;
+    table.require_whole()?;
     add(table, network, None)
 }
 

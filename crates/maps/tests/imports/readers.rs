@@ -2,11 +2,11 @@
 
 use crate::files::{workbook_with, zipped};
 use crate::sheets::{assert_refused, column, town};
-use crate::town::{Town, layer, point};
+use crate::town::{Metres, Town, dataset, degrees, layer, line, lines, point, sites};
 use geozero::{CoordDimensions, ToWkb};
 use gridwise_maps::gis::Source;
 use gridwise_maps::{Budget, Import};
-use serde_json::json;
+use serde_json::{Value, json};
 
 fn notes(town: &Town) -> String {
     town.plan().map["notes"].to_string()
@@ -70,23 +70,89 @@ fn a_sheet_that_splits_a_number_or_hides_a_row_or_is_cut_short_is_refused() {
     }
 }
 
-/// Two sites, each with these values for these columns.
-fn geopackage(columns: &str, rows: [&str; 2]) -> Town {
+/// One layer. Each row has a shape, and values for these columns.
+fn geopackage_of(columns: &str, rows: impl Iterator<Item = (Vec<u8>, &'static str)>) -> Vec<u8> {
     let mut database = rusqlite::Connection::open_in_memory().unwrap();
     let schema = format!(
         "CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition);
         CREATE TABLE gpkg_geometry_columns (table_name, column_name, geometry_type_name, srs_id);
         INSERT INTO gpkg_spatial_ref_sys VALUES (7, 'epsg', 4326, '');
-        INSERT INTO gpkg_geometry_columns VALUES ('sites', 'shape', 'POINT', 7);
+        INSERT INTO gpkg_geometry_columns VALUES ('sites', 'shape', 'GEOMETRY', 7);
         CREATE TABLE sites (shape, {columns});"
     );
     database.execute_batch(&schema).unwrap();
-    for (values, longitude) in rows.into_iter().zip([9.0, 9.001]) {
-        let shape = geo::Geometry::Point([longitude, 48.0].into());
-        let shape = shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap();
+    for (shape, values) in rows {
         database.execute(&format!("INSERT INTO sites VALUES (?1, {values})"), [shape]).unwrap();
     }
-    town(database.serialize("main").unwrap().to_vec())
+    database.serialize("main").unwrap().to_vec()
+}
+
+/// Two sites, each with these values for these columns.
+fn geopackage(columns: &str, rows: [&'static str; 2]) -> Town {
+    let shape = |longitude| {
+        let shape = geo::Geometry::Point([longitude, 48.0].into());
+        shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap()
+    };
+    town(geopackage_of(columns, [9.0, 9.001].map(shape).into_iter().zip(rows)))
+}
+
+/// Well-known binary, for a shape that is a list of others, or of positions.
+fn wkb(kind: u32, members: &[Vec<u8>]) -> Vec<u8> {
+    [vec![1], [kind, members.len() as u32].map(u32::to_le_bytes).concat(), members.concat()].concat()
+}
+
+fn wkb_line(polyline: &[Metres]) -> Vec<u8> {
+    wkb(2, &Vec::from_iter(polyline.iter().map(|&at| degrees(at).map(f64::to_le_bytes).concat())))
+}
+
+fn one_shape(wkb: Vec<u8>) -> Vec<u8> {
+    geopackage_of("name", [([b"GP\0\x01\x07\0\0\0", &wkb[..]].concat(), "1")].into_iter())
+}
+
+/// A road of 100 m between two sites, and a way round it of 300 m.
+fn with_a_way_round() -> Town {
+    let (west, east) = ([0.0, 0.0], [100.0, 0.0]);
+    let roads = lines(&[&[west, east], &[west, [0.0, 100.0], [100.0, 100.0], east]]);
+    Town { roads, ..town(sites(&[west, east])) }
+}
+
+#[test]
+fn an_area_whose_rings_are_compound_curves_is_avoided_but_for_its_holes() {
+    let corners = |half: f64| {
+        [[-1.0, -1.0], [1.0, -1.0], [1.0, 1.0], [-1.0, 1.0], [-1.0, -1.0]]
+            .map(|[x, y]| [50.0 + half * x, half * y])
+    };
+    let ring = |half| wkb(9, &Vec::from_iter(corners(half).windows(2).map(wkb_line)));
+    let speck = wkb(3, &[wkb_line(&corners(1.0).map(|[x, y]| [x, y + 50.0]))[5..].into()]);
+    for (shape, cost) in [
+        (wkb(12, &[speck, wkb(10, &[ring(10.0)])]), 300.0),
+        (wkb(10, &[wkb_line(&corners(10.0))]), 300.0),
+        (wkb(10, &[ring(70.0), ring(60.0)]), 100.0),
+    ] {
+        Town { avoid: Some(one_shape(shape)), ..with_a_way_round() }.plan().assert_costs(cost);
+    }
+    let outline = one_shape(wkb(10, &[ring(50.0)]));
+    assert_refused(Town { roads: outline, ..with_a_way_round() }, "it is not a line");
+}
+
+#[test]
+fn a_collection_of_shapes_is_read_if_they_are_of_one_kind() {
+    let halves = [[[0.0, 0.0], [50.0, 0.0]], [[50.0, 0.0], [100.0, 0.0]]];
+    let geojson = |features: Vec<Value>| {
+        let members = Vec::from_iter(features.iter().map(|feature| &feature["geometry"]));
+        layer([json!({"geometry": {"type": "GeometryCollection", "geometries": members}})])
+    };
+    let (as_json, as_wkb) = (halves.map(|half| line(&half, json!({}))), halves.map(|half| wkb_line(&half)));
+    for roads in [geojson(as_json.to_vec()), one_shape(wkb(7, &as_wkb))] {
+        Town { roads, ..with_a_way_round() }.plan().assert_costs(100.0);
+    }
+    for (roads, words) in [
+        (geojson(vec![as_json[0].clone(), point([0.0; 2], json!({}))]), "of one kind"),
+        (one_shape(wkb(7, &[as_wkb[0].clone(), wkb(10, &as_wkb[1..])])), "of one kind"),
+        (one_shape(wkb(7, &[wkb(7, &as_wkb)])), "of collections"),
+    ] {
+        assert_refused(Town { roads, ..with_a_way_round() }, words);
+    }
 }
 
 #[test]
@@ -212,4 +278,39 @@ fn an_exchange_is_not_taken_for_where_the_data_is_from() {
         assert_refused(sheet(words), "column `source`");
     }
     assert_eq!(column(&sheet(["survey", "2019"]), "source"), json!([null, null]));
+}
+
+fn fault_between_towns([towns, routes, existing]: [&str; 3]) -> String {
+    let [towns, routes, existing] = [towns, routes, existing].map(|text| Some(dataset(text.as_bytes())));
+    let import = Import { towns, routes, existing, ..Import::default() };
+    import.run(&Budget::unlimited()).err().map(|error| error.to_string()).unwrap_or_default()
+}
+
+#[test]
+fn a_point_is_no_decimal_mark_just_for_the_commas_between_the_cells_of_someone_who_writes_otherwise() {
+    let [points, commas] = ["48.0", "\"48,0\""].map(|north| format!("id,lat,lon\na,{north},9\nb,48,9.001\n"));
+    let routes =
+        |towns, cost| fault_between_towns([towns, &format!("from,to,cost\na,b,{cost}\na,b,300"), "from,to"]);
+    for (towns, cost, is_refused) in [
+        (&commas, "1.400", true),
+        (&points, "€ 1.400", true),
+        (&points, "1.400", false),
+        (&commas, "1.4", false),
+    ] {
+        assert_eq!(routes(towns, cost).contains("--decimal-mark"), is_refused, "{towns} {cost}");
+    }
+    assert_refused(
+        Town { tariffs: Some("class,price\nlane,1.200\n*,300"), ..town(commas) },
+        "--decimal-mark",
+    );
+}
+
+#[test]
+fn a_sheet_of_existing_cable_is_checked_as_the_others_are() {
+    let fault = |existing| {
+        fault_between_towns(["id,lat,lon\n1,48,9\n12,48,10\n2,49,9", "from,to,cost\n1,2,5", existing])
+    };
+    assert!(fault("from,to,year\n1,12,2020\n2,1").contains("cut short"));
+    assert!(fault("from,to,from\n1,12,2").contains("two columns"));
+    assert_eq!(fault("from,to,year\n1,12,2020\n2,1\n"), "");
 }

@@ -3,9 +3,8 @@
 use super::row::Tariff;
 use super::{CLASS, DEAREST, NEVER, Tariffs};
 use crate::error::quote;
-use crate::gis::{Dataset, Purpose};
 use crate::table::columns::PRICE;
-use crate::table::{Hints, Numbers, Row, Table};
+use crate::table::{Numbers, Row, Table};
 use crate::{Budget, ImportError};
 
 pub const ANY: &[&str] = &["", "*"];
@@ -17,9 +16,8 @@ const MOST_ROWS: usize = 1000;
 
 impl Tariffs {
     /// A bad row fails the import, since it may be meant for any number of roads.
-    pub fn read(dataset: &Dataset, hints: &Hints, budget: &Budget) -> Result<Self, ImportError> {
-        let table = Table::read(dataset, "tariffs", Purpose::Roads, hints, budget)?;
-        let fault = |fault: String| Err(ImportError::in_file(dataset.file.name, fault));
+    pub fn read(table: Table, budget: &Budget) -> Result<Self, ImportError> {
+        let fault = |fault: String| Err(ImportError::in_file(table.file, fault));
         table.require(&[PRICE])?;
         table.unread(&[PRICE])?;
         table.require_values(|heading| is_attribute(heading))?;
