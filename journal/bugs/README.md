@@ -119,6 +119,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A full disk still destroyed a plan that could not be renamed over](mounted-file-lost-on-a-full-disk.md) | Fixed |
 | [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
 | [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
+| [Nobody called a seed that had just gone, so it founded a rival when it came back wiped](nobody-called-a-quiet-seed.md) | Fixed |
 | [One disk from a backup voted, and a cancelled job ran again](old-disk-takes-a-read-back.md) | Fixed |
 | [A plan that was written over an open GeoPackage was read as the old plan](old-log-corrupts-the-new-plan.md) | Fixed |
 | [One peer's bad route moved the keepers' weight, and a well majority then needed an operator](one-flaky-machine-takes-the-quorum-along.md) | Fixed |

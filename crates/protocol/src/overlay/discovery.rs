@@ -2,6 +2,9 @@
 //!
 //! One answer is enough, and each probe costs a handshake. So a peer begins with two, and asks more only as it
 //! stays alone. Otherwise hundreds that boot together would flood their seeds and the slow links.
+//!
+//! Seeds that come back wiped found a fleet unless somebody calls them. So that begins as soon as one has left or gone
+//! quiet, and not only once it counts as dead.
 
 use super::Overlay;
 use super::member::Member;
@@ -15,11 +18,18 @@ impl Overlay {
     /// `beats` have passed since the boot.
     pub(super) fn addresses_to_try(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
+        let leavers = self.probes.leavers().into_iter().map(|peer| peer.address);
+        addresses.extend(leavers.filter(|address| out.config().join.contains(address)));
         // A seed that stays dead must not be dialled by 900 peers at every beat.
         if self.place() == 0 || beats.is_power_of_two() || beats.is_multiple_of(SEED_PROBE_EVERY) {
             // Also one that is remembered, since it may be the only one of many silent addresses that is still in use.
             let detector = self.detector(out);
-            let is_seen_to = |member: &Member| (beats == 0 && self.place() == 0) || detector.is_alive(member);
+            let is_quiet =
+                |member: &Member| !out.is_abroad(member.peer) && member.age(out) > out.timing.silence();
+            let is_seen_to = |member: &Member| match self.place() {
+                0 => beats == 0 || (detector.is_alive(member) && !is_quiet(member)),
+                _ => detector.is_alive(member),
+            };
             let is_missing =
                 |seed: &&_| !self.roster.all().any(|one| one.peer.address == **seed && is_seen_to(one));
             let seeds: Vec<_> = out.config().join.iter().filter(is_missing).copied().collect();

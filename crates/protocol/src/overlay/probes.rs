@@ -118,6 +118,11 @@ impl Probes {
         })
     }
 
+    /// Those that have lately said that they are leaving.
+    pub(super) fn leavers(&self) -> Vec<PeerId> {
+        self.select(|contact| contact.has_left)
+    }
+
     /// Call it after anything that may have asked.
     pub fn advance(&mut self, out: &mut Outbox) {
         let Some(at) = self.repeat_at else { return };

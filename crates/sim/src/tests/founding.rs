@@ -68,6 +68,27 @@ fn wiped_seeds_wait_to_be_called_before_they_vouch_for_an_empty_list() {
     assert_eq!(founders(&mut fleet, 0), 3, "and if nobody calls, they are a new fleet");
 }
 
+/// A seed that has just died is soon passed over as a keeper and as a neighbour, but counts as alive for longer.
+#[test]
+fn a_wiped_seed_is_called_however_long_it_was_down() {
+    for (size, is_stopped) in [(5, false), (24, false), (12, true)] {
+        let mut fleet = Stage::new(1, size, Duration::ZERO, vec![job(1, 0)]);
+        fleet.submit(1, 0..1);
+        for seconds in 0..9 {
+            fleet.wait(10.0);
+            if is_stopped {
+                fleet.world.ask_to_leave(0);
+                fleet.wait(0.1);
+            }
+            fleet.world.crash(0, Damage::Wiped);
+            fleet.wait(seconds.into());
+            fleet.world.boot(0);
+            let is_empty = matches!(fleet.ask(0, Request::List), Reply::List(jobs) if jobs.is_empty());
+            assert!(!is_empty, "one of {size} has founded a rival after {seconds} s");
+        }
+    }
+}
+
 #[test]
 fn an_empty_peer_of_a_grown_fleet_that_meets_nobody_takes_no_job() {
     let mut fleet = Stage::new(1, 2, Duration::ZERO, Vec::new());
