@@ -12,6 +12,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
+| [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
@@ -22,6 +23,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
 | [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
+| [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
@@ -70,6 +72,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A road passed between two areas to avoid, and through a narrow one](road-passes-between-areas.md) | Fixed |
 | [`check` passed a tree of 1,000 as `optimal_rounded` where the optimum is 2](rounded-parallel-edge.md) | Fixed |
 | [A drawn route that named one of its towns cost half](route-with-one-town-costs-half.md) | Fixed |
+| [Routes joined the wrong towns, if a layer's ids were not called `id`](routes-went-by-the-features-numbers.md) | Fixed |
 | [A Shapefile that was edited in place was read with a road's old course](shapefile-edit-not-seen.md) | Fixed |
 | [A Shapefile's numbers lost digits](shapefile-float-has-seven-digits.md) | Fixed |
 | [A Shapefile's names were read as Windows-1252 without a word](shapefile-names-garbled.md) | Fixed |
@@ -147,6 +150,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
+| [`what-if` deleted the original's saved run while its answer was in no file](what-if-deleted-the-originals-run.md) | Fixed |
 | [Wiped seeds vouched for an empty list, though nothing was cut](wiped-seeds-found-before-they-are-called.md) | Fixed |
 
 ## Class 3: A security hole
@@ -244,6 +248,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
+| [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |

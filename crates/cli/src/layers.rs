@@ -8,6 +8,7 @@ use maps::gis::{Dataset, Format, Source};
 use maps::plan::{Drawing, Figures};
 use peer::loader::Loaded;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
 
@@ -68,9 +69,16 @@ impl Opened {
         keys.and_then(Result::ok).is_some_and(|keys| keys.features.or(keys.r#type).is_none())
     }
 
-    /// Those at its start. A plan has none.
+    /// A plan has none. Between them may be other objects, such as the difference that `what-if` prints.
     pub fn answers(&self) -> Vec<Answer> {
-        serde_json::Deserializer::from_slice(self.bytes()).into_iter().map_while(Result::ok).collect()
+        self.objects()
+            .map_while(Result::ok)
+            .filter_map(|object| serde_json::from_str(object.get()).ok())
+            .collect()
+    }
+
+    fn objects(&self) -> impl Iterator<Item = serde_json::Result<&RawValue>> {
+        serde_json::Deserializer::from_slice(self.bytes()).into_iter()
     }
 
     /// Its one answer as a plan's file, if the instance is to be found and has places.
@@ -99,6 +107,9 @@ impl Opened {
         if answers.is_empty() {
             return Ok(vec![self.drawing()?.figures()]);
         }
+        self.objects()
+            .try_for_each(|object| object.map(drop))
+            .with_context(|| self.path.display().to_string())?;
         let atlas =
             |answer| instance_of(answer, &self.path).and_then(|input| input.loaded.atlas(&input.bytes).ok());
         let of = |answer| {

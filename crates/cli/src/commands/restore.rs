@@ -70,7 +70,8 @@ async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -
     let copies = held.get(job).into_iter().chain(held.get(original).filter(|_| original != job)).flatten();
     // An admin who vouches for a job that is being proved again wants the shortcut.
     for id in copies {
-        let answer = session.client.status(id, &reading(id, Edges::Always)).await?;
+        let advice = || format!("the fleet has it as job {id}. If that is lost for good, forget it first");
+        let answer = session.client.status(id, &reading(id, Edges::Always)).await.with_context(advice)?;
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != api::Status::Forgotten
             && (answer.status.is_proved() || is_vouched_for || !trust || id == job)

@@ -4,7 +4,7 @@ use crate::input::{Input, Solving, Threads};
 use crate::layers::Opened;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
-use crate::saves::{Saves, Saving};
+use crate::saves::{Saves, Saving, Spent};
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Status};
@@ -77,18 +77,20 @@ impl Args {
 pub fn run(args: Args) -> Result<Exit> {
     logging::show_remarks();
     output::ensure_usable(args.outputs(), &[&args.file])?;
-    prove(&args, &args.file, args.solving.open_start()?, |atlas, answer, _| {
+    let (exit, spent) = prove(&args, &args.file, args.solving.open_start()?, |atlas, answer, _| {
         args.plan_files.deliver(atlas, answer, args.json)
-    })
+    })?;
+    spent.into_iter().for_each(Spent::discard);
+    Ok(exit)
 }
 
-/// The run's saves are kept unless `deliver` succeeds. It is not called if the run is stopped before the file is read.
+/// The run's saves are not spent unless `deliver` succeeds. It is not called if the run is stopped before the file is read.
 pub(super) fn prove(
     args: &Args,
     file: &Path,
     start: Option<Opened>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
-) -> Result<Exit> {
+) -> Result<(Exit, Option<Spent>)> {
     let stop = Stop::new(args.solving.time_limit)?;
     let mut settings = args.solving.settings();
     if args.certificate.is_some() {
@@ -98,7 +100,7 @@ pub(super) fn prove(
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer = Answer { name, status: stop.status(), seconds, ..Answer::default() };
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
-        return Ok(Exit::Unproved);
+        return Ok((Exit::Unproved, None));
     };
     let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
 
@@ -127,12 +129,12 @@ pub(super) fn prove(
     }
     let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
+    let exit = if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) };
     if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
-        saves.discard(&job.run);
-    } else {
-        saves.keep();
+        return Ok((exit, Some(Spent(saves, job.run.found()))));
     }
-    delivered.map(|()| if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) })
+    saves.keep();
+    delivered.map(|()| (exit, None))
 }
 
 /// The time limit and the signals. A second signal does no more than the first, since `timeout` and shells often send two.

@@ -2,6 +2,7 @@ use super::{compare, solve};
 use crate::exit::Exit;
 use crate::input::{self, Input};
 use crate::layers::Opened;
+use crate::saves::Spent;
 use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Answer, Status};
@@ -82,7 +83,7 @@ pub fn run(args: Args) -> Result<Exit> {
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 
     logging::show_remarks();
-    let old = old_answer(original, &input, start, solves)?;
+    let (old, old_saves) = old_answer(original, &input, start, solves)?;
     let (status, plan) = (old.status, draw(&input, &old)?.1);
     old.edges.iter().try_for_each(|edges| variant.start_from(&plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
@@ -96,10 +97,14 @@ pub fn run(args: Args) -> Result<Exit> {
         return Ok(Exit::Done);
     }
     drop((input, variant, old));
-    let exit = solve::prove(original, output, None, |atlas, answer, input| {
+    let (exit, saves) = solve::prove(original, output, None, |atlas, answer, input| {
         let delivered = original.plan_files.deliver(atlas, answer, original.json);
         show_difference(&plan, input, answer, changes.as_deref(), original.json).and(delivered)
     })?;
+    // The original's answer is in no file, so `--resume` needs its saves for as long as the variant's.
+    if let Some(saves) = saves {
+        old_saves.into_iter().chain([saves]).for_each(Spent::discard);
+    }
     Ok(if status.is_proved() { exit } else { exit.worst(Exit::Unproved) })
 }
 
@@ -109,11 +114,11 @@ fn old_answer(
     input: &Input,
     mut start: Option<Opened>,
     solves: bool,
-) -> Result<Answer> {
+) -> Result<(Answer, Option<Spent>)> {
     let file = &original.file;
     if let Some(given) = &start {
         if let Some(own) = given.own_answer(input) {
-            return Ok(own);
+            return Ok((own, None));
         }
         let path = given.path.display();
         eprintln!("{path} does not name this version of {}, so it is only a start.", input.name);
@@ -122,17 +127,17 @@ fn old_answer(
     if !solves {
         let mend = |start| Input::read_with_start(file, input::any_rounding(), Some(start));
         let edges = start.as_ref().map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
-        return Ok(Answer { edges, ..Answer::default() });
+        return Ok((Answer { edges, ..Answer::default() }, None));
     }
     let mut solved = None;
-    solve::prove(original, file, start, |_, answer, _| {
+    let (_, saves) = solve::prove(original, file, start, |_, answer, _| {
         eprintln!("{}: {}", answer.name, show::summary(answer));
         ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
         ensure!(answer.instance == input.loaded.hash(), "{} has changed meanwhile", file.display());
         solved = Some(answer.clone());
         Ok(())
     })?;
-    solved.context("stopped before the variant was written")
+    Ok((solved.context("stopped before the variant was written")?, saves))
 }
 
 impl ChangeFlags {

@@ -205,11 +205,17 @@ impl Saves {
             ));
         }
     }
+}
 
+/// The saves of a run that is over, and what it has proved. They stay unless they are discarded.
+pub struct Spent(pub Saves, pub Found);
+
+impl Spent {
     /// For when the user has all that the run was for.
-    pub fn discard(mut self, run: &Run) {
-        self.own.take().into_iter().for_each(Locked::remove);
-        self.directory.iter().for_each(|directory| directory.clear(&run.found()));
+    pub fn discard(self) {
+        let Self(mut saves, proved) = self;
+        saves.own.take().into_iter().for_each(Locked::remove);
+        saves.directory.iter().for_each(|directory| directory.clear(&proved));
     }
 }
 

@@ -268,3 +268,19 @@ fn an_export_that_the_previous_release_cannot_read_is_put_off_and_not_refused() 
         reply.contains("previous release")
     });
 }
+
+#[test]
+fn a_job_that_has_lost_its_file_everywhere_is_restored_as_the_refusal_says() {
+    let (mut fleet, [proved, _]) = exported();
+    let restore = format!("restore --trust saved/{}.tar", id(&proved));
+    fleet.kill_all();
+    (0..2).for_each(|peer| {
+        fs::remove_file(fleet.desk.path(format!("data-{peer}/{}.file", id(&proved)))).unwrap()
+    });
+    fleet.start_all();
+    eventually("the advice", || {
+        fleet.ask(&format!("{restore} --patience 0")).stderr.contains("forget it first")
+    });
+    fleet.ask(&format!("forget {}", id(&proved))).exits(0);
+    assert_same(&fleet.ask(&restore).exits(0).answer(), &proved);
+}

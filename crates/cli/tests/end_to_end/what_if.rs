@@ -1,5 +1,6 @@
 //! A difference that is called proved is true.
 
+use crate::certificates::{BY_SEARCH, hypercube};
 use crate::harness::{Desk, Fleet};
 use serde_json::{Value, json};
 
@@ -109,4 +110,30 @@ fn a_variant_keeps_costs_that_are_too_dear_for_the_solvers_units() {
     );
     desk.run("what-if q.stp --ban 1:2 -o v.stp").exits(0);
     assert_eq!(desk.run("solve v.stp --json").exits(0).answer()["cost"], 2000);
+}
+
+#[test]
+fn the_originals_saved_run_stays_until_the_variant_is_proved() {
+    let desk = Desk::new();
+    desk.write("q.stp", hypercube(5));
+    let saved = || desk.run("saves --json").exits(0).answers().len();
+    desk.run(&format!("solve q.stp {BY_SEARCH} --threads 1 --gap 100%")).exits(3);
+    let what_if = |out| desk.run(&format!("what-if q.stp {BY_SEARCH} --ban 1:2 --solve --resume -o {out}"));
+    what_if("/dev/full").complains(2, "No space");
+    what_if("v.stp").complains(0, "continuing the saved run");
+    assert_eq!(saved(), 0);
+}
+
+#[test]
+fn a_table_has_every_answer_of_a_file_or_fails() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    let variant = |(name, ban)| {
+        desk.run(&format!("what-if q.stp --ban {ban} -o {name}.stp --solve --json")).exits(0).stdout
+    };
+    let all = [("v", "a:b"), ("w", "a:d")].map(variant).concat();
+    desk.write("all.json", &all);
+    assert_eq!(desk.run("compare q.json all.json --json --csv table.csv").exits(0).answers().len(), 3);
+    desk.write("all.json", desk.read("q.json") + &all[..40]);
+    desk.run("compare all.json").complains(2, "all.json");
 }

@@ -98,6 +98,12 @@ fn open(bytes: &[u8]) -> Result<Connection, Fault> {
     database.progress_handler(STEPS_PER_LOOK as i32, Some(is_spent))?;
     database.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
     database.pragma_update(None, "trusted_schema", false)?;
+    // SQLite fills up a last page with zeros, which pass for features with no shape and no attributes.
+    let [count, size] = ["page_count", "page_size"]
+        .map(|name| database.pragma_query_value(None, name, |row| row.get::<_, u32>(0)));
+    if u64::from(count?) * u64::from(size?) > bytes.len() as u64 {
+        Err("the file is cut short")?;
+    }
     Ok(database)
 }
 

@@ -42,7 +42,10 @@ pub fn read_zipped(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         }
         found.reader.budget.spend(2 * size as usize)?;
         let mut content = Vec::new();
-        member.take(size).read_to_end(&mut content)?;
+        // Only the read that finds a member's end holds it against its checksum.
+        if member.take(size + 1).read_to_end(&mut content)? as u64 != size {
+            Err("the archive is damaged")?;
+        }
         files.push((&names[index], content));
     }
     let files: Vec<_> = files.iter().map(|(name, bytes)| Source { name, bytes }).collect();

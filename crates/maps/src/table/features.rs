@@ -5,6 +5,7 @@ use super::{DecimalMark, Row, Table, Value};
 use crate::ImportError;
 use crate::error::all_or_faults;
 use crate::gis::{Contents, Dataset, Feature, Fields, Format, Purpose, Reader, Shape, is_same_word};
+use std::collections::HashSet;
 
 const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
 const MOST_OTHERS: usize = 100;
@@ -61,6 +62,21 @@ fn has_rival_ids(features: &[Feature]) -> bool {
     let differ = own != named;
     [&mut own, &mut named].into_iter().for_each(|ids| ids.sort_unstable());
     differ && own == named
+}
+
+impl Table<'_> {
+    /// If the features go by their numbers for want of a property `id`: one that has those numbers in another order.
+    pub fn rival_of_numbers(&self) -> Option<&String> {
+        let text = |row: &Row, names: &[&str]| row.attributes.as_ref()?.fields().text(names);
+        let number = |row| self.cell(row, ID).text;
+        let is_rival = |name: &&String| {
+            let mut left = HashSet::<_>::from_iter(self.rows.iter().map(number));
+            self.rows.iter().all(|row| text(row, &[name]).is_some_and(|own| left.remove(&*own)))
+                && self.rows.iter().any(|row| text(row, &[name]).as_deref() != Some(number(row)))
+        };
+        let has_ids = self.rows.iter().any(|row| text(row, ID).is_some());
+        self.other_headings.iter().filter(|_| !has_ids).find(is_rival)
+    }
 }
 
 fn row(

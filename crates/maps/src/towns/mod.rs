@@ -27,15 +27,22 @@ struct Words {
     remarks: Vec<String>,
 }
 
+/// What the file of towns shows of the files that refer to it.
+struct Signs {
+    has_commas: bool,
+    /// A property that their `from` and `to` may mean as well.
+    rival_of_ids: Option<String>,
+}
+
 impl Import<'_> {
     pub(crate) fn between_towns(&self, towns: &Dataset, budget: &Budget) -> Result<Imported, ImportError> {
         let mut words = Words::default();
-        let (towns, has_commas) = budget.for_now(|| self.read_towns(towns, &mut words, budget))?;
+        let (towns, signs) = budget.for_now(|| self.read_towns(towns, &mut words, budget))?;
         let mut network = Network::new(towns);
         let per_town = if self.junctions { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
         budget
             .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
-        self.add_routes(&mut network, has_commas, &mut words, budget)?;
+        self.add_routes(&mut network, &signs, &mut words, budget)?;
         let areas = Areas::read(self.avoid.as_ref(), self.reader(budget), &network.region())?;
         words.notes.extend(network.avoid(&areas, budget)?);
         let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
@@ -54,13 +61,12 @@ impl Import<'_> {
         })
     }
 
-    /// With whether their places have decimal commas.
     fn read_towns(
         &self,
         towns: &Dataset,
         words: &mut Words,
         budget: &Budget,
-    ) -> Result<(Vec<Town>, bool), ImportError> {
+    ) -> Result<(Vec<Town>, Signs), ImportError> {
         let towns = Sites::read(towns, "towns", self.routes.as_ref(), &self.hints, budget)?;
         towns.require_ids()?;
         let Sites { all, table, remark } = towns;
@@ -81,23 +87,25 @@ impl Import<'_> {
             Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
         };
         let towns = all.into_iter().zip(&table.rows).map(town).collect::<Result<_, ImportError>>()?;
-        Ok((towns, table.places_have(DecimalMark::Comma)))
+        let (has_commas, rival_of_ids) =
+            (table.places_have(DecimalMark::Comma), table.rival_of_numbers().cloned());
+        Ok((towns, Signs { has_commas, rival_of_ids }))
     }
 
     fn add_routes(
         &self,
         network: &mut Network,
-        has_commas: bool,
+        signs: &Signs,
         words: &mut Words,
         budget: &Budget,
     ) -> Result<(), ImportError> {
         let mut drawn = Vec::new();
         if let Some(given) = &self.routes {
-            let table =
-                Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?.beside_places(has_commas);
+            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?
+                .beside_places(signs.has_commas);
             table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
             words.remarks.extend(table.unread(&routes::COLUMNS)?);
-            check_place(&table, network)?;
+            check_place(&table, network, signs)?;
             drawn.extend(routes::read(&table, network)?);
             words.notes.extend(table.notes);
         } else {
@@ -112,7 +120,7 @@ impl Import<'_> {
         if let Some(existing) = &self.existing {
             let table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
             table.refuse_strays(existing, self.towns.as_ref(), NO_LINE)?;
-            check_place(&table, network)?;
+            check_place(&table, network, signs)?;
             drawn.extend(routes::read_existing(&table, network)?);
             words.notes.push(format!("Existing cables, which cost nothing: {}.", table.rows.len()));
         }
@@ -127,7 +135,17 @@ impl Import<'_> {
     }
 }
 
-fn check_place(table: &Table, network: &Network) -> Result<(), ImportError> {
+/// Whether it is sure where each row lies, by its line or else by its towns.
+fn check_place(table: &Table, network: &Network, signs: &Signs) -> Result<(), ImportError> {
+    if let Some((rival, row)) =
+        signs.rival_of_ids.as_ref().zip(table.rows.iter().find(|row| row.geometry.is_none()))
+    {
+        let rival = crate::error::quote(rival);
+        let fault = format!(
+            "the towns have no property `id`, so this may mean their {rival} or their features' numbers; give them one"
+        );
+        return Err(table.row_fault(row, &fault));
+    }
     let parts = table.rows.iter().flat_map(|row| &row.geometry).flat_map(|geometry| &geometry.parts);
     network.region().check(table.file, parts.map(Vec::as_slice))
 }

@@ -314,3 +314,39 @@ fn a_sheet_of_existing_cable_is_checked_as_the_others_are() {
     assert!(fault("from,to,from\n1,12,2").contains("two columns"));
     assert_eq!(fault("from,to,year\n1,12,2020\n2,1\n"), "");
 }
+
+#[test]
+fn routes_name_no_towns_by_their_numbers_if_a_property_has_those_in_another_order() {
+    let fault = |name: &str, ids: [u8; 2], routes: &str| {
+        let towns = layer([0, 1].map(|town| point([1e3 * town as f64, 0.0], json!({name: ids[town]}))));
+        fault_between_towns([str::from_utf8(&towns).unwrap(), routes, "from,to"])
+    };
+    let (sheet, drawn) = ("from,to,cost\n1,2,5", layer([line(&[[0.0; 2], [1e3, 0.0]], json!({"cost": 5}))]));
+    assert!(fault("town_id", [2, 1], sheet).contains("`town_id`"));
+    assert_eq!(fault("town_id", [2, 1], str::from_utf8(&drawn).unwrap()), "");
+    for (name, ids) in [("town_id", [1, 2]), ("homes", [2, 2]), ("homes", [2, 3]), ("id", [2, 1])] {
+        assert_eq!(fault(name, ids, sheet), "");
+    }
+}
+
+#[test]
+fn no_flipped_bit_of_a_zipped_shapefile_makes_another_plan() {
+    let whole = two_points(&dbf("revenue", b'N', 0, [b"1000", b"2000"]), "");
+    let sites = |town: &Town| {
+        let file = town.import(&Budget::unlimited()).ok()?.file;
+        Some(file.lines().filter(|line| line.contains("revenue\":")).collect::<String>())
+    };
+    let expected = sites(&whole).unwrap();
+    for at in 0..whole.sites.len() {
+        let mut damaged = whole.clone();
+        damaged.sites[at] ^= 1;
+        assert!(sites(&damaged).is_none_or(|sites| sites == expected), "byte {at}");
+    }
+}
+
+#[test]
+fn a_geopackage_that_is_cut_short_in_its_last_page_is_refused() {
+    let mut roads = one_shape(wkb_line(&[[0.0, 0.0], [100.0, 0.0]]));
+    roads.pop();
+    assert_refused(Town { roads, ..with_a_way_round() }, "cut short");
+}
