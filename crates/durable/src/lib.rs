@@ -70,7 +70,7 @@ pub fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 
 /// With its missing parents. A folder that a power cut can take away would take its synced files along.
 pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
-    if path.is_dir() || path == Path::new("") {
+    if path == Path::new("") || (path.try_exists()? && path.is_dir()) {
         return Ok(());
     }
     path.parent().iter().try_for_each(|parent| create_folder(parent, mode))?;
@@ -111,5 +111,14 @@ mod tests {
         kept.commit().unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"new");
         assert_eq!(fs::read_dir(folder_of(&path)).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_folder_that_cannot_be_looked_at_is_not_taken_for_a_missing_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("loop");
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let [made, seen] = [create_folder(&path, 0o700).err(), fs::metadata(&path).err()];
+        assert_eq!(made.unwrap().kind(), seen.unwrap().kind());
     }
 }

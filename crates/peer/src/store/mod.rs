@@ -242,17 +242,16 @@ impl Store {
         }
     }
 
-    /// Not synced: a deleted record that comes back is only an old disk.
-    pub fn delete(&self, key: Key) {
+    /// Returns whether it is gone. That is not synced: a deleted record that comes back is only an old disk.
+    pub fn delete(&self, key: Key) -> bool {
         // A file goes only when its job is forgotten.
         if let Key::File(job) = key {
             for copy in [Key::Job, Key::File, Key::Plan, Key::Ledgers].map(|key| key(job).to_string()) {
                 self.set_aside.iter().for_each(|folder| drop(fs::remove_file(folder.join(&copy))));
             }
         }
-        if fs::remove_file(self.file(key)).is_ok() {
-            self.spare_room.refill();
-        }
+        let outcome = fs::remove_file(self.file(key)).map(|()| self.spare_room.refill());
+        outcome.err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound)
     }
 }
 

@@ -4,7 +4,7 @@
 use super::Store;
 use crate::lock;
 use protocol::{Bytes, Event, Key, WriteId};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use tokio::sync::mpsc;
 
@@ -33,11 +33,17 @@ struct Backlog {
     /// The latest goes first, so that a client's job passes a disk's whole refill.
     waiting: Vec<Key>,
     bytes: usize,
+    /// Their deletion has failed, and nothing has been written there since. Each pulse repeats it.
+    undeleted: HashSet<Key>,
 }
 
 impl Operation {
     fn bytes(&self) -> usize {
         OVERHEAD_BYTES + if let Self::Write(_, value) = self { value.len() } else { 0 }
+    }
+
+    fn is_write(&self) -> bool {
+        matches!(self, Self::Write(..))
     }
 }
 
@@ -48,6 +54,10 @@ impl Queue {
 
     /// Returns the answer at once if the disk is too far behind to take the operation.
     pub fn push(self: &Arc<Self>, key: Key, operation: Operation) -> Option<Event> {
+        if key == Key::Pulse {
+            let undeleted = std::mem::take(&mut lock(&self.backlog).undeleted);
+            undeleted.into_iter().for_each(|key| drop(self.push(key, Operation::Delete)));
+        }
         let mut backlog = lock(&self.backlog);
         if backlog.bytes + operation.bytes() > MOST_BYTES {
             let error = "the disk is too far behind".into();
@@ -59,6 +69,9 @@ impl Queue {
             }
         }
         backlog.bytes += operation.bytes();
+        if operation.is_write() {
+            backlog.undeleted.remove(&key);
+        }
         if !backlog.keys.contains_key(&key) {
             if key.job().is_some() && backlog.keys.len() - backlog.waiting.len() >= MOST_THREADS {
                 backlog.waiting.push(key);
@@ -87,11 +100,20 @@ impl Queue {
                     self.store.read(key).map_err(|error| format!("cannot read {key}: {error}")),
                 ),
                 Operation::Delete => {
-                    self.store.delete(key);
+                    self.delete(key);
                     continue;
                 }
             };
             let _ = self.events.blocking_send(event);
+        }
+    }
+
+    fn delete(&self, key: Key) {
+        if !self.store.delete(key) {
+            let mut backlog = lock(&self.backlog);
+            if !backlog.keys[&key].iter().any(Operation::is_write) {
+                backlog.undeleted.insert(key);
+            }
         }
     }
 
@@ -105,5 +127,36 @@ impl Queue {
         let operation = backlog.keys.get_mut(key)?.pop_front()?;
         backlog.bytes -= operation.bytes();
         Some(operation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[tokio::test]
+    async fn a_deletion_that_failed_is_repeated_unless_the_record_is_written_again() {
+        let (folder, (events, _heard)) = (tempfile::tempdir().unwrap(), mpsc::channel(8));
+        let queue = Queue::new(Store::open(folder.path(), "ours").unwrap().0, events);
+        let run = async |key, operation| {
+            queue.push(key, operation);
+            while !queue.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        };
+        let (forgotten, rewritten) = (Key::Filled, Key::Roster);
+        let path = |key: Key| folder.path().join(key.to_string());
+        for key in [forgotten, rewritten] {
+            // No file can be deleted where a folder is.
+            fs::create_dir(path(key)).unwrap();
+            run(key, Operation::Delete).await;
+            fs::remove_dir(path(key)).unwrap();
+            fs::write(path(key), "old").unwrap();
+        }
+        for key in [rewritten, Key::Pulse] {
+            run(key, Operation::Write(0, Bytes::default())).await;
+        }
+        assert_eq!([forgotten, rewritten].map(|key| path(key).exists()), [false, true]);
     }
 }
