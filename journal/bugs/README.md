@@ -259,6 +259,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
 | [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |

@@ -236,6 +236,18 @@ fn searches_that_take_turns_are_still_ended_by_their_challengers() {
 }
 
 #[test]
+fn a_heavy_job_does_not_wait_out_the_grown_turns_of_light_ones() {
+    let needs = Needs { to_read: AMPLE_MEMORY / 5 * 3, to_work: 0 };
+    let endless = Subject::shrinking(1 << 40, 101, 1 << 20);
+    let mut fleet = lone_peer(1, vec![endless.clone(), endless, job(2001, 0)]);
+    (0..2).for_each(|subject| _ = fleet.add(subject, needs));
+    fleet.wait(2000.0);
+    // It takes 100 s, and may wait for one plain turn of each of the others.
+    let heavy = fleet.add_with(2, JobOptions { needs, priority: 8, ..options(2) });
+    fleet.assert_proved_within(200.0, &[heavy]);
+}
+
+#[test]
 fn a_peer_with_no_room_for_either_of_two_rounds_does_not_spin() {
     let (hard, tiled) = (job(1 << 30, 0), job(1, 0).with_tiles(1200, 1));
     let mut fleet = Stage::new(3, 1, STEP, vec![hard.clone(), hard, tiled.clone(), tiled]);

@@ -114,10 +114,12 @@ impl Pool {
         let (rooms, takers) = (all.iter().filter(|job| is_tenant(job)).count() as u32, all.len() as u32);
         let turn =
             out.timing.room_turn().max(out.timing.slice() * rooms.div_ceil(out.threads().max(1) as u32));
-        // A challenger begins again in every turn. So those grow, and a round of them takes half of the time so far.
+        // A challenger begins again in every turn. So those grow, and a round of them takes half of the time so far,
+        // or less by its weight where a heavier job waits.
         let turn = |job: &Job| match job.hints.service.first_waited {
             Some(since) if self.challenges.has_begun(job) => {
-                turn.max(out.since(since) * rooms / (2 * takers))
+                let grown = out.since(since) * rooms / (2 * takers);
+                turn.max(grown.mul_f64((job.weight() / rival).min(1.0)))
             }
             _ => turn,
         };
