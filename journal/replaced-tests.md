@@ -264,3 +264,4 @@ By a reviewer who wrote none of those changes.
 | The simulator's `changes` lets a peer show a forgotten job's final answer once damage has taken the deletion from every disk | Yes. [It demanded what no peer could know](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) | **Looser** by just that case. It still catches `SettledAtBoot`, at seed 1112. Two others found the check wrong, and a third has read the change and agrees |
 | The end-to-end test of a resumed job waits until the disks agree before its first wipe. A new scene in the simulator wipes at once | Yes. It demanded [work that only the wiped machine had](bugs/a-resumed-job-repeats-some-nodes.md) | It demands the same count, which had been an expected failure |
 | `Fleet::of` waits for the founding, and two tests give their client only the first peer | Yes. [Their job could go to another](bugs/a-tests-job-went-to-the-next-peer.md) | The demands are the same |
+| `a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn` has three peers, of which two cannot tell that they had the file | Yes. Its one peer [now lists the job](bugs/a-torn-file-takes-a-queued-job-off-the-list.md), so there is nothing to refuse | The demands are the same, where a list would still lack the job |

@@ -1,17 +1,19 @@
-# An upload that breaks off after a change of keepers can stay on the list
+# An upload that broke off after a change of keepers stayed on the list
 
-Class 4. Open.
+Class 4. Fixed.
 
-**Seen.** In three sites of one, b1 restarted while a large file was crossing from a1. Then a1 was lost. The job, which no client had been shown, stayed on the list and could not be read, so `status` and `export --all` exited with 4 until `gridwise recover`. A blackout during the upload does the same. No other job is affected.
+**Seen.** In three sites of one, b1 restarted while a large file was crossing from a1. Then a1 was lost. The job, which no client had been shown, stayed on the list and could not be read, so `status` and `export --all` exited with 4 until `gridwise recover`.
+A blackout during the upload did the same. So did keepers that were too small for the file, with no restart at all.
 
-**Cause.** The handover could not rule out that a1 and b1 had acknowledged the job, and that a snapshot had then rolled b1 back. So the new keepers took a floor for it, and nothing that is left can reach that.
+**Cause.** a1 answered for the job as soon as its own disk had it. The handover could not rule out that a1 and b1 had acknowledged it, and that a snapshot had then rolled b1 back. So the new keepers took a floor for it, and nothing that was left could reach that.
+Small keepers listed any job whose name they had heard.
 
-**Fix.** None. The refusal names `recover`, which lifts the floor and changes nothing else.
+**Fix.** Nothing is acknowledged until two sites have the file. So a keeper neither votes for a job nor lists it until its record says that a second site has had the file (`truth/upload.rs`). It learns that from an offer from abroad, or from a summary, a vote or a floor.
+Votes and lists go by the same synced record, so to a poll or a handover such a keeper is one that has yet to store the job. `answers::model` covers that as it stands.
 
-**Test.** `an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list` in the simulator is expected to fail.
+**Test.** `an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list` and `keepers_that_are_too_small_for_a_file_list_no_upload_that_broke_off`, in the simulator.
 
-**Cost.** None.
+**Cost.** In the uploader's site, one more write of the record and one more summary. They overlap the other sites' writes of the file. Records and summaries of version 10 have one more field, and records without it are read as before.
+While the fleet speaks version 9, keepers answer as they did. A job whose file has reached two sites and is then lost in both stays on the list, since it may have been shown.
 
-**Tried.** On paper. Dropping a floor that nobody has reached for a while lets one snapshot take a job off the list, if its holder is only cut off. What would do is that the uploader's site stores, with the job,
-that it has not yet voted on it, and lists it in no seal until then. That costs a sync before the first vote, and every way in which a keeper comes by a job must clear the mark.
-Nor do the sealed answers show that the job was never acknowledged. A handover already gives up on those for which they do (`give_up_on_the_unacknowledged`). Here a1 holds the job, and the only other member of the quorum {a1, b1} is a restarted disk.
+**Tried.** On paper. Dropping a floor that nobody has reached for a while lets one snapshot take a job off the list, if its holder is only cut off. A second round of votes before each acknowledgement would cost every submission a round trip and a sync.

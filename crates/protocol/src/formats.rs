@@ -11,7 +11,7 @@ use crate::base::message::{
 use crate::base::record::seal_in;
 use crate::base::verdict::EndKind;
 use crate::base::version;
-use crate::truth::{Checkpoint, JobRecord};
+use crate::truth::{Checkpoint, JobRecord, Upload};
 use crate::{Digest, Identity, JobOptions, Lane, PREVIOUS_VERSION, PeerId, VERSION, Version};
 use search::{Decision, Trie};
 use serde_json::Value;
@@ -125,6 +125,7 @@ fn records_change_only_with_the_version() {
         let mut lines = describe!(
             SocketAddr,
             EndKind,
+            Upload,
             Vec<(PeerId, Identity)>,
             (Identity, Epochs),
             (Identity, Vec<Former>),

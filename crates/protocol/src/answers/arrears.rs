@@ -41,8 +41,10 @@ impl Arrears {
         match flooring {
             Flooring::Lay(marks) => {
                 for &(id, mark) in marks {
-                    let is_held =
-                        jobs.wake(id).and_then(|job| listed(job, out)).is_some_and(|held| held.covers(mark));
+                    let is_held = jobs
+                        .wake(id)
+                        .and_then(|job| listed(job, out.version()))
+                        .is_some_and(|held| held.covers(mark));
                     self.version += u64::from(!is_held && self.floors.raise(id, mark));
                 }
             }
@@ -54,14 +56,15 @@ impl Arrears {
     }
 
     pub fn holds_back(&self, job: &Job, out: &Outbox) -> bool {
-        self.floors.is_above(job.id, listed(job, out))
+        self.floors.is_above(job.id, listed(job, out.version()))
     }
 
     /// Returns whether the job's record is about to reach its floor.
     pub fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) -> bool {
         let Some(floor) = self.floors.get(job.id) else { return false };
+        job.on_crossed();
         job.assemble_if_short_of(floor, out);
-        if listed(job, out).is_some_and(|held| held.covers(floor)) {
+        if listed(job, out.version()).is_some_and(|held| held.covers(floor)) {
             self.floors.remove(job.id);
             (self.version, self.last_step) = (self.version + u64::from(self.floors.is_empty()), out.now());
         }

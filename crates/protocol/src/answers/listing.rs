@@ -60,8 +60,8 @@ impl Listing {
             && self.looked.is_none_or(|(_, heard)| heard != canvass.heard().len())
         {
             self.looked = Some((self.looked.map_or(out.now(), |(first, _)| first), canvass.heard().len()));
-            // In the previous version a keeper whose file is torn cannot say so, and this peer's word alone is no quorum.
-            let is_in_doubt = |job: &Job| out.version() < FLOORS && job.file.is_torn();
+            // In the previous version a keeper that has lost its file may not say so, and this peer's word alone is no quorum.
+            let is_in_doubt = |job: &Job| out.version() < FLOORS && job.has_lost_file();
             let in_doubt = jobs.all().filter(|job| is_in_doubt(job)).map(|job| job.id);
             self.open.get_or_insert_with(|| canvass.jobs().into_iter().chain(in_doubt).collect()).retain(
                 |&id| {

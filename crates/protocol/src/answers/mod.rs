@@ -178,6 +178,7 @@ impl Answers {
         }
         self.keepers.learn_from(&job.spec.ticket, out);
         if keep.has_file {
+            job.on_file_at(from, out);
             files.on_file_offer(from, job, out);
         }
         self.registers.entry(job.id).or_default().on_keep(from, &keep, job, &self.keepers, out);
@@ -187,6 +188,9 @@ impl Answers {
         // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
         if !self.keepers.heed(from, &vote.epochs, vote.named_epochs.0, out) {
             return;
+        }
+        if vote.stored.is_some() {
+            job.on_crossed();
         }
         vote.stored.into_iter().chain(vote.ahead.0).for_each(|mark| job.take_bound_of(mark));
         let is_verified = vote

@@ -8,10 +8,10 @@ use crate::base::message::{Body, Buckets, Change, Fingerprint, Flooring, Page, S
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_WAITING_SURVEYS, PAGE_MARKS};
 use crate::base::verdict::Mark;
-use crate::base::version::FLOORS;
+use crate::base::version::{FLOORS, VERSION, Version};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Process};
-use search::{Cost, mix};
+use search::mix;
 use std::collections::BTreeMap;
 
 impl Value for Mark {
@@ -26,23 +26,22 @@ impl Value for Mark {
     }
 }
 
-/// How far this peer's record of the job has come, if it answers for one. A verdict counts though its file is gone,
-/// since it may have been shown, and so does a job whose file is torn, which is no broken upload.
-/// But nobody can copy those, so without floors they would hold up every handover.
-pub fn listed(job: &Job, out: &Outbox) -> Option<Mark> {
-    let had_file = |mark: &Mark| mark.cost < Cost::MAX || mark.end.is_some() || job.file.is_torn();
-    let counts = |mark: &Mark| (had_file(mark) && out.version() >= FLOORS) || job.is_too_large();
-    job.on_disk().or(job.recorded().filter(counts))
+/// How far this peer's record of the job has come, if it answers for one. It counts though its file is gone, since it
+/// may have been shown. But nobody can copy that, so in a `version` without floors it would hold up every handover.
+pub fn listed(job: &Job, version: Version) -> Option<Mark> {
+    let had_file = |mark: &Mark| mark.needed_the_file() || job.has_lost_file();
+    job.recorded()
+        .filter(|mark| job.on_disk().is_some() || job.is_too_large() || (had_file(mark) && version >= FLOORS))
 }
 
 /// All that this peer answers for.
-pub fn on_disk(jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
-    on_disk_in(Buckets::MAX, jobs, keepers, out)
+pub fn on_disk(jobs: &Jobs, keepers: &Keepers, version: Version) -> JobSet<Mark> {
+    on_disk_in(Buckets::MAX, jobs, keepers, version)
 }
 
 /// The same, but it may lack what is in other buckets.
-pub fn on_disk_in(buckets: Buckets, jobs: &Jobs, keepers: &Keepers, out: &Outbox) -> JobSet<Mark> {
-    let held = jobs.all().filter_map(|job| Some((job.id, listed(job, out)?))).chain(jobs.buried());
+pub fn on_disk_in(buckets: Buckets, jobs: &Jobs, keepers: &Keepers, version: Version) -> JobSet<Mark> {
+    let held = jobs.all().filter_map(|job| Some((job.id, listed(job, version)?))).chain(jobs.buried());
     keepers.arrears.floors().with(held.filter(|&(job, _)| Bucket::of(job).is_in(buckets)).collect())
 }
 
@@ -118,10 +117,12 @@ impl Surveys {
         if self.is_empty() || !keepers.is_synced() {
             return;
         }
-        let held = on_disk(jobs, keepers, out);
+        let mut held = BTreeMap::new();
         for (asker, survey) in std::mem::take(&mut self.0) {
+            let version = if survey.is_canvass() { VERSION } else { out.version() };
+            let held = held.entry(version).or_insert_with(|| on_disk(jobs, keepers, version));
             let whole = survey.flooring.0.is_some().then(|| with_files(jobs));
-            let page = page(whole.as_ref().unwrap_or(&held), &survey, out.process(), keepers.epochs());
+            let page = page(whole.as_ref().unwrap_or(held), &survey, out.process(), keepers.epochs());
             out.send(asker, Body::Change(Change::Page(page)));
         }
     }

@@ -281,7 +281,7 @@ impl Upkeep {
 
 impl Progress {
     fn new(target: Epoch, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
-        let own = on_disk(jobs, keepers, out);
+        let own = on_disk(jobs, keepers, out.version());
         Self::with_own(target, keepers, own, out)
     }
 

@@ -377,6 +377,8 @@ pub const LONGEST_TREE_IN_VOTES: usize = 1 << 10;
 pub const STAND_INS: usize = 3;
 /// A page of a survey ends with the bucket that takes it past this many marks.
 pub const PAGE_MARKS: usize = 1024;
+/// Marks a survey that stands in for a canvass. Version 9 passes over a digest with this index.
+pub const NO_BUCKET: u8 = u8::MAX;
 /// Floors in one survey, and so in one write.
 pub const SURVEY_FLOORS: usize = 8 * PAGE_MARKS;
 /// At one keeper. Forgotten jobs have them too.

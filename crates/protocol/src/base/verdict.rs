@@ -136,6 +136,11 @@ impl Mark {
         Self { bound, unchecked, ..self }
     }
 
+    /// Whether a record with this mark shows that its peer has had the job's file.
+    pub fn needed_the_file(self) -> bool {
+        self.cost < Cost::MAX || self.end.is_some()
+    }
+
     pub fn is_proved(self) -> bool {
         matches!(self.end, Some(EndKind::Infeasible | EndKind::Optimal))
     }

@@ -31,6 +31,8 @@ pub const FORMERS: Version = 10;
 pub const AWAITED_SEEDS: Version = 10;
 /// The first in which a vote may name a verdict and leave it out.
 pub const BRIEF_VOTES: Version = 10;
+/// The first in which a peer says whether a job's file has reached two sites.
+pub const UPLOADS: Version = 10;
 
 thread_local! {
     /// The version that is being written or read. Serde has no other way to hand it to a field.

@@ -11,7 +11,7 @@ use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CHUNK_BYTES, LARGEST_BATCH};
 use crate::base::verdict::Mark;
-use crate::base::version::Since;
+use crate::base::version::{Since, UPLOADS};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
@@ -75,7 +75,9 @@ impl Catalog {
         let new = Some(fingerprint(job.id, state));
         if self.digests.get(job.id) != new {
             self.digests.set(job.id, new);
-            self.untold.extend((state != JobState::default() && !was_old_news).then_some(job.id));
+            let is_crossing = Since((out.version() >= UPLOADS).then_some(()));
+            let blank = JobState { is_crossing, ..JobState::default() };
+            self.untold.extend((state != blank && !was_old_news).then_some(job.id));
         }
         if is_complete(job) && !self.untold.contains(&job.id) {
             self.entries.remove(&job.id);
@@ -201,6 +203,7 @@ fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         ended: mark.end.map(|_| mark.in_version(out.version())),
         settled: job.is_settled(),
         priority: Since(job.priority_change()),
+        has_crossed: Since((out.version() >= UPLOADS).then(|| job.has_crossed())),
     }
 }
 

@@ -47,8 +47,19 @@ impl Spread {
         out: &mut Outbox,
     ) {
         let state = summary.state();
-        let Summary { job, spec, elapsed, has_file, plan, kept, outgrown, ended, settled, priority } =
-            summary;
+        let Summary {
+            job,
+            spec,
+            elapsed,
+            has_file,
+            plan,
+            kept,
+            outgrown,
+            ended,
+            settled,
+            priority,
+            has_crossed,
+        } = summary;
         if let Some(spec) = spec {
             jobs.learn(spec, out);
         }
@@ -61,7 +72,12 @@ impl Spread {
         }
         job.was_submitted_ago(elapsed, out);
         job.merge_priority(priority.0);
+        // The previous version cannot say, and votes wherever the file is.
+        if has_crossed.0.unwrap_or(has_file) {
+            job.on_crossed();
+        }
         if has_file {
+            job.on_file_at(from, out);
             self.files.on_file_offer(from, job, out);
         }
         if let Some(offer) = plan.filter(|&offer| job.plans.on_offer(offer, &job.fit, out)) {

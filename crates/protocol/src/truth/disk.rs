@@ -5,13 +5,14 @@ use super::file::File;
 use super::held_verdict::HeldVerdict;
 use super::kept::Kept;
 use super::plans::Plans;
+use super::upload::Upload;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::{is_intact, seal};
 use crate::base::tuning::AGES_PER_LIMIT;
 use crate::base::verdict::{Mark, Verdict};
-use crate::base::version::Since;
+use crate::base::version::{Since, UPLOADS};
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -25,17 +26,25 @@ pub struct JobRecord {
     pub priority: Option<PriorityChange>,
     /// Set if the verdict's solutions may have been taken on another peer's word.
     pub unread: Since<10, ()>,
+    #[serde(deserialize_with = "Upload::if_any")]
+    pub upload: Since<UPLOADS, Upload>,
 }
 
 impl JobRecord {
     pub(super) fn of(
         spec: &Spec,
         verdict: &HeldVerdict,
-        settled: bool,
-        priority: Option<PriorityChange>,
+        (_, settled, priority, upload): RecordVersion,
     ) -> Self {
         let unread = Since(verdict.is_unread().then_some(()));
-        Self { spec: spec.clone(), verdict: Verdict::clone(verdict), settled, priority, unread }
+        Self {
+            spec: spec.clone(),
+            verdict: Verdict::clone(verdict),
+            settled,
+            priority,
+            unread,
+            upload: Since(Some(upload)),
+        }
     }
 }
 
@@ -81,8 +90,8 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
-/// The verdict, whether it is settled, and the priority.
-pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>);
+/// The verdict, whether it is settled, the priority, and how far the file has come.
+pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>, Upload);
 
 #[derive(Default)]
 pub struct Disk {
@@ -129,8 +138,7 @@ pub(super) struct Contents<'a> {
     pub job: JobId,
     pub spec: &'a Spec,
     pub verdict: &'a HeldVerdict,
-    pub settled: bool,
-    pub priority: Option<PriorityChange>,
+    pub version: RecordVersion,
     pub elapsed: Duration,
     pub file: &'a File,
     pub plans: &'a mut Plans,
@@ -140,7 +148,12 @@ pub(super) struct Contents<'a> {
 
 impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
-        let stored = Some((record.verdict.mark(), record.settled, record.priority));
+        let stored = Some((
+            record.verdict.mark(),
+            record.settled,
+            record.priority,
+            record.upload.0.unwrap_or_default(),
+        ));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
     }
 
@@ -164,7 +177,11 @@ impl Disk {
     }
 
     pub fn priority(&self) -> Option<PriorityChange> {
-        self.record.stored.and_then(|(.., priority)| priority)
+        self.record.stored.and_then(|(_, _, priority, _)| priority)
+    }
+
+    pub fn upload(&self) -> Option<Upload> {
+        self.record.stored.map(|(.., upload)| upload)
     }
 
     pub(super) fn point(
@@ -236,16 +253,14 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, settled, priority, elapsed, file, plans, is_acknowledged, kept } =
-            contents;
+        let Contents { job, spec, verdict, version, elapsed, file, plans, is_acknowledged, kept } = contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
 
-        let record = || seal(&JobRecord::of(spec, verdict, settled, priority));
-        let version = (mark, settled, priority);
+        let record = || seal(&JobRecord::of(spec, verdict, version));
         let mut unsaved = match verdict.is_abridged() {
             true => !self.record.holds(version),
             false => self.record.keep(version, Key::Job(job), record, out),

@@ -5,7 +5,7 @@
 
 use super::acknowledged::Acknowledgement;
 use super::checkpoints::{Checkpoint, Found, Progress};
-use super::disk::{Contents, Disk};
+use super::disk::{Contents, Disk, RecordVersion};
 use super::file::File;
 use super::fit::Fit;
 use super::graves::Remains;
@@ -15,7 +15,7 @@ use super::kept::Kept;
 use super::plans::Plans;
 use super::trees::{Need, Stored, Tree};
 use super::unopened::Unopened;
-use super::{Admission, JobRecord, SavePoint, Search};
+use super::{Admission, JobRecord, SavePoint, Search, Upload};
 use crate::base::activity::Activity;
 use crate::base::load::Output;
 use crate::base::message::{Capacity, PlanOffer};
@@ -25,7 +25,9 @@ use crate::base::record::unseal;
 use crate::base::snapshot::Snapshot;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
-use crate::{Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Mib, Note, Spec, Time};
+use crate::{
+    Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Mib, Note, PeerId, Spec, Time,
+};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Instance, Ledger, Plan, Round, Solution, Standing, Trie};
 use std::collections::BTreeSet;
@@ -45,6 +47,7 @@ pub struct Job {
     pub hints: Hints,
     pub alone: Option<Box<Alone>>,
     verdict: HeldVerdict,
+    upload: Upload,
     priority_change: Option<PriorityChange>,
     submitted: Time,
     pub(super) disk: Disk,
@@ -65,7 +68,8 @@ pub struct Alone {
 /// How it stands.
 impl Job {
     pub(super) fn new(spec: Spec, out: &Outbox) -> Self {
-        Self::blank(spec, (out.config().memory, out.config().incarnation), out.now())
+        let upload = if out.sites_to_store() > 1 { Upload::AtOneSite } else { Upload::Abroad };
+        Self { upload, ..Self::blank(spec, (out.config().memory, out.config().incarnation), out.now()) }
     }
 
     fn blank(spec: Spec, me: Capacity, now: Time) -> Self {
@@ -80,6 +84,7 @@ impl Job {
             hints: Hints::new(now),
             alone: None,
             verdict: HeldVerdict::default(),
+            upload: Upload::default(),
             priority_change: None,
             submitted: now,
             disk: Disk::default(),
@@ -116,6 +121,24 @@ impl Job {
             && !self.acknowledged.is_any()
             && mark.cost == Cost::MAX
             && !mark.is_final()
+    }
+
+    /// Whether two sites are known to have had its file.
+    pub fn has_crossed(&self) -> bool {
+        self.upload >= Upload::Abroad && !self.is_hollow()
+    }
+
+    /// Another peer has said so, or has done what it would not do otherwise.
+    pub fn on_crossed(&mut self) {
+        self.upload = self.upload.max(Upload::Abroad);
+    }
+
+    /// That peer has the file. With this one's copy that will make two sites, unless it would answer without a copy.
+    pub fn on_file_at(&mut self, holder: PeerId, out: &Outbox) {
+        let waits_for_it = self.fit.can_fetch(self.spec.file) && self.fit.can_be_read_here();
+        if holder.site != out.me().site && (waits_for_it || self.file.is_held()) {
+            self.on_crossed();
+        }
     }
 
     /// Whether a client, or a peer that polls for one, is waiting for this copy of the job.
@@ -507,6 +530,9 @@ impl Job {
     pub(super) fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
         let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
         self.tree.awaits_predecessor = false;
+        if predecessor.has_crossed() {
+            self.on_crossed();
+        }
         if mine.is_unbeatable() || theirs.is_forgotten() {
             return;
         } else if predecessor.tree.awaits_predecessor
@@ -573,11 +599,11 @@ impl Job {
     }
 
     fn of_record(record: JobRecord, me: Capacity, now: Time) -> Self {
-        let (disk, JobRecord { spec, verdict, settled, priority, unread }) =
+        let (disk, JobRecord { spec, verdict, settled, priority, unread, upload }) =
             (Disk::with_record(&record), record);
         let verdict = HeldVerdict::new(verdict, unread.0.is_some());
         let mut job = Self { file: File::new(true), verdict, disk, ..Self::blank(spec, me, now) };
-        job.priority_change = priority;
+        (job.priority_change, job.upload) = (priority, upload.0.unwrap_or_default());
         if settled {
             job.acknowledged.raise(job.verdict.mark());
         }
@@ -597,7 +623,11 @@ impl Job {
     }
 
     pub(super) fn has_stored_record(&self) -> bool {
-        self.disk.rests_at((self.verdict.mark(), self.is_settled(), self.priority_change))
+        self.disk.rests_at(self.record_version(self.verdict.mark()))
+    }
+
+    fn record_version(&self, mark: Mark) -> RecordVersion {
+        (mark, self.is_settled(), self.priority_change, self.upload.beside(mark))
     }
 
     /// Its record must be stored.
@@ -634,7 +664,7 @@ impl Job {
 
     pub(super) fn remains(&self, is_swept: bool) -> Remains {
         Remains {
-            record: JobRecord::of(&self.spec, &self.verdict, self.is_settled(), self.priority_change),
+            record: JobRecord::of(&self.spec, &self.verdict, self.record_version(self.verdict.mark())),
             submitted: self.submitted,
             was_polled: self.acknowledged.was_polled(),
             is_file_checked: self.file.is_surely_on_disk(),
@@ -693,14 +723,15 @@ impl Job {
         let instance = self.file.instance().filter(|_| is_admitted && may_load);
         self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
         self.follow_round(out);
+        self.follow_upload();
         let unended = self.verdict_until_the_file_comes();
+        let verdict = unended.as_ref().unwrap_or(&self.verdict);
         let contents = Contents {
             job: self.id,
-            settled: self.is_settled(),
+            version: self.record_version(verdict.mark()),
             elapsed: self.elapsed(out),
-            priority: self.priority_change,
             spec: &self.spec,
-            verdict: unended.as_ref().unwrap_or(&self.verdict),
+            verdict,
             file: &self.file,
             plans: &mut self.plans,
             is_acknowledged: self.acknowledged.covers(self.verdict.mark()),
@@ -717,6 +748,15 @@ impl Job {
         self.is_running() || loading || saving || keeping
     }
 
+    fn follow_upload(&mut self) {
+        if self.acknowledged.is_any() || self.verdict.mark().is_forgotten() {
+            self.on_crossed();
+        }
+        if self.upload == Upload::Abroad && self.file.is_surely_on_disk() {
+            self.upload = Upload::Stored;
+        }
+    }
+
     /// What the disk gets of a hollow job that has ended. A record with an end has had its file, and so may have been shown.
     fn verdict_until_the_file_comes(&self) -> Option<HeldVerdict> {
         let is_early = !self.is_running() && self.disk.mark().is_none_or(|stored| stored.end.is_none());
@@ -729,17 +769,22 @@ impl Job {
         if is_planted(Flaw::AcknowledgesUnsynced) {
             return Some(self.verdict.mark());
         }
-        self.disk.mark().filter(|mark| self.file.is_surely_on_disk() || mark.is_forgotten())
+        self.recorded().filter(|mark| self.file.is_surely_on_disk() || mark.is_forgotten())
     }
 
-    /// The same, but it takes a file that has not been read since the boot to be intact.
+    /// The same, though no other site may have the file. One that has not been read since the boot is taken to be intact.
     pub fn on_disk(&self) -> Option<Mark> {
         self.disk.mark().filter(|mark| self.file.may_be_on_disk() || mark.is_forgotten())
     }
 
-    /// The same, whatever has become of the file.
+    /// The verdict that is synced, whatever has become of the file, once the record says that it is not at one site alone.
     pub fn recorded(&self) -> Option<Mark> {
-        self.disk.mark()
+        self.disk.mark().filter(|_| self.disk.upload() >= Some(Upload::Abroad))
+    }
+
+    /// Whether the disk has had the file and has it no more, which no broken upload could explain.
+    pub fn has_lost_file(&self) -> bool {
+        self.file.is_torn() || (self.disk.upload() == Some(Upload::Stored) && !self.file.may_be_on_disk())
     }
 
     /// Whether this peer lacks the file, and has no memory to fetch it.

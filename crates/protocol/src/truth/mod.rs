@@ -22,6 +22,7 @@ mod search;
 mod shelf;
 mod trees;
 mod unopened;
+mod upload;
 mod view;
 
 pub use self::search::Search;
@@ -34,4 +35,5 @@ pub use jobs::Jobs;
 pub use results::Results;
 pub use scrub::Scrub;
 pub use trees::Need;
+pub use upload::Upload;
 pub use view::{job_sample, job_view};

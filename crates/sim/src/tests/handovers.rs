@@ -4,7 +4,7 @@ use super::keepers::Trial;
 use super::stage::{Stage, job};
 use crate::setup::options;
 use crate::world::Damage;
-use protocol::{JobId, JobOptions, Key, Needs, NotReady, Reply, Request, Status};
+use protocol::{Event, JobId, JobOptions, Key, Needs, NotReady, Reply, Request, Status};
 use std::time::Duration;
 
 /// Three peers with a small running job and two large ones, of which the second has ended. Six small peers have joined them.
@@ -114,28 +114,50 @@ fn a_job_of_which_only_the_mark_was_handed_over_is_refused_until_a_holder_return
     assert_eq!(status(&mut trial.fleet, 6, cancelled), Some(Status::Cancelled));
 }
 
+/// A large file is crossing from site a when `meanwhile` happens. Then that site is wiped.
+fn a_broken_upload_is_on_no_list(per_site: usize, meanwhile: impl Fn(&mut Stage)) {
+    let subjects = vec![job(1 << 20, 0), job(1 << 20, 4 << 20)];
+    let Trial { mut fleet, job, .. } =
+        Trial::begin(Stage::new(3, per_site, Duration::from_millis(200), subjects));
+    fleet.world.network.shape.mbit = 2.try_into().unwrap();
+    let broken = fleet.submit(0, 1..2)[0];
+    fleet.wait(1.0);
+    meanwhile(&mut fleet);
+    fleet.wait(6.0);
+    assert_eq!(fleet.have_stored(&Vec::from_iter(0..3 * per_site), Key::File(broken)), per_site);
+    (0..per_site).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+    (0..per_site).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(36.0);
+    assert_eq!(fleet.listed(per_site), Some(vec![job]));
+    assert!(matches!(fleet.ask(per_site, Request::Recover), Reply::Recovered { was_needed: false, .. }));
+}
+
 #[test]
 fn an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list() {
-    let subjects = vec![job(1 << 20, 0), job(1 << 20, 4 << 20)];
-    let Trial { mut fleet, .. } = Trial::begin(Stage::new(3, 1, Duration::from_millis(200), subjects));
-    fleet.world.network.shape.mbit = 2.try_into().unwrap();
-    fleet.submit(0, 1..2);
-    fleet.wait(1.0);
-    for (machine, damage) in [(1, Damage::None), (0, Damage::Wiped)] {
-        fleet.world.crash(machine, damage);
-        fleet.world.boot(machine);
-        fleet.wait(6.0);
+    for per_site in [1, 3] {
+        for damage in [Damage::None, Damage::Wiped] {
+            a_broken_upload_is_on_no_list(per_site, |fleet| {
+                (per_site..2 * per_site).for_each(|machine| fleet.world.crash(machine, damage));
+                (per_site..2 * per_site).for_each(|machine| fleet.world.boot(machine));
+            });
+        }
+        a_broken_upload_is_on_no_list(per_site, Stage::blackout);
     }
+}
+
+#[test]
+fn keepers_that_are_too_small_for_a_file_list_no_upload_that_broke_off() {
+    let (mut trial, _) = with_small_peers();
+    let fleet = &mut trial.fleet;
+    let before = fleet.listed(1).unwrap().len();
+    fleet.world.network.shape.mbit = 1.try_into().unwrap();
+    let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[3].file.clone());
+    let options = JobOptions { needs: Needs { to_read: 3, to_work: 3 }, ..options(3) };
+    fleet.world.tell(0, Event::Request(0, Request::Submit { ticket, options, file }));
+    fleet.wait(2.0);
+    fleet.world.crash(0, Damage::Wiped);
     fleet.wait(30.0);
-    let listed = |fleet: &mut Stage| match fleet.ask(1, Request::List) {
-        Reply::List(jobs) => jobs.len(),
-        other => panic!("{other:?}"),
-    };
-    known::fails("a-floor-outlives-a-broken-upload", "is listed", || {
-        assert_eq!(listed(&mut fleet), 1, "the broken upload is listed");
-    });
-    assert!(matches!(fleet.ask(1, Request::Recover), Reply::Recovered { was_needed: true, .. }));
-    assert_eq!(listed(&mut fleet), 1);
+    assert_eq!(fleet.listed(1).map(|jobs| jobs.len()), Some(before));
 }
 
 #[test]

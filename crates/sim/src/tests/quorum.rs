@@ -122,6 +122,15 @@ fn with_torn_files(sites: Site) -> (Stage, JobId) {
     (fleet, job)
 }
 
+/// Records of the previous version do not say that their disk has had the file.
+fn go_back(fleet: &mut Stage, job: JobId) {
+    for machine in 0..3 {
+        let (disk, key) = (&mut fleet.world.machines[machine].disk, Key::Job(job));
+        disk.set(key, protocol::convert(key, disk.get(key).unwrap(), protocol::PREVIOUS_VERSION));
+        fleet.hold_back(machine);
+    }
+}
+
 #[test]
 fn a_queued_job_whose_files_are_torn_stays_on_the_list_and_runs_once_it_is_sent_again() {
     for sites in [1, 3] {
@@ -137,8 +146,10 @@ fn a_queued_job_whose_files_are_torn_stays_on_the_list_and_runs_once_it_is_sent_
 
 #[test]
 fn a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn() {
-    let (mut fleet, job) = with_torn_files(1);
-    fleet.hold_back(0);
+    let (mut fleet, job) = with_torn_files(3);
+    // These two cannot tell that they ever had it, like peers of 0.2.
+    (1..3).for_each(|machine| _ = fleet.world.machines[machine].disk.set(Key::File(job), None));
+    go_back(&mut fleet, job);
     fleet.wait(20.0);
     assert_eq!(fleet.listed(0), None);
     fleet.ask(0, Request::Cancel { job });
@@ -151,23 +162,27 @@ fn a_queued_job_whose_file_is_deleted_on_every_disk_is_not_left_off_the_list() {
     let (mut fleet, job) = with_torn_files(3);
     fleet.world.machines.iter_mut().for_each(|machine| _ = machine.disk.set(Key::File(job), None));
     fleet.blackout();
+    // Keepers that never had the file go on listing it.
+    for wiped in 0..3 {
+        fleet.wait(20.0);
+        (0..3).for_each(|machine| assert_eq!(fleet.listed(machine), Some(vec![job])));
+        fleet.world.crash(wiped, Damage::Wiped);
+        fleet.world.machines[wiped].join = vec![(wiped + 1) % 3];
+        fleet.world.boot(wiped);
+    }
     fleet.wait(20.0);
-    let listed = fleet.listed(0);
-    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
-        assert_ne!(listed, Some(Vec::new()), "it is left out")
-    });
+    fleet.submit_with(fleet.ticket.clone().unwrap(), 0, 0..1);
+    fleet.wait(10.0);
+    assert_eq!(fleet.status_at(0, job), Some(Status::Optimal));
 }
 
 #[test]
 fn a_list_in_the_previous_version_lacks_no_job_whose_file_is_torn_at_the_other_peers() {
     let (mut fleet, job) = with_torn_files(3);
     fleet.world.machines[2].disk.set(Key::File(job), None);
-    (0..3).for_each(|machine| fleet.hold_back(machine));
+    go_back(&mut fleet, job);
     fleet.wait(20.0);
-    let listed = fleet.listed(2);
-    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
-        assert_ne!(listed, Some(Vec::new()), "it is left out")
-    });
+    (0..3).for_each(|machine| assert_eq!(fleet.listed(machine), Some(vec![job])));
 }
 
 #[test]

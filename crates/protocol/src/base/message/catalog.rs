@@ -3,7 +3,7 @@
 use crate::base::priority::PriorityChange;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Mark;
-use crate::base::version::Since;
+use crate::base::version::{Since, UPLOADS};
 use crate::{BlobId, Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -26,6 +26,8 @@ pub struct Summary {
     /// Whether that verdict is final and acknowledged.
     pub settled: bool,
     pub priority: Since<9, PriorityChange>,
+    /// Whether two sites are known to have had the file.
+    pub has_crossed: Since<UPLOADS, bool>,
 }
 
 /// What two peers with the same copy of a job agree on. The fields are those of its [`Summary`].
@@ -38,12 +40,24 @@ pub struct JobState {
     pub ended: Option<Mark>,
     pub settled: bool,
     pub priority: Since<9, PriorityChange>,
+    /// Set only until it has, so that all other states are the same in each version.
+    pub is_crossing: Since<UPLOADS, ()>,
 }
 
 impl Summary {
     pub fn state(&self) -> JobState {
         let Self { has_file, plan, kept, outgrown, ended, settled, priority, .. } = *self;
-        JobState { has_file, plan: plan.map(|offer| offer.id), kept, outgrown, ended, settled, priority }
+        let is_crossing = Since((self.has_crossed.0 == Some(false)).then_some(()));
+        JobState {
+            has_file,
+            plan: plan.map(|offer| offer.id),
+            kept,
+            outgrown,
+            ended,
+            settled,
+            priority,
+            is_crossing,
+        }
     }
 }
 

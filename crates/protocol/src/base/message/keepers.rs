@@ -2,7 +2,7 @@
 
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::PAGE_MARKS;
+use crate::base::tuning::{NO_BUCKET, PAGE_MARKS};
 use crate::base::verdict::{Mark, Verdict};
 use crate::base::version::{BRIEF_VOTES, FLOORS, Since};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
@@ -144,6 +144,11 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// Whether it stands in for a [`Question`], and so hands nothing over.
+    pub fn is_canvass(&self) -> bool {
+        self.digests.contains_key(&NO_BUCKET)
+    }
+
     /// Whether it would hold up more urgent messages.
     pub fn is_long(&self) -> bool {
         matches!(&self.flooring.0, Some(Flooring::Lay(marks)) if marks.len() > PAGE_MARKS / 8)
@@ -174,7 +179,8 @@ pub struct Question {
 
 impl Question {
     pub fn into_survey(self, epochs: Epochs) -> Survey {
-        let Self { round, buckets, digests, .. } = self;
+        let Self { round, buckets, mut digests, .. } = self;
+        digests.insert(NO_BUCKET, 0);
         Survey {
             round,
             epochs,

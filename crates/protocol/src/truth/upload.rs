@@ -1,0 +1,42 @@
+//! How far a job's file has come. A job's name spreads ahead of it, and its upload may break off at any point.
+//!
+//! Nothing is acknowledged until two sites have the file, so no keeper answers for a job before it knows of a second.
+//! An upload that breaks off has then left no vote, list or floor behind. Once it has answered, it does so whatever
+//! becomes of the file.
+
+use crate::base::verdict::Mark;
+use crate::base::version::{Since, UPLOADS};
+use serde::{Deserialize, Deserializer, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Upload {
+    AtOneSite,
+    /// Another site has had the file, or the fleet has no other. A record that does not say is taken for this.
+    #[default]
+    Abroad,
+    /// So has this peer's disk.
+    Stored,
+}
+
+impl Upload {
+    /// For a record with this mark. Most marks say as much themselves, which spares a write.
+    pub(super) fn beside(self, mark: Mark) -> Self {
+        if mark.needed_the_file() { self.min(Self::Abroad) } else { self }
+    }
+
+    /// The first records of version 10 end before it.
+    pub(super) fn if_any<'de, D: Deserializer<'de>>(record: D) -> Result<Since<UPLOADS, Self>, D::Error> {
+        Ok(Since::deserialize(record).unwrap_or_default())
+    }
+}
+
+#[test]
+fn a_record_that_ends_before_it_is_read() {
+    use crate::base::record::{seal, unseal};
+    let ticket = crate::Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
+    let spec = crate::Spec { ticket, options: Default::default(), file: crate::BlobId::of(&[]) };
+    let fields = (spec, crate::base::verdict::Verdict::default(), false, None::<()>, None::<()>);
+    let upload = |record: crate::Bytes| unseal::<super::JobRecord>(&record).unwrap().upload.0;
+    assert_eq!(upload(seal(&fields)), None);
+    assert_eq!(upload(seal(&(fields, Some(Upload::Stored)))), Some(Upload::Stored));
+}
