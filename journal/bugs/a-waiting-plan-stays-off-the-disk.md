@@ -6,10 +6,10 @@ Class 2. Fixed.
 
 **Cause.** A plan is stored only with ledgers, and one that is not open gets none by gossip. A peer asked for them only once idle plans were over their share of the memory.
 
-**Fix.** It also asks whenever the job waits for [a room](../../crates/protocol/src/schedule/pool/rooms.rs) (`Job::needs_ledgers`).
+**Fix.** Such a plan is stored at once, with ledgers of no parts, which give way to any others (`Plans::make_storable`). So `/readyz` waits for it as for any unsaved progress.
 
-**Test.** That one, in `cli/tests/end_to_end/limits.rs`. On two crowded cores it stalled in 6 of 8 runs before, and in none of 24 after.
+**Test.** That one, in `cli/tests/end_to_end/limits.rs`. On two crowded cores it stalled in 6 of 8 runs before, and in none of 24 after. `small_peers_are_not_ready_with_a_plan_that_is_only_in_memory`, in the simulator, has a plan with no finished node.
 
-**Cost.** One message and one write for each such plan. `/readyz` still counts a plan that is in memory and has no finished node, for the round trip that this takes.
+**Cost.** One more small write for a plan that is not opened at once. While a peer of 0.2 is alive, a plan is stored only once it has real ledgers: 0.2 could not merge others into the empty ones.
 
-**Tried.** The first time that it failed, the test itself was blamed and changed, and it passed a rerun. That hid the cause.
+**Tried.** The first time that it failed, the test itself was blamed and changed, and it passed a rerun. That hid the cause. The next fix asked a neighbour for ledgers whenever the job waited for its turn. `/readyz` still passed during that round trip, and a small peer that kept a spare copy never asked while no node was finished.

@@ -42,6 +42,11 @@ impl Snapshot {
         if other.results.0.as_ref().map(Vec::len) > self.results.0.as_ref().map(Vec::len) {
             self.results = other.results;
         }
+        // Whoever has never opened the plan does not know its parts.
+        if self.parts.is_empty() {
+            self.parts = other.parts;
+            return;
+        }
         for (index, (best, trie)) in (0..).zip(other.parts) {
             let cutoff = best.cost;
             self.offer(index, best);
@@ -138,6 +143,14 @@ mod tests {
         let other = snapshot(b"plan", 2, 9, &[(1, true, 1), (2, true, 500), (3, false, 1)]);
         assert_ne!(one.fingerprint(), other.fingerprint());
         assert_eq!(merged(one.clone(), &other).fingerprint(), merged(other, &one).fingerprint());
+    }
+
+    #[test]
+    fn the_ledgers_of_a_plan_that_was_never_opened_take_any_others() {
+        let full = snapshot(b"plan", 1, 9, &[(1, true, 500)]);
+        let blank = Snapshot::of(full.plan, [].into_iter());
+        assert_eq!(merged(blank.clone(), &full).fingerprint(), full.fingerprint());
+        assert_eq!(merged(full.clone(), &blank).fingerprint(), full.fingerprint());
     }
 
     #[test]

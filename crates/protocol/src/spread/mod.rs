@@ -124,7 +124,6 @@ impl Spread {
         if job.plans.declined().is_some() && !overlay.is_leaf() && !spares::two_suit(job, overlay) {
             job.plans.reconsider();
         }
-        spares::ask_for_ledgers(job, overlay, out);
         send_second_copies(job, overlay, out);
         results::send_results(job, overlay, out);
         self.files.advance_job(job, out);

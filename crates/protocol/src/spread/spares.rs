@@ -1,14 +1,11 @@
 //! A search must not live on one machine (rule 11). If only one peer has the memory for a job, the smaller ones keep a
 //! **spare** copy of its plan and ledgers, which they never open.
 
-use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
-use crate::base::version::UNOPENED_COPIES;
 use crate::overlay::Overlay;
 use crate::truth::{Fit, Job, Jobs};
 use crate::{BlobId, JobId, Mib};
-use rand::seq::IndexedRandom;
 
 /// Whether this peer should begin to keep one. Spares have a share of the memory, which one alone may exceed.
 pub fn is_wanted(job: JobId, plan: BlobId, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> bool {
@@ -20,19 +17,6 @@ pub fn is_wanted(job: JobId, plan: BlobId, jobs: &Jobs, overlay: &Overlay, out: 
     };
     jobs.get(job).is_some_and(|job| !job.fit.holds_plans() && !overlay.is_leaf() && !two_suit(job, overlay))
         && has_room()
-}
-
-/// A plan is stored only with ledgers, and no gossip reaches one that is not open. A leaf must not hold others' codes.
-pub fn ask_for_ledgers(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
-    if job.needs_ledgers()
-        && !overlay.is_leaf()
-        && out.version() >= UNOPENED_COPIES
-        && out.is_due(job.hints.next_ask_for_ledgers)
-        && let Some(&neighbour) = Vec::from_iter(overlay.links()).choose(&mut out.rng)
-    {
-        job.hints.next_ask_for_ledgers = out.timer(out.timing.retry());
-        out.send(neighbour, Body::WantKept(job.id));
-    }
 }
 
 pub fn two_suit(job: &Job, overlay: &Overlay) -> bool {

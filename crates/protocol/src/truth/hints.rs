@@ -39,8 +39,6 @@ pub struct Hints {
     pub results_sent: Option<(PeerId, u32, usize)>,
     /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
     pub is_history: bool,
-    /// When a neighbour may next be asked for the ledgers of a plan that is not open.
-    pub next_ask_for_ledgers: Time,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
     pub ended_at: Option<(PeerId, Mark)>,
     /// A peer has said that it is cancelled or forgotten, and the keepers are being asked whether to believe that one.
@@ -103,7 +101,6 @@ impl Hints {
             runs_tiles: false,
             results_sent: None,
             is_history: false,
-            next_ask_for_ledgers: Time::ZERO,
             ended_at: None,
             has_order: false,
         }

@@ -25,6 +25,7 @@ use crate::base::record::unseal;
 use crate::base::snapshot::Snapshot;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
+use crate::base::version::UNOPENED_COPIES;
 use crate::{
     Assignment, BlobId, Bytes, Digest, Effect, JobId, JobOptions, Key, Mib, Note, PeerId, Spec, Time,
 };
@@ -212,12 +213,6 @@ impl Job {
         ];
         let plan = plans.into_iter().flatten().map(|plan| plan.length).max().unwrap_or(0);
         self.spec.options.needs.to_read.saturating_add(plan >> 19)
-    }
-
-    /// Whether its plan cannot go to the disk for want of ledgers, and will not be opened soon or must free its memory.
-    pub fn needs_ledgers(&self) -> bool {
-        (self.disk.is_urgent || self.fit.admission == Admission::Waiting)
-            && self.plans.unopened().is_some_and(|plan| Some(plan.id) != self.plans.plan_of_progress())
     }
 
     /// What must be kept free for it.
@@ -722,6 +717,9 @@ impl Job {
         }
         let instance = self.file.instance().filter(|_| is_admitted && may_load);
         self.plans.advance(self.id, instance, self.hints.runs_tiles, &self.fit, out);
+        if !is_leaf && out.version() >= UNOPENED_COPIES {
+            self.plans.make_storable();
+        }
         self.follow_round(out);
         self.follow_upload();
         let unended = self.verdict_until_the_file_comes();

@@ -156,6 +156,13 @@ impl Plans {
         self.unopened.as_ref().and_then(Unopened::ledgers).or_else(|| self.latest().map(Search::snapshot))
     }
 
+    /// A plan is stored only with ledgers, and no gossip reaches one that is not open.
+    pub(super) fn make_storable(&mut self) {
+        if let Some(unopened) = self.unopened.as_mut().filter(|it| it.is_unsaved().is_none()) {
+            unopened.add(Snapshot::of(unopened.offer(), [].into_iter()));
+        }
+    }
+
     pub(super) fn plan_of_progress(&self) -> Option<BlobId> {
         let unopened = self.unopened.as_ref().filter(|unopened| unopened.is_unsaved().is_some());
         unopened.map(Unopened::offer).or(self.latest().map(Search::offer)).map(|offer| offer.id)

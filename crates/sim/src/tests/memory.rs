@@ -209,6 +209,21 @@ fn a_small_peer_whose_plan_is_torn_writes_no_less_over_its_ledgers() {
 }
 
 #[test]
+fn small_peers_are_not_ready_with_a_plan_that_is_only_in_memory() {
+    let mut fleet = small_but_for(&[11], vec![job(4001, 0)]);
+    let (large, small) = (fleet.ranked[11], fleet.ranked[..11].to_vec());
+    // No node is ever finished, so there are no ledgers to ask for.
+    fleet.world.machines[large].slowdown = 10_000;
+    let job = fleet.submit_needing(0, UNREADABLE);
+    while fleet.have_stored(&[large], Key::Plan(job)) == 0 {
+        fleet.step();
+    }
+    fleet.blackout();
+    fleet.wait_until_all_are_ready();
+    assert!(fleet.have_stored(&small, Key::Plan(job)) > 0);
+}
+
+#[test]
 fn a_job_waits_for_the_only_large_peer_to_come_back() {
     let mut fleet = small_but_for(&[11], vec![job(401, 0)]);
     let job = fleet.submit_needing(0, UNREADABLE);

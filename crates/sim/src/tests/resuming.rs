@@ -40,7 +40,7 @@ impl Stage {
         self.ranked.iter().for_each(|&machine| self.world.boot(machine));
     }
 
-    fn wait_until_all_are_ready(&mut self) {
+    pub fn wait_until_all_are_ready(&mut self) {
         let deadline = self.world.now() + Duration::from_secs(60);
         while self.ranked.iter().any(|&machine| self.world.peer(machine).unwrap().readiness().is_err()) {
             assert!(self.world.now() < deadline);
