@@ -28,6 +28,7 @@ mod lone;
 mod overlay;
 mod peer;
 mod requests;
+mod retries;
 mod schedule;
 mod spread;
 mod truth;

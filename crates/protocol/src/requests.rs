@@ -8,10 +8,13 @@ use crate::base::record::seal;
 use crate::base::tuning::MOST_WAITING_REQUESTS;
 use crate::changes::{Change, Kind};
 use crate::overlay::Overlay;
+use crate::retries::Hearing;
 use crate::schedule::Schedule;
 use crate::truth::{Job, Jobs};
 use crate::vouched::Vouched;
-use crate::{BlobId, Effect, Founding, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Time};
+use crate::{
+    BlobId, Effect, Founding, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Ticket, Time,
+};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};
 
@@ -30,6 +33,8 @@ enum Task {
     File(JobId),
     List(Option<Listing>),
     OwnList,
+    SubmittedWith(Ticket),
+    HearOf(Hearing),
     Fleet,
     Margin,
     Recover,
@@ -86,6 +91,8 @@ impl From<Request> for Task {
             Request::Forget { job } => change(job, Kind::Forget),
             Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(None),
             Request::List | Request::OwnList => Self::OwnList,
+            Request::SubmittedWith(ticket) => Self::SubmittedWith(ticket),
+            Request::HearOf(ticket) => Self::HearOf(Hearing::new(ticket)),
             Request::File { job } => Self::File(job),
             Request::Fleet => Self::Fleet,
             Request::Margin => Self::Margin,
@@ -177,6 +184,11 @@ impl Task {
                 at.jobs,
                 at.out,
             ))),
+            Self::SubmittedWith(ticket) => {
+                let specs = at.jobs.specs().filter(|spec| spec.ticket == *ticket);
+                Handled::Replied(Reply::List(specs.map(|spec| (spec.id(), spec.options)).collect()))
+            }
+            Self::HearOf(hearing) => hearing.advance(at),
             Self::Fleet => {
                 let members = at.overlay.detector(at.out).members();
                 Handled::Replied(Reply::Fleet(members, at.answers.view(at.overlay, at.out)))

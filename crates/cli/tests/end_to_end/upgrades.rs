@@ -87,9 +87,19 @@ fn a_retry_across_the_upgrade_finds_the_job_that_the_last_release_made() {
         |fleet: &Fleet, query, file| post(fleet, &format!("/v1/jobs?ticket={ticket}&{query}"), file, "job");
     let named = submit(&fleet, "gap=0.000002&name=north", PATH_OF_THREE);
     let unnamed = submit(&fleet, "gap=0.000002", PATH_OF_THREE);
+    let synthetic = submit(&fleet, "gap=0.000002", "SYNTHETIC nodes=1 seed=7\n");
     PEERS.for_each(|peer| restart(&mut fleet, peer, VERSION));
+    assert_eq!(submit(&fleet, "gap=0.0000019", "SYNTHETIC nodes=1 seed=7\n"), synthetic);
     assert_eq!(submit(&fleet, "gap=0.0000019&name=north", PATH_OF_THREE), named);
     assert_eq!(submit(&fleet, "gap=0.0000019", PATH_OF_THREE), unnamed);
+    fleet.wipe(0);
+    fleet.start(0);
+    assert_eq!(submit(&fleet, "gap=0.0000019&name=north", PATH_OF_THREE), named, "at an empty peer");
+    eventually("it is forgotten", || fleet.ask(&format!("forget {unnamed}")).code == Some(0));
+    eventually("it has heard", || {
+        fleet.http(0, &format!("GET /v1/jobs/{unnamed}"), b"").1.contains("forgotten")
+    });
+    assert_eq!(submit(&fleet, "gap=0.0000019", PATH_OF_THREE), unnamed, "once it is forgotten");
 
     let other_file = format!("{PATH_OF_THREE}\n");
     let mut jobs = BTreeSet::from([named, unnamed, submit(&fleet, "gap=0.000002", &other_file)]);

@@ -5,7 +5,7 @@
 use super::ticket::Dated;
 use super::{Outcome, State};
 use crate::loader::{JobSettings, Loaded};
-use protocol::{BlobId, Bytes, JobId, JobOptions, Request, Spec};
+use protocol::{BlobId, Bytes, JobId, JobOptions, Reply, Request, Spec};
 use std::sync::Arc;
 
 /// All that the client has chosen.
@@ -20,16 +20,23 @@ pub struct Attempt {
 impl Attempt {
     /// The job with this ticket, these parameters and this file, as it was submitted, if this peer has it.
     pub async fn earlier(self, state: &Arc<State>) -> Outcome<Option<Spec>> {
-        let (jobs, _turn) = state.jobs_in_turn(Request::OwnList).await?;
+        let jobs = state.jobs(Request::SubmittedWith(self.ticket.ticket.clone())).await?;
         let library = state.library.clone();
         let find = move || {
             let file = BlobId::of(&self.file);
-            for (spec, settings) in jobs.into_iter().filter_map(|job| self.but_for_the_name(job, file)) {
-                let name = match self.options.name.as_str() {
-                    "" => default_name(&library.open(&self.file, &settings)?),
-                    name => name.into(),
-                };
-                if name == spec.options.name {
+            for (spec, settings) in
+                jobs.into_iter().filter_map(|job| self.but_for_the_name_and_assurance(job, file))
+            {
+                // The file has a say in these two, and is read only if that matters.
+                let (mut name, mut assurance) = (self.options.name.clone(), self.settings.assurance);
+                if name.is_empty() || assurance != settings.assurance {
+                    let loaded = library.open(&self.file, &settings)?;
+                    assurance = loaded.assurance(assurance);
+                    if name.is_empty() {
+                        name = default_name(&loaded);
+                    }
+                }
+                if (name, assurance) == (spec.options.name.clone(), settings.assurance) {
                     return Ok(Some(spec));
                 }
             }
@@ -38,7 +45,7 @@ impl Attempt {
         state.offload(find).await
     }
 
-    fn but_for_the_name(
+    fn but_for_the_name_and_assurance(
         &self,
         (job, held): (JobId, JobOptions),
         file: BlobId,
@@ -51,10 +58,18 @@ impl Attempt {
         let spec = Spec { ticket: self.ticket.ticket.clone(), options, file };
         let settings =
             (has_gap && spec.id() == job).then(|| JobSettings::decode(&spec.options.settings).ok())??;
-        let chosen = |it: &JobSettings| {
-            (it.without.clone(), it.assurance, it.round.clone(), it.owner.clone(), it.origin.is_some())
-        };
+        let chosen =
+            |it: &JobSettings| (it.without.clone(), it.round.clone(), it.owner.clone(), it.origin.is_some());
         (chosen(&settings) == chosen(&self.settings)).then_some((spec, settings))
+    }
+}
+
+/// Once this has passed, a peer that finds no earlier job can be sure that none was acknowledged.
+pub async fn hear_of_earlier(state: &State, ticket: Option<&Dated>) -> Outcome<()> {
+    let Some(Dated { ticket, .. }) = ticket else { return Ok(()) };
+    match state.ask(Request::HearOf(ticket.clone())).await? {
+        Reply::Quorum => Ok(()),
+        other => Err(other.into()),
     }
 }
 

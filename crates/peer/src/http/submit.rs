@@ -2,7 +2,7 @@
 
 use super::audit::Entry;
 use super::gate::require_owner;
-use super::retries::{Attempt, default_name};
+use super::retries::{Attempt, default_name, hear_of_earlier};
 use super::ticket::Dated;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
@@ -57,6 +57,9 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
+    // Before the upload has its turn, which others wait for. A refusal can wait, since the job may be here.
+    let old_ticket = ticket.clone().filter(|ticket| !ticket.is_since_the_upgrade);
+    let has_heard = hear_of_earlier(&state, old_ticket.as_ref()).await;
     let (body, mut room, turn) = receive(&state, body).await?;
     let pack = move || {
         if is_packed {
@@ -69,7 +72,7 @@ pub async fn submit(
     };
     let file: Bytes = state.offload(pack).await?;
     room.empty();
-    if let Some(ticket) = ticket.clone().filter(|ticket| !ticket.is_since_the_upgrade) {
+    if let Some(ticket) = old_ticket {
         let (options, settings) = (options.clone(), settings.clone());
         let attempt = Attempt { ticket, options, settings, gap: parameters.gap, file: file.clone() };
         if let Some(spec) = attempt.earlier(&state).await? {
@@ -81,6 +84,7 @@ pub async fn submit(
     }
     let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
     drop(turn);
+    has_heard?;
     let Dated { ticket, milliseconds, .. } = ticket::or_fresh(&state, ticket).await?;
     draft.settings.submitted = Some(milliseconds);
     let (options, file) = draft.finish(&ticket, &entry).await?;
