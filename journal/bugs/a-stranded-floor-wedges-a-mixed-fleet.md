@@ -7,9 +7,9 @@ Before the others had, a peer came back speaking the previous version. No epoch 
 
 **Cause.** That keeper lists its floor, so each handover wants it. Version 9 cannot carry a floor to the others, and no verdict reaches this one. Nor can it carry the word that a floor is stranded, so `recover` would find nothing to do.
 
-**Fix.** While the fleet speaks version 9, a lost job's floor is a need for `recover`, at a peer that has one or whose handover wants one. And a keeper that is surveyed while a recovery is pending lifts its floors, as version 10 would have asked it to.
+**Fix.** While the fleet speaks version 9, a stranded floor is a need for `recover` at a peer that has one, and so is a lost job's at one whose handover wants it. And a keeper that is surveyed while a recovery is pending lifts its floors, as version 10 would have asked it to.
 
-**Test.** `a_lost_job_stops_no_other_once_releases_mix` in `sim/src/tests/old_disks.rs`.
+**Test.** `a_lost_job_stops_no_other_once_releases_mix` in `sim/src/tests/old_disks.rs`, and `an_operator_can_give_up_on_a_lost_file_once_releases_mix` in `quorum.rs` beside it.
 
 **Cost.** It takes `recover`, or the end of the upgrade. A peer that has yet to try the handover says the first time that no recovery is needed.
 

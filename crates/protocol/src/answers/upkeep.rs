@@ -175,7 +175,7 @@ impl Upkeep {
             let is_stranded = |epoch| self.last_round.words.are_stranded(epoch);
             // The previous version can neither lay a floor nor say that one is stranded.
             let is_stuck = out.version() < FLOORS
-                && (keepers.arrears.floors().has_lost_job()
+                && (keepers.arrears.is_stranded(out)
                     || self.change.as_ref().is_some_and(|change| change.handover.wants_lost_job()));
             if all != in_reach || is_stuck || epochs.installed().any(is_stranded) {
                 return self.begin_recovery(all, keepers, jobs, overlay, out);

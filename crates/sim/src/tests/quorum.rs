@@ -177,6 +177,28 @@ fn a_queued_job_whose_file_is_deleted_on_every_disk_is_not_left_off_the_list() {
 }
 
 #[test]
+fn an_operator_can_give_up_on_a_lost_file_once_releases_mix() {
+    let (mut fleet, job) = with_torn_files(3);
+    fleet.blackout();
+    fleet.wait(20.0);
+    // The first two are handed a floor that they can never reach, and that the previous version cannot hand on.
+    for (machine, is_held_back) in [(0, false), (1, false), (2, true), (1, true)] {
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].join = vec![(machine + 1) % 3];
+        if is_held_back {
+            fleet.hold_back(machine)
+        } else {
+            fleet.world.boot(machine)
+        }
+        fleet.wait(30.0);
+    }
+    fleet.ask(0, Request::Recover);
+    fleet.wait(10.0);
+    let keepers = fleet.world.peer(0).unwrap().keepers().unwrap();
+    assert!(!keepers.is_changing, "{job} holds up the handover");
+}
+
+#[test]
 fn a_list_in_the_previous_version_lacks_no_job_whose_file_is_torn_at_the_other_peers() {
     let (mut fleet, job) = with_torn_files(3);
     fleet.world.machines[2].disk.set(Key::File(job), None);
