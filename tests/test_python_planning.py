@@ -141,6 +141,14 @@ def test_a_study_may_begin_with_no_plan():
     assert (study.plan.status, mended.cost, mended.cost_change, mended.proved) == ("infeasible", 1, None, True)
 
 
+def test_a_repriced_edge_has_its_new_weight_in_the_tree_and_that_may_be_any_float():
+    for kind in (nx.Graph, nx.MultiGraph):
+        graph = kind([("a", "b", {"weight": 1000}), ("b", "c", {"weight": 9000})])
+        plan = gridwise.Study(graph, "ac").what_if(tariffs={("c", "b"): 1 / 3})
+        assert plan.status == "optimal_rounded" and graph.size("weight") == 10000
+        assert plan.tree.size("weight") == pytest.approx(float(plan.spent)) == pytest.approx(1000 + 1 / 3)
+
+
 def test_a_study_of_an_imported_file_changes_a_tariff_and_the_reach(tmp_path):
     line = '{"type": "LineString", "coordinates": [[9, 48], [9.01, 48]]}'
     (tmp_path / "roads.json").write_text(f'{{"features": [{{"geometry": {line}, "properties": {{"class": "lane"}}}}]}}')

@@ -23,6 +23,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
 | [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
+| [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
@@ -146,6 +147,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Some restored disks were taken for the originals](some-restores-went-unnoticed.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
 | [A `Study` wrote its instance and its answers in place](study-writes-in-place.md) | Fixed |
+| [The page's plan of a rounded job could cost more than the figure beside it](the-page-kept-a-dearer-rounded-plan.md) | Fixed |
 | [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import networkx as nx
@@ -67,8 +67,12 @@ class Bundles(Instance[Node]):
     def describe(self, number: int) -> str:
         return f"the edge {self._middles[number]!r}" if number in self._middles else repr(self.node(number))
 
-    def plan(self, answer: Answer, forced: Iterable[Edge]) -> nx.Graph[Node]:
+    def plan(self, answer: Answer, forced: Iterable[Edge], tariffs: Mapping[Any, Any]) -> nx.Graph[Node]:
         """A variant has edges of its own, which bear the costs of those that are forced."""
         pairs = {(min(edge[:2]), max(edge[:2])) for edge in answer["edges"] or ()}
         laid = [edge for bundle in self._bundles.values() for edge, own in bundle if pairs.issuperset(own)]
-        return self._graph.edge_subgraph(edge.name for edge in [*laid, *forced]).copy()
+        tree = self._graph.edge_subgraph(edge.name for edge in [*laid, *forced]).copy()
+        if self._weight is not None:
+            prices = {edge.name: price for route, price in tariffs.items() for edge, _ in self.edges_of(route)}
+            nx.set_edge_attributes(tree, prices, self._weight)
+        return tree

@@ -21,7 +21,7 @@ from .errors import GridwiseError, Infeasible
 from .fleet import Fleet
 from .instance import Edge
 from .local import Local
-from .weights import as_decimal, ensure_amount
+from .weights import as_decimal, ensure_amount, is_decimal
 
 Amount = Decimal | int | None
 # Its two ends, with a key for one edge of a multigraph, or `"LAT,LON"` for the one nearest to a place.
@@ -45,7 +45,7 @@ class Plan:
     # From the study's first plan. It is proved if both are, and are over the same sites but for those that were changed.
     cost_change: Amount
     proved: bool
-    # Only in a study of a graph.
+    # Only in a study of a graph. An edge that was repriced has its new weight.
     tree: nx.Graph[Any] | None
 
 
@@ -73,12 +73,10 @@ class Study:
         self._folder = Path(folder or self._scratch.name)
         durable.create_folder(self._folder)
         self._options: dict[str, float | str] = {} if time_limit is None else {"time_limit": time_limit}
-        if self._graph and self._graph.may_be_rounded:
-            self._options["round"] = "auto"
         self.plans: list[Plan] = []
         name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
         durable.replace(self._path(name, "stp"), [self._graph.file if self._graph else Path(str(source)).read_bytes()])
-        self.plan = self._solve(name, [])
+        self.plan = self._solve(name, [], {}, may_be_rounded=False)
 
     def what_if(
         self,
@@ -113,7 +111,8 @@ class Study:
             raise Infeasible(self._with_nodes(said["obstacle"]))
         for warning in said["warnings"]:
             warnings.warn(self._with_nodes(warning), stacklevel=2)
-        return self._solve(name, forced)
+        amounts = [*(tariffs or {}).values(), *(sites or {}).values(), revenue_factor or 0]
+        return self._solve(name, forced, tariffs or {}, not all(isinstance(each, str) or is_decimal(each) for each in amounts))
 
     def table(self) -> list[dict[str, Any]]:
         """A row for each plan, such as `pandas.DataFrame` takes."""
@@ -146,13 +145,15 @@ class Study:
         flags += [f"--tariff={_route(pair)}={price}" for pair, price in priced.items()]
         return flags, [edge for edge, _ in forced]
 
-    def _solve(self, name: str, forced: list[Edge]) -> Plan:
-        file, on = self._path(name, "stp").read_bytes(), self._on
+    def _solve(self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], may_be_rounded: bool) -> Plan:
+        file, on, options = self._path(name, "stp").read_bytes(), self._on, dict(self._options)
+        if may_be_rounded or (self._graph and self._graph.may_be_rounded):
+            options["round"] = "auto"
         answer: Answer
         if isinstance(on, Fleet):
-            answer = on.follow(on.submit(file, name, self._options), None, None)
+            answer = on.follow(on.submit(file, name, options), None, None)
         else:
-            answer = on.run(file, name, self._options)
+            answer = on.run(file, name, options)
         if answer["status"] == "infeasible" and self.plans:
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None and answer["status"] != "infeasible":
@@ -168,7 +169,7 @@ class Study:
             sites=row["sites"],
             sites_served=row["sites_served"],
             proved=row["proved"],
-            tree=self._graph.plan(answer, forced) if self._graph and answer["edges"] is not None else None,
+            tree=self._graph.plan(answer, forced, tariffs) if self._graph and answer["edges"] is not None else None,
             **{key: row.get(key) for key in figures},
         )
         self.plans.append(plan)

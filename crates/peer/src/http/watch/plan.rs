@@ -12,7 +12,7 @@ use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
 use maps::plan::{Comparison, Drawing, Figures};
-use protocol::{JobId, Status};
+use protocol::{JobId, JobView, Status};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashSet, VecDeque};
@@ -25,7 +25,7 @@ const KEPT_BYTES: usize = 32 << 20;
 const KEPT_FRACTION: u64 = 16;
 
 type Key = (JobId, Format);
-type Version = (Status, Option<Cost>);
+type Version = (Status, Option<Cost>, Option<blake3::Hash>);
 
 pub struct Plans {
     /// Newest first.
@@ -181,11 +181,17 @@ async fn turn(state: &State) -> Turn {
     state.watch.plans.users.wait(gate::credential()).await
 }
 
+/// Where costs were rounded, the tree that is shown may get better while the best cost stays.
+fn version(view: &JobView) -> Version {
+    let shown = view.cheapest.as_ref().map(|tree| blake3::hash(&tree.bytes));
+    (view.status, view.best.as_ref().map(|best| best.cost), shown)
+}
+
 async fn written(state: &State, _: &Turn, job: JobId, format: Format) -> Outcome<Bytes> {
     let (Plans { recent, writers, .. }, key) = (&state.watch.plans, (job, format));
     let _writing = writers.wait(key).await;
     let view = readings::require(state, job).await?;
-    let version = (view.status, view.best.as_ref().map(|best| best.cost));
+    let version = version(&view);
     if let Some((.., plan)) = lock(recent).iter().find(|kept| (kept.0, kept.1) == (key, version)) {
         return Ok(plan.clone());
     }
@@ -218,4 +224,11 @@ pub fn write_plan(Job { file, loaded, answer }: Job, format: Format, reply: &mut
         Format::Roads => atlas.write_roads(reply),
     };
     written.map_err(unavailable)
+}
+
+#[test]
+fn a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers() {
+    let tree = |edge| Some(search::Solution { cost: 7, bytes: vec![edge] }.into());
+    let showing = |edge| version(&JobView { best: tree(1), cheapest: tree(edge), ..super::running_job() });
+    assert!(showing(1) == showing(1) && showing(1) != showing(2));
 }
