@@ -134,7 +134,7 @@ impl Answers {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
             Change::Ping(ping) => {
                 overlay.on_ping(out);
-                self.upkeep.on_ping(from, &ping, &self.keepers, overlay, out);
+                self.upkeep.send_pong(from, Some(&ping), &self.keepers, overlay, out);
             }
             Change::Pong(pong) => {
                 overlay.on_pong(from, &pong, out);

@@ -57,20 +57,23 @@ impl Upkeep {
         // A keeper's disk that has both another identity and another address would be looked for nowhere.
         if !keepers.formers(out).is_empty() {
             for gateway in Vec::from_iter(overlay.gateways()) {
-                self.on_ping(gateway, &Ping::default(), keepers, overlay, out);
+                self.send_pong(gateway, None, keepers, overlay, out);
             }
         }
     }
 
-    pub fn on_ping(
+    pub fn send_pong(
         &self,
-        from: PeerId,
-        ping: &Ping,
+        to: PeerId,
+        ping: Option<&Ping>,
         keepers: &Keepers,
         overlay: &mut Overlay,
         out: &mut Outbox,
     ) {
         let Some(is_able) = keepers.is_able(out) else { return };
+        let is_asked = ping.is_some_and(|ping| ping.to.0.is_none_or(|address| address == out.me().address));
+        let (is_unasked, blank) = (Since((!is_asked).then_some(())), Ping::default());
+        let ping = ping.unwrap_or(&blank);
         let awaited_seed =
             keepers.epochs().all().next().is_none().then(|| overlay.awaited_seed(out)).flatten();
         // The previous version would found a fleet with any peer that says it can store.
@@ -83,12 +86,23 @@ impl Upkeep {
         let (Process { identity, incarnation, .. }, epochs) =
             (out.process(), keepers.unless_known(ping.epochs));
         let formers = Since(Some(keepers.formers(out)).filter(|formers| !formers.is_empty()));
-        let pong = Pong { identity, incarnation, is_able, leader: None, epochs, word, formers, awaited_seed };
-        out.send(from, Body::Change(Change::Pong(pong)));
+        let pong = Pong {
+            identity,
+            incarnation,
+            is_able,
+            leader: None,
+            epochs,
+            word,
+            formers,
+            awaited_seed,
+            is_unasked,
+        };
+        out.send(to, Body::Change(Change::Pong(pong)));
     }
 
     pub fn on_pong(&mut self, from: PeerId, pong: &Pong, keepers: &mut Keepers, out: &mut Outbox) {
         pong.epochs.iter().for_each(|epochs| keepers.learn(epochs, out));
+        self.watch.on_pong(from, pong);
         if self.attendance.is_some() {
             self.words.on_pong(from, pong);
         }

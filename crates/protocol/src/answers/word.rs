@@ -19,25 +19,45 @@ use std::time::Duration;
 pub struct Watch {
     /// Until then it heard no quorum, so it may have been the one that was away.
     cut_off_until: Time,
+    /// Those that it has missed while it did hear a quorum, and since when. No later trouble of its own excuses them.
+    /// Or peers that stand still now and then would begin the grace again each time, and never come to its end.
+    absent: BTreeMap<PeerId, Time>,
 }
 
 impl Watch {
     /// Once a beat.
     pub fn beat(&mut self, epochs: &Epochs, overlay: &mut Overlay, out: &mut Outbox) {
-        let is_silent = |keeper: &Process| {
-            overlay
-                .probes
-                .unanswered_since(keeper.peer)
-                .is_some_and(|at| out.since(at) >= out.timing.silence())
-        };
-        if epochs.installed().all(|epoch| epoch.meets_every_quorum(is_silent)) {
+        let is_long = |since: Option<Time>| since.is_some_and(|at| out.since(at) >= out.timing.silence());
+        let is_silent = |keeper: &Process| is_long(overlay.probes.unanswered_since(keeper.peer));
+        let is_cut_off = epochs.installed().all(|epoch| epoch.meets_every_quorum(is_silent));
+        if is_cut_off {
             self.cut_off_until = out.now();
         }
         let keepers = watched(epochs);
+        if !keepers.contains(&out.me()) {
+            return self.absent.clear();
+        }
+        self.absent.retain(|peer, _| keepers.contains(peer));
+        for &peer in keepers.iter().filter(|_| !is_cut_off) {
+            if is_long(overlay.probes.missed_since(peer)) {
+                self.absent.extend(self.missed_since(peer, overlay).map(|at| (peer, at)));
+            }
+        }
         // A first gateway probes them anyway.
-        if keepers.contains(&out.me()) && overlay.place() != 0 {
+        if overlay.place() != 0 {
             overlay.probes.ask(keepers, out);
         }
+    }
+
+    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
+        if pong.is_able && pong.is_unasked.0.is_none() {
+            self.absent.remove(&from);
+        }
+    }
+
+    fn missed_since(&self, peer: PeerId, overlay: &Overlay) -> Option<Time> {
+        let since_the_cut = overlay.probes.missed_since(peer).map(|at| at.max(self.cut_off_until));
+        since_the_cut.into_iter().chain(self.absent.get(&peer).copied()).min()
     }
 
     /// Also probes the `newcomers`, so as to know better the next time.
@@ -49,7 +69,7 @@ impl Watch {
         out: &mut Outbox,
     ) -> Word {
         let (probes, lately) = (&overlay.probes, out.now() - out.timing.silence());
-        let miss = |peer| Some((peer, out.since(probes.missed_since(peer)?.max(self.cut_off_until))));
+        let miss = |peer| Some((peer, out.since(self.missed_since(peer, overlay)?)));
         let missed = watched(keepers.epochs())
             .into_iter()
             .filter_map(miss)

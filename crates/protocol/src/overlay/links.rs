@@ -189,8 +189,10 @@ impl Overlay {
         if self.roster.len() == 1 && from != out.me() {
             out.add_seed(from.address);
         }
-        self.probes.on_pong(from, pong, out);
-        self.chosen.entry(from).and_modify(|link| link.heard = out.now());
+        if pong.is_unasked.0.is_none() {
+            self.probes.on_pong(from, pong, out);
+            self.chosen.entry(from).and_modify(|link| link.heard = out.now());
+        }
     }
 
     /// Whether both that peer and this one know the version, whichever the fleet speaks.

@@ -5,6 +5,7 @@
 
 use crate::base::message::{Ailment, Body, Change, Ping, Pong};
 use crate::base::outbox::Outbox;
+use crate::base::version::Since;
 use crate::{PeerId, Process, Time};
 use std::collections::BTreeMap;
 
@@ -47,15 +48,14 @@ pub struct Answer {
 impl Probes {
     /// Pings the peers now, and again for a while if they do not answer.
     pub fn ask(&mut self, peers: impl IntoIterator<Item = PeerId>, out: &mut Outbox) {
-        let (now, peers) = (out.now(), Vec::from_iter(peers));
-        for &peer in &peers {
+        let now = out.now();
+        for peer in peers {
             let contact = self.contact(peer, now);
             contact.asked = now;
             contact.unanswered_since.get_or_insert(now);
-        }
-        if !peers.is_empty() {
             self.repeat_at.get_or_insert(now + out.timing.retry());
-            out.send_to_all(&peers, Body::Change(Change::Ping(self.ping.clone())));
+            let ping = Ping { to: Since(Some(peer.address)), ..self.ping.clone() };
+            out.send(peer, Body::Change(Change::Ping(ping)));
         }
     }
 

@@ -25,6 +25,7 @@ mod rolling;
 mod sick;
 mod stage;
 mod starting;
+mod starved;
 mod storing;
 mod thin_links;
 mod tiles;

@@ -8,6 +8,7 @@ use crate::base::version::{BRIEF_VOTES, FLOORS, Since};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Reads a copy of a job's register, and writes to it if `verdict` is set.
@@ -67,6 +68,8 @@ pub struct Ping {
     pub has_quorum: bool,
     /// Peers that the sender would make keepers, if a quorum heard them.
     pub newcomers: Since<10, Vec<PeerId>>,
+    /// Where it was sent. A peer may still get what is sent to an address that it has left.
+    pub to: Since<10, SocketAddr>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +87,8 @@ pub struct Pong {
     pub formers: Since<10, Vec<Former>>,
     /// It knows of no keepers, and they may be behind this entry of its `--join`.
     pub awaited_seed: Since<10, String>,
+    /// No ping to its own address came before, so this does not show that it can be reached there.
+    pub is_unasked: Since<10, ()>,
 }
 
 /// An identity that a disk has given up, and why.

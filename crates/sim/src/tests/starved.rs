@@ -1,0 +1,69 @@
+//! Tests that the keepers still change while their peers are starved of CPU, and so stand still now and then.
+
+use super::keepers::{Trial, fleet};
+use super::stage::Stage;
+use crate::dice::Dice;
+use std::time::Duration;
+
+/// Four of nine are lost, so that a quorum needs all of the rest.
+fn bare_majority() -> (Trial, Vec<usize>) {
+    let mut trial = Trial::begin(fleet(3));
+    let ranked = trial.fleet.ranked.clone();
+    trial.lose(&[0, 1, 3, 6].map(|place| ranked[place]));
+    let left = trial.fleet.world.live().collect();
+    (trial, left)
+}
+
+fn has_weight_moved(fleet: &Stage) -> bool {
+    let mut views = fleet.world.live().filter_map(|machine| fleet.world.peer(machine)?.keepers());
+    views.any(|view| view.keepers.len() < 9)
+}
+
+#[test]
+fn an_absence_does_not_begin_again_when_another_keeper_stands_still() {
+    for stalling in 0..5 {
+        let (mut trial, left) = bare_majority();
+        trial.fleet.wait(6.0);
+        trial.fleet.world.pause(left[stalling]);
+        trial.fleet.wait(4.5);
+        trial.fleet.world.resume(left[stalling]);
+        trial.fleet.wait(1.5);
+        assert!(!has_weight_moved(&trial.fleet), "within the grace");
+        trial.fleet.wait(4.0);
+        assert!(has_weight_moved(&trial.fleet), "after keeper {stalling} stood still");
+    }
+}
+
+#[test]
+fn those_who_fell_silent_only_with_the_quorum_get_the_whole_grace_after_it() {
+    let mut fleet = Trial::begin(fleet(3)).fleet;
+    (0..3).for_each(|site| fleet.cut_off(&Vec::from_iter(3 * site..3 * site + 3)));
+    fleet.wait(30.0);
+    fleet.world.network.heal();
+    fleet.cut_off(&[1, 2, 4, 5]);
+    fleet.wait(11.0);
+    assert!(!has_weight_moved(&fleet));
+}
+
+#[test]
+fn the_weight_moves_though_every_peer_keeps_standing_still() {
+    for (seed, (still, running)) in (0..).zip([(2600, 300), (2600, 3000), (4000, 6000)]) {
+        let (mut dice, (mut trial, left)) = (Dice::new(seed), bare_majority());
+        let fleet = &mut trial.fleet;
+        let (deadline, mut turns) = (fleet.world.now() + Duration::from_secs(150), [Duration::ZERO; 5]);
+        while !has_weight_moved(fleet) {
+            let now = fleet.world.now();
+            assert!(now < deadline, "with stalls of up to {still} ms, and {running} between them");
+            for (&machine, turn) in left.iter().zip(&mut turns).filter(|(_, turn)| **turn <= now) {
+                let resumes = fleet.world.is_paused(machine);
+                if resumes {
+                    fleet.world.resume(machine)
+                } else {
+                    fleet.world.pause(machine)
+                }
+                *turn = now + dice.up_to(Duration::from_millis(if resumes { running } else { still }));
+            }
+            fleet.wait(0.1);
+        }
+    }
+}
