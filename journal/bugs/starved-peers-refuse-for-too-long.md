@@ -1,18 +1,17 @@
-# Peers that are starved of CPU refuse for too long, and may lose their quorum
+# Peers that are starved of CPU refuse for too long
 
-Class 5. Open.
+Class 5. Cannot be fixed.
 
-**Seen.** In `blows`, at 346479e6 with seed 665148055, the disks of seven of nine peers hung in four blows, 25 s apart. The first change of keepers took 13 s, the second 23 s, and the third had not come when the last blow fell.
-The fleet then refused until `recover`, and lost nothing (P20, P21).
+**Seen.** After a blackout of 30 peers on one core, where a client at each peer submits until it is served, the last one can wait over 15 s. With assertions on, and on a busy machine, it waited 6 to 21 s, and over 15 in 4 of 15 blackouts.
+In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
 
-After a blackout of 30 peers on one core, where a client at each peer submitted until it was served, the last one waited over 15 s in 5 of 15 runs at ca878045, and in 6 of 21 at 0574dbd4. The longest waits were 33 and 49 s.
-That is the scene of [`a-remembered-seed-is-not-dialled`](a-remembered-seed-is-not-dialled.md), which so fails now and then.
+**Cause.** Three causes made this far worse, and are mended: [a grace that began again](a-stall-began-the-grace-again.md), [the threads of a hung disk](a-hung-disk-took-every-thread.md), and [retries that made more jobs](retries-without-a-ticket-fed-the-load.md).
 
-**Cause.** The nine peers and their clients got 0.56 of a core that they shared with another fleet. Peers stood still for up to 2.6 s, and took each other for dead again and again.
-With the core to itself the same schedule used 0.8 of it, and each change took 13 or 14 s, in two runs at 346479e6 and two at 0574dbd4. Which step of the change was held up was not traced.
+What is left is the work itself. Each of 29 jobs must be stored and answered for by a quorum, which takes a thirtieth of a core some 8 s. A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and then three round trips to a quorum.
+No limit in seconds can hold however seldom that quorum runs, and no timeout may stand in for it (rule 9). Faster code would only move the point at which it breaks.
 
-After the blackout the core was saturated too. Those clients send no ticket, so each retry may be one more job, and the load feeds itself. A profile showed no hot spot.
+**Fix.** None. Give each peer a core. Its searches run at a lower priority, so they do not starve it.
 
-**Fix.** None was tried.
+**Test.** `the_weight_moves_though_every_peer_keeps_standing_still` in `sim/src/tests/starved.rs` demands that the change does come.
 
-**Test.** None yet.
+**Tried.** A link that holds back the copies of a message until the first is acknowledged. The last client still waited over 15 s in 4 of 32 blackouts.

@@ -14,8 +14,8 @@ use crate::trace::{Mark, SAMPLE_EVERY, Trace};
 use crate::workers::Workers;
 use api::Serial;
 use protocol::{
-    Census, Effect, Event, JobId, JobOptions, JobSample, Load, NotReady, Note, Peer, PeerId, Reply, Report,
-    Request, Stats, Time,
+    Census, Effect, Event, JobId, JobOptions, JobSample, Key, Load, NotReady, Note, Peer, PeerId, Reply,
+    Report, Request, Stats, Time,
 };
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -233,9 +233,9 @@ impl Host {
             Effect::Write(id, key, _) if key.job().is_some() && self.network.is_being_judged() => {
                 return Some(Event::Written(id, Err("this peer has missed a machine's revocation".into())));
             }
-            Effect::Write(id, key, value) => return self.disk.push(key, Operation::Write(id, value)),
-            Effect::Read(key) => return self.disk.push(key, Operation::Read),
-            Effect::Delete(key) => return self.disk.push(key, Operation::Delete),
+            Effect::Write(id, key, value) => return self.use_disk(key, Operation::Write(id, value)),
+            Effect::Read(key) => return self.use_disk(key, Operation::Read),
+            Effect::Delete(key) => return self.use_disk(key, Operation::Delete),
             Effect::DiscardProof(job) => {
                 self.desk.discard(job);
             }
@@ -252,6 +252,11 @@ impl Host {
             Effect::Note(note) => self.note(note),
         }
         None
+    }
+
+    fn use_disk(&self, key: Key, operation: Operation) -> Option<Event> {
+        self.disk.set_stuck(self.peer.is_disk_stuck());
+        self.disk.push(key, operation)
     }
 
     fn measure(&self) {

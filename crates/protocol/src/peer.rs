@@ -170,6 +170,11 @@ impl Peer {
         stats
     }
 
+    /// Whether its writes have ceased to end.
+    pub fn is_disk_stuck(&self) -> bool {
+        self.out.is_disk_stuck()
+    }
+
     /// Whether no job takes any of its memory.
     pub fn is_idle(&self) -> bool {
         self.jobs.running().all(Job::is_hollow)

@@ -57,6 +57,61 @@ fn a_peer_whose_writes_hang_still_hears_of_a_revocation() {
 }
 
 #[test]
+fn retries_without_a_ticket_give_a_slow_fleet_no_more_jobs() {
+    let mut fleet = with_a_sick_machine("ab", "a,b");
+    fleet.start_joining(1, &fleet.address(0));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    let submit =
+        |name: &str| fleet.http(1, &format!("POST /v1/jobs?name={name}"), PATH_OF_THREE.as_bytes()).0;
+    fleet.desk.write("disk-hangs", "");
+    assert_eq!([submit("one"), submit("one")], [503, 503]);
+    fs::remove_file(fleet.desk.path("disk-hangs")).unwrap();
+    // Once it has been answered, the same again is a new job.
+    for name in ["one", "one", "other"] {
+        eventually("it is acknowledged", || submit(name) == 200);
+    }
+    let mut list = (0, String::new());
+    eventually("they are listed", || {
+        list = fleet.http(1, "GET /v1/jobs", b"");
+        list.0 == 200
+    });
+    assert_eq!(["\"one\"", "\"other\""].map(|name| list.1.matches(name).count()), [2, 1], "{}", list.1);
+}
+
+#[test]
+fn a_keeper_is_not_followed_to_an_address_at_which_it_cannot_be_reached() {
+    let mut fleet = Fleet::of("aabbcc");
+    eventually("all are ready", || (0..6).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    fleet.kill(0);
+    // It still gets what is sent to its old address.
+    let (old, nowhere) = (fleet.address(0), fleet.address(99));
+    fleet.spawn(0, &format!("{} --join {} --advertise {nowhere}", fleet.peer_command(0), fleet.address(1)));
+    let has_moved_on = || {
+        let log = fleet.desk.read("log-2");
+        let mut changes = log.lines().filter(|line| line.contains("keepers changed"));
+        assert!(!changes.clone().any(|line| line.contains(&nowhere)), "{log}");
+        changes.next_back().is_some_and(|line| !line.contains(&old))
+    };
+    eventually("it loses its place", has_moved_on);
+}
+
+#[test]
+fn a_peer_whose_writes_hang_gives_them_few_threads() {
+    let mut fleet = with_a_sick_machine("abc", "a,b,c");
+    (1..3).for_each(|peer| fleet.start_joining(peer, &fleet.address(0)));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    fleet.desk.write("disk-hangs", "");
+    eventually("it knows", || fleet.desk.read("log-0").contains("writes to the disk do not end"));
+    fleet.desk.write("job", PATH_OF_THREE);
+    fleet.ask_at(&fleet.api(1), &format!("submit --wait {}", "job ".repeat(40))).exits(0);
+    eventually("it has them all", || fleet.desk.read("log-0").matches("job ended").count() >= 40);
+    let threads = fs::read_dir(format!("/proc/{}/task", fleet.pid(0).as_raw_nonzero())).unwrap().flatten();
+    let is_for_the_disk =
+        |it: &fs::DirEntry| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"disk\n");
+    assert!(threads.filter(is_for_the_disk).count() < 40);
+}
+
+#[test]
 fn a_peer_needs_no_new_thread_to_store() {
     let mut fleet = with_a_sick_machine("aa", "a");
     eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);

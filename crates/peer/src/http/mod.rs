@@ -25,6 +25,7 @@ mod server;
 mod submit;
 mod ticket;
 mod tls;
+mod unanswered;
 mod unsent;
 mod uploads;
 mod watch;
@@ -74,6 +75,7 @@ pub struct State {
     news: News,
     machines: Arc<Machines>,
     uploads: uploads::Uploads,
+    unanswered: unanswered::Unanswered,
     audit: Arc<audit::Audit>,
     requests: metrics::Requests,
     network: Arc<Network>,
@@ -135,6 +137,7 @@ impl State {
             news,
             machines: Arc::new(machines),
             uploads: uploads::Uploads::default(),
+            unanswered: unanswered::Unanswered::default(),
             audit: audit::Audit::new(audit),
             network,
             questions,

@@ -82,13 +82,19 @@ pub async fn submit(
             return acknowledge(&state, spec.ticket, spec.options, file).await;
         }
     }
-    let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
+    let (draft, _) = Draft::check(&state, options, settings, file).await?;
     drop(turn);
     has_heard?;
-    let Dated { ticket, milliseconds, .. } = ticket::or_fresh(&state, ticket).await?;
-    draft.settings.submitted = Some(milliseconds);
-    let (options, file) = draft.finish(&ticket, &entry).await?;
-    acknowledge(&state, ticket, options, file).await
+    if let Some(ticket) = ticket {
+        return draft.submit(&state, ticket, &entry).await;
+    }
+    let fresh = ticket::or_fresh(&state, None).await?;
+    // With the founding, so that no retry is tied to keepers that the peer has given up on.
+    let blank = Ticket { nonce: 0, founding: fresh.ticket.founding, founders: Vec::new() };
+    let mut attempt = state.unanswered.begin(draft.spec(blank).id(), fresh);
+    let answer = draft.submit(&state, attempt.ticket.clone(), &entry).await;
+    attempt.is_answered = !matches!(&answer, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable);
+    answer
 }
 
 async fn acknowledge(
@@ -178,12 +184,26 @@ impl Draft {
         outcome
     }
 
+    fn spec(&self, ticket: Ticket) -> Spec {
+        Spec {
+            ticket,
+            options: JobOptions { settings: self.settings.encode(), ..self.options.clone() },
+            file: self.blob,
+        }
+    }
+
+    async fn submit(mut self, state: &Shared, dated: Dated, entry: &Entry) -> Outcome<Json<Answer>> {
+        self.settings.submitted = Some(dated.milliseconds);
+        let (options, file) = self.finish(&dated.ticket, entry).await?;
+        acknowledge(state, dated.ticket, options, file).await
+    }
+
     /// From here on the job may come to exist, so the audit log is told.
     pub async fn finish(self, ticket: &Ticket, entry: &Entry) -> Outcome<(JobOptions, Bytes)> {
-        let options = JobOptions { settings: self.settings.encode(), ..self.options };
-        entry.set_job(Spec { ticket: ticket.clone(), options: options.clone(), file: self.blob }.id());
+        let spec = self.spec(ticket.clone());
+        entry.set_job(spec.id());
         entry.begin().await?;
-        Ok((options, self.file))
+        Ok((spec.options, self.file))
     }
 }
 

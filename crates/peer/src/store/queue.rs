@@ -11,6 +11,8 @@ use tokio::sync::mpsc;
 const MOST_BYTES: usize = 1 << 30;
 /// For the records of jobs. The peer's own few never wait for one, since a change of keepers waits for them.
 pub const MOST_THREADS: usize = 64;
+/// For their writes, while no write ends. More would only hang too, and leave none for reading.
+const MOST_THREADS_IF_STUCK: usize = 4;
 /// What an operation counts for beyond its value.
 const OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -35,6 +37,15 @@ struct Backlog {
     bytes: usize,
     /// Their deletion has failed, and nothing has been written there since. Each pulse repeats it.
     undeleted: HashSet<Key>,
+    /// The protocol has found that no write ends, and none has since.
+    is_stuck: bool,
+}
+
+impl Backlog {
+    fn has_room_for(&self, operation: &Operation) -> bool {
+        let would_hang = self.is_stuck && !matches!(operation, Operation::Read);
+        self.keys.len() - self.waiting.len() < if would_hang { MOST_THREADS_IF_STUCK } else { MOST_THREADS }
+    }
 }
 
 impl Operation {
@@ -73,7 +84,7 @@ impl Queue {
             backlog.undeleted.remove(&key);
         }
         if !backlog.keys.contains_key(&key) {
-            if key.job().is_some() && backlog.keys.len() - backlog.waiting.len() >= MOST_THREADS {
+            if key.job().is_some() && !backlog.has_room_for(&operation) {
                 backlog.waiting.push(key);
             } else {
                 let queue = self.clone();
@@ -82,6 +93,10 @@ impl Queue {
         }
         backlog.keys.entry(key).or_default().push_back(operation);
         None
+    }
+
+    pub fn set_stuck(&self, is_stuck: bool) {
+        lock(&self.backlog).is_stuck = is_stuck;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,6 +108,7 @@ impl Queue {
             let event = match operation {
                 Operation::Write(id, value) => {
                     let outcome = self.store.write(key, &value);
+                    self.set_stuck(false);
                     Event::Written(id, outcome.map_err(|error| format!("cannot write to the disk: {error}")))
                 }
                 Operation::Read => Event::Read(
@@ -122,6 +138,10 @@ impl Queue {
         let mut backlog = lock(&self.backlog);
         if backlog.keys.get(key)?.is_empty() {
             backlog.keys.remove(key);
+            let first = backlog.keys.get(backlog.waiting.last()?)?.front()?;
+            if backlog.is_stuck && !backlog.has_room_for(first) {
+                return None;
+            }
             *key = backlog.waiting.pop()?;
         }
         let operation = backlog.keys.get_mut(key)?.pop_front()?;

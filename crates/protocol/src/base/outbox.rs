@@ -302,6 +302,10 @@ impl Outbox {
         self.writes.trouble_since()
     }
 
+    pub fn is_disk_stuck(&self) -> bool {
+        self.writes.is_stuck()
+    }
+
     pub fn disk_lacks_only_room(&self) -> bool {
         self.writes.lacks_only_room()
     }

@@ -77,6 +77,10 @@ impl Writes {
         self.pending.values().map(|&(key, _)| key)
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
+    }
+
     pub fn last_ended(&self) -> Time {
         self.last_ended
     }
