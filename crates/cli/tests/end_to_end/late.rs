@@ -5,7 +5,9 @@ use crate::harness::{ENDLESS, Fleet, eventually};
 use crate::solve::PATH_OF_THREE;
 use protocol::Status;
 use protocol::inspect::{ended, job_record};
+use rustix::process::Signal;
 use std::fs;
+use std::ops::Range;
 
 const KEPT_VOUCHED: &str = "has kept only what a quorum holds";
 
@@ -17,7 +19,7 @@ fn end_at(fleet: &Fleet, peer: usize, job: &str) -> Option<Status> {
     stored(fleet, peer, job)?.end
 }
 
-fn await_ready(fleet: &Fleet, peers: std::ops::Range<usize>) {
+fn await_ready(fleet: &Fleet, peers: Range<usize>) {
     eventually("all are ready", || peers.clone().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
 }
 
@@ -162,4 +164,50 @@ fn a_peer_that_was_only_down_keeps_its_plans_and_a_proof_that_no_other_has() {
     fleet.start(2);
     eventually("it has asked", || fleet.desk.read("log-2").contains(KEPT_VOUCHED));
     assert_eq!((end_at(&fleet, 2, &job), plan_written()), (Some(Status::Optimal), before));
+}
+
+/// These peers of the third site search on, and hear nobody else from before a revocation until after it.
+/// Returns whether the first of them then keeps its plan, and so its ledgers.
+fn keeps_its_search(sites: &str, cut_off: Range<usize>) -> bool {
+    let mut fleet = fleet(sites, &[("ann", "admin")]);
+    let plan = fleet.desk.path(format!("data-4/{}.plan", submit(&fleet, "ann", ENDLESS)));
+    let ledgers = plan.with_extension("ledgers");
+    let written = |path: &std::path::Path| path.metadata().and_then(|file| file.modified()).ok();
+    let await_checkpoint = || {
+        let last = written(&ledgers);
+        eventually("it saves its ledgers", || written(&ledgers) > last);
+    };
+    await_checkpoint();
+    (0..4).for_each(|peer| fleet.kill(peer));
+    eventually("it has read all that they sent", || {
+        fleet.http(4, "GET /readyz", b"").1.contains("second site")
+    });
+    cut_off.clone().for_each(|peer| fleet.signal(peer, Signal::STOP));
+    (0..4).for_each(|peer| fleet.start(peer));
+    eventually("they are a quorum", || fleet.http(0, "GET /v1/jobs", b"").0 == 200);
+    revoke(&fleet, "machine revoke stolen --unlisted", 0);
+    let held = |peer| {
+        let text = fleet.desk.read(&format!("data-{peer}/revocations"));
+        text.lines().filter(|line| !line.starts_with("seen ")).count()
+    };
+    eventually("none of them lacks a line, or is late", || (1..4).all(|peer| held(peer) == held(0)));
+    (0..4).for_each(|peer| fleet.signal(peer, Signal::STOP));
+    cut_off.for_each(|peer| fleet.signal(peer, Signal::CONT));
+    await_checkpoint();
+    let before = written(&plan);
+    (0..4).for_each(|peer| fleet.signal(peer, Signal::CONT));
+    eventually("it has asked", || fleet.desk.read("log-4").contains(KEPT_VOUCHED));
+    written(&plan) == before
+}
+
+#[test]
+fn a_peer_that_has_run_on_alone_keeps_its_search() {
+    assert!(keeps_its_search("aabbc", 4..5));
+}
+
+#[test]
+fn so_do_two_that_have_heard_only_each_other() {
+    known::fails("late-peers-drop-their-own-search", "it is dropped", || {
+        assert!(keeps_its_search("aabbcc", 4..6), "it is dropped");
+    });
 }

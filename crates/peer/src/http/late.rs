@@ -103,7 +103,13 @@ async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option
         let answer = state.network.ask(peer, Topic::Vouch, &postcard::to_stdvec(&missed).ok()?).await;
         match answer.map(|answer| postcard::from_bytes::<(Option<Duration>, Vec<u8>)>(&answer)) {
             Some(Ok((age, vouched))) => {
-                let since = age.and_then(|age| time.checked_sub(age)).unwrap_or_default();
+                let since = match age {
+                    // It has heard nobody since then, so all that it has written is its own.
+                    Some(age) if state.network.alone_for() > age.saturating_add(began.elapsed()) => {
+                        Duration::MAX
+                    }
+                    age => age.and_then(|age| time.checked_sub(age)).unwrap_or_default(),
+                };
                 return Some(Note { missed, since, vouched });
             }
             Some(_) if refused.get_or_init(|| began).elapsed() > LOOK_FOR_QUORUM => return None,

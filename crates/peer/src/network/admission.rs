@@ -8,6 +8,7 @@
 use super::Network;
 use super::questions::{Topic, exchange};
 use crate::access::{Fingerprint, Revocations};
+use crate::clock::Moment;
 use crate::lock;
 use api::Serial;
 use protocol::{Bytes, Lane};
@@ -111,7 +112,15 @@ impl Network {
         if !self.is_being_judged() {
             self.first_heard.get_or_init(crate::since_1970);
         }
+        if !is_late || is_sender_late != Some(false) {
+            *lock(&self.last_heard) = Moment::now();
+        }
         Some(message.into())
+    }
+
+    /// For how long it has taken no message that might be a revoked machine's word.
+    pub fn alone_for(&self) -> Duration {
+        lock(&self.last_heard).elapsed()
     }
 
     /// For a late peer that keeps all that it has. It goes on hearing those that are about to do the same.

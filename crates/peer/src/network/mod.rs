@@ -14,6 +14,7 @@ mod window;
 pub use questions::Topic;
 
 use crate::access::{Fingerprint, Revocations};
+use crate::clock::Moment;
 use crate::{FleetFile, lock};
 use admission::Machine;
 use anyhow::{Context, Result};
@@ -57,6 +58,8 @@ pub struct Network {
     pub in_time: watch::Sender<Option<SocketAddr>>,
     /// When it first took a message that might be a revoked machine's word, since 1970.
     pub first_heard: OnceLock<Duration>,
+    /// When it last took one, or else when it started.
+    last_heard: Mutex<Moment>,
     excused: Mutex<Option<std::time::Instant>>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
@@ -98,6 +101,7 @@ impl Network {
             revocations,
             in_time: watch::Sender::default(),
             first_heard: OnceLock::new(),
+            last_heard: Mutex::new(Moment::now()),
             excused: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),

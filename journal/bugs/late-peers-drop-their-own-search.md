@@ -1,0 +1,16 @@
+# Peers that missed a machine's revocation together drop a search that was all their own
+
+Class 5. Open.
+
+**Seen.** A site is cut off, and searches on, while a machine is revoked. When it learns of that, it drops the ledgers that it has written since, and the proofs that no quorum holds. They are searched again. It may never have heard that machine.
+
+**Cause.** That is the price of [keeping the thief's word out](revoked-machine-submits-through-one-peer.md). A finished node cannot be verified but by searching it, since a thief can forge its receipt, and a merged ledger does not say who finished what.
+
+**Fix.** A peer that has heard *nobody* since before the revocation succeeded now keeps everything (`peer/http/late.rs`). Until then only one that had been down did.
+
+For two or more there is none. A peer that never met the thief may have had its word through another. So it would need the testimony of every peer that it has heard since, and of all that those have heard, through restarts too.
+Any of them may be dead or wiped by then, and a mistake is a false proof. Dropping costs only time, and nothing that a quorum has acknowledged.
+
+**Test.** `a_peer_that_has_run_on_alone_keeps_its_search` in `end_to_end/late.rs`, and beside it `so_do_two_that_have_heard_only_each_other`, which is expected to fail.
+
+**Cost.** None.
