@@ -265,3 +265,4 @@ By a reviewer who wrote none of those changes.
 | The end-to-end test of a resumed job waits until the disks agree before its first wipe. A new scene in the simulator wipes at once | Yes. It demanded [work that only the wiped machine had](bugs/a-resumed-job-repeats-some-nodes.md) | It demands the same count, which had been an expected failure |
 | `Fleet::of` waits for the founding, and two tests give their client only the first peer | Yes. [Their job could go to another](bugs/a-tests-job-went-to-the-next-peer.md) | The demands are the same |
 | `a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn` has three peers, of which two cannot tell that they had the file | Yes. Its one peer [now lists the job](bugs/a-torn-file-takes-a-queued-job-off-the-list.md), so there is nothing to refuse | The demands are the same, where a list would still lack the job |
+| `every_bound_counts_about_as_much_work_in_a_second`, an expected failure, gave way to the tests of `peer/units.rs` and one that a search names its bound | Yes. It demanded one rate of the solver's own counts, [which no constant can give](bugs/work-has-no-one-unit.md) | It demanded nothing, since it was allowed to fail. The new ones demand an even pace through a change of bound, and that a slowdown shows |

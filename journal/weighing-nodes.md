@@ -64,5 +64,5 @@ which is within a tenth of its nodes. The four records with controls from the la
 
 - Work that is done twice still counts, as nodes did. The simulator's `recovery` and the lab's `repeated_fraction` watch for that.
 - Without a control, a node that a crash has made dearer cannot be told from one that is dear. `scripts/check-promises` plays one for each of its generated graphs.
-- The bounds count their work differently, by up to a factor of four for a second. A change of the leading bound can hide a slowdown, or raise an alarm.
+- The bounds count their work differently, by up to a factor of four for a second. A peer [converts it by their measured rates](bugs/work-has-no-one-unit.md), which can hide a slowdown that comes with a change of bound.
 - Presolve is not measured, and on real maps it is most of the job.

@@ -107,8 +107,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job whose record was lost on every disk stopped the list](a-lost-job-stops-the-list.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
+| [Keepers that stood still now and then never moved a dead one's weight](a-stall-began-the-grace-again.md) | Fixed |
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
+| [A keeper that nothing could reach kept its weight, since it answered at its old address](an-answer-from-an-old-address.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
@@ -243,14 +245,15 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job of high priority gets only about half of a small peer that holds a batch](a-heavy-job-gets-half-of-a-small-peer.md) | Open |
 | [Behind a young batch, an easy job can wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
+| [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
-| [Peers that are starved of CPU refuse for too long, and may lose their quorum](starved-peers-refuse-for-too-long.md) | Open |
-| [On a real graph, throughput can count as under 90% while every worker is busy](work-has-no-one-unit.md) | Open |
+| [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
+| [A disk that hung was given 64 threads, and its fleet was too slow to change keepers](a-hung-disk-took-every-thread.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
@@ -317,6 +320,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
 | [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
 | [A valid export was refused for good during an upgrade](restore-refused-during-an-upgrade.md) | Fixed |
+| [Each retry without a ticket gave a fleet that was too busy one more job](retries-without-a-ticket-fed-the-load.md) | Fixed |
 | [Changes after a forced route missed its towns, or freed the route](revenue-factor-skips-forced-towns.md) | Fixed |
 | [`check` and `--round auto` refused a file that `--round 3` had solved](rounded-answer-fails-own-certificate.md) | Fixed |
 | [`check` called a fleet's own rounded answer wrong](rounded-certificate-rejected.md) | Fixed |
@@ -334,4 +338,5 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
+| [On a real graph, throughput counted as under 90% while every worker was busy](work-has-no-one-unit.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |

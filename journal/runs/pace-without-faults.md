@@ -29,7 +29,7 @@ The second dip comes at four times the age of the first, which is when a worker 
 On six peers, from 30 to 50 s, two workers counted 1,300 to 2,300 million a second, and then 600 again. That is what a change of the leading bound looks like: in a traced `solve` of the same file, the flow bound won a trial.
 Those 20 s are just what `pace-graph` takes for its standard, which was then 1.7 times too high. Counting nodes would be no better, since they too took twice to three times the work in those seconds.
 
-So on few peers a miss says little, unless the workers' CPU time has fallen too, or a run with no fault holds. No constant evens the units, since they differ from graph to graph.
+So on few peers a miss says little, unless the workers' CPU time has fallen too, or a run with no fault holds. No constant evens the units, since they differ from graph to graph. [A peer now measures the rates](../bugs/work-has-no-one-unit.md).
 
 ## The machine's part
 

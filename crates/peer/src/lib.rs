@@ -21,6 +21,7 @@ pub mod loader;
 mod lodgers;
 mod machines;
 mod memory;
+mod meter;
 pub mod network;
 mod process;
 mod proofs;
@@ -30,6 +31,7 @@ mod signals;
 pub mod store;
 mod trace;
 mod turns;
+mod units;
 mod way_back;
 mod workers;
 

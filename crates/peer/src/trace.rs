@@ -1,10 +1,8 @@
 //! `--trace`: what the peer did and when, as JSON lines. `docs/api.md` lists them.
 
 use anyhow::{Context, Result};
-use protocol::{Ending, JobId, PeerId, Report, Stats, Task};
-use rustix::time::{ClockId, clock_gettime};
+use protocol::{PeerId, Stats};
 use serde::Serialize;
-use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -109,39 +107,4 @@ fn line(entry: impl Serialize) -> io::Result<Vec<u8>> {
     let mut line = serde_json::to_vec(&Stamped { t, entry })?;
     line.push(b'\n');
     Ok(line)
-}
-
-/// Traces the nodes of one search, and what they cost the thread that runs it.
-pub struct Meter {
-    trace: Arc<Trace>,
-    worker: usize,
-    job: JobId,
-    part: u32,
-    /// The thread's CPU time at the last line.
-    counted: Cell<Duration>,
-}
-
-impl Meter {
-    pub fn start(trace: &Arc<Trace>, worker: usize, task: &Task) -> Option<Self> {
-        let (job, part) = task.searches()?;
-        Some(Self { trace: trace.clone(), worker, job, part, counted: thread_cpu_time().into() })
-    }
-
-    pub fn count(&self, report: &Report) {
-        if let Report::Progress(progress) | Report::Ended(Ok(Ending::Searched(progress))) = report {
-            let now = thread_cpu_time();
-            self.trace.record(Mark::Searched {
-                worker: self.worker,
-                job: self.job.to_string(),
-                part: self.part,
-                nodes: progress.nodes,
-                work: progress.work,
-                cpu_micros: now.saturating_sub(self.counted.replace(now)).as_micros() as u64,
-            });
-        }
-    }
-}
-
-fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

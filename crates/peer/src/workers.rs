@@ -2,10 +2,12 @@
 
 use crate::autopsy::Worklog;
 use crate::clock::Moment;
+use crate::meter::Meter;
 use crate::proofs::Shelf;
 use crate::scribe::Scribe;
 use crate::sickness::Sickness;
-use crate::trace::{Meter, Trace};
+use crate::trace::Trace;
+use crate::units::Units;
 use local::{Orders, Threads};
 use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
 use std::sync::Arc;
@@ -17,6 +19,7 @@ const NICENESS: i32 = 5;
 pub struct Workers {
     pub threads: Threads,
     trace: Option<Arc<Trace>>,
+    units: Arc<Units>,
     worklog: Arc<Worklog>,
     events: mpsc::Sender<Event>,
     booted: Moment,
@@ -47,15 +50,25 @@ impl Workers {
         sickness: Sickness,
     ) -> std::io::Result<Self> {
         let (threads, worklog) = (Threads::reserved(count, be_nice)?, worklog.clone());
-        Ok(Self { threads, trace, worklog, events, booted, shelf, scribe: Scribe::spawn()?.into(), sickness })
+        Ok(Self {
+            threads,
+            trace,
+            units: Arc::default(),
+            worklog,
+            events,
+            booted,
+            shelf,
+            scribe: Scribe::spawn()?.into(),
+            sickness,
+        })
     }
 
     pub fn start(&mut self, id: WorkerId, task: Task) {
         let (trace, worklog, booted) = (self.trace.clone(), self.worklog.clone(), self.booted);
         let (events, shelf, sickness) = (self.events.clone(), self.shelf.clone(), self.sickness.clone());
-        let scribe = self.scribe.clone();
+        let (scribe, units) = (self.scribe.clone(), self.units.clone());
         self.threads.start(id, task, move |number, worker: &mut Worker, task: Task, orders| {
-            let meter = trace.as_ref().and_then(|trace| Meter::start(trace, number, &task));
+            let meter = Meter::start(units, trace, number, &task);
             let line = ThreadLine { id, orders, events, booted, shelf, scribe, meter, sickness };
             worklog.during(task.assignment(), || worker.run(task, &line, || line.sickness.strike()));
         });
@@ -84,12 +97,12 @@ impl Line for ThreadLine {
         self.scribe.wait_for(move || shelf.keep(piece));
     }
 
-    fn report(&self, report: Report) {
+    fn report(&self, mut report: Report) {
         if matches!(report, Report::Progress(_)) {
             self.sickness.strike();
         }
         if let Some(meter) = &self.meter {
-            meter.count(&report);
+            meter.count(&mut report);
         }
         let _ = self.events.blocking_send(Event::Report(self.id, report));
     }

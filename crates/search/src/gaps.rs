@@ -170,6 +170,10 @@ impl Cursor for GapsCursor {
         if self.gap_depth.is_some() { self.original.last_work() } else { 1 }
     }
 
+    fn work_unit(&self) -> u8 {
+        self.original.work_unit()
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.code.push(decision);
         if self.gap_depth.is_some() {

@@ -274,6 +274,11 @@ pub trait Cursor: Send {
         1
     }
 
+    /// Which way of counting that was. A cursor that changes its method need not count as much in a second as before.
+    fn work_unit(&self) -> u8 {
+        0
+    }
+
     /// Moves to a child of the node that was just split, or that `ascend` just returned to.
     fn descend(&mut self, decision: Decision);
 

@@ -191,6 +191,8 @@ pub struct Progress {
     pub nodes: u64,
     /// Theirs, as [`Cursor::last_work`](search::Cursor::last_work) counts it.
     pub work: u64,
+    /// Of the last of them. A host that can time its threads converts the work to one unit.
+    pub work_unit: u8,
 }
 
 /// Nodes that would not have been expanded with the solution that the worker holds now.

@@ -211,6 +211,7 @@ impl Running {
     fn after(&mut self, step: Step, cursor: &mut dyn Cursor, line: &dyn Line) -> Option<Progress> {
         let (walk, inbox) = (self.walk.as_mut()?, &self.inbox);
         inbox.collect(line);
+        let work_unit = cursor.work_unit();
         let mut progress = |walk: &Walk, gift| Progress {
             trie: walk.progress(),
             cutoff: inbox.cutoff(),
@@ -218,6 +219,7 @@ impl Running {
             gift,
             nodes: std::mem::take(&mut self.nodes),
             work: std::mem::take(&mut self.spent),
+            work_unit,
         };
         let is_over = step != Step::Expanded || inbox.yielding.get() || inbox.aborted.get();
         if let Some(fragment) = cursor.take_fragment(is_over)

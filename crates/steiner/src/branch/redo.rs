@@ -54,6 +54,10 @@ impl Cursor for Redoing {
         self.audit.last_work()
     }
 
+    fn work_unit(&self) -> u8 {
+        self.audit.work_unit()
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.audit.descend(decision);
     }

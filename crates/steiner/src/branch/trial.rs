@@ -44,6 +44,10 @@ impl Trial {
         }
     }
 
+    pub fn leader(&self) -> Engine {
+        self.leader
+    }
+
     pub fn is_running(&self) -> bool {
         self.attempt.is_some() || !self.waiting.is_empty()
     }

@@ -183,6 +183,10 @@ impl Cursor for Audit {
         self.solver.last_work()
     }
 
+    fn work_unit(&self) -> u8 {
+        self.solver.work_unit()
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.solver.descend(decision);
         self.enter(decision);

@@ -118,6 +118,10 @@ impl Cursor for PartCursor {
         self.last_work
     }
 
+    fn work_unit(&self) -> u8 {
+        self.trial.leader() as u8
+    }
+
     fn descend(&mut self, decision: Decision) {
         self.position.descend(decision);
         if self.jumped_at.is_some() {

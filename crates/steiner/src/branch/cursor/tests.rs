@@ -64,23 +64,16 @@ fn a_long_search_keeps_its_pace_through_a_round_of_trials() {
 }
 
 #[test]
-fn every_bound_counts_about_as_much_work_in_a_second() {
-    let shared = badly_led();
-    let rate = |engine: Engine| {
-        let (notes, mut best) = (Notes::default(), Best(shared.first_solution().into()));
-        let (mut searcher, began) =
-            (engine.searcher(shared.part.clone(), notes.clone()), std::time::Instant::now());
-        searcher.jump(&[]);
-        crate::branch::DepthFirst::default().run(&mut *searcher, &notes, &mut best, 20_000_000);
-        searcher.work() as f64 / began.elapsed().as_secs_f64()
-    };
-    let rates = Vec::from_iter(Engine::ALL.into_iter().filter(|it| it.can_search(&shared.part)).map(rate));
-    known::may_fail("work-has-no-one-unit", "no one unit", || {
-        assert!(
-            rates.iter().all(|one| rates.iter().all(|other| *one >= 0.9 * other)),
-            "no one unit: {rates:?}"
-        );
-    });
+fn a_verified_search_says_which_bound_has_counted_its_work() {
+    let part = Part::clone(&badly_led().part);
+    let auditor = Auditor::new(&part.graph, 0, &part.settings.with_assurance(Assurance::Verify));
+    let part = Arc::new(SharedSearch::new(part, Some(Engine::Cuts), 0, Some(auditor)));
+    let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
+    let mut walk = Walk::new(Vec::new());
+    while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {
+        assert_eq!(cursor.work_unit(), part.leader() as u8);
+    }
+    assert_ne!(cursor.work_unit(), Engine::Cuts as u8);
 }
 
 /// Words of three letters that differ in one are joined, by an edge that costs more for each terminal that it has.
