@@ -163,7 +163,7 @@ pub enum Acknowledged {
 pub struct JobList {
     /// Oldest first.
     pub jobs: Vec<JobEntry>,
-    /// The ids of jobs whose records the keepers have lost. Any of them may have had any name.
+    /// The ids of jobs of which no machine within reach has a sound record. Any of them may have had any name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<String>,
     /// It is only what one peer has heard of, so it may lack jobs, or have some that are forgotten.

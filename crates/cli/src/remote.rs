@@ -195,7 +195,7 @@ fn is_start_of(wanted: &str, job: &str) -> bool {
 
 fn loss(job: &str) -> api::Error {
     ErrorKind::Unavailable.because(format!(
-        "job {job} is lost, since its record is damaged on the keepers' disks. Restore it from an export, or submit it again. \
+        "job {job} is lost, since no machine within reach has a sound record of it. Bring one back, restore it from an export, or submit it again. \
          `gridwise recover` gives it up"
     ))
 }

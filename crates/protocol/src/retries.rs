@@ -24,13 +24,8 @@ impl Hearing {
             answers.join_canvass(Buckets::MAX)
         });
         if self.unheard.is_none() {
-            self.unheard =
-                answers.canvass(share).filter(|it| it.has_quorum(self.ticket.founding)).map(|canvass| {
-                    let is_due = |&job: &JobId| {
-                        !jobs.knows(job) && canvass.mark(job).is_some_and(|mark| !mark.is_of_lost_job())
-                    };
-                    canvass.jobs().into_iter().filter(is_due).collect()
-                });
+            let canvass = answers.canvass(share).filter(|it| it.has_quorum(self.ticket.founding));
+            self.unheard = canvass.map(|canvass| answers.unheard(canvass, jobs, out));
         }
         let Some(unheard) = &mut self.unheard else { return Handled::NoQuorum(Some(self.ticket.founding)) };
         while unheard.pop_if(|job| jobs.knows(*job)).is_some() {}

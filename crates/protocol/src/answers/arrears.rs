@@ -2,12 +2,13 @@
 
 use super::floors::Floors;
 use super::surveys::listed;
-use crate::Time;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Flooring};
 use crate::base::outbox::Outbox;
+use crate::base::verdict::Mark;
 use crate::truth::{Job, Jobs};
+use crate::{JobId, Time};
 use rand::seq::IteratorRandom;
 
 #[derive(Default)]
@@ -82,9 +83,17 @@ impl Arrears {
         }
     }
 
+    /// Whether it is no use waiting for this job, for which the keepers list that mark.
+    pub fn despairs_of(&self, job: JobId, listed: Option<Mark>, out: &Outbox) -> bool {
+        listed.is_some_and(Mark::is_of_lost_job) || (self.floors.get(job).is_some() && self.has_stalled(out))
+    }
+
+    fn has_stalled(&self, out: &Outbox) -> bool {
+        out.since(self.last_step) > out.timing.stranded()
+    }
+
     /// Whether it has floors that nobody seems able to reach. Every copy of their verdicts may be lost.
     pub fn is_stranded(&self, out: &Outbox) -> bool {
-        !self.floors.is_empty()
-            && (out.since(self.last_step) > out.timing.stranded() || self.floors.has_lost_job())
+        !self.floors.is_empty() && (self.has_stalled(out) || self.floors.has_lost_job())
     }
 }

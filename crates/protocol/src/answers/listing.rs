@@ -4,6 +4,7 @@
 //! that far, and every quorum has a keeper that has come no further. So no later list goes back on an earlier one, and a
 //! job whose upload broke off is on none.
 
+use super::arrears::Arrears;
 use super::canvass::Canvass;
 use super::canvasses::{Canvasses, Share};
 use crate::base::job_set::Bucket;
@@ -27,7 +28,7 @@ pub struct Listing {
 #[derive(Default)]
 pub struct Listed {
     pub jobs: BTreeSet<JobId>,
-    /// Too many keepers have lost their records, and this peer has none. Only their ids are left.
+    /// No record of these is within reach. The keepers have only their floors.
     pub lost: BTreeSet<JobId>,
 }
 
@@ -49,10 +50,11 @@ impl Listing {
         Self { share: canvasses.join(Buckets::MAX), looked: None, listed: Listed::default(), open: None }
     }
 
-    /// The jobs, once each is decided and known here.
+    /// The jobs, once each is decided and known here. A peer that is still catching up gives no `arrears`, and takes none for lost.
     pub(super) fn advance(
         &mut self,
         canvasses: &mut Canvasses,
+        arrears: Option<&Arrears>,
         jobs: &Jobs,
         out: &mut Outbox,
     ) -> Result<&Listed, Pending> {
@@ -69,7 +71,9 @@ impl Listing {
                         jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
                     match stage(canvass, id, is_acknowledged) {
                         Some(Stage::Stored) if jobs.knows(id) => !self.listed.jobs.insert(id),
-                        Some(Stage::Stored) if canvass.mark(id).is_some_and(Mark::is_of_lost_job) => {
+                        Some(Stage::Stored)
+                            if arrears.is_some_and(|it| it.despairs_of(id, canvass.mark(id), out)) =>
+                        {
                             !self.listed.lost.insert(id)
                         }
                         Some(Stage::Absent) => jobs.get(id).is_some_and(is_in_doubt),

@@ -77,6 +77,7 @@ pub struct Answers {
     registers: BTreeMap<JobId, Register>,
     /// How many of them have a poll under way.
     polls: u32,
+    has_caught_up: bool,
 }
 
 impl Answers {
@@ -96,6 +97,7 @@ impl Answers {
             tombstones,
             registers,
             polls: 0,
+            has_caught_up: false,
         }
     }
 
@@ -234,7 +236,14 @@ impl Answers {
         jobs: &Jobs,
         out: &mut Outbox,
     ) -> Result<&'a Listed, Pending> {
-        listing.advance(&mut self.canvasses, jobs, out)
+        listing.advance(&mut self.canvasses, self.has_caught_up.then_some(&self.keepers.arrears), jobs, out)
+    }
+
+    /// Those that the keepers list, and that this peer may yet hear of.
+    pub fn unheard(&self, canvass: &Canvass, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
+        let is_lost =
+            |job| self.has_caught_up && self.keepers.arrears.despairs_of(job, canvass.mark(job), out);
+        canvass.jobs().into_iter().filter(|&job| !jobs.knows(job) && !is_lost(job)).collect()
     }
 
     /// For a request that has waited in vain for the keepers of this founding, or of all.
@@ -276,6 +285,7 @@ impl Answers {
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+        self.has_caught_up = has_caught_up;
         let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
         overlay.probes.ping.has_quorum = has_word;
         if has_word && self.keepers.foundings_with(jobs).is_empty() {

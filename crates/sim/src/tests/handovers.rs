@@ -161,6 +161,27 @@ fn keepers_that_are_too_small_for_a_file_list_no_upload_that_broke_off() {
 }
 
 #[test]
+fn a_job_of_which_only_the_floor_is_left_is_named_apart_until_a_holder_returns() {
+    let (mut trial, cancelled) = with_a_job_left_behind();
+    let machines = [0, 1, 2, 6, 7, 8];
+    for machine in machines {
+        trial.fleet.world.crash(machine, Damage::None);
+        let disk = &mut trial.fleet.world.machines[machine].disk;
+        disk.stalled = None;
+        disk.set(Key::Job(cancelled), None);
+    }
+    machines.into_iter().for_each(|machine| trial.fleet.world.boot(machine));
+    trial.fleet.wait(20.0);
+    let reply = trial.fleet.ask(6, Request::List);
+    assert!(
+        matches!(&reply, Reply::PartialList { jobs, lost } if jobs.len() == 1 && *lost == [cancelled]),
+        "{reply:?}"
+    );
+    trial.fleet.heal_for(10.0);
+    assert_eq!(trial.fleet.listed(6).map(|jobs| jobs.len()), Some(2));
+}
+
+#[test]
 fn an_operator_can_give_up_on_a_verdict_that_was_lost_before_it_was_copied() {
     let (mut trial, cancelled) = with_a_job_left_behind();
     trial.lose(&[3, 4, 5]);
