@@ -8,6 +8,7 @@
 
 use super::Overlay;
 use super::member::Member;
+use super::role::Role;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{FIRST_PROBES, FLAT_SITE, MOST_SEEDS_AT_ONCE, SEED_PROBE_EVERY, SWEEP};
@@ -18,6 +19,8 @@ impl Overlay {
     /// `beats` have passed since the boot.
     pub(super) fn addresses_to_try(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {
         let mut addresses = if self.place() == 0 { self.some_silent(beats, out) } else { Vec::new() };
+        addresses
+            .extend(self.strays(out).choose_multiple(&mut out.rng, FIRST_PROBES).map(|peer| peer.address));
         let leavers = self.probes.leavers().into_iter().map(|peer| peer.address);
         addresses.extend(leavers.filter(|address| out.config().join.contains(address)));
         // A seed that stays dead must not be dialled by 900 peers at every beat.
@@ -37,6 +40,18 @@ impl Overlay {
             addresses.extend(seeds.choose_multiple(&mut out.rng, count));
         }
         addresses
+    }
+
+    /// The gateways and relays that would have attached to this first gateway by now, unless they knew of a better one.
+    fn strays(&self, out: &Outbox) -> Vec<PeerId> {
+        let is_due = self.gateway_since().is_some_and(|since| out.since(since) >= out.timing.beat);
+        // The call of one that is cut off says that it is unfit, which would keep them away.
+        if self.place() > 0 || !is_due || self.is_cut_off(out) {
+            return Vec::new();
+        }
+        let home = self.usable(out.me().site);
+        let children = (1..home.len()).take_while(|&place| Role::at(place, home.len()) != Role::Leaf);
+        children.map(|place| home[place]).filter(|&peer| !self.is_linked(peer)).collect()
     }
 
     fn some_silent(&self, beats: u64, out: &mut Outbox) -> Vec<SocketAddr> {

@@ -319,13 +319,16 @@ impl Overlay {
     fn look_for_the_rest(&self, digests: Digests, out: &mut Outbox) {
         let addresses = self.addresses_to_try(self.beats, out);
         if !addresses.is_empty() {
-            let mut absences = self.last_message.into_iter().chain(self.no_quorum_since);
-            let is_cut_off = absences.any(|since| out.since(since) > out.timing.lasting_trouble());
             let mut call = self.new_beat(Attachment::Probe, Extent::Me, digests, out);
-            call.members.iter_mut().for_each(|me| me.is_unfit |= is_cut_off);
+            call.members.iter_mut().for_each(|me| me.is_unfit |= self.is_cut_off(out));
             let call = Body::Beat(call);
             addresses.into_iter().for_each(|address| out.send_to_address(address, &call));
         }
+    }
+
+    pub(super) fn is_cut_off(&self, out: &Outbox) -> bool {
+        let mut absences = self.last_message.into_iter().chain(self.no_quorum_since);
+        absences.any(|since| out.since(since) > out.timing.lasting_trouble())
     }
 
     pub fn leave(&mut self, digests: Digests, out: &mut Outbox) {

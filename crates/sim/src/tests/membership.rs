@@ -62,6 +62,23 @@ fn a_calm_fleet_never_doubts_a_live_peer() {
 }
 
 #[test]
+fn a_gateway_whose_only_child_has_found_better_ones_is_not_left_alone() {
+    let mut fleet = Stage::new(1, 4, Duration::from_millis(1), Vec::new());
+    let [first, second, stray, seed] = fleet.ranked[..] else { unreachable!() };
+    for machine in 0..4 {
+        fleet.world.crash(machine, Damage::Wiped);
+        fleet.world.machines[machine].join = vec![seed];
+    }
+    [seed, stray].into_iter().for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(0.2);
+    fleet.cut_off(&[stray]);
+    [first, second].into_iter().for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(0.5);
+    fleet.heal_for(2.0);
+    assert_eq!(fleet.world.peer(stray).unwrap().members().len(), 4);
+}
+
+#[test]
 fn every_peer_hears_of_deaths_and_restarts_however_many_they_are() {
     for (seed, percent, beats_at_home) in [(1, 2, 10), (2, 8, 10), (3, 50, 15), (4, 90, 15)] {
         let (mut world, mut dice) = (fleet(seed), Dice::new(seed));
