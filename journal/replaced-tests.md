@@ -266,3 +266,5 @@ By a reviewer who wrote none of those changes.
 | `Fleet::of` waits for the founding, and two tests give their client only the first peer | Yes. [Their job could go to another](bugs/a-tests-job-went-to-the-next-peer.md) | The demands are the same |
 | `a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn` has three peers, of which two cannot tell that they had the file | Yes. Its one peer [now lists the job](bugs/a-torn-file-takes-a-queued-job-off-the-list.md), so there is nothing to refuse | The demands are the same, where a list would still lack the job |
 | `every_bound_counts_about_as_much_work_in_a_second`, an expected failure, gave way to the tests of `peer/units.rs` and one that a search names its bound | Yes. It demanded one rate of the solver's own counts, [which no constant can give](bugs/work-has-no-one-unit.md) | It demanded nothing, since it was allowed to fail. The new ones demand an even pace through a change of bound, and that a slowdown shows |
+| Six planted flaws are sought in scenes that provoke them, and not in 2,000 random seeds | Yes. [They passed or failed with the draws](bugs/rare-flaws-rested-on-lucky-seeds.md) | The same checks must report the same promises, and the same runs must pass without the flaw. It no longer shows that random faults find them |
+| On other draws than the usual, the five races are not held to their transcripts | Yes. A transcript has the times of one set of draws | On the usual draws they are unchanged. On others the outcome of each race is still demanded |

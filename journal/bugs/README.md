@@ -252,6 +252,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
+| [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
 | [A disk that hung was given 64 threads, and its fleet was too slow to change keepers](a-hung-disk-took-every-thread.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
@@ -314,6 +315,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
 | [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
 | [A long presolve could get few racers, or none, by its job's hash](racers-drawn-among-relays.md) | Fixed |
+| [The tests of planted flaws rested on a few lucky seeds](rare-flaws-rested-on-lucky-seeds.md) | Fixed |
 | [With a reach, an exchange's drop and a link served nobody](reach-ignores-drops-and-links.md) | Fixed |
 | [A test failed if its probe of `/readyz` met a peer that was starting itself again](readiness-probe-meets-a-restart.md) | Fixed |
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |

@@ -6,6 +6,12 @@ use search::mix;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// Which set of draws the tests play. 0 is the usual one.
+#[cfg(test)]
+pub(crate) fn test_draws() -> u64 {
+    std::env::var("GRIDWISE_TEST_DRAWS").map_or(0, |draws| draws.parse().expect("a number"))
+}
+
 pub(crate) struct Dice(Pcg64Mcg);
 
 impl Dice {
@@ -18,10 +24,10 @@ impl Dice {
         Self::new(self.number())
     }
 
-    /// Other draws, such as any change to the protocol brings, if `GRIDWISE_TEST_DRAWS` numbers them. 0 is the usual ones.
+    /// Other draws, such as any change to the protocol brings, if [`test_draws`] asks for them.
     #[cfg(test)]
     pub fn redrawn(mut self) -> Self {
-        match std::env::var("GRIDWISE_TEST_DRAWS").map_or(0, |draws| draws.parse().expect("a number")) {
+        match test_draws() {
             0 => self,
             draws => Self::new(self.number() ^ mix(draws)),
         }

@@ -3,7 +3,8 @@
 use crate::clients::Intent;
 use crate::dice::Dice;
 use crate::faults::{
-    Fault, blows, failing_disks, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover,
+    Fault, blows, failing_disks, keeper_trial, long_cut, power_cuts, random_faults, sick_peers, split_brain,
+    turnover,
 };
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Physics};
@@ -100,6 +101,14 @@ impl Setup {
     pub fn with_failing_disks(mut self, mut dice: Dice) -> Self {
         if dice.percent(16) {
             self.faults.extend(failing_disks(self.calm_at, &mut dice));
+        }
+        self
+    }
+
+    /// In one run in eight.
+    pub fn with_power_cuts(mut self, mut dice: Dice) -> Self {
+        if dice.percent(12) {
+            self.faults.extend(power_cuts(&mut dice));
         }
         self
     }

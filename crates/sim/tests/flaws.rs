@@ -1,13 +1,15 @@
-//! The simulator can fail: it catches a breach of each of rules 1 to 9 and 15 within the seeds that CI plays.
+//! The simulator can fail: the seeds that CI plays catch these breaches of the rules.
 //!
-//! Records without checksums are in `src/tests/checksums.rs`, since chance seldom flips a bit that matters.
+//! Over one seed in 200 provokes each. A rarer flaw would come and go with the draws, so it has a scene of its own, in
+//! `src/tests/flaws.rs` or `checksums.rs`.
 
 use gridwise_sim::{Promise, play};
 use search::flaws::{Flaw, plant};
 
 fn is_caught(flaw: Flaw, promises: &[Promise]) {
     plant(Some(flaw));
-    let mut broken = (0..2000).flat_map(|seed| play(seed, None).promises_broken);
+    let first = 2000 * std::env::var("GRIDWISE_TEST_DRAWS").map_or(0, |draws| draws.parse().unwrap());
+    let mut broken = (first..first + 2000).flat_map(|seed| play(seed, None).promises_broken);
     let caught = broken.find(|violation| promises.contains(&violation.promise));
     println!("{flaw:?}: {}", caught.expect("the flaw goes unnoticed"));
 }
@@ -22,11 +24,7 @@ macro_rules! caught {
 }
 
 caught! {
-    rule_1_codes_as_bare_bits: BareBits breaks NoSubtreeLost;
     rule_2_codes_that_outlive_their_bound: CodesOutliveBound breaks NoSubtreeLost;
-    rule_2_codes_within_a_gap_stored_as_exact: GapIsStoredAsExact breaks NoSubtreeLost | Optimum;
-    rule_5_a_gap_that_counts_as_a_proof: GapProves breaks Optimum;
-    rule_2_deepening_that_finishes_its_leaf: DeepeningFinishes breaks NoSubtreeLost | Optimum;
     rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
     rule_3_codes_that_outlive_their_plan: CodesOutlivePlan breaks NoSubtreeLost | Optimum;
     rule_3_reports_that_outlive_their_plan: ReportsOutlivePlan breaks NoSubtreeLost | Optimum;
@@ -38,12 +36,10 @@ caught! {
     rule_5_gifts_that_count_as_finished: GiftsFinish breaks NoSubtreeLost | NoEarlyEnd;
     rule_5_drafts_that_count_as_finished: DraftsFinish breaks NoSubtreeLost | NoEarlyEnd | Optimum;
     rule_6_rounded_bounds: RoundedBounds breaks NoSubtreeLost | Optimum;
-    rule_7_voting_straight_after_a_boot: VotesAtBoot breaks NeverWorse;
     rule_8_acknowledging_before_the_sync: AcknowledgesUnsynced breaks Durable;
     rule_9_reading_without_writing_back: NoWriteBack breaks NeverWorse | Durable;
     rule_9_writing_without_reading: NoRead breaks NeverWorse;
     rule_9_showing_a_bound_that_no_keeper_holds: BoundsAreLocal breaks NeverWorse;
-    rule_9_changing_keepers_without_a_quorum: SealsWithoutQuorum breaks NeverWorse;
     rule_15_listing_what_one_peer_has_heard_of: ListsOwnCopy breaks NeverWorse;
     rule_15_changing_a_job_for_a_revoked_user: ChangesUnasked breaks NoEarlyEnd;
     rule_15_obeying_a_revoked_machine: ObeysUnasked breaks NoEarlyEnd;

@@ -5,7 +5,8 @@ mod schedule;
 
 pub(crate) use nemesis::Nemesis;
 pub(crate) use schedule::{
-    blows, failing_disks, keeper_trial, long_cut, random_faults, sick_peers, split_brain, turnover,
+    blows, failing_disks, keeper_trial, long_cut, power_cuts, random_faults, sick_peers, split_brain,
+    turnover,
 };
 
 use crate::world::{Damage, Sickness, Weather};
@@ -49,6 +50,8 @@ pub(crate) enum Moment {
     Handover,
     /// A plan or its ledgers have been written or deleted.
     Checkpoint,
+    /// Any record has been written or deleted.
+    DiskOperation,
 }
 
 /// Who is hit, given the machine that the fault is aimed at.

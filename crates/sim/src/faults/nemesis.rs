@@ -57,6 +57,9 @@ impl Nemesis {
     }
 
     pub fn watch(&mut self, machine: usize, sighting: &Sighting, world: &mut World) {
+        if matches!(sighting, Sighting::Synced(key) | Sighting::Deleted(key) if *key != Key::Pulse) {
+            self.seize(Moment::DiskOperation, machine, world);
+        }
         let moment = match sighting {
             Sighting::Found => Moment::Discovery,
             Sighting::Gave => Moment::Gift,

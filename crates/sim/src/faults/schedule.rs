@@ -132,6 +132,25 @@ pub(crate) fn failing_disks(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     (0..count).map(fault).collect()
 }
 
+/// Rule 7. The power goes between any two operations of a disk, whatever their records.
+pub(crate) fn power_cuts(dice: &mut Dice) -> Vec<Fault> {
+    let count = dice.within(1..=4);
+    let cut = |_| {
+        let most_skipped = dice.pick(&[16, 64, 256]);
+        Fault {
+            trigger: Trigger::On {
+                moment: Moment::DiskOperation,
+                skip: dice.below(most_skipped),
+                delay: Duration::ZERO,
+            },
+            victims: many(dice),
+            harm: Harm::Crash(Damage::None),
+            lasts: dice.millis(20.0, 2000.0),
+        }
+    };
+    (0..count).map(cut).collect()
+}
+
 /// Keepers change again and again, while partitions give rival gateways different ideas of who should be one.
 pub(crate) fn turnover(calm_at: Time, dice: &mut Dice) -> Vec<Fault> {
     let count = calm_at.as_secs() / dice.pick(&[2, 4, 16]);

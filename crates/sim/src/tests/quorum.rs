@@ -318,6 +318,9 @@ fn a_peer_that_is_behind_goes_by_what_the_quorum_holds() {
 #[test]
 fn a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile() {
     let (mut fleet, jobs) = fleet(&[1, 3]);
+    // So its disk has the answer as settled, whichever peer proved it.
+    assert_eq!(fleet.status_at(2, jobs[0]), Some(Status::Optimal));
+    fleet.wait(1.0);
     fleet.world.crash(2, Damage::None);
     assert_eq!(fleet.status_after(0, Request::Forget { job: jobs[0] }), Some(Status::Forgotten));
     fleet.cut_off(&[2]);

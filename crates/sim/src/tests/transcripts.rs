@@ -1,9 +1,10 @@
 //! The main races, each replayed against its transcript in `transcripts/`, so that a change of behaviour is a diff.
 //!
 //! `UPDATE_EXPECT=1 cargo test -p gridwise-sim --lib transcripts` rewrites the files. Each test also asserts the
-//! outcome, so a rewrite cannot hide a race that no longer happens.
+//! outcome, so a rewrite cannot hide a race that no longer happens. The files are of the usual draws, so on others that is all.
 
 use super::stage::{Stage, job};
+use crate::dice::test_draws;
 use crate::world::{Damage, Sighting};
 use protocol::{JobId, Key, Note, Reply, Request, Status, Time, inspect};
 use std::time::Duration;
@@ -69,7 +70,9 @@ impl Script {
     fn compare_with(mut self, name: &str) {
         self.write_down();
         let file = format!("{}/transcripts/{name}.txt", env!("CARGO_MANIFEST_DIR"));
-        expect_test::expect_file![file].assert_eq(&(self.lines.join("\n") + "\n"));
+        if test_draws() == 0 {
+            expect_test::expect_file![file].assert_eq(&(self.lines.join("\n") + "\n"));
+        }
     }
 }
 

@@ -1,0 +1,128 @@
+//! The checks catch the flaws that random faults seldom provoke. Each has a scene that does so on any draws.
+//!
+//! Those that many seeds provoke are in `tests/flaws.rs`.
+
+use super::memory::Nobody;
+use super::stage::job;
+use super::steady;
+use crate::checks::Promise::{self, NeverWorse, NoSubtreeLost, Optimum};
+use crate::clients::Intent;
+use crate::dice::Dice;
+use crate::faults::{Cut, Fault, Harm, Trigger, Victims};
+use crate::run::Run;
+use crate::setup::{Setup, options};
+use crate::workload::Subject;
+use crate::world::Damage;
+use protocol::{JobOptions, Site};
+use search::flaws::{Flaw, plant};
+use std::time::Duration;
+use steiner::Assurance;
+
+/// Every scene provokes its flaw in over one run in twenty.
+const RUNS: u64 = 500;
+
+fn is_caught(flaw: Flaw, promises: &[Promise], scene: fn(&mut Dice) -> Setup) {
+    let play = |seed, flaw| {
+        plant(None);
+        let dice = &mut Dice::new(seed);
+        let setup = scene(dice);
+        plant(flaw);
+        Run::new(setup, &mut Nobody, dice).play()
+    };
+    let breaks_one = |&seed: &u64| {
+        assert_eq!(play(seed, None), Ok(()), "seed {seed}, without the flaw");
+        play(seed, Some(flaw)).is_err_and(|(promise, _)| promises.contains(&promise))
+    };
+    (0..RUNS).find(breaks_one).expect("the flaw goes unnoticed");
+}
+
+/// One peer in each site, one job, and no faults.
+fn calm(sites: Site, subject: Subject) -> Setup {
+    Setup {
+        memory: Vec::new(),
+        physics: steady(sites, Duration::from_millis(200)),
+        machines: (0..sites).map(|site| (site, 1)).collect(),
+        subjects: vec![subject],
+        intents: vec![Intent { options: options(0), ..Intent::default() }],
+        clients: 4,
+        rest: Duration::from_millis(500),
+        faults: Vec::new(),
+        calm_at: Duration::from_secs(40),
+    }
+}
+
+fn fault(harm: Harm, machine: usize, from: u64, until: u64) -> Fault {
+    let (trigger, lasts) = (Trigger::At(Duration::from_secs(from)), Duration::from_secs(until - from));
+    Fault { trigger, victims: Victims::Machine(machine), harm, lasts }
+}
+
+fn cut(cut: Cut) -> Harm {
+    Harm::Partition { cut, one_way: false, flapping: None }
+}
+
+/// The sites search one tree apart, branch differently, and meet before they have finished.
+fn rival_splits(dice: &mut Dice) -> Setup {
+    let mut draws = std::iter::repeat_with(|| Subject::tables(dice));
+    let subject = draws.find(|subject| subject.nodes >= 100).expect("the draws never end");
+    let mut setup = calm(3, subject);
+    setup.physics.node_time = Duration::from_secs(1);
+    setup.faults = vec![fault(cut(Cut::BetweenAllSites), 0, 5, 30)];
+    setup
+}
+
+/// A job stops within a wide gap, and is resumed with none.
+fn resumed_from_a_gap(dice: &mut Dice) -> Setup {
+    let mut setup = calm(1, Subject::searched(Assurance::Plain, dice));
+    setup.intents[0].options = JobOptions { gap_ppm: Some(300_000), ..options(0) };
+    setup.intents.push(Intent { options: options(0), resumes: Some(0), ..Intent::default() });
+    setup.subjects.push(setup.subjects[0].clone());
+    setup
+}
+
+fn eager_deepening(dice: &mut Dice) -> Setup {
+    let mut setup = calm(1, Subject::searched(Assurance::Plain, dice));
+    setup.physics.timing.outlook_share = 0.5;
+    setup
+}
+
+/// Two keepers of three acknowledge a cancel. One is then wiped, and meets only the third.
+fn wiped_beside_one_that_lags(_: &mut Dice) -> Setup {
+    let mut setup = calm(3, job(1 << 12, 0));
+    setup.intents[0].cancel_at = Some(Duration::from_secs(7));
+    setup.faults = vec![
+        fault(cut(Cut::AroundVictims), 2, 6, 10),
+        fault(cut(Cut::AroundVictims), 1, 10, 40),
+        fault(Harm::Crash(Damage::Wiped), 0, 10, 10),
+    ];
+    setup
+}
+
+#[test]
+fn rule_1_codes_as_bare_bits() {
+    is_caught(Flaw::BareBits, &[NoSubtreeLost], rival_splits);
+}
+
+#[test]
+fn rule_2_codes_within_a_gap_stored_as_exact() {
+    is_caught(Flaw::GapIsStoredAsExact, &[NoSubtreeLost, Optimum], resumed_from_a_gap);
+}
+
+#[test]
+fn rule_5_a_gap_that_counts_as_a_proof() {
+    is_caught(Flaw::GapProves, &[Optimum], resumed_from_a_gap);
+}
+
+#[test]
+fn rule_2_deepening_that_finishes_its_leaf() {
+    is_caught(Flaw::DeepeningFinishes, &[NoSubtreeLost, Optimum], eager_deepening);
+}
+
+#[test]
+fn rule_7_voting_straight_after_a_boot() {
+    is_caught(Flaw::VotesAtBoot, &[NeverWorse], wiped_beside_one_that_lags);
+}
+
+#[test]
+fn rule_9_changing_keepers_without_a_quorum() {
+    is_caught(Flaw::SealsWithoutQuorum, &[NeverWorse], wiped_beside_one_that_lags);
+}

@@ -1,0 +1,56 @@
+//! Every promise holds though the power goes, or the disks fail, after any one operation of a job's life.
+
+use super::memory::Nobody;
+use super::steady;
+use crate::clients::Intent;
+use crate::dice::Dice;
+use crate::faults::{Fault, Harm, Moment, Trigger, Victims};
+use crate::run::Run;
+use crate::setup::{Setup, options};
+use crate::workload::Subject;
+use crate::world::Damage;
+use protocol::Site;
+use search::synthetic::Synthetic;
+use std::time::Duration;
+
+/// A job is presolved in rounds, searched, cancelled, resumed, proved and forgotten. False if that takes fewer operations.
+fn is_struck_after(skip: usize, sites: Site, harm: Harm) -> bool {
+    let subject = Subject::synthetic(Synthetic::new(121 * u64::from(sites), 2), 1, 0).with_tiles(4, 2);
+    let first = Intent { options: options(0), forget: true, ..Intent::default() };
+    let trigger = Trigger::On { moment: Moment::DiskOperation, skip, delay: Duration::ZERO };
+    let setup = Setup {
+        memory: Vec::new(),
+        physics: steady(sites, Duration::from_millis(100)),
+        machines: (0..sites).map(|site| (site, 1)).collect(),
+        subjects: vec![subject.clone(), subject],
+        intents: vec![
+            Intent { cancel_at: Some(Duration::from_secs(10)), ..first.clone() },
+            Intent { resumes: Some(0), ..first },
+        ],
+        clients: 2,
+        rest: Duration::from_secs(1),
+        faults: vec![Fault { trigger, victims: Victims::Share(100), harm, lasts: Duration::from_secs(1) }],
+        calm_at: Duration::from_secs(30),
+    };
+    let mut nobody = Nobody;
+    let mut run = Run::new(setup, &mut nobody, &mut Dice::new(0));
+    assert_eq!(run.play(), Ok(()), "{harm:?} in {sites} sites, after {skip} operations");
+    run.nemesis.struck > 0
+}
+
+fn after_each_operation(harm: Harm) {
+    for sites in [1, 3] {
+        let operations = (0..).take_while(|&skip| is_struck_after(skip, sites, harm)).count();
+        assert!(operations > 10 * usize::from(sites), "only {operations} in {sites} sites");
+    }
+}
+
+#[test]
+fn a_blackout_after_any_operation_breaks_no_promise() {
+    after_each_operation(Harm::Crash(Damage::None));
+}
+
+#[test]
+fn nor_do_disks_that_fail_from_any_operation_on() {
+    after_each_operation(Harm::FailingDisk(100));
+}
