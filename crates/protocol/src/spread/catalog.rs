@@ -10,7 +10,7 @@ use crate::base::job_set::JobSet;
 use crate::base::message::{Body, Fingerprint, JobState, Outgrown, Summary};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CHUNK_BYTES, LARGEST_BATCH};
-use crate::base::verdict::Mark;
+use crate::base::verdict::{EndKind, Mark};
 use crate::base::version::{Since, UPLOADS};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
@@ -174,7 +174,8 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
 
     // If every copy of the file is lost, nobody can verify the verdict any more. The job then never ends here,
     // and so never takes up what others have kept of it.
-    let can_verify = |theirs: Mark| has_file || job.file.is_held() || !theirs.is_cheaper_than(mine);
+    let needs_file = |theirs: Mark| theirs.is_cheaper_than(mine) || theirs.end == Some(EndKind::Infeasible);
+    let can_verify = |theirs: Mark| has_file || job.file.is_held() || !needs_file(theirs);
     !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
             || (plan.is_some() && plan != my_plan && job.plans.missing().is_some())
@@ -218,7 +219,6 @@ fn send_summaries(to: &[PeerId], mut summaries: Vec<Summary>, out: &mut Outbox) 
 mod tests {
     use super::*;
     use crate::base::message::{KeptOffer, PlanOffer};
-    use crate::base::verdict::EndKind;
     use crate::{BlobId, Founding, Spec, Ticket};
 
     #[test]
@@ -236,5 +236,17 @@ mod tests {
         assert!(lacks(job, JobState { has_file: true, ..without_file }));
         job.end(EndKind::Cancelled, None, &mut out);
         assert!(lacks(job, without_file));
+    }
+
+    #[test]
+    fn nor_is_the_word_that_it_is_infeasible() {
+        let (mut jobs, mut out, file) = (Jobs::default(), Outbox::for_test(0, 0), BlobId::of(&[]));
+        let ticket = Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() };
+        let job = jobs.learn(Spec { ticket, options: Default::default(), file }, &mut out).unwrap();
+        let ended = |end| JobState {
+            ended: Some(Mark { end: Some(end), ..Mark::of_cost(search::Cost::MAX) }),
+            ..JobState::default()
+        };
+        assert!(!lacks(job, ended(EndKind::Infeasible)) && lacks(job, ended(EndKind::Cancelled)));
     }
 }
