@@ -2,7 +2,7 @@
 //!
 //! Rounding is always down, so a lower bound on the rounded costs holds for the file's own.
 
-use super::decimal::{Amount, Decimal, MAX_PLACES};
+use super::decimal::{Amount, Amounts, Decimal, MAX_PLACES};
 use super::{Fault, Model, ParseError, Prize, Scale, Sites};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::Tree;
@@ -39,17 +39,14 @@ pub struct Costs {
     pub scale: Scale,
     /// The finest place that any of the file's costs needs.
     pub finest: Scale,
-    /// The file's cost of each edge that was rounded or capped, in order.
-    changed: Vec<(EdgeId, Amount)>,
+    /// The file's cost of each edge that was rounded or capped.
+    changed: Amounts,
 }
 
 impl Costs {
     /// What the file says that the edge costs.
     pub fn stated(&self, graph: &Graph, edge: EdgeId) -> Amount {
-        match self.changed.binary_search_by_key(&edge, |&(changed, _)| changed) {
-            Ok(index) => self.changed[index].1.clone(),
-            Err(_) => self.scale.amount(graph.edges()[edge as usize].cost),
-        }
+        self.changed.get(edge).unwrap_or_else(|| self.scale.amount(graph.edges()[edge as usize].cost))
     }
 }
 
@@ -119,7 +116,7 @@ impl StatedGraph<'_> {
         let changed = (0..).zip(&self.edges).zip(counted.graph.edges());
         let changed =
             changed.filter(|((_, stated), edge)| stated.cost.places() > places || edge.cost == TOO_DEAR);
-        let changed = changed.map(|((edge, stated), _)| (edge, stated.cost.amount())).collect();
+        let changed = Amounts::new(changed.map(|((edge, stated), _)| (edge, stated.cost)));
         Ok((counted, Costs { scale: Scale { places }, finest: Scale { places: finest }, changed }))
     }
 
@@ -146,6 +143,7 @@ impl StatedGraph<'_> {
             let counted = self.counted_in(places);
             let Tree { cost, edges } = counted.model.fallback().unwrap_or_default();
             if cost == TOO_DEAR && places > 0 {
+                drop(counted);
                 // Prizes that were 0 have come to have leaves, whose tolls no coarser tree showed.
                 let fits = |(_, counted): &(_, Counted)| {
                     counted.model.fallback().is_none_or(|tree| tree.cost <= AUTO_LIMIT)

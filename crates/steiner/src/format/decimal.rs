@@ -1,6 +1,7 @@
 //! Decimal costs, kept exact by counting in the file's finest decimal place.
 
 use bigdecimal::BigDecimal;
+use bigdecimal::num_bigint::BigUint;
 use search::{Cost, Unrounded};
 use std::fmt;
 
@@ -66,9 +67,13 @@ impl<'a> Decimal<'a> {
     }
 
     pub fn amount(self) -> Amount {
+        Amount::of(self.whole(), self.power)
+    }
+
+    /// What its digits spell.
+    fn whole(self) -> BigUint {
         let digits: Vec<u8> = self.digits().map(|digit| digit - b'0').collect();
-        let digits = bigdecimal::num_bigint::BigUint::from_radix_be(&digits, 10).unwrap_or_default();
-        Amount(BigDecimal::new(digits.into(), (-self.power).into()))
+        BigUint::from_radix_be(&digits, 10).unwrap_or_default()
     }
 
     fn digits(self) -> impl Iterator<Item = &'a u8> {
@@ -80,7 +85,39 @@ impl<'a> Decimal<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Amount(BigDecimal);
 
+/// Amounts by their keys, in a fifth of the memory that each would take by itself.
+#[derive(Debug)]
+pub(super) struct Amounts {
+    /// Each key, with its power of ten, and where its bytes end.
+    entries: Vec<(u32, i32, usize)>,
+    bytes: Vec<u8>,
+}
+
+impl Amounts {
+    /// The keys must rise.
+    pub fn new<'a>(numbers: impl Iterator<Item = (u32, Decimal<'a>)> + Clone) -> Self {
+        let (mut entries, mut bytes) = (Vec::with_capacity(numbers.clone().count()), Vec::new());
+        for (key, number) in numbers {
+            bytes.extend(number.whole().to_bytes_le());
+            entries.push((key, number.power, bytes.len()));
+        }
+        bytes.shrink_to_fit();
+        Self { entries, bytes }
+    }
+
+    pub fn get(&self, key: u32) -> Option<Amount> {
+        let place = self.entries.binary_search_by_key(&key, |&(known, ..)| known).ok()?;
+        let (_, power, end) = self.entries[place];
+        let start = place.checked_sub(1).map_or(0, |before| self.entries[before].2);
+        Some(Amount::of(BigUint::from_bytes_le(&self.bytes[start..end]), power))
+    }
+}
+
 impl Amount {
+    fn of(whole: BigUint, power: i32) -> Self {
+        Self(BigDecimal::new(whole.into(), (-power).into()))
+    }
+
     /// `None` unless a file could have it as a cost.
     pub fn parse(text: &str) -> Option<Self> {
         Decimal::parse(text.as_bytes()).ok().map(Decimal::amount)

@@ -47,7 +47,9 @@ impl Model {
         let mut builder = Builder::new(file, sites);
         let hub = builder.add_hub();
         builder.add_prizes(hub);
-        let Builder { vertices, edges, roles, offset, mut simplest, .. } = builder;
+        let Builder { vertices, mut edges, roles, offset, mut simplest, homes, .. } = builder;
+        drop(homes);
+        edges.shrink_to_fit();
         let graph = Graph::new(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
             .with_roles(roles);
         simplest.resize(vertices, false);

@@ -156,6 +156,7 @@ impl<'a> Parser<'a> {
         let (what, declared, found) = match section {
             Section::Graph => {
                 self.has_graph = true;
+                self.edges.shrink_to_fit();
                 self.vertex_count.ok_or(Fault::Missing("the Nodes line"))?;
                 ("edges", self.edge_count.ok_or(Fault::Missing("the Edges line"))?, self.edges.len())
             }
