@@ -15,7 +15,7 @@ Simulated, 900 peers, 133 deaths, one seed: the worst recovery went from 14.4 s 
 
 **The first version had a bug** (ef5f4a2). It took the generation from that lease too, so a rescuer's claim could lose to a dead
 peer's, and an idle fleet waited the lease out. No test saw it. One slow round of five in a benchmark made us look, and the simulator showed it in
-7 of 500 short jobs with two deaths. One in 500 is still that slow, as before. There each rescuer in turn drops the subtree, and why was not traced.
+7 of 500 short jobs with two deaths. One in 500 stayed that slow, since [each rescuer in turn dropped the subtree](bugs/each-rescuer-dropped-the-subtree.md).
 
 ## Repeated work was 0.29%
 

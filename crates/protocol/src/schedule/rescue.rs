@@ -67,7 +67,11 @@ pub(super) fn rescue_job(
         let Some((trie, claims)) = job.trie(part).zip(job.hints.claims(part)) else { continue };
         let mut scan = Scan { claims, trie, stands, orphans: Vec::new() };
         scan.visit(trie, &mut Code::new(), None);
-        for (code, lease) in scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease)) {
+        let due = scan.orphans.into_iter().filter(|&(_, lease)| is_due(lease));
+        let with_rivals = |(code, lease): (Code, _)| {
+            (Vec::from_iter(claims.rivals(&code, trie, out).cloned()), code, lease)
+        };
+        for (rivals, code, lease) in Vec::from_iter(due.map(with_rivals)) {
             subtrees += 1;
             holders.extend(lease.map(|lease| lease.holder));
             if lease.is_some_and(|lease| overlay.usable(lease.holder.site).is_empty()) {
@@ -75,6 +79,11 @@ pub(super) fn rescue_job(
                 pool.reserve.push(job, Subtree { part, code }, 0, out);
             } else {
                 let generation = lease.map_or(0, |lease| lease.generation.saturating_add(1));
+                // A lease that missed a roll call has yet to run out. If the splits that lead to it died with its
+                // giver, the queue cannot go round it, and would drop the orphan.
+                if let Some(claims) = job.hints.claims_mut(part) {
+                    rivals.iter().for_each(|rival| claims.claim(rival, generation, out));
+                }
                 pool.queue.push(job, Subtree { part, code }, generation, out);
             }
         }

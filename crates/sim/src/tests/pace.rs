@@ -8,7 +8,7 @@ use crate::faults::{Cut, Fault, Harm, Moment, Trigger, Victims};
 use crate::run::{Onlooker, Run};
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
-use crate::world::{Sighting, Weather, World};
+use crate::world::{Damage, Sighting, Weather, World};
 use protocol::{Event, JobId, JobOptions, Note, Request, Time, Timing};
 use search::synthetic::Synthetic;
 use std::collections::BTreeMap;
@@ -154,6 +154,40 @@ fn an_idle_fleet_rescues_a_dead_thiefs_work_before_its_lease_is_overdue() {
         total += seconds;
     }
     assert!(total < 2.0 * SEEDS.count() as f64, "{total} s in all");
+}
+
+/// The thief's claim has spread, but the splits that lead to it have not.
+#[test]
+fn an_idle_fleet_does_not_wait_out_the_lease_of_a_thief_that_died_with_its_victim() {
+    let seconds = |steals| {
+        let mut fleet = Stage::new(3, 3, Duration::from_millis(5), vec![job(601, 0)]);
+        fleet.submit(0, 0..1);
+        let theft = |fleet: &Stage| {
+            let theft = |(_, thief, what): &(Time, usize, Sighting)| match what {
+                Sighting::Noted(Note::Stole { from, .. }) => Some((*thief, *from)),
+                _ => None,
+            };
+            fleet.log.iter().filter_map(theft).nth(steals)
+        };
+        let has_ended = |fleet: &Stage| {
+            fleet.log.iter().any(|(.., what)| matches!(what, Sighting::Noted(Note::Ended { .. })))
+        };
+        while theft(&fleet).is_none() && !has_ended(&fleet) {
+            fleet.wait(0.001);
+        }
+        let (thief, victim) = theft(&fleet)?;
+        let victim = fleet.world.machines.iter().position(|machine| machine.id == victim)?;
+        let died = fleet.world.now();
+        fleet.world.crash(victim, Damage::None);
+        fleet.wait(0.01);
+        fleet.world.crash(thief, Damage::None);
+        while !has_ended(&fleet) {
+            fleet.wait(0.1);
+        }
+        Some((fleet.world.now() - died).as_secs_f64())
+    };
+    let all = Vec::from_iter((0..40).filter_map(seconds));
+    assert!(all.len() > 20 && all.iter().all(|&seconds| seconds < 9.0), "{all:.1?}");
 }
 
 #[test]
