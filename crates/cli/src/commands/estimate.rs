@@ -20,6 +20,10 @@ pub struct Args {
     #[arg(long, default_value = "60", value_parser = seconds)]
     seconds: Duration,
 
+    /// Give up after this long, presolve included [default: ten times --seconds, and at least 20]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    time_limit: Option<Duration>,
+
     /// Suppose that a tree of this cost is known [default: the best that heuristics find]
     #[arg(long)]
     cost: Option<String>,
@@ -54,6 +58,7 @@ pub fn run(args: Args) -> Result<Exit> {
         args.cost.map(|cost| units.parse(&cost).context("--cost is not a cost in this file's units"));
     let options = Options {
         time: args.seconds,
+        time_limit: args.time_limit.unwrap_or(args.seconds.saturating_mul(10).max(Duration::from_secs(20))),
         least_probes: 2,
         assumed_cost: assumed_cost.transpose()?,
         seed: args.seed,
@@ -64,11 +69,17 @@ pub fn run(args: Args) -> Result<Exit> {
         eprintln!("The costs are rounded down to {decimals} decimals.");
     }
     if args.json {
+        let [nodes, seconds] = [found.nodes, found.seconds].map(|mean| (!found.is_cut_short).then_some(mean));
         show::json(&json!({
-            "name": name, "nodes": found.nodes, "seconds": found.seconds, "probes": found.probes,
+            "name": name, "nodes": nodes, "seconds": seconds, "probes": found.probes,
             "nodes_sampled": found.nodes_sampled, "cost": cost, "lower_bound": lower_bound,
             "assurance": loaded.assurance(assurance),
         }))?;
+    } else if found.is_cut_short {
+        show::line(format!(
+            "{name}: no estimate within the --time-limit of {} s. Best cost seen {cost}, lower bound {lower_bound}",
+            options.time_limit.as_secs_f64(),
+        ))?;
     } else {
         let (nodes, time) = (found.nodes, core_time(found.seconds));
         show::line(format!(
@@ -76,7 +87,7 @@ pub fn run(args: Args) -> Result<Exit> {
             nodes.value, found.probes,
         ))?;
     }
-    Ok(Exit::Done)
+    Ok(if found.is_cut_short { Exit::Unproved } else { Exit::Done })
 }
 
 fn core_time(seconds: Mean) -> String {

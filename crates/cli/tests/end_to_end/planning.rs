@@ -97,6 +97,17 @@ fn an_estimate_brackets_the_optimum() {
 }
 
 #[test]
+fn an_estimate_ends_at_its_time_limit_in_presolve_or_in_a_probe() {
+    let desk = Desk::new();
+    desk.write("cube.stp", crate::certificates::hypercube_costing(11, |_, _| 1));
+    for flags in ["--time-limit 0", "--time-limit 1", "--time-limit 1 --without presolve"] {
+        let found = desk.run(&format!("estimate cube.stp --json --seconds 0 {flags}")).exits(3).answer();
+        let [bound, cost] = ["lower_bound", "cost"].map(|name| found[name].as_u64().unwrap());
+        assert!(found["seconds"].is_null() && bound < 1155 && (1100..2048).contains(&cost), "{found}");
+    }
+}
+
+#[test]
 fn a_route_is_forced_or_banned_and_the_difference_is_proved() {
     let desk = Desk::new();
     desk.write("towns.csv", TOWNS);

@@ -18,9 +18,13 @@ impl<'a> Held<'a> {
         Self { cost_of, best: None, assumed: assumed.unwrap_or(Cost::MAX), stop: &|| false, bound: 0 }
     }
 
+    pub fn until(self, stop: &'a dyn Fn() -> bool) -> Self {
+        Self { stop, ..self }
+    }
+
     /// With a solution that has been checked.
-    pub fn holding(self, best: Arc<Solution>, stop: &'a dyn Fn() -> bool) -> Self {
-        Self { best: Some(best), stop, ..self }
+    pub fn holding(self, best: Arc<Solution>) -> Self {
+        Self { best: Some(best), ..self }
     }
 
     /// How far the last node's bound was below the cutoff.

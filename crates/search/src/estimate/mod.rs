@@ -19,6 +19,8 @@ const HEURISTICS_SHARE: f64 = 0.25;
 pub struct Options {
     /// Spent after presolve, unless the least number of probes takes longer.
     pub time: Duration,
+    /// For all of it, presolve and those probes too.
+    pub time_limit: Duration,
     /// At least two are made, for a standard error.
     pub least_probes: usize,
     /// Supposes that the search holds a whole solution of this cost from the start.
@@ -43,6 +45,8 @@ pub struct Estimate {
     /// The cost of the best solution that was really seen.
     pub best: Cost,
     pub lower_bound: Cost,
+    /// The time limit came before a part had its least number of probes. `nodes` and `seconds` then mean nothing.
+    pub is_cut_short: bool,
 }
 
 /// `None` if the instance has no solution.
@@ -53,12 +57,18 @@ pub fn estimate(instance: &dyn Instance, options: &Options) -> Result<Option<Est
 fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
     let started = Instant::now();
     let cost_of = |solution: &[u8]| instance.cost_of(solution);
-    let plan = match instance.presolve(1, options.seed, &mut Held::new(&cost_of, None))? {
+    let stop = || started.elapsed() >= options.time_limit;
+    let mut held = Held::new(&cost_of, None).until(&stop);
+    let plan = match instance.presolve(1, options.seed, &mut held)? {
         Presolved::Infeasible => return Ok(None),
         Presolved::Plan(bytes) => instance.open(&bytes)?,
     };
     let (parts, fixed_cost) = (plan.parts(), plan.fixed_cost());
-    if parts.len() > 1 && options.assumed_cost.is_some() {
+    if !parts.is_empty() && stop() {
+        let best = parts.iter().map(|part| part.first_solution().cost).fold(fixed_cost, Cost::saturating_add);
+        let (best, lower_bound) = (best.min(held.best_cost()), held.bound);
+        return Ok(Some(Estimate { best, lower_bound, is_cut_short: true, ..Estimate::default() }));
+    } else if parts.len() > 1 && options.assumed_cost.is_some() {
         return Err(Failure(format!("an assumed cost cannot be shared among {} parts", parts.len())));
     }
     let presolve = Estimate {
@@ -72,26 +82,34 @@ fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<
         assumed_cost: options.assumed_cost.map(|cost| cost.saturating_sub(fixed_cost)),
         ..*options
     };
-    parts.iter().try_fold(presolve, |sum, part| Ok(sum + sample_part(part, &each)?)).map(Some)
+    parts.iter().try_fold(presolve, |sum, part| Ok(sum + sample_part(part, &each, &stop)?)).map(Some)
 }
 
-fn sample_part(part: &Arc<dyn Problem>, options: &Options) -> Result<Estimate, Failure> {
+fn sample_part(
+    part: &Arc<dyn Problem>,
+    options: &Options,
+    stop: &dyn Fn() -> bool,
+) -> Result<Estimate, Failure> {
     let started = Instant::now();
     let cost_of = |solution: &[u8]| part.cost_of(solution);
-    let mut held = Held::new(&cost_of, options.assumed_cost);
+    let mut held = Held::new(&cost_of, options.assumed_cost).until(stop);
     held.offer(part.first_solution());
     if options.assumed_cost.is_none() {
         let seeds = (0..).map(|round| options.seed.wrapping_add(round));
-        for seed in seeds.take_while(|_| started.elapsed() < options.time.mul_f64(HEURISTICS_SHARE)) {
+        let time = options.time.mul_f64(HEURISTICS_SHARE);
+        for seed in seeds.take_while(|_| started.elapsed() < time && !stop()) {
             part.improve(seed, &mut held);
         }
     }
-    let mut sampler = Sampler::new(part.clone(), held, options.seed);
-    for _ in (0..).take_while(|&made| made < options.least_probes.max(2) || started.elapsed() < options.time)
-    {
-        sampler.probe()?;
+    if stop() {
+        return Ok(Estimate { best: held.best_cost(), is_cut_short: true, ..Estimate::default() });
     }
-    Ok(sampler.estimate())
+    let mut sampler = Sampler::new(part.clone(), held, options.seed);
+    let (mut made, least) = (0, options.least_probes.max(2));
+    while (made < least || started.elapsed() < options.time) && sampler.probe()? {
+        made += 1;
+    }
+    Ok(Estimate { is_cut_short: made < least, ..sampler.estimate() })
 }
 
 /// Of independent samples.
@@ -117,6 +135,7 @@ impl Add for Estimate {
             nodes_sampled: self.nodes_sampled + other.nodes_sampled,
             best: self.best + other.best,
             lower_bound: self.lower_bound + other.lower_bound,
+            is_cut_short: self.is_cut_short || other.is_cut_short,
         }
     }
 }

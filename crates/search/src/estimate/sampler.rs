@@ -35,14 +35,18 @@ impl<'a> Sampler<'a> {
         }
     }
 
-    pub fn probe(&mut self) -> Result<(), Failure> {
+    /// Returns whether it was finished before the stop.
+    pub fn probe(&mut self) -> Result<bool, Failure> {
         let mut work = Work::default();
         self.cursor.jump(&[]);
         let mut probe = Probe::new(self.profile.clone());
-        while self.visit(&mut probe, &mut work)? {}
+        while !self.held.interrupted() && self.visit(&mut probe, &mut work)? {}
+        if self.held.interrupted() {
+            return Ok(false);
+        }
         self.profile = probe.into_profile();
         self.probes.push(work);
-        Ok(())
+        Ok(true)
     }
 
     pub fn estimate(&self) -> Estimate {
@@ -53,6 +57,7 @@ impl<'a> Sampler<'a> {
             nodes_sampled: self.nodes_sampled,
             best: self.held.best_cost(),
             lower_bound: self.root_bound.min(self.held.cutoff()),
+            is_cut_short: false,
         }
     }
 
@@ -68,7 +73,8 @@ impl<'a> Sampler<'a> {
         work.nodes += probe.weight();
         work.seconds += probe.weight() * started.elapsed().as_secs_f64();
         self.nodes_sampled += 1;
-        Ok(probe.advance(expansion, self.held.gap(), &mut *self.cursor))
+        Ok(expansion != Expansion::Interrupted
+            && probe.advance(expansion, self.held.gap(), &mut *self.cursor))
     }
 
     fn mean(&self, figure: impl Fn(&Work) -> f64) -> Mean {

@@ -135,8 +135,9 @@ impl Scene<'_> {
         let ledger = &mut self.ledgers[part];
         let problem = ledger.problem().clone();
         let cost_of = |solution: &[u8]| problem.cost_of(solution);
-        let mut held =
-            Held::new(&cost_of, Some(most.min(ledger.cutoff()))).holding(ledger.best().clone(), self.stop);
+        let mut held = Held::new(&cost_of, Some(most.min(ledger.cutoff())))
+            .holding(ledger.best().clone())
+            .until(self.stop);
         let outcome = work(&mut held);
         self.findings
             .solutions

@@ -1,0 +1,14 @@
+# `estimate --seconds 1` had not ended after 250 s
+
+Class 5. Fixed.
+
+**Seen.** On a national backbone. On cc7-3p it took 92 s.
+
+**Cause.** `--seconds` counted only between probes, and after presolve. Presolve, the heuristics and the two probes that it needs were given a stop that never came.
+
+**Fix.** They all heed `--time-limit`, which by default is ten times `--seconds`, and at least 20 s. If it comes before a part has two whole probes, the command gives the best cost and the bound, no estimate, and exit code 3.
+Half a probe is no sample of anything, so `nodes` and `seconds` are then null.
+
+**Test.** `an_estimate_ends_at_its_time_limit_in_presolve_or_in_a_probe`, in `cli/tests/end_to_end/planning.rs`.
+
+**Cost.** A presolve of over ten minutes needs the flag, and so does one of over 20 s with a very short sample.
