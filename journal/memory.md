@@ -70,6 +70,7 @@ the top of each thread's heap, which `malloc_trim` does not return, so its thres
 ## Limits
 
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
-A single step that takes over a quarter of the budget between two looks at its stop flag can still overrun it.
-A file whose every cost is rounded takes about a third more to parse than predicted, which that quarter has to cover.
-The packed files and plans that a peer holds are measured but not asked for in advance. The ledgers and trees of running jobs are only measured.
+The few steps that are out of proportion to the file [ask for room first](bugs/flow-tables-outgrew-the-memory.md). The others must fit in the last quarter, so [only so many begin at once](bugs/many-threads-start-past-the-memory.md).
+Nothing enforces that. But some 230 benchmarks and odd shapes, each run for a few seconds with about the least budget that would start it, took at most 88% of that. A dozen with 8 or 32 threads took at most 94%.
+A file with groups takes up to a fifth more to parse than predicted, which that quarter covers.
+The packed files and plans that a peer holds are measured but not asked for in advance. The ledgers and trees of running jobs are only measured. The largest ledger among 900 peers took 77 KiB to send, and so at most 5 MiB to hold.

@@ -78,6 +78,10 @@ impl Lodgers {
         })
     }
 
+    pub fn evict_searches(&self) {
+        self.all().iter().filter(|it| matches!(it.kind, Kind::Search)).for_each(|it| it.evict(false));
+    }
+
     /// Evicts the largest of the user who holds most, and returns whether there was one. Only what a user holds beyond
     /// the `share` can go, or with `any_child` also a child.
     pub fn evict(&self, share: u64, any_child: bool, has_one_user: bool) -> bool {

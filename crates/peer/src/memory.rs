@@ -1,8 +1,8 @@
 //! The peer's one budget of memory (rule 11).
 //!
 //! What the process holds is asked of the system, since that is what gets it killed. Work that cannot be stopped,
-//! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched. So are the
-//! [`Lodgers`], which give way to both.
+//! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched, but for their
+//! [largest steps](search::with_room). So are the [`Lodgers`], which give way to both.
 
 use crate::lodgers::Lodgers;
 use api::ErrorKind;
@@ -21,6 +21,8 @@ const BYTES_PER_SECOND: f64 = 2e9;
 const SHORTEST_LOOK: Duration = Duration::from_millis(2);
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const WHILE_SHORT: Duration = Duration::from_millis(50);
+/// A solver's step below this is only watched, since asking the system takes longer.
+const SMALL_STEP: u64 = MIB;
 
 /// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
 const SHARE_FRACTION: u64 = 8;
@@ -125,6 +127,11 @@ impl Memory {
     /// Tells the protocol whenever the process is over its limit. It looks as often as `threads` could get it there,
     /// with the children.
     pub fn watch(self: Arc<Self>, threads: usize, events: mpsc::Sender<Event>) -> std::io::Result<()> {
+        let (memory, alarms) = (self.clone(), events.clone());
+        search::ask_for_room(move |bytes| match bytes as u64 {
+            ..SMALL_STEP => Some(Box::new(())),
+            bytes => Some(Box::new(memory.room_for_step(bytes, &alarms)?)),
+        });
         let watch = move || {
             while !events.is_closed() {
                 let threads = threads + self.lodgers.children();
@@ -133,16 +140,34 @@ impl Memory {
                         Duration::from_secs_f64(spare as f64 / BYTES_PER_SECOND / threads.max(1) as f64)
                             .clamp(SHORTEST_LOOK, LONGEST_LOOK)
                     }
-                    None if self.lodgers.evict(self.share(), true, self.has_one_user()) => Duration::ZERO,
-                    None => {
-                        let requests = mebibytes(self.promised() + self.lodgers.inside());
-                        let _ = events.blocking_send(Event::ShortOfMemory { requests });
-                        WHILE_SHORT
-                    }
+                    None if self.evict_or_stop_workers(&events) => Duration::ZERO,
+                    None => WHILE_SHORT,
                 });
             }
         };
         std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    }
+
+    /// A step that does not fit has the same effects as if it had been taken.
+    fn room_for_step(self: &Arc<Self>, bytes: u64, events: &mpsc::Sender<Event>) -> Option<Room> {
+        loop {
+            if let Ok(room) = self.take(bytes) {
+                return Some(room);
+            } else if !self.evict_or_stop_workers(events) {
+                self.lodgers.evict_searches();
+                return None;
+            }
+        }
+    }
+
+    /// Returns whether a lodger could go.
+    fn evict_or_stop_workers(&self, events: &mpsc::Sender<Event>) -> bool {
+        let has_evicted = self.lodgers.evict(self.share(), true, self.has_one_user());
+        if !has_evicted {
+            let requests = mebibytes(self.promised() + self.lodgers.inside());
+            let _ = events.blocking_send(Event::ShortOfMemory { requests });
+        }
+        has_evicted
     }
 
     pub fn can_spare(&self, bytes: u64) -> bool {

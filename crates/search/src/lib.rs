@@ -15,6 +15,7 @@ mod mix;
 pub mod outlook;
 mod presolver;
 mod problem;
+mod room;
 mod round;
 pub mod synthetic;
 mod threads;
@@ -37,6 +38,7 @@ pub use problem::{
     Unrounded, sum_of_bounds,
 };
 pub use receipt::{Place, Receipt};
+pub use room::{ask_for_room, with_room};
 pub use round::{Round, Tiler};
 pub use threads::{NO_THREAD, WORKER_STACK_BYTES, catching, on_deep_stack};
 pub use tiles::Tiles;

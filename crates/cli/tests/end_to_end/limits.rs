@@ -64,6 +64,27 @@ fn assert_within(fleet: &Fleet, peer: usize, mib: u64) {
     assert!(peak_mib(fleet, peer) <= mib, "over its memory: {} MiB of {mib}", peak_mib(fleet, peer));
 }
 
+/// The flow bound's tables have a number for each terminal and each vertex or edge: 80 MiB for this file of 140 KiB.
+#[test]
+fn a_bound_whose_tables_do_not_fit_is_not_let_past_the_memory() {
+    for mib in [64, 90] {
+        let fleet = peer_of(mib);
+        let job = submit(&fleet, &hard(11), "--without presolve,cut-lp,parent-bound");
+        fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+        assert_within(&fleet, 0, mib);
+    }
+}
+
+#[test]
+fn many_threads_that_begin_together_stay_within_the_memory() {
+    let mut fleet = Fleet::stopped("a");
+    let peer = fleet.peer_command(0).replace("--threads 1", "--threads 32");
+    fleet.spawn(0, &format!("{peer} --join {} --memory 120M", fleet.address(0)));
+    let job = submit(&fleet, &hard(14), "--without presolve");
+    fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+    assert_within(&fleet, 0, 120);
+}
+
 /// The peer may refuse it before it has read it all.
 pub fn post_large(fleet: &Fleet, target: &str, body: &[u8]) {
     let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", fleet.token(), body.len());

@@ -16,8 +16,9 @@ impl<State: Hint> Hints<State> {
                 .resize_with((ANCESTOR_STATE_BYTES / state.bytes().max(1)).clamp(2, 256), Default::default);
         }
         let index = depth % self.slots.len();
-        self.slots[index].0 = Some(depth);
-        self.slots[index].1.copy_from(state);
+        let (saved_depth, slot) = &mut self.slots[index];
+        let more = state.bytes().saturating_sub(slot.bytes());
+        *saved_depth = search::with_room(more, || slot.copy_from(state)).map(|()| depth);
     }
 
     /// What was last saved at `depth`, unless it is gone.

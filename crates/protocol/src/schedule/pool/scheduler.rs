@@ -334,6 +334,8 @@ impl Pool {
     }
 
     fn improve(&mut self, job: &mut Job, out: &mut Outbox) {
+        // They all begin at once, and each takes a share of the job's needs before it can be stopped.
+        let most = (out.config().memory / job.spec.options.needs.to_work.max(1)).max(1) as usize;
         while !self.is_leaving
             && self.workers.may_start_spare(job)
             && self.workers.len() < out.threads()
@@ -341,6 +343,7 @@ impl Pool {
             && let Some(search) = job.plans.search()
             && job.hints.heuristic_rounds < HEURISTIC_ROUNDS * out.threads()
             && search.part_count() > 0
+            && self.workers.iter().filter(|slot| matches!(slot.task, Task::Improve { .. })).count() < most
         {
             job.hints.heuristic_rounds += 1;
             let part = out.rng.random_range(0..search.part_count());

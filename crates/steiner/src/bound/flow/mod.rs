@@ -110,6 +110,39 @@ impl Flow {
     /// The most commodities that [`sweep`] can count.
     pub const MOST_TERMINALS: usize = sweep::COUNT_BASE as usize - 1;
 
+    fn of(graph: &Graph, sinks: Vec<Vertex>) -> Self {
+        let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));
+        let table = vec![Lanes::default(); vertices * width];
+        let entries = vec![Entry::default(); vertices];
+        Self {
+            state: State {
+                penalty: 1.0,
+                stride: 1.0,
+                potentials: table.clone(),
+                pressures: table.clone(),
+                entries,
+                ..State::default()
+            },
+            sinks,
+            width,
+            live: Vec::new(),
+            order: Vec::new(),
+            sweeps: 0,
+            average: table,
+            freshness: 1.0,
+            rounded: vec![WholeLanes::default(); vertices * width],
+            row_sums: vec![0; vertices],
+            ceilings: vec![WholeLanes::default(); width],
+            wanted: vec![false; graph.edges().len()],
+            rebate: 0,
+            prices: Prices::default(),
+            outflow: vec![0.0; vertices],
+            thresholds: vec![0; vertices],
+            near_links: Vec::new(),
+            work: 0,
+        }
+    }
+
     /// Works the pressures out afresh. Sweeps only ever adjust them, so their rounding errors pile up.
     fn recount(&mut self, root: Vertex) {
         let state = &mut self.state;
@@ -152,38 +185,11 @@ impl Relaxation for Flow {
     const UNIT: u64 = 4;
 
     fn new(graph: &Graph, root: Vertex) -> Self {
-        let sinks: Vec<Vertex> =
-            graph.terminals().iter().copied().filter(|&terminal| terminal != root).collect();
-        let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));
-        let table = vec![Lanes::default(); vertices * width];
-        let entries = vec![Entry::default(); vertices];
-        Self {
-            state: State {
-                penalty: 1.0,
-                stride: 1.0,
-                potentials: table.clone(),
-                pressures: table.clone(),
-                entries,
-                ..State::default()
-            },
-            sinks,
-            width,
-            live: Vec::new(),
-            order: Vec::new(),
-            sweeps: 0,
-            average: table,
-            freshness: 1.0,
-            rounded: vec![WholeLanes::default(); vertices * width],
-            row_sums: vec![0; vertices],
-            ceilings: vec![WholeLanes::default(); width],
-            wanted: vec![false; graph.edges().len()],
-            rebate: 0,
-            prices: Prices::default(),
-            outflow: vec![0.0; vertices],
-            thresholds: vec![0; vertices],
-            near_links: Vec::new(),
-            work: 0,
-        }
+        let sinks = || graph.terminals().iter().copied().filter(|&terminal| terminal != root);
+        let table = graph.vertex_count() * sinks().count().div_ceil(LANES) * size_of::<Lanes>();
+        // Fewer commodities give a weaker bound, but a valid one.
+        search::with_room(4 * table, || Self::of(graph, sinks().collect()))
+            .unwrap_or_else(|| Self::of(graph, sinks().take(LANES).collect()))
     }
 
     fn state(&self) -> &State {

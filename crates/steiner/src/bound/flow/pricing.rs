@@ -159,13 +159,23 @@ impl Flow {
                 state.flows.truncate(state.pipes.len() * width);
             }
         }
+        let kept = state.pipes.len();
         for link in near_links {
             if std::mem::take(&mut self.wanted[link.edge as usize]) {
                 let cost = node.open_arcs(link.edge).map(|open| if open { link.cost as f32 } else { BARRED });
                 state.pipes.push(Pipe { ends: link.ends, edge: link.edge, cost, capacity: [0.0; 2] });
             }
         }
-        state.flows.resize(state.pipes.len() * width, Lanes::default());
+        // Its capacity is what it has filled before.
+        let (flows, length) = (&mut state.flows, state.pipes.len() * width);
+        let more = length.saturating_sub(flows.capacity()) * size_of::<Lanes>();
+        let grow = || {
+            flows.reserve_exact(length - flows.len());
+            flows.resize(length, Lanes::default());
+        };
+        if search::with_room(more, grow).is_none() {
+            state.pipes.truncate(kept);
+        }
     }
 }
 
