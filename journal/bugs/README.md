@@ -184,10 +184,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
+| [Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
+| [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
@@ -204,6 +206,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An easy job stayed queued for as long as two jobs with large files ran](easy-job-starves-behind-held-files.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
+| [One step of the flow bound took a peer past its `--memory`](flow-tables-outgrew-the-memory.md) | Fixed |
 | [Each forgotten job kept 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Fixed |
 | [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
@@ -217,6 +220,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
+| [Many threads that began together took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
@@ -244,10 +248,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A job of high priority gets only about half of a small peer that holds a batch](a-heavy-job-gets-half-of-a-small-peer.md) | Open |
+| [On millions of edges `solve` ends more than a second after its time limit](a-huge-file-ends-late.md) | Open |
+| [A peer that is too small to read a job's file cannot list its edges](a-small-peer-lists-no-edges.md) | Open |
 | [Behind a young batch, an easy job can wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
+| [On a cover of 50,000 terminals one round of the cut LP keeps all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
@@ -266,6 +273,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
@@ -281,6 +289,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A dense LP went on for many iterations after a stop](dense-lp-delays-the-stop.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
+| [After two deaths each rescuer in turn dropped the subtree](each-rescuer-dropped-the-subtree.md) | Fixed |
 | [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
 | [After a shortage of memory, an easy job waited for a whole presolve](easy-job-waits-after-a-shortage.md) | Fixed |
 | [An easy job waited about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Fixed |

@@ -11,6 +11,8 @@ The author keeps the whole plan, in memory under `solve` and on its shelf in a f
 
 **Test.** `a_proof_that_is_too_large_to_travel_fails_no_job_and_goes_on_the_shelf` in `schedule/worker.rs`, and `steiner/tests/proofs/unsent.rs`.
 A build that took every certified plan for too large also gave valid certificates on three peers, with all fragments and with none.
+So did a real one: 900 joined copies of PACE's track1-173 make a plan of 288 MiB. It was proved in 180 s. Another peer fetched that plan from its author in 156 s, within 791 MiB, and `check` passed the certificate.
+The 500 copies of i640-111 are now handed to the search with a plan of 34 MiB. Their certificate of 440 MiB passed too.
 
 **Cost.** Only for such a job: its certificate may take a second solve, on one peer, and no challenger runs beside its search. A peer of 0.2 that is asked for that certificate gives one that `check` refuses.
 

@@ -21,4 +21,4 @@ At a264497f, in a test build on three busy cores, it took 522 s. These are the g
 | 20,000 | 53 | 22 | 39 | 16 |
 
 Descriptors, threads and files are flat. Two things are not, since a forgotten job must be remembered: each leaves one small file, and raised the peak by 0.9 KB, where it had been 5 KB.
-About half of that was a list of every job's mark, which a keeper made twice for each canvass. It now lists only the buckets that were asked for.
+[A heap profile](../bugs/forgotten-jobs-leave-their-records.md) found nothing else that grows.

@@ -1,7 +1,7 @@
 //! Large graphs of odd shapes are stopped at random moments, and must then end within a few passes over them.
 //!
 //! A loop that is deaf to the stop counts no work either, so work is taken from the processor's clock, which stands still
-//! while others run. Its unit is what the same process spends on one reading of the file. Hence this file has one test.
+//! while others run. Its unit is what the same process spends on one reading of the file. Hence its tests take turns.
 
 mod common;
 
@@ -13,12 +13,14 @@ use rand_pcg::Pcg64Mcg as Random;
 use rustix::time::{ClockId, clock_gettime};
 use search::{Cheapest, Code, Context, Cost, Failure, Instance as _, Presolved, Solution, Step, Walk};
 use std::fmt::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 const EDGES: usize = 60_000;
 /// The latest stop, and the most work after one, in readings of the file.
 const LATEST: f64 = 150.0;
 const MOST_AFTER: f64 = 100.0;
+
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn work() -> f64 {
     let spent = clock_gettime(ClockId::ProcessCPUTime);
@@ -158,6 +160,7 @@ fn solve(instance: &Instance, threads: usize, seed: u64, stop: f64) -> Result<()
 
 #[test]
 fn little_work_follows_a_stop() {
+    let _alone = ONE_AT_A_TIME.lock();
     let size = std::env::var("GRIDWISE_TEST_EDGES").map_or(EDGES, |edges| edges.parse().unwrap());
     let seeds = std::env::var("GRIDWISE_TEST_SEEDS").unwrap_or("0..30".into());
     let (first, last) = seeds.split_once("..").unwrap();
@@ -182,4 +185,20 @@ fn little_work_follows_a_stop() {
             "seed {seed}: {about}, without {off:?}: {after:.0} readings after the stop"
         );
     }
+}
+
+#[test]
+fn what_follows_a_stop_does_not_grow_with_the_file() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let after_a_stop = |size| {
+        let (file, _) = file("road", size, &mut Random::seed_from_u64(0));
+        let instance = Instance::parse(file.as_bytes(), Settings::default()).unwrap();
+        let stop = work();
+        search::on_deep_stack(|| solve(&instance, 1, 0, stop)).unwrap();
+        work() - stop
+    };
+    known::fails("a-huge-file-ends-late", "times the work", || {
+        let growth = after_a_stop(300_000) / after_a_stop(3_000);
+        assert!(growth < 3.0, "{growth:.0} times the work");
+    });
 }

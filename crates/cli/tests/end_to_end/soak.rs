@@ -111,4 +111,8 @@ fn jobs_that_come_and_go_leave_memory_descriptors_and_disk_flat() {
             now.iter().zip(&idle).all(|(it, idle)| it.peak_mib <= most && it.threads < idle.threads + 100)
         );
     }
+    known::fails("forgotten-jobs-leave-their-records", "records are left", || {
+        let files = std::fs::read_dir(fleet.desk.path("data-0")).unwrap().count();
+        assert!(files < each, "{files} records are left");
+    });
 }

@@ -123,3 +123,37 @@ impl Searcher for CutCursor {
         self.work
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::branch::Engine;
+    use crate::evidence::Notes;
+    use crate::graph::{Edge, Graph};
+    use crate::{Settings, bare_search};
+
+    /// The work of the longest of its first turns, for each terminal.
+    fn longest_turn(terminals: u32) -> u64 {
+        let set = |draw: u32| terminals + (search::mix(draw.into()) % u64::from(terminals)) as u32;
+        let covers = (0..3 * terminals).map(|draw| [draw / 3, set(draw)]);
+        let ends = covers.chain((terminals..2 * terminals).map(|set| [set, 2 * terminals]));
+        let (edges, root) = (ends.map(|ends| Edge { ends, cost: 1 }).collect(), 2 * terminals);
+        let graph = Graph::new(root as usize + 1, edges, (0..terminals).chain([root]).collect());
+        let part = bare_search(graph, Settings::default()).part.clone();
+        let mut searcher = Engine::Cuts.searcher(part, Notes::default());
+        searcher.jump(&[]);
+        let turn = |_| {
+            let before = searcher.work();
+            searcher.expand(&mut search::Unheeded(|| false), before);
+            searcher.work() - before
+        };
+        (0..5).map(turn).max().unwrap() / u64::from(terminals)
+    }
+
+    #[test]
+    fn a_turn_with_no_budget_takes_a_few_passes_over_a_cover() {
+        known::fails("one-round-of-the-lp-takes-a-minute", "for each terminal", || {
+            let work = longest_turn(1000);
+            assert!(work < 5000, "{work} for each terminal");
+        });
+    }
+}
