@@ -254,6 +254,7 @@ By a reviewer who wrote none of those changes.
 | The brute force of reach and revenue lets a drop serve the sites that it passes | The behaviour changed. It demanded [the bug](bugs/a-neighbours-drop-serves-nobody.md) | As strict, says its reviewer. The seeds and the slack are the same, it still bounds the cost from both sides, and it finds the passed sites by its own geometry. A second brute force, over every set of drops, agreed with the solver on 250 other maps |
 | `a_failed_write_leaves_the_old_value` writes a plan, where it wrote the record of the keepers | The behaviour changed: [that record may now borrow the spare room](bugs/full-disks-could-not-restart.md), so its write succeeds | Yes. All keys are written by the same code, the assertions are the same, and the test of the spare room now has that record. Its reviewer agrees |
 | In `turns.rs`, two scenes wait longer before the easy job comes, and the light batch meets one thread and must leave half of it | They were written for a head start of 3 s, and never passed with the 6 s that it is. With more jobs than threads a heavy job keeps only one thread, as before | Each fails on the code before the fix. Its reviewer finds them **looser**, and the old ones not wrong: no promise names the head start. An easy job among jobs that are still new is held only to 3 s, by another test. The heavy job's share went from 58% to 50%, and only in the first 30 s. `a_heavy_job_has_its_share_…` now covers several threads, and [the rest is open](bugs/a-heavy-job-gets-half-of-a-small-peer.md) |
+| Those three scenes are as they first were: the easy job comes after 200 s and after 20 s, and the light batch must leave 58% of two threads, and now of one too. The test of a batch's middle also has a bound | The looser ones were not wrong, but the system [now meets](bugs/an-easy-job-waits-two-seconds.md) [the first ones](bugs/a-heavy-job-gets-half-of-a-small-peer.md) | Stricter. They run on the simulator's clock, so load cannot touch them |
 | `a_plan_stays_within_the_memory`, an expected failure, is now `a_large_plan_is_written_within_the_memory` | The behaviour changed: a child process writes the plan | Stricter. It has as many terminals and the same limit, counts the children, and takes no refusal. Its reviewer agrees |
 | The simulator's solutions have 8, 300 or 3,000 bytes, where two in three had 8 | No. Long ones are now named in votes, which no run would have met | Yes. Both old sizes are still drawn, with the same checks. Its reviewer agrees |
 | `a_small_job_is_not_failed_for_the_plans_of_others` has searches of 201 nodes for 1,001, and waits for their proofs | No. The old ones take 150 s to end | It adds the proofs and the limit on memory. The plans are as many and as large. Its reviewer played the old workload too: all were proved in 165 s within 75 MiB, and none was blamed |

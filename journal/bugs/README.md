@@ -247,13 +247,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [A job of high priority gets only about half of a small peer that holds a batch](a-heavy-job-gets-half-of-a-small-peer.md) | Open |
 | [On millions of edges `solve` ends more than a second after its time limit](a-huge-file-ends-late.md) | Open |
 | [A peer that is too small to read a job's file cannot list its edges](a-small-peer-lists-no-edges.md) | Open |
-| [Behind a young batch, an easy job can wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Open |
+| [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [A job that fits no peer waits for as long as a peer of 0.2 is alive](nothing-is-set-aside-during-an-upgrade.md) | Open |
 | [On a cover of 50,000 terminals one round of the cut LP keeps all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
@@ -261,6 +259,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
+| [A job of high priority got only about half of a small peer](a-heavy-job-gets-half-of-a-small-peer.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
 | [A disk that hung was given 64 threads, and its fleet was too slow to change keepers](a-hung-disk-took-every-thread.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
@@ -273,6 +272,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
@@ -315,6 +315,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
 | [A fleet of 54 refused reads for up to a minute after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
+| [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |

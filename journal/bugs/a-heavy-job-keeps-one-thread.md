@@ -10,4 +10,4 @@ Class 5. Fixed.
 
 **Test.** `a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads`, in `crates/sim/src/tests/turns.rs`.
 
-**Cost.** None. A share is rounded down to whole threads.
+**Cost.** None. What is left of its share [goes by turns](a-heavy-job-gets-half-of-a-small-peer.md).

@@ -205,8 +205,12 @@ in_beats! {
     wait_for_thief = 8;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
-    /// The same between two lines of jobs, so that all five go round within a slice.
+    /// The same where either is in a line for new jobs, so that those go round within a slice.
     short_slice = 1 / 5;
+    /// How far a fresh job may take its line ahead of the others. The latest has that for each of [`NEWEST_SHARES`].
+    loan = 1 / 2;
+    /// What a line owes beyond this is forgiven. It is above any loan, or a stream of fresh jobs would never pay.
+    most_debt = 2;
     /// A job is new until it has had a thread for this long. Most easy ones need less, even on a busy machine.
     head_start = 6;
     /// How long a job holds memory that another is waiting for. Its work may take half of that to be rescued.
@@ -424,12 +428,16 @@ pub const MOST_HOLDERS_CALLED: usize = 32;
 pub const LEAST_SHARE_GAP: f64 = 0.6;
 /// A job may be too small for its share, so the whole fleet must not ask for it at once.
 pub const THIEVES_PER_HOLDER: f64 = 8.0;
-/// The longest turn, in slices, however much heavier a job is than the one that waits.
+/// A heavy job has at most so many slices for each of a light one's, so that all get on.
 pub const MOST_SLICES: f64 = 64.0;
-/// Priority counts no more than this between lines of jobs, so that a light job that is easy still passes.
-pub const MOST_LINE_WEIGHT: f64 = 8.0;
-/// The newest job has as much time as three other lines. It is the likeliest to have a user waiting for it.
+/// The newest job has three times the smallest one's time. It is the likeliest to have a user waiting for it.
 pub const NEWEST_SHARES: f64 = 3.0;
+/// This line has a whole batch to try, where each other serves one job.
+pub const LEAST_SERVED_SHARES: f64 = 2.0;
+/// So the jobs that are not new keep a sixth of the time, whatever comes.
+pub const ROUND_SHARES: f64 = 1.5;
+/// Of the heaviest job's. So a light job that is easy still passes, and a stream of them leaves that one half of the time.
+pub const LEAST_FRESH_WEIGHT: f64 = 1.0 / 8.0;
 /// A presolve that has given way does not again until it has run so many times as long. That bounds what it loses.
 pub const TURN_PER_LOSS: u32 = 8;
 /// Idle peers that race one job's presolve. The best of many more would hardly be faster.

@@ -13,8 +13,6 @@ pub type Version = u8;
 pub const VERSION: Version = 10;
 /// The oldest that this build reads and writes.
 pub const PREVIOUS_VERSION: Version = 9;
-/// The first in which the keepers can be asked to set a job aside.
-pub const PROPOSALS: Version = 10;
 /// The first whose verdicts have a lower bound.
 pub const SHOWN_BOUNDS: Version = 10;
 /// The first in which a keeper may hold a mark without its verdict, or a verdict without its file.

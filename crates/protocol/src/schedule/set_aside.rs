@@ -2,13 +2,14 @@
 //!
 //! That no peer is left to do a job is a view of the fleet, and a peer that is cut off has a false one. So a gateway
 //! only proposes it. Each keeper judges by its own roster and its own evidence, and the job ends once a quorum agrees.
+//!
+//! They are asked whichever version the fleet speaks. A peer of 0.2 drops the question, and so does not agree.
 
 use super::placement::why_it_fits_nowhere;
 use super::setbacks::Setbacks;
 use crate::answers::Answers;
 use crate::base::message::{Body, Proposal};
 use crate::base::outbox::Outbox;
-use crate::base::version::PROPOSALS;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{Identity, JobId, PeerId, Process, Time};
@@ -44,7 +45,7 @@ impl SetAside {
         let is_in_touch = answers.look_reachable(overlay, out);
         self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(out.now()));
         let mut before = std::mem::take(&mut self.open);
-        if overlay.gateway_since().is_none() || out.version() < PROPOSALS {
+        if overlay.gateway_since().is_none() {
             return;
         }
         for job in jobs.running() {

@@ -254,7 +254,7 @@ impl Job {
         2f64.powi(self.priority().into())
     }
 
-    fn priority(&self) -> i8 {
+    pub fn priority(&self) -> i8 {
         self.priority_change.map_or(self.spec.options.priority, |change| change.priority)
     }
 

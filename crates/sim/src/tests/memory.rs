@@ -267,10 +267,7 @@ fn a_job_that_fits_nowhere_is_set_aside_beside_a_peer_of_the_previous_version() 
     fleet.wait(20.0);
     let job = fleet.submit_needing(0, UNREADABLE);
     fleet.wait(90.0);
-    let status = fleet.status_of(job).status;
-    known::fails("nothing-is-set-aside-during-an-upgrade", "it waits", || {
-        assert!(status == Status::Failed, "it waits")
-    });
+    assert_eq!(fleet.status_of(job).status, Status::Failed);
 }
 
 #[test]

@@ -88,11 +88,9 @@ fn an_easy_job_gets_a_worker_behind_any_number_of_long_presolves() {
 
 #[test]
 fn an_easy_job_gets_a_worker_within_a_second_whenever_it_comes() {
-    known::may_fail("an-easy-job-waits-two-seconds", "it waits", || {
-        for delay in (0..40).map(|step| 18.0 + f64::from(step) / 10.0) {
-            assert!(is_an_easy_job_planned_within_a_second(delay), "it waits, after {delay} s");
-        }
-    });
+    for delay in (0..40).map(|step| 18.0 + f64::from(step) / 10.0) {
+        assert!(is_an_easy_job_planned_within_a_second(delay), "it waits, after {delay} s");
+    }
 }
 
 #[test]

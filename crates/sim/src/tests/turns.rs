@@ -34,7 +34,25 @@ fn lone_peer(threads: usize, subjects: Vec<Subject>) -> Stage {
     fleet
 }
 
+/// A search at that priority has had the peer to itself, and so many presolves have just come.
+fn heavy_beside_batch(threads: usize, priority: i8, (count, light): (usize, i8)) -> (Stage, JobId) {
+    let subjects = [job(1 << 30, 0)].into_iter().chain((0..count).map(|_| presolving(10_000, 0)));
+    let mut fleet = lone_peer(threads, subjects.collect());
+    let heavy = fleet.add_with(0, JobOptions { priority, ..options(0) });
+    fleet.wait(10.0);
+    (1..=count).for_each(|it| _ = fleet.add_with(it, JobOptions { priority: light, ..options(it) }));
+    (fleet, heavy)
+}
+
 impl Stage {
+    /// What a search has of a lone peer's threads in the next seconds.
+    fn percent_of(&mut self, job: JobId, seconds: u64) -> u64 {
+        let before = self.answer_for(job).nodes;
+        self.wait(seconds as f64);
+        let most = seconds * 1000 / STEP.as_millis() as u64 * self.world.machines[0].threads as u64;
+        (self.answer_for(job).nodes - before) * 100 / most
+    }
+
     fn add(&mut self, subject: usize, needs: Needs) -> JobId {
         self.add_with(subject, JobOptions { needs, ..options(subject) })
     }
@@ -81,24 +99,58 @@ fn an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest() {
 }
 
 #[test]
-fn an_easy_job_passes_a_fresh_batch_of_smaller_files_from_its_middle() {
+fn an_easy_job_that_hides_in_a_batch_does_not_wait_for_its_head_starts() {
     let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
     subjects[20] = easy(9000);
     let mut fleet = lone_peer(1, subjects);
     let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
     fleet.wait(3.0);
     let status = fleet.answer_for(jobs[20]).status;
-    known::fails("easy-job-waits-for-a-fresh-batch", "it waits", || {
+    known::fails("an-easy-job-hides-in-a-batch", "it waits", || {
         assert_eq!(status, Status::Optimal, "it waits")
     });
+    // To try each for as long as this one needs takes 20 s, and the least served have 2 shares of 8.5.
+    fleet.assert_proved_within(87.0, &[jobs[20]]);
+}
+
+#[test]
+fn an_easy_job_waits_under_a_second_whenever_it_follows_a_batch() {
+    for (threads, priority) in [(1, 0), (1, 8), (2, 0), (2, 8)] {
+        for delay in [0.0, 0.3, 0.7, 1.1, 2.2, 4.3, 6.2, 13.1, 33.3] {
+            let batch = (0..20).map(|_| presolving(10_000, 0));
+            let mut fleet = lone_peer(threads, batch.chain([job(1 << 30, 0), easy(9000)]).collect());
+            fleet.add_with(20, JobOptions { priority, ..options(20) });
+            fleet.wait(10.0);
+            (0..20).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
+            fleet.wait(delay);
+            let job = fleet.add(21, SMALL_FILE);
+            fleet.assert_proved_within(1.5, &[job]);
+        }
+    }
+}
+
+#[test]
+fn an_easy_job_passes_a_young_batch_that_fills_the_memory() {
+    let (presolve, search) = (presolving(2000, 0), job(1 << 30, 0));
+    let mut growing = presolve.clone();
+    growing.worker_memory = AMPLE_MEMORY;
+    for (hard, needs) in [(growing, SMALL_FILE), (presolve, LARGE_FILE), (search, LARGE_FILE)] {
+        for delay in [0.0, 0.1, 0.3, 1.1, 3.1, 8.0, 20.0] {
+            let mut fleet = lone_peer(2, std::iter::repeat_n(hard.clone(), 8).chain([easy(0)]).collect());
+            (0..8).for_each(|subject| _ = fleet.add(subject, needs));
+            fleet.wait(delay);
+            let job = fleet.add(8, needs);
+            // A guest that has only just come has its first slice.
+            fleet.assert_proved_within(3.0, &[job]);
+        }
+    }
 }
 
 #[test]
 fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
     let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
     (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
-    // Until all have had their head start.
-    fleet.wait(300.0);
+    fleet.wait(200.0);
     let job = fleet.add(40, SMALL_FILE);
     fleet.assert_proved_within(1.0, &[job]);
 }
@@ -121,36 +173,61 @@ fn a_stream_of_easy_jobs_that_would_fill_the_peer_starves_no_large_one() {
 }
 
 #[test]
-fn a_light_batch_leaves_half_of_the_peer_to_a_heavy_job() {
-    let subjects = [job(1 << 30, 0)].into_iter().chain((0..20).map(|_| presolving(10_000, 0)));
-    let mut fleet = lone_peer(1, subjects.collect());
-    let heavy = fleet.add_with(0, JobOptions { priority: 4, ..options(0) });
-    fleet.wait(10.0);
-    (1..21).for_each(|subject| _ = fleet.add_with(subject, JobOptions { priority: -4, ..options(subject) }));
-    let before = fleet.answer_for(heavy).nodes;
-    fleet.wait(30.0);
-    // By itself it would have had 600.
-    assert!(fleet.answer_for(heavy).nodes > before + 300);
+fn a_light_batch_leaves_most_of_the_peer_to_a_heavy_job() {
+    for threads in [1, 2] {
+        let (mut fleet, heavy) = heavy_beside_batch(threads, 4, (20, -4));
+        let before = fleet.answer_for(heavy).nodes;
+        fleet.wait(30.0);
+        // By itself it would have had 600 for each thread.
+        assert!(fleet.answer_for(heavy).nodes > before + 350 * threads as u64);
+    }
 }
 
 #[test]
 fn a_light_batch_shuts_no_heavy_job_out_of_a_small_peer() {
-    let percents = [1, 2].map(|threads| {
-        let subjects = [job(1 << 30, 0)].into_iter().chain((0..20).map(|_| presolving(10_000, 0)));
-        let mut fleet = lone_peer(threads, subjects.collect());
-        let heavy = fleet.add_with(0, JobOptions { priority: 4, ..options(0) });
-        fleet.wait(10.0);
-        (1..21)
-            .for_each(|subject| _ = fleet.add_with(subject, JobOptions { priority: -4, ..options(subject) }));
-        let before = fleet.answer_for(heavy).nodes;
-        fleet.wait(200.0);
-        (fleet.answer_for(heavy).nodes - before) / 40 / threads as u64
-    });
-    assert!(percents.iter().all(|&percent| percent > 30), "{percents:?}");
-    // Its weight is 93% of all.
-    known::fails("a-heavy-job-gets-half-of-a-small-peer", "it had", || {
-        assert!(percents.iter().all(|&percent| percent > 75), "it had {percents:?}")
-    });
+    for (threads, priority, light) in [(1, 4, -4), (2, 4, -4), (1, 8, 0), (2, 8, 0)] {
+        let (mut fleet, heavy) = heavy_beside_batch(threads, priority, (20, light));
+        // Its weight is 93% of all.
+        let percent = fleet.percent_of(heavy, 200);
+        assert!(percent > 75, "it had {percent}% of {threads} threads");
+    }
+}
+
+#[test]
+fn jobs_that_are_not_new_share_any_number_of_threads_by_weight() {
+    for threads in [1, 2, 4] {
+        for (priority, count, due) in [(2, 1, 80), (8, 1, 99), (3, 3, 73), (2, 6, 40), (-1, 6, 8)] {
+            let (mut fleet, job) = heavy_beside_batch(threads, priority, (count, 0));
+            fleet.wait(60.0);
+            let percent = fleet.percent_of(job, 100);
+            assert!(percent.abs_diff(due) <= 5, "{percent}% of {threads} threads, and not {due}%");
+        }
+    }
+}
+
+#[test]
+fn a_heavy_job_has_its_share_from_the_middle_of_a_batch_of_smaller_files() {
+    let mut subjects: Vec<_> = (0..21).map(|_| presolving(10_000, 0)).collect();
+    subjects[10] = job(1 << 30, 100_000);
+    let mut fleet = lone_peer(1, subjects);
+    let priority = |subject| if subject == 10 { 8 } else { 0 };
+    let jobs: Vec<_> =
+        (0..21).map(|it| fleet.add_with(it, JobOptions { priority: priority(it), ..options(it) })).collect();
+    assert!(fleet.percent_of(jobs[10], 30) > 50);
+}
+
+#[test]
+fn a_stream_of_light_jobs_leaves_half_of_the_peer_to_a_heavy_one() {
+    let mut fleet = lone_peer(1, vec![job(1 << 30, 0), presolving(10, 0)]);
+    let heavy = fleet.add_with(0, JobOptions { priority: 8, ..options(0) });
+    fleet.wait(10.0);
+    let before = fleet.answer_for(heavy).nodes;
+    for number in 0..150 {
+        fleet.add_with(1, JobOptions { name: format!("light/{number}"), ..options(1) });
+        fleet.wait(0.2);
+    }
+    // By itself it would have had 600.
+    assert!(fleet.answer_for(heavy).nodes > before + 300);
 }
 
 #[test]
@@ -276,8 +353,7 @@ fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
         let mut fleet = lone_peer(2, subjects);
         let needs = Needs { to_read: 1, to_work };
         let hard = [0, 1, 2].map(|subject| fleet.add(subject, needs));
-        // Until all have had their head start.
-        fleet.wait(40.0);
+        fleet.wait(20.0);
         let is_trouble = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Trouble { .. }));
         assert_eq!(fleet.log.iter().any(|(.., sighting)| is_trouble(sighting)), worker_memory > 0);
         let easy = fleet.add(3, SMALL_FILE);

@@ -5,6 +5,7 @@
 
 mod blame;
 mod challenges;
+mod lines;
 mod memory;
 mod outlooks;
 mod presolves;

@@ -5,7 +5,8 @@
 //! [turn](super::turns) has come is let in as a **guest**. The host measures whether that was too much.
 
 use super::Pool;
-use super::turns::is_new;
+use super::lines::is_new;
+use super::turns::is_fresh;
 use super::workers::{Slot, State};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{HELD_FRACTION, MOST_SLICES, TURN_PER_LOSS};
@@ -155,12 +156,21 @@ impl Pool {
     fn choose_guests(&self, outside: &BTreeSet<JobId>, held: Held, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
         let outside =
             |job| jobs.get(job).filter(|job| outside.contains(&job.id) && !job.fit.needs_the_whole_peer);
-        let mut invited: Vec<JobId> = self.in_their_turn().collect();
-        // None is sent away while it is in its turn, and the others stay if there is room.
-        invited.sort_by_key(|job| !self.guests.contains(job));
-        invited.extend(&self.guests);
+        let in_turn: Vec<JobId> = self.in_their_turn().collect();
+        let invited = in_turn.iter().chain(&self.guests).copied().chain(self.turns.latest());
+        let mut invited: Vec<&Job> = invited.filter_map(outside).filter(|job| is_new(job, out)).collect();
+        // Only the latest job sends one away that is in its turn, and not while that is fresh. The others stay if there is room.
+        invited.sort_by_key(|job| {
+            let is_guest = self.guests.contains(&job.id);
+            Reverse((
+                is_guest && is_fresh(job, out),
+                self.turns.is_latest(job, out),
+                in_turn.contains(&job.id),
+                is_guest,
+            ))
+        });
         let (mut beside, mut guests) = (Held::default(), Vec::new());
-        for job in invited.into_iter().filter_map(outside).filter(|job| is_new(job, out)) {
+        for job in invited {
             if !guests.contains(&job.id) && beside.add(job, out) {
                 guests.push(job.id);
             }
@@ -254,20 +264,25 @@ impl Pool {
             return false;
         }
         let others = self.presolvers().filter(|&other| other != id).filter_map(|other| jobs.get(other));
+        let is_over = |other: &Job| {
+            let turn =
+                out.timing.room_turn().mul_f64((other.weight() / job.weight()).clamp(1.0, MOST_SLICES));
+            out.since(other.hints.service.room_since) >= turn
+        };
         let leaver = if is_guest {
             // There is one too many, so the one that has come furthest is never the one to go.
             let mut others: Vec<&Job> = others.collect();
             others.sort_by_key(|other| other.hints.service.since_last_loss());
             others.pop();
-            others
-                .into_iter()
-                .find(|other| !is_new(other, out) || !self.in_their_turn().any(|it| it == other.id))
+            // One that was sent away does not do the same to a later one, or both would lose their work.
+            let was_sent_away = job.search().is_none() && !job.hints.service.at_last_loss.is_zero();
+            others.retain(|other| !was_sent_away || other.submitted() < job.submitted() || is_over(other));
+            others.into_iter().find(|other| {
+                let is_in_its_turn = is_new(other, out) && self.in_their_turn().any(|it| it == other.id);
+                !is_in_its_turn || (self.turns.is_latest(job, out) && !is_fresh(other, out))
+            })
         } else {
-            let turn = |other: &Job| {
-                out.timing.room_turn().mul_f64((other.weight() / job.weight()).clamp(1.0, MOST_SLICES))
-            };
-            let is_over = |other: &&Job| out.since(other.hints.service.room_since) >= turn(other);
-            let able = others.filter(is_over).filter(|other| has_made_up_for_losses(other));
+            let able = others.filter(|other| is_over(other) && has_made_up_for_losses(other));
             able.min_by_key(|other| other.hints.service.room_since)
         };
         if let Some(leaver) = leaver.map(|job| job.id).and_then(|job| jobs.wake(job)) {

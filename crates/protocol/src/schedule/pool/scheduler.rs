@@ -4,9 +4,9 @@
 //! challenger has its turn. What is still free once thieves have been served does spare work.
 
 use super::Pool;
+use super::lines::waiting_since;
 use super::presolves::{choose_round, helpers, is_pausing};
 use super::task::{Searching, Task, Told};
-use super::turns::waiting_since;
 use super::workers::{Slot, State};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
@@ -35,7 +35,7 @@ impl Slot {
         self.job != job.id && !self.is_dismissed() && (self.is_alone || job.hints.restrictions.alone)
     }
 
-    /// How long this worker runs before a job with no worker here gets one, whatever their lines.
+    /// How long this worker runs before it gives way to a challenger, or to a job that it bars, whatever their lines.
     fn turn_before(&self, waiting: &Job, jobs: &Jobs, timing: Timing) -> Duration {
         let Some(job) = jobs.get(self.job) else { return Duration::ZERO };
         timing.slice().mul_f64((job.weight() / waiting.weight()).clamp(1.0, MOST_SLICES))
@@ -93,7 +93,7 @@ impl Pool {
         let is_over =
             self.workers.iter().filter(|slot| slot.bars(job) && !slot.task.is_spare()).any(|slot| {
                 slot.state() == State::Stopping
-                    || self.turns.is_ahead(slot, job, out)
+                    || self.turns.is_over(slot, job, jobs, out)
                     || out.is_due(slot.turn_began + slot.turn_before(job, jobs, out.timing))
             });
         for slot in self.workers.iter_mut().filter(|slot| slot.bars(job) && slot.is_active()) {
@@ -140,7 +140,7 @@ impl Pool {
         jobs.running().for_each(|job| self.make_way_for_part(job, out));
         let richest = self.richest(jobs);
         for job in jobs.running().filter(|job| self.queue.len_of(job.id) == 0).collect::<Vec<_>>() {
-            let is_short = self.is_owed_a_thread(job) || self.overserved_beside(job, richest).is_some();
+            let is_short = self.awaits_turn(job) || self.overserved_beside(job, richest).is_some();
             if self.workers_on(job.id) > 0 && is_short {
                 self.ask_to_share(|other| other == job.id, Duration::ZERO, out);
             }
@@ -170,8 +170,8 @@ impl Pool {
         if self.workers.any(Slot::is_working) || !queued.iter().all(|job| is_resting(job)) {
             queued.retain(|job| !is_resting(job));
         }
-        let waiting: Vec<&Job> = queued.iter().copied().filter(|job| self.workers_on(job.id) == 0).collect();
-        self.turns.line_up(&waiting, out);
+        let waiting: Vec<&Job> = queued.iter().copied().filter(|job| self.awaits_turn(job)).collect();
+        self.turns.line_up(&waiting, &self.workers, jobs, out);
         // A presolve needs its draft, and makes one more plan for the disk.
         let is_behind = jobs.shelf.is_behind(out);
         queued.retain(|job| {
@@ -184,12 +184,16 @@ impl Pool {
         queued.sort_by_cached_key(|job| {
             (
                 !self.is_owed_a_thread(job),
-                self.share_of(job, 0).to_bits(),
+                (!self.awaits_turn(job)).then(|| self.share_of(job, 0).to_bits()),
                 self.turns.place_of(job),
                 waiting_since(job),
             )
         });
         queued.into_iter().map(|job| job.id).collect()
+    }
+
+    fn awaits_turn(&self, job: &Job) -> bool {
+        self.workers_on(job.id) <= self.turns.kept_for(job.id)
     }
 
     fn is_owed_a_thread(&self, job: &Job) -> bool {
@@ -222,7 +226,7 @@ impl Pool {
         else {
             return false;
         };
-        let (overserved, starved) = (self.overserved_beside(job, richest), self.workers_on(job.id) == 0);
+        let (overserved, awaits_turn) = (self.overserved_beside(job, richest), self.awaits_turn(job));
         let (threads, has_thread) = (out.threads(), self.workers.len() < self.throttle.most_workers(out));
         let will_have_thread = has_thread || self.workers.any(|slot| !slot.is_active());
         if self.workers.count(Slot::is_active) < threads && will_have_thread {
@@ -237,8 +241,7 @@ impl Pool {
             slot.task.only_fills_time()
                 || (is_owed && !slot.task.is_spare())
                 || (!slot.task.is_spare() && Some(slot.job) == overserved)
-                || (starved && self.turns.is_ahead(slot, job, out))
-                || (starved && out.is_due(slot.since + slot.turn_before(job, jobs, out.timing)))
+                || (awaits_turn && self.turns.is_over(slot, job, jobs, out))
         };
         let is_kept = |slot: &Slot| slot.is_working() && keeping.contains(&slot.job);
         let able =

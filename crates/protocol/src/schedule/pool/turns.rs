@@ -1,117 +1,149 @@
-//! Whose turn it is, where jobs outnumber the threads.
+//! Whose turn it is, where there are too few threads.
 //!
-//! Nothing tells an easy job from a hard one but trying it, and any one order of trying lets some batch or stream starve
-//! a job. So the jobs stand in several [lines](Line) at once, and the lines share the threads' time. A job is
-//! **new** until it has had a head start. Where none is, there is one line, and the jobs simply go round.
+//! The jobs stand in [lines](Line). A line **owes** the time that its jobs have had, and pays that off at the rate of its
+//! weight. The thread goes to the line that would be clear first. Nothing tells an easy job from a hard one but trying
+//! it, so a job that has only just come is **fresh**: it may borrow, and priority counts little against it.
 
+use super::lines::{Line, is_new, waiting_since};
 use super::workers::{Slot, Workers};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{MOST_LINE_WEIGHT, MOST_SLICES, NEWEST_SHARES};
+use crate::base::tuning::{LEAST_FRESH_WEIGHT, MOST_SLICES, NEWEST_SHARES};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Each is named after the job at its head.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Line {
-    /// An easy job that follows a batch.
-    Newest,
-    /// One within a batch.
-    Smallest,
-    /// So every job begins, however many older ones are going round.
-    LeastServed,
-    /// So no stream of new jobs stops one that has begun.
-    Oldest,
-    /// All that are no longer new.
-    LongestWaiting,
-}
-
-const LINES: [Line; 5] =
-    [Line::Newest, Line::Smallest, Line::LeastServed, Line::Oldest, Line::LongestWaiting];
-
 #[derive(Default)]
 pub struct Turns {
-    /// The threads' time that each line has had, over its share and its jobs' weights.
-    used: [Duration; LINES.len()],
-    /// Each line's place by that. It tells apart those that have saved up all that they may.
-    ranks: [usize; LINES.len()],
+    accounts: BTreeMap<Line, Account>,
     counted: Time,
-    /// The line that has had least comes first.
+    /// The line whose turn is next comes first.
     heads: Vec<(Line, JobId)>,
+    /// The last to be submitted of all the jobs that have waited here.
+    latest: Option<(Time, JobId)>,
     /// The threads that heavy jobs keep, in no line. Only the others go by turns.
     kept: BTreeMap<JobId, usize>,
+    /// The most weight that any job has left for those.
+    heaviest: f64,
+    /// The weight of each priority's round. Together they weigh as much as their heaviest job, however many they hold.
+    rounds: BTreeMap<Line, f64>,
 }
 
-pub fn is_new(job: &Job, out: &Outbox) -> bool {
-    job.hints.service.total < out.timing.head_start()
+#[derive(Clone, Copy, Default)]
+struct Account {
+    debt: Duration,
+    last_turn: Time,
 }
 
-pub fn waiting_since(job: &Job) -> Time {
-    job.hints.service.last.unwrap_or(job.submitted())
+pub fn is_fresh(job: &Job, out: &Outbox) -> bool {
+    job.hints.service.total < out.timing.slice() && out.since(job.submitted()) < out.timing.head_start()
 }
 
 impl Turns {
     /// Books the time up to now.
     pub fn count(&mut self, workers: &mut Workers, jobs: &mut Jobs, out: &Outbox) {
+        let mut kept = self.kept.clone();
         for slot in workers.iter_mut().filter(|slot| !slot.task.only_fills_time() && !slot.is_dismissed()) {
             let time = out.since(self.counted.max(slot.since));
-            let weight =
-                jobs.get(slot.job).map_or(1.0, Job::weight).clamp(MOST_LINE_WEIGHT.recip(), MOST_LINE_WEIGHT);
-            let share = if slot.line == Line::Newest { NEWEST_SHARES } else { 1.0 };
-            if !self.kept.contains_key(&slot.job) {
-                self.used[slot.line as usize] += time.div_f64(weight * share);
+            if let Some(left) = kept.get_mut(&slot.job).filter(|left| **left > 0) {
+                *left -= 1;
+            } else {
+                let account = self.accounts.entry(slot.line).or_default();
+                *account = Account { debt: account.debt + time, last_turn: out.now() };
             }
             if let Some(hints) = jobs.hints_mut(slot.job).filter(|_| !slot.task.is_spare()) {
                 (hints.service.total, hints.service.last) = (hints.service.total + time, Some(out.now()));
             }
-            if jobs.get(slot.job).is_none_or(|job| !is_new(job, out)) {
-                slot.line = Line::LongestWaiting;
+            if let Some(job) = jobs.get(slot.job).filter(|job| !is_new(job, out)) {
+                slot.line = Line::round_of(job);
             }
         }
-        let mut lines = LINES.map(|line| line as usize);
-        lines.sort_by_key(|&line| (self.used[line], self.ranks[line]));
-        lines.into_iter().enumerate().for_each(|(rank, line)| self.ranks[line] = rank);
-        // A line that was empty saves up no more than a slice.
-        let least = self.used.into_iter().max().unwrap_or_default().saturating_sub(out.timing.slice());
-        (self.used, self.counted) = (self.used.map(|used| used.max(least)), out.now());
+        self.counted = out.now();
     }
 
-    /// Where the `held` jobs outnumber the threads, each keeps the whole ones that its weight is due. That leaves at
-    /// least one.
+    /// Where some of the `held` jobs must take turns, each keeps the whole threads that its weight is due. That leaves at
+    /// least one, and what is left of its weight is for those.
     pub fn reserve(&mut self, held: &[&Job], out: &Outbox) {
-        let total: f64 = held.iter().map(|job| job.weight()).sum();
-        let due = held.iter().map(|job| (job.id, (out.threads() as f64 * job.weight() / total) as usize));
-        self.kept = due.filter(|&(_, threads)| threads > 0 && held.len() > out.threads()).collect();
+        let per_thread = held.iter().map(|job| job.weight()).sum::<f64>() / out.threads().max(1) as f64;
+        let is_crowded = held.len() > out.threads()
+            || held.iter().any(|job| job.weight() < per_thread && !is_new(job, out));
+        let due = held.iter().map(|job| (job.id, (job.weight() / per_thread) as usize));
+        self.kept = due.filter(|&(_, threads)| threads > 0 && is_crowded).collect();
+
+        let left = |job: &Job| job.weight() - self.kept_for(job.id) as f64 * per_thread;
+        let old = || held.iter().filter(|job| !is_new(job, out));
+        let (most, total) = old().fold((0.0, 0.0), |(most, sum), job| (left(job).max(most), sum + left(job)));
+        let mut rounds = BTreeMap::new();
+        for job in old().filter(|_| total > 0.0) {
+            *rounds.entry(Line::round_of(job)).or_default() += left(job) * most / total;
+        }
+        (self.heaviest, self.rounds) = (held.iter().map(|job| left(job)).fold(0.0, f64::max), rounds);
     }
 
     pub fn kept_for(&self, job: JobId) -> usize {
         self.kept.get(&job).copied().unwrap_or(0)
     }
 
-    /// The `waiting` jobs have work here, and no worker.
-    pub fn line_up(&mut self, waiting: &[&Job], out: &Outbox) {
-        let new = || waiting.iter().filter(|job| is_new(job, out));
-        let old = || waiting.iter().filter(|job| !is_new(job, out));
-        // New jobs cut every turn short, so a heavy job must then have more turns, and not longer ones.
-        let most = if new().next().is_some() { MOST_SLICES } else { 1.0 };
-        let lightest = old().map(|job| job.weight()).fold(f64::MAX, f64::min);
-        let waited = |job: &Job| out.since(waiting_since(job)).mul_f64((job.weight() / lightest).min(most));
-        let head = |line| match line {
-            Line::Newest => new().max_by_key(|job| job.submitted()),
-            Line::Smallest => new().min_by_key(|job| {
-                ((f64::from(job.spec.file.length) / job.weight()) as u64, Reverse(job.submitted()))
-            }),
-            Line::LeastServed => new().min_by_key(|job| {
-                let service = job.hints.service;
-                (service.last.map(|_| service.total), Reverse(job.weight() as u64), job.submitted())
-            }),
-            Line::Oldest => new().min_by_key(|job| job.submitted()),
-            Line::LongestWaiting => old().min_by_key(|job| Reverse(waited(job))),
+    pub fn latest(&self) -> Option<JobId> {
+        self.latest.map(|(_, job)| job)
+    }
+
+    /// It is the likeliest to have a user waiting for it, so it is let through for all of its head start.
+    pub fn is_latest(&self, job: &Job, out: &Outbox) -> bool {
+        self.latest() == Some(job.id) && is_new(job, out)
+    }
+
+    /// Of the line, while it serves that job. The heaviest job has one for each of the line's shares.
+    fn weight(&self, line: Line, job: &Job, out: &Outbox) -> f64 {
+        let weight = self.rounds.get(&line).copied().unwrap_or(job.weight());
+        let least = match is_fresh(job, out) || self.is_latest(job, out) {
+            true => LEAST_FRESH_WEIGHT,
+            false => MOST_SLICES.recip(),
         };
-        self.heads = LINES.into_iter().filter_map(|line| Some((line, head(line)?.id))).collect();
-        self.heads.sort_by_key(|&(line, _)| self.ranks[line as usize]);
+        (weight / self.heaviest).max(least).min(1.0) * line.shares()
+    }
+
+    /// The least goes first. Of lines that owe nothing, that is the one that has waited longest for its weight.
+    fn standing(&self, line: Line, job: &Job, out: &Outbox) -> (i64, Reverse<Duration>) {
+        let Account { debt, last_turn } = self.accounts.get(&line).copied().unwrap_or_default();
+        // The latest job finds some left, whatever those before it have borrowed.
+        let loans = if self.is_latest(job, out) { NEWEST_SHARES } else { 1.0 };
+        let loan = if is_fresh(job, out) { out.timing.loan().mul_f64(loans) } else { Duration::ZERO };
+        let (weight, waited) = (self.weight(line, job, out), out.since(last_turn.max(waiting_since(job))));
+        let micros_to_pay = (debt.as_micros() as f64 - loan.as_micros() as f64) / weight;
+        (micros_to_pay as i64, Reverse(waited.mul_f64(weight)))
+    }
+
+    /// The `waiting` jobs have work here, and no worker but those that they keep.
+    pub fn line_up(&mut self, waiting: &[&Job], workers: &Workers, jobs: &Jobs, out: &Outbox) {
+        self.latest = waiting.iter().map(|job| (job.submitted(), job.id)).max().max(self.latest);
+        let mut heads = Line::heads(waiting, out);
+        let working = workers.iter().filter(|slot| slot.is_active() && !slot.task.only_fills_time());
+        let served = working.filter_map(|slot| Some((slot.line, jobs.get(slot.job)?)));
+        let mut weights = BTreeMap::new();
+        for (line, job) in heads.iter().copied().chain(served) {
+            let weight = weights.entry(line).or_insert(0.0);
+            *weight = self.weight(line, job, out).max(*weight);
+        }
+        self.pay_off(&weights, out);
+        heads.sort_by_cached_key(|&(line, job)| self.standing(line, job, out));
+        self.heads = heads.into_iter().map(|(line, job)| (line, job.id)).collect();
+    }
+
+    /// All lines pay until one that is `in_use` is clear. That one may be unable to take more, so no debt stays large.
+    fn pay_off(&mut self, in_use: &BTreeMap<Line, f64>, out: &Outbox) {
+        let weight = |line: &Line| in_use.get(line).copied().unwrap_or(line.shares());
+        let time_to = |rest, line: &Line| {
+            let debt = self.accounts.get(line).map_or(Duration::ZERO, |account| account.debt);
+            debt.saturating_sub(rest).div_f64(weight(line))
+        };
+        let until_clear = in_use.keys().map(|line| time_to(Duration::ZERO, line)).min();
+        let until_small = self.accounts.keys().map(|line| time_to(out.timing.most_debt(), line));
+        let time = until_small.chain(until_clear).max().unwrap_or_default();
+        for (line, account) in &mut self.accounts {
+            account.debt = account.debt.saturating_sub(time.mul_f64(weight(line)));
+        }
     }
 
     pub fn heads(&self) -> impl Iterator<Item = JobId> {
@@ -120,26 +152,34 @@ impl Turns {
 
     /// How many heads come before the job.
     pub fn place_of(&self, job: &Job) -> usize {
-        self.heads().position(|head| head == job.id).unwrap_or(LINES.len())
+        self.heads().position(|head| head == job.id).unwrap_or(self.heads.len())
     }
 
     /// The one whose time the job would use.
     pub fn line_of(&self, job: &Job, out: &Outbox) -> Line {
-        let otherwise = if is_new(job, out) { Line::Oldest } else { Line::LongestWaiting };
-        self.heads.get(self.place_of(job)).map_or(otherwise, |&(line, _)| line)
+        self.heads.get(self.place_of(job)).map_or(Line::last_of(job, out), |&(line, _)| line)
     }
 
-    /// Whether the worker's line has had so much more than the `waiting` job's that it must give up its thread.
-    pub fn is_ahead(&self, slot: &Slot, waiting: &Job, out: &mut Outbox) -> bool {
-        // A job and its own challenger have their own turns.
-        if slot.job == waiting.id {
+    /// Whether the worker must give up its thread to the `waiting` job.
+    pub fn is_over(&self, slot: &Slot, waiting: &Job, jobs: &Jobs, out: &mut Outbox) -> bool {
+        let Some(served) = jobs.get(slot.job) else { return true };
+        // A job and its own challenger simply go round.
+        let line = if slot.job == waiting.id { slot.line } else { self.line_of(waiting, out) };
+        let is_hurried = !(line.is_round() && slot.line.is_round());
+        if !out.is_due(slot.since + if is_hurried { out.timing.short_slice() } else { out.timing.slice() }) {
             return false;
         }
-        let (line, short) = (self.line_of(waiting, out), out.timing.short_slice());
-        let lacking = (self.used[line as usize] + short).saturating_sub(self.used[slot.line as usize]);
-        if slot.line != line && !lacking.is_zero() {
-            out.timer(lacking.max(out.timing.moment()));
+        let is_over = if line != slot.line {
+            self.standing(line, waiting, out) < self.standing(slot.line, served, out)
+        } else if line == Line::last_of(served, out) || slot.task.is_spare() {
+            // All who head no line wait in this one, behind a head that may be unable to begin.
+            out.is_due(slot.since + out.timing.slice())
+        } else {
+            line.order(waiting, served).is_lt()
+        };
+        if !is_over {
+            out.timer(out.timing.short_slice());
         }
-        lacking.is_zero() && (waiting.hints.service.last.is_none() || out.is_due(slot.since + short))
+        is_over
     }
 }

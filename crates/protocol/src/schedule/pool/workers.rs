@@ -1,7 +1,7 @@
 //! The workers that run now. This starts and stops them, and decides nothing.
 
+use super::lines::Line;
 use super::task::{Searching, Task};
-use super::turns::Line;
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
 use crate::truth::Job;
@@ -136,7 +136,7 @@ impl Workers {
     }
 
     pub fn start(&mut self, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
-        self.start_in(Line::LongestWaiting, job, task, work, out);
+        self.start_in(Line::round_of(job), job, task, work, out);
     }
 
     pub fn start_in(&mut self, line: Line, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
