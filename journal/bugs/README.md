@@ -25,6 +25,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
+| [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
+| [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |

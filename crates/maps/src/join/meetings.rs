@@ -182,7 +182,10 @@ impl Meetings {
         segments: &Index<Segment>,
     ) -> Result<Option<Foot>, Crowded> {
         let (mut own, mut neighbours, mut feet) = (HashMap::new(), HashSet::new(), Vec::new());
-        for segment in segments.around(self.positions[place], NEAR_METRES)? {
+        let mut near = segments.around(self.positions[place], NEAR_METRES)?;
+        // Ties must not fall by the index's order, which any other line may change.
+        near.sort_unstable();
+        for segment in near {
             match self.vertices(segment) {
                 [this, other] | [other, this] if this.place == place => {
                     own.insert(segment.0, this.along);
@@ -260,7 +263,7 @@ impl Meetings {
         Ok(snapped)
     }
 
-    /// Joins a place to the nearest line, if one is within reach.
+    /// Joins a place to the nearest line, if one is within reach, and to all that lie on that one there.
     fn snap_to_line(
         &mut self,
         place: Place,
@@ -269,14 +272,17 @@ impl Meetings {
         may_be_built: bool,
     ) -> Result<bool, Crowded> {
         let mut near = segments.around(self.positions[place], reach)?;
-        near.retain(|&(line, _)| may_be_built || !self.is_built[line]);
         near.sort_unstable();
-        let feet = near.into_iter().map(|segment| self.foot(place, segment));
-        let Some(foot) = nearest(feet, |foot| foot.metres).filter(|foot| foot.metres <= reach) else {
-            return Ok(false);
-        };
-        self.attach(place, &foot)?;
-        self.snaps.push(self.gap(place, &foot));
+        let mut feet = Vec::from_iter(near.into_iter().map(|segment| self.foot(place, segment)));
+        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
+        let first = feet.iter().find(|foot| may_be_built || !self.is_built[foot.line]);
+        let Some(first) = first.filter(|foot| foot.metres <= reach) else { return Ok(false) };
+        self.snaps.push(self.gap(place, first));
+        let mut lines = HashSet::new();
+        let is_there = |foot: &&Foot| earth::is_within(foot.position, first.position, TOUCH_METRES);
+        for foot in feet.iter().filter(is_there).filter(|foot| lines.insert(foot.line)) {
+            self.attach(place, foot)?;
+        }
         Ok(true)
     }
 

@@ -64,6 +64,18 @@ fn says(imported: &Imported, words: &str) {
 const CROSS: [Spot; 4] = [[0.0, 1000.0], [1000.0, 0.0], [2000.0, 1000.0], [1000.0, 2000.0]];
 
 #[test]
+fn a_town_beside_lines_that_lie_on_one_another_is_joined_to_each() {
+    let (towns, way) = ([[0.0, 0.0], [500.0, 20.0]], [[0.0, 0.0], [1000.0, 0.0]]);
+    for costs in [[10, 80], [80, 10]] {
+        assert_eq!(cost(&import(&towns, &costs.map(|cost| road(&way, cost))).unwrap()).unwrap(), "5");
+    }
+    let built = [road(&way, 0), road(&[towns[1], [500.0, 900.0]], 0)];
+    for built in [&built[..1], &built] {
+        assert_eq!(cost(&import_with(&towns, &[road(&way, 80)], built).unwrap()).unwrap(), "0");
+    }
+}
+
+#[test]
 fn lines_that_share_a_vertex_are_joined_there() {
     let [west, south, east, north] = CROSS;
     let middle = [1000.0, 1000.0];
@@ -181,6 +193,23 @@ proptest! {
 /// The cheapest way between the first two towns.
 fn cost_with(towns: &[Spot], lines: &[Value], built: &[Value]) -> Option<String> {
     cost(&import_with(towns, lines, built).unwrap())
+}
+
+#[test]
+fn a_town_on_a_route_that_doubles_back_meets_the_same_pass_whatever_is_built() {
+    let spots = |cells: &[[i32; 2]]| {
+        Vec::from_iter(cells.iter().map(|cell| cell.map(|steps| f64::from(steps) * 41.0)))
+    };
+    let lines = [
+        &[[1, 5], [5, 5], [0, 5]][..],
+        &[[2, 5], [0, 1], [2, 0]],
+        &[[0, 1], [0, 2]],
+        &[[0, 0], [0, 1], [1, 0]],
+    ];
+    let (lines, towns) = (lines.map(|cells| road(&spots(cells), 5)), spots(&[[4, 5], [1, 1]]));
+    let [without, with] = [&[], &lines[3..]]
+        .map(|built| cost_with(&towns, &lines[..3], built).unwrap().parse::<f64>().unwrap());
+    assert!(with <= without, "{with} {without}");
 }
 
 #[test]
