@@ -222,7 +222,7 @@ impl Verdict {
     }
 
     /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2),
-    /// nor that there is none.
+    /// no stop that rests on one, nor that there is none.
     pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
         let price = |best: &Solution| instance?.cost_of(&best.bytes);
         // A solution that has just been found is its own cheapest.
@@ -264,6 +264,8 @@ impl Verdict {
         let supported = match theirs.end {
             Some(EndKind::Optimal) => self.best.is_some() && mine.cost == theirs.cost,
             Some(EndKind::Infeasible) => self.best.is_none() && theirs.end > mine.end && has_none(),
+            // It may have stopped because its tree was within the gap.
+            Some(EndKind::Stopped) => mine.cost <= theirs.cost,
             _ => true,
         };
         if theirs.end > mine.end && supported {
@@ -305,6 +307,28 @@ fn rival_ends_come_to_show_the_greater_bound_and_not_as_checked() {
             merged.merge(other, None);
             assert_eq!(merged, ended(kind, 9));
             assert_eq!(merged.mark(), low.mark().join(high.mark()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use search::Problem;
+    use search::synthetic::Synthetic;
+
+    #[test]
+    fn a_stop_at_a_limit_is_taken_only_with_its_tree_and_a_cancellation_at_once() {
+        let tree = Synthetic::new(3, 0);
+        for (kind, is_taken_alone) in [(EndKind::Stopped, false), (EndKind::Cancelled, true)] {
+            let (failure, by, plan, elapsed) = Default::default();
+            let end = Some(End { kind, lower_bound: 0, nodes: 0, elapsed, failure, by, plan });
+            let theirs = Verdict { end, ..Verdict::of(Arc::new(tree.first_solution())) };
+            let mut mine = Verdict::default();
+            mine.merge(&theirs, None);
+            assert_eq!(mine.end.is_some(), is_taken_alone);
+            mine.merge(&theirs, Some(&tree));
+            assert_eq!(mine.mark(), theirs.mark());
         }
     }
 }
