@@ -45,25 +45,37 @@ fn those_who_fell_silent_only_with_the_quorum_get_the_whole_grace_after_it() {
     assert!(!has_weight_moved(&fleet));
 }
 
+/// Each peer in turn stands still for up to so many milliseconds, and runs for up to so many.
+fn move_the_weight_within(seconds: u64, still: u64, running: u64) {
+    let (mut dice, (mut trial, left)) = (Dice::new(still + running), bare_majority());
+    let fleet = &mut trial.fleet;
+    let (deadline, mut turns) = (fleet.world.now() + Duration::from_secs(seconds), [Duration::ZERO; 5]);
+    while !has_weight_moved(fleet) {
+        let now = fleet.world.now();
+        assert!(now < deadline, "too late, with stalls of up to {still} ms and {running} between them");
+        for (&machine, turn) in left.iter().zip(&mut turns).filter(|(_, turn)| **turn <= now) {
+            let resumes = fleet.world.is_paused(machine);
+            if resumes {
+                fleet.world.resume(machine)
+            } else {
+                fleet.world.pause(machine)
+            }
+            *turn = now + dice.up_to(Duration::from_millis(if resumes { running } else { still }));
+        }
+        fleet.wait(0.1);
+    }
+}
+
 #[test]
 fn the_weight_moves_though_every_peer_keeps_standing_still() {
-    for (seed, (still, running)) in (0..).zip([(2600, 300), (2600, 3000), (4000, 6000)]) {
-        let (mut dice, (mut trial, left)) = (Dice::new(seed), bare_majority());
-        let fleet = &mut trial.fleet;
-        let (deadline, mut turns) = (fleet.world.now() + Duration::from_secs(150), [Duration::ZERO; 5]);
-        while !has_weight_moved(fleet) {
-            let now = fleet.world.now();
-            assert!(now < deadline, "with stalls of up to {still} ms, and {running} between them");
-            for (&machine, turn) in left.iter().zip(&mut turns).filter(|(_, turn)| **turn <= now) {
-                let resumes = fleet.world.is_paused(machine);
-                if resumes {
-                    fleet.world.resume(machine)
-                } else {
-                    fleet.world.pause(machine)
-                }
-                *turn = now + dice.up_to(Duration::from_millis(if resumes { running } else { still }));
-            }
-            fleet.wait(0.1);
-        }
+    for (still, running) in [(2600, 300), (2600, 3000), (4000, 6000)] {
+        move_the_weight_within(150, still, running);
     }
+}
+
+#[test]
+fn it_does_so_within_15_seconds() {
+    known::may_fail("starved-peers-refuse-for-too-long", "too late", || {
+        move_the_weight_within(15, 2600, 300)
+    });
 }
