@@ -79,6 +79,25 @@ fn retries_without_a_ticket_give_a_slow_fleet_no_more_jobs() {
 }
 
 #[test]
+fn such_a_retry_makes_a_new_job_if_the_first_was_cancelled() {
+    let mut fleet = with_a_sick_machine("ab", "a,b");
+    fleet.start_joining(1, &fleet.address(0));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    let submit = || fleet.http(1, "POST /v1/jobs?name=one", ENDLESS.as_bytes());
+    fleet.desk.write("disk-hangs", "");
+    eventually("it is a job, and refused", || {
+        submit().0 == 503 && fleet.http(1, "GET /v1/jobs?without_quorum=true", b"").1.contains("\"one\"")
+    });
+    fs::remove_file(fleet.desk.path("disk-hangs")).unwrap();
+    eventually("it is cancelled", || fleet.ask("cancel one").stdout.contains("cancelled"));
+    eventually("the same again runs", || {
+        let (status, answer) = submit();
+        assert!(!answer.contains("cancelled"), "{answer}");
+        status == 200
+    });
+}
+
+#[test]
 fn a_keeper_is_not_followed_to_an_address_at_which_it_cannot_be_reached() {
     let mut fleet = Fleet::of("aabbcc");
     eventually("all are ready", || (0..6).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));

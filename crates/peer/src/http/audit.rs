@@ -86,6 +86,8 @@ pub struct Entry {
     from: SocketAddr,
     user: OnceLock<User>,
     job: OnceLock<String>,
+    /// What a retry makes if it finds that one called off.
+    job_instead: OnceLock<String>,
     machine: OnceLock<String>,
     revoked: OnceLock<String>,
     priority: OnceLock<i8>,
@@ -169,6 +171,7 @@ impl Entry {
             from,
             user: OnceLock::new(),
             job: OnceLock::new(),
+            job_instead: OnceLock::new(),
             machine: OnceLock::new(),
             revoked: OnceLock::new(),
             priority: OnceLock::new(),
@@ -184,7 +187,7 @@ impl Entry {
             serial: user.map(|user| user.serial),
             from: self.from,
             path: &self.path,
-            job: self.job.get().map(String::as_str),
+            job: self.job_instead.get().or(self.job.get()).map(String::as_str),
             machine: self.machine.get().map(String::as_str),
             revoked: self.revoked.get().map(String::as_str),
             priority: self.priority.get().copied(),
@@ -225,7 +228,7 @@ impl Entry {
 
     /// The job that the request makes.
     pub fn set_job(&self, job: impl ToString) {
-        let _ = self.job.set(job.to_string());
+        let _ = self.job.set(job.to_string()).or_else(|job| self.job_instead.set(job));
     }
 }
 

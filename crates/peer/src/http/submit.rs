@@ -91,8 +91,14 @@ pub async fn submit(
     let fresh = ticket::or_fresh(&state, None).await?;
     // With the founding, so that no retry is tied to keepers that the peer has given up on.
     let blank = Ticket { nonce: 0, founding: fresh.ticket.founding, founders: Vec::new() };
-    let mut attempt = state.unanswered.begin(draft.spec(blank).id(), fresh);
-    let answer = draft.submit(&state, attempt.ticket.clone(), &entry).await;
+    let mut attempt = state.unanswered.begin(draft.spec(blank).id(), fresh.clone());
+    let mut answer = draft.clone().submit(&state, attempt.ticket.clone(), &entry).await;
+    let is_called_off =
+        |answer: &Json<Answer>| matches!(answer.status, api::Status::Cancelled | api::Status::Forgotten);
+    if attempt.ticket.ticket != fresh.ticket && answer.as_ref().is_ok_and(is_called_off) {
+        attempt.ticket = fresh.clone();
+        answer = draft.submit(&state, fresh, &entry).await;
+    }
     attempt.is_answered = !matches!(&answer, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable);
     answer
 }
@@ -109,6 +115,7 @@ async fn acknowledge(
 }
 
 /// A job whose file has loaded.
+#[derive(Clone)]
 pub struct Draft {
     options: JobOptions,
     settings: JobSettings,
