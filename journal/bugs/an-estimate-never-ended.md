@@ -6,9 +6,11 @@ Class 5. Fixed.
 
 **Cause.** `--seconds` counted only between probes, and after presolve. Presolve, the heuristics and the two probes that it needs were given a stop that never came.
 
-**Fix.** They all heed `--time-limit`, which by default is ten times `--seconds`, and at least 20 s. If it comes before a part has two whole probes, the command gives the best cost and the bound, no estimate, and exit code 3.
+**Fix.** They all heed a `--time-limit`, as `solve` does. If it comes before a part has two whole probes, the command gives the best cost and the bound, no estimate, and exit code 3.
 Half a probe is no sample of anything, so `nodes` and `seconds` are then null.
 
 **Test.** `an_estimate_ends_at_its_time_limit_in_presolve_or_in_a_probe`, in `cli/tests/end_to_end/planning.rs`.
 
-**Cost.** A presolve of over ten minutes needs the flag, and so does one of over 20 s with a very short sample.
+**Cost.** None. Without the flag it takes as long as it did, and the README says so.
+
+**Tried.** A default of ten times `--seconds`, and at least 20 s. That gave no estimate for files that had always got one, such as cc7-3p with `--seconds 1`.

@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, default_value = "60", value_parser = seconds)]
     seconds: Duration,
 
-    /// Give up after this long, presolve included [default: ten times --seconds, and at least 20]
+    /// Give up after this long, presolve included
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     time_limit: Option<Duration>,
 
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> Result<Exit> {
         args.cost.map(|cost| units.parse(&cost).context("--cost is not a cost in this file's units"));
     let options = Options {
         time: args.seconds,
-        time_limit: args.time_limit.unwrap_or(args.seconds.saturating_mul(10).max(Duration::from_secs(20))),
+        time_limit: args.time_limit.unwrap_or(Duration::MAX),
         least_probes: 2,
         assumed_cost: assumed_cost.transpose()?,
         seed: args.seed,
