@@ -213,6 +213,22 @@ A separate review of these:
 | The receipts' tests excused a job that was set aside | Mended, above |
 | No seed reaches two planted flaws | They were never reached, so nothing got looser. `crates/search/tests/outlook.rs` and `crates/local/tests/all/challenge.rs` aim at them. Changes of sites, QUIC and HTTP are left to the tests with real peers |
 
+## The second reading of the changes after a2d687eb
+
+By a reviewer who wrote none of them, and who read each diff against the old test.
+
+| Change | Verdict |
+|---|---|
+| The resumed job waits until the disks agree | Agreed. The old test wiped a peer with no wait at all, and the documents excepted the last few seconds already at cc5add4. It is **looser** by that wait alone, and the simulator bounds the loss without it. What the old test asked could be given, but is not promised |
+| `Fleet::of` waits for the founding | Agreed, with the same demands. `wiped_peers_are_not_ready_while_one_that_may_hold_jobs_is_down` now starts its peers itself, so that it stays unfounded as it was |
+| The list of the previous version, with a torn file | Agreed. It demands the same refusal, in the one case where a list would still lack the job. The test beside it now demands the job at all three peers |
+| Four expected failures about lists became plain tests | Stricter. Three of them go on through wipes. The fourth, with torn files at the other peers, now has records of version 9, as 0.2 would leave them |
+| `every_bound_counts_about_as_much_work_in_a_second` gave way to `peer/units.rs` | Agreed: it mends the measure. Work under the first bound is counted as before, so a slowdown there shows as it did. Under a later bound the measure is close to CPU time, and is **looser**: it cannot see a slowdown that comes with the change. The old one could not either |
+| The three scenes of `turns.rs` | Stricter. The waits of 200 s and 20 s and the 700 nodes on two threads are those of cd1e927a. The easy job in the middle of a batch is still an expected failure, under another name |
+| Six planted flaws have scenes | Agreed. Each names the promises that it named before, and each run must pass without the flaw. It is **looser** in that nothing now shows that the random seeds reach those six |
+| Transcripts are compared only on the usual draws | Agreed. CI plays only those, so nothing in it changed |
+| `a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile` first reads the answer at that peer | Stricter. The peer now always has an answer to show wrongly |
+
 ## The review of the tests that the fixes changed
 
 By a reviewer who wrote none of those changes.

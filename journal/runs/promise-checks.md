@@ -5,6 +5,41 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit a2d687eb, as a release build, with seed 915005071, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on seven cores of its own: 112,174 calls, 948 faults and 763,562 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 35 runs held, four broke a promise, and one could not be played. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P20 and P21. **New** | `unreachable` | Two peers restarted with an address at which nobody listened. One was still a keeper 31 s later, when another site died, and the fleet refused until `recover` | [It answered at its old address](../bugs/an-answer-from-an-old-address.md). After the mend, that seed and the next two held at a4f247cb |
+| P14 | `pace-graph-large` | Work came back to 84%, while CPU time was at 100% and nodes at 108% or more | [Two workers counted in another unit](../bugs/work-has-no-one-unit.md) while the standard was taken. Without them it is 92% |
+| P21. A known cost | `absences`, `return-into-a-loss` | Five of nine were left, of which four and two had restarted 0.2 s or less before the others died. Both fleets refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+Not played: `ill-equipped`. It drew small memories, so three of nine peers started first, and waited for the rest of their `--join`.
+
+Two more runs were written for the same judge, and both held with seed 205248469. One is `ill-equipped` with all nine peers at the founding, so peers that are too small for a file are now checked.
+In the other, nine peers of cc5add4 were killed under load, and this build started on their disks.
+
+The repository's own checks were run on the same build.
+
+| Check | Seed | Result |
+|---|---|---|
+| `scripts/check-promises`: 46 scenarios, up to 110 peers at once | 11402105 | All held, with 1,132 deaths and 2,308,529 cases |
+| Its seven scenarios on generated graphs, each after its control, on four or six cores | The same | All held, with 172 deaths. `real-large` and `real-small` were proved in time, but work took 246 and 105 s to stay back |
+| Its command line, and its attacks | The same | Held, 1,057 and 354 checks |
+| `scripts/test-upgrade`: `upgrade-in-faults`, from the real release 0.2 | 371678596 | Held |
+| And `rolling-upgrade` | 3065324742 | **Promise 5 failed**, at 81%, and nothing else did |
+
+The script's 100,000 seeds of the simulator were left out.
+
+That upgrade shared its cores with other fleets, which the script forbids. Its workers were 99% busy. A peer of 0.2 reports no work, so the checker counts nodes, and a worker expands ten times as many of that scenario's graph as of its paced tree.
+So the rate follows which job has the workers, and how much CPU the graph gets. Alone on six cores the same seed held, after 47 s. That mends nothing: beside 0.2 this measure says little.
+
+[The scenarios that no script plays](scenarios-and-variants.md) have their own page.
+
+## The check at 346479e6
+
 Commit 346479e6, as a release build, with seed 665148055, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on 14 cores: 112,518 calls, 975 faults and 771,222 cases.
 
