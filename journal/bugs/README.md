@@ -239,6 +239,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [Every ended job's tree stayed in every peer's memory](trees-of-ended-jobs-fill-the-memory.md) | Fixed |
+| [Two keepers that had moved were heard in turn, and never taken in](two-moved-keepers-were-heard-in-turn.md) | Fixed |
 | [A peer with no memory for two rounds of tiles spun](two-rounds-without-room-spin.md) | Fixed |
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |

@@ -29,7 +29,7 @@ pub struct Round {
 pub struct Succession {
     /// The epoch to hand over to, unless the keepers are as they should be.
     pub next: Option<Epoch>,
-    /// Those that would be keepers if a quorum heard them.
+    /// Those that can be keepers only while a quorum hears them.
     pub newcomers: Vec<PeerId>,
     /// How long after the round began an absence will have lasted long enough to act on.
     pub due_in: Option<Duration>,
@@ -106,12 +106,14 @@ fn take_seats(last: &Epoch, newest: &Epoch, round: &Round) -> (Vec<Process>, Vec
         let is_spare = !has_moved && count_at(&keepers, &one) == KEEPERS_PER_SITE;
         if keepers.iter().any(|keeper| keeper.peer == one.peer) {
             seated.push(one);
-        } else if is_spare || round.words.quorum_hears(one.peer, newest) {
+            continue;
+        }
+        if is_spare || round.words.quorum_hears(one.peer, newest) {
             seated.extend(has_moved.then_some(one));
             others.extend((!has_moved && is_able).then_some(one));
-        } else if has_moved || is_able {
-            newcomers.push(one.peer);
         }
+        // Even one that was heard, or two that are both needed could be heard in turn for ever.
+        newcomers.extend((!is_spare && (has_moved || is_able)).then_some(one.peer));
     }
     let is_absent =
         |old: &&Process| seated.iter().all(|one| one.peer != old.peer && !round.words.has_disk_of(one, old));
