@@ -108,6 +108,17 @@ fn an_estimate_ends_at_its_time_limit_in_presolve_or_in_a_probe() {
 }
 
 #[test]
+fn a_sample_that_would_outlast_the_time_limit_is_made_shorter() {
+    let desk = Desk::new();
+    desk.write("cube.stp", crate::certificates::hypercube(3));
+    let found = desk
+        .run("estimate cube.stp --json --without presolve --seconds 1000 --time-limit 8")
+        .exits(0)
+        .answer();
+    assert!(found["probes"].as_u64() >= Some(2), "{found}");
+}
+
+#[test]
 fn a_route_is_forced_or_banned_and_the_difference_is_proved() {
     let desk = Desk::new();
     desk.write("towns.csv", TOWNS);

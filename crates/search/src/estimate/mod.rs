@@ -77,8 +77,10 @@ fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<
         lower_bound: fixed_cost,
         ..Estimate::default()
     };
+    // Or the heuristics alone, or the first part, could use up the limit.
+    let time = options.time.min(options.time_limit.saturating_sub(started.elapsed()) / 2);
     let each = Options {
-        time: options.time / parts.len().max(1) as u32,
+        time: time / parts.len().max(1) as u32,
         assumed_cost: options.assumed_cost.map(|cost| cost.saturating_sub(fixed_cost)),
         ..*options
     };
