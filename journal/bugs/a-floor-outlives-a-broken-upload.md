@@ -13,7 +13,7 @@ Votes and lists go by the same synced record, so to a poll or a handover such a 
 
 **Test.** `an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list` and `keepers_that_are_too_small_for_a_file_list_no_upload_that_broke_off`, in the simulator.
 
-**Cost.** In the uploader's site, one more write of the record and one more summary. They overlap the other sites' writes of the file. Records and summaries of version 10 have one more field, and records without it are read as before.
+**Cost.** In the uploader's site, one more write of the record and one more summary. Where that site's vote is needed, as in a fleet of two sites, a submission waits for both writes. With syncs of 1 s it takes 4 s and not 2, and with 1.7 s it is refused once, and must be repeated. Records and summaries of version 10 have one more field, and records without it are read as before.
 While the fleet speaks version 9, keepers answer as they did. A job whose file has reached two sites and is then lost in both stays on the list, since it may have been shown.
 
 **Tried.** On paper. Dropping a floor that nobody has reached for a while lets one snapshot take a job off the list, if its holder is only cut off. A second round of votes before each acknowledgement would cost every submission a round trip and a sync.
