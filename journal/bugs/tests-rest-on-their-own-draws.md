@@ -25,9 +25,8 @@ Class 5. Fixed.
 
 **Test.** Those, on other draws.
 
-**Not done.** With draws 42, `a_calm_fleet_never_doubts_a_live_peer` begins after eight beats, and its 240 peers take ten to meet. They then hold, and 30 other sets need no more than eight. Why that set is slower is not traced.
-With draws 44, [an easy job waits too long](an-easy-job-waits-two-seconds.md). Nothing else failed on draws 41 to 44.
-The five transcripts are of the usual draws, and differ on any others.
+**Later.** Draws 101 to 110 were chosen beforehand. They found [a peer that is left alone at the start](a-gateway-is-left-alone-at-the-start.md), which had also failed draws 42, and [an easy job that waits](an-easy-job-waits-two-seconds.md).
+The test of a solution's second copy was wrong, and so were [those of the rarer flaws](rare-flaws-rested-on-lucky-seeds.md). On other draws the five races must end as usual, and are not held to their transcripts.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 

@@ -38,23 +38,33 @@ fn reached_all_leaves(site: &Stage, found: Cost) -> Option<Time> {
 
 #[test]
 fn a_leaf_whose_first_relay_has_died_gets_each_solution_from_the_second_a_moment_later() {
-    let mut site = site(vec![endless_job(10_000)]);
-    site.submit(site.ranked[0], 0..1);
-    site.wait(5.0);
-    site.world.crash(site.ranked[ABOVE_LEAVES - 1], Damage::None);
-    site.log.clear();
-    // That is too soon for any leaf to have passed the relay over.
-    site.wait(1.5);
+    let mut timed = 0;
+    for seconds in [5.0, 6.5, 8.0] {
+        let mut site = site(vec![endless_job(10_000)]);
+        site.submit(site.ranked[0], 0..1);
+        site.wait(seconds);
+        site.world.crash(site.ranked[ABOVE_LEAVES - 1], Damage::None);
+        site.log.clear();
+        // That is too soon for any leaf to have passed the relay over.
+        let (mut last, end) = (site.world.now(), site.world.now() + Duration::from_millis(1500));
+        site.wait(1.6);
 
-    let finds = site.log.iter().filter_map(|(time, _, sighting)| match sighting {
-        Sighting::Noted(Note::Solution { cost, found: true, .. }) => Some((*time, *cost)),
-        _ => None,
-    });
-    let millis = |(found_at, cost): (std::time::Duration, _)| {
-        reached_all_leaves(&site, cost).map(|time| (time - found_at).as_millis())
-    };
-    let spreads: Vec<_> = finds.take(3).map(millis).collect();
-    assert_eq!(spreads, [Some(20); 3]);
+        let finds = site.log.iter().filter_map(|(time, _, sighting)| match sighting {
+            Sighting::Noted(Note::Solution { cost, found: true, .. }) if *time < end => Some((*time, *cost)),
+            _ => None,
+        });
+        for (found_at, cost) in finds {
+            let spread = reached_all_leaves(&site, cost)
+                .expect("it reaches every leaf")
+                .saturating_sub(found_at)
+                .as_millis();
+            // Otherwise it goes with the second copy of the one before.
+            let is_first = (found_at - std::mem::replace(&mut last, found_at)).as_millis() > 20;
+            assert!(spread == 20 || (spread < 20 && !is_first), "{spread} ms at {found_at:?}");
+            timed += usize::from(is_first);
+        }
+    }
+    assert!(timed >= 3, "only {timed} solutions were timed");
 }
 
 #[test]
