@@ -36,7 +36,7 @@ The script's 100,000 seeds of the simulator were left out.
 That upgrade shared its cores with other fleets, which the script forbids. Its workers were 99% busy. A peer of 0.2 reports no work, so the checker counts nodes, and a worker expands ten times as many of that scenario's graph as of its paced tree.
 So the rate follows which job has the workers, and how much CPU the graph gets. Alone on six cores the same seed held, after 47 s. That mends nothing: beside 0.2 this measure says little.
 
-[The scenarios that no script plays](scenarios-and-variants.md) have their own page.
+[The scenarios that no script plays](scenarios-and-variants.md#the-large-scenarios) have their own page.
 
 ## The check at 346479e6
 

@@ -18,7 +18,33 @@ The two replays were for diagnosis, and mend nothing: [a refill on busy cores](.
 `real-large` was played later, at 0820b3db with assertions (seed 21724427). It broke no promise, but its 54 peers on six cores did not prove the hard job in time.
 
 Not played, for want of cores: `certificate-gaps`, and the seven of 900 peers named `tessera-900`. Nor were those that are for the simulator
-(`cost-against-size`, `deaths-900`, `every-beat`, `short-jobs`, `tessera-30h`, `waves`) or for separate machines (`recorded/power-cuts`).
+(`cost-against-size`, `deaths-900`, `every-beat`, `short-jobs`, `tessera-30h`, `waves`) or for separate machines (`recorded/power-cuts`). [Most were played later](#the-large-scenarios).
+
+## The large scenarios
+
+At a2d687eb, as a release build, once each on a fresh seed. **All in this table were simulated**, since 900 real peers take 14 cores and the reviewer had seven. **No promise broke.**
+
+| Scenario | Seed | Deaths | Busy | Repeated | Steals abroad | Bound spread | Recovery | Tail |
+|---|---|---|---|---|---|---|---|---|
+| `tessera-900` | 79192715 | 45 | 0.982 | 0.0002 | **0.060** | 52 ms | 7.7 s | 6.0 s |
+| `tessera-900-calm` | 748355104 | 0 | 0.985 | 0.0000 | **0.061** | 32 ms | | 4.5 s |
+| `tessera-900-short` | 400842172 | 9 | **0.913** | 0.0001 | **0.050** | 32 ms | 6.6 s | 6.5 s |
+| `tessera-900-batch` | 980892431 | 45 | 0.954 | 0.0002 | 0.061 | 3.5 s | 6.2 s | 6.7 s |
+| `tessera-900-bulk` | 548444824 | 0 | 0.927 | 0.0000 | 0.048 | **2.9 s** | | 5.2 s |
+| `deaths-900` | 865417636 | 16 | 0.946 | 0.0003 | 0.054 | 32 ms | 6.2 s | 7.5 s |
+| `waves` | 431588052 | 144 | 0.919 | 0.0027 | 0.054 | 316 ms | 8.2 s | 6.2 s |
+| `short-jobs`, 300 peers | 304832744 | 3 | 0.978 | | 0.079 | 31 ms | 5.7 s | 2.0 s |
+
+A bold figure misses its scenario's target, as it did in [earlier runs](earlier-benchmarks.md#900-peers-on-one-machine). Of the eight runs of `short-jobs`, three had held when its time was up.
+
+`recorded/power-cuts` needs machines that can lose power. Its load was played on nine real peers of one machine, with kills at [the times of its cuts](power-cuts.md), at a4f247cb with seed 538057126.
+It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what was not synced, so that says nothing of fsync.
+
+| Not played | Why |
+|---|---|
+| `tessera-900-idle`, `tessera-900-site-lost` | The simulator refuses them: one has no job, and the other has an `expect` |
+| `certificate-gaps` | It wants a core for each of 24 peers |
+| `cost-against-size` | It takes about two hours of a core, and the cores were in use |
 
 ## The variants
 
