@@ -188,6 +188,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
 | [Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
+| [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
@@ -244,6 +245,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
 | [Wide sheets of tariffs held a peer's threads for minutes](wide-tariffs-block-every-import.md) | Fixed |
+| [Workers that asked for room together began again for ever](workers-steps-passed-for-requests.md) | Fixed |
 
 ## Class 5: Any other broken promise, or a fault of a test
 

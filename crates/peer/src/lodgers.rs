@@ -78,8 +78,8 @@ impl Lodgers {
         })
     }
 
-    pub fn evict_searches(&self) {
-        self.all().iter().filter(|it| matches!(it.kind, Kind::Search)).for_each(|it| it.evict(false));
+    pub fn searches(&self) -> Vec<Arc<Lodger>> {
+        self.all().into_iter().filter(|it| matches!(it.kind, Kind::Search)).collect()
     }
 
     /// Evicts the largest of the user who holds most, and returns whether there was one. Only what a user holds beyond

@@ -34,11 +34,19 @@ pub struct Memory {
     /// All the [`Room`] that is out. What has been used of it is counted twice, which errs on the safe side.
     promised: AtomicU64,
     rooms: AtomicU64,
+    /// The same for each [`Step`]. These are no request's, or workers that crowd each other out would never be thinned.
+    steps: AtomicU64,
     pub lodgers: Lodgers,
 }
 
 /// Memory that one piece of work may use until this is dropped.
 pub struct Room {
+    memory: Arc<Memory>,
+    bytes: u64,
+}
+
+/// Memory that a solver has asked for, until this is dropped.
+struct Step {
     memory: Arc<Memory>,
     bytes: u64,
 }
@@ -71,8 +79,8 @@ pub fn mebibytes(bytes: u64) -> Mib {
 impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
-        let (promised, rooms, lodgers) = Default::default();
-        Arc::new(Self { budget, limit: budget / 4 * 3, promised, rooms, lodgers })
+        let (promised, rooms, steps, lodgers) = Default::default();
+        Arc::new(Self { budget, limit: budget / 4 * 3, promised, rooms, steps, lodgers })
     }
 
     pub fn limit(&self) -> u64 {
@@ -96,6 +104,10 @@ impl Memory {
 
     pub fn promised(&self) -> u64 {
         self.promised.load(Ordering::Relaxed)
+    }
+
+    fn steps(&self) -> u64 {
+        self.steps.load(Ordering::Relaxed)
     }
 
     /// Whether at most one [`Room`] is out, even an empty one.
@@ -149,22 +161,25 @@ impl Memory {
     }
 
     /// A step that does not fit has the same effects as if it had been taken.
-    fn room_for_step(self: &Arc<Self>, bytes: u64, events: &mpsc::Sender<Event>) -> Option<Room> {
-        loop {
-            if let Ok(room) = self.take(bytes) {
-                return Some(room);
-            } else if !self.evict_or_stop_workers(events) {
-                self.lodgers.evict_searches();
+    fn room_for_step(self: &Arc<Self>, bytes: u64, events: &mpsc::Sender<Event>) -> Option<Step> {
+        self.steps.fetch_add(bytes, Ordering::Relaxed);
+        let step = Step { memory: self.clone(), bytes };
+        while !self.can_spare(self.promised() + self.steps()) {
+            if !self.evict_or_stop_workers(events) {
+                self.lodgers.searches().iter().for_each(|search| search.evict(false));
                 return None;
             }
         }
+        Some(step)
     }
 
     /// Returns whether a lodger could go.
     fn evict_or_stop_workers(&self, events: &mpsc::Sender<Event>) -> bool {
         let has_evicted = self.lodgers.evict(self.share(), true, self.has_one_user());
         if !has_evicted {
-            let requests = mebibytes(self.promised() + self.lodgers.inside());
+            // A step may be that of a request's own search, and no job must be blamed for that.
+            let steps = if self.lodgers.searches().is_empty() { 0 } else { self.steps() };
+            let requests = mebibytes(self.promised() + self.lodgers.inside() + steps);
             let _ = events.blocking_send(Event::ShortOfMemory { requests });
         }
         has_evicted
@@ -210,7 +225,7 @@ impl Room {
         if more == 0 {
             return Ok(());
         }
-        if self.memory.spare_beside(promised.fetch_add(more, Ordering::Relaxed) + more).is_some() {
+        if self.memory.can_spare(promised.fetch_add(more, Ordering::Relaxed) + more + self.memory.steps()) {
             self.bytes = bytes;
             return Ok(());
         }
@@ -228,6 +243,12 @@ impl Drop for Room {
     fn drop(&mut self) {
         self.empty();
         self.memory.rooms.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Step {
+    fn drop(&mut self) {
+        self.memory.steps.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -269,5 +290,31 @@ mod tests {
         // The last one pins the top of the heap.
         small_pieces.drain(..199_999);
         assert!(memory.take(100 * MIB).is_ok());
+    }
+
+    /// What the protocol hears that requests hold, once a step is refused.
+    fn requests_at_a_refusal(memory: &Arc<Memory>) -> u64 {
+        let (events, mut heard) = mpsc::channel(1);
+        assert!(memory.room_for_step(memory.limit(), &events).is_none());
+        let Ok(Event::ShortOfMemory { requests }) = heard.try_recv() else { panic!("no shortage") };
+        u64::from(requests) * MIB
+    }
+
+    #[test]
+    fn workers_that_crowd_each_other_out_are_not_taken_for_requests() {
+        let memory = Memory::new(1 << 40);
+        let step = memory.room_for_step(memory.limit() / 2, &mpsc::channel(1).0);
+        assert!(step.is_some() && memory.take(memory.limit() / 2).is_err());
+        assert_eq!(requests_at_a_refusal(&memory), 0);
+        drop(step);
+        assert!(memory.take(memory.limit() / 2).is_ok());
+    }
+
+    #[test]
+    fn no_job_is_blamed_for_a_step_that_may_be_a_collectors() {
+        let memory = Memory::new(1 << 40);
+        let search = memory.lodgers.admit(None, crate::lodgers::Kind::Search, 0);
+        assert_eq!(requests_at_a_refusal(&memory), memory.limit());
+        assert!(search.evicted().is_some());
     }
 }
