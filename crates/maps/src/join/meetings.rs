@@ -50,6 +50,8 @@ pub struct Meetings {
     is_built: Vec<bool>,
     /// The lines that each point's place lies on.
     lies_on: HashSet<(Place, usize)>,
+    /// Where a level passes over or under another. A line that ends there does not come down.
+    aloft: HashSet<Place>,
     cuts_left: usize,
 }
 
@@ -66,8 +68,13 @@ struct Foot {
     metres: f64,
 }
 
-pub fn find(lines: &[Line], points: &[Position], reach: f64) -> Result<Meetings, Crowded> {
-    let mut meetings = Meetings::new(lines, points);
+pub fn find(
+    lines: &[Line],
+    forbidden: &[Line],
+    points: &[Position],
+    reach: f64,
+) -> Result<Meetings, Crowded> {
+    let mut meetings = Meetings::new(lines, forbidden, points);
     let segments = meetings.lines.iter().enumerate().flat_map(|(line, vertices)| {
         let ends = |pair: &[Vertex]| [pair[0], pair[1]].map(|vertex| meetings.positions[vertex.place]);
         vertices.windows(2).map(ends).zip((0..).map(move |start| (line, start)))
@@ -111,8 +118,8 @@ fn ends(line: &[Vertex]) -> [Place; 2] {
 
 /// Where a level other than the ground passes through a position, and so does another. Some layers have a vertex at
 /// every crossing, bridges included.
-fn flyovers(lines: &[Line]) -> HashSet<([u64; 2], i8)> {
-    let raised = lines.iter().filter(|line| line.level != 0).flat_map(|line| &line.positions);
+fn flyovers<'a>(lines: impl Iterator<Item = &'a Line> + Clone) -> HashSet<([u64; 2], i8)> {
+    let raised = lines.clone().filter(|line| line.level != 0).flat_map(|line| &line.positions);
     let mut arms: HashMap<_, BTreeMap<i8, usize>> = raised.map(|&at| (key(at), BTreeMap::new())).collect();
     for line in lines {
         let legs = (1..line.positions.len()).filter(|&end| line.positions[end - 1] != line.positions[end]);
@@ -131,13 +138,14 @@ fn flyovers(lines: &[Line]) -> HashSet<([u64; 2], i8)> {
 }
 
 impl Meetings {
-    fn new(lines: &[Line], points: &[Position]) -> Self {
+    fn new(lines: &[Line], forbidden: &[Line], points: &[Position]) -> Self {
         let (mut this, mut places) = (Self::default(), HashMap::new());
-        let flyovers = flyovers(lines);
+        let flyovers = flyovers(lines.iter().chain(forbidden));
         let mut place_of = |this: &mut Self, position: Position, level: i8| {
             let is_apart = level != 0 && flyovers.contains(&(key(position), level));
             *places.entry((key(position), if is_apart { level } else { 0 })).or_insert_with(|| {
                 this.partings.extend(is_apart.then_some((this.lines.len(), position)));
+                this.aloft.extend(is_apart.then_some(this.positions.len()));
                 this.add_place(position)
             })
         };
@@ -198,7 +206,9 @@ impl Meetings {
         let is_level = |level| {
             levels.is_empty()
                 || levels.contains(&level)
-                || (level == 0 && [self.uses[place], self.new_uses[place]].contains(&1))
+                || (level == 0
+                    && !self.aloft.contains(&place)
+                    && [self.uses[place], self.new_uses[place]].contains(&1))
         };
         let leads_to = |vertex, is_built| neighbours.contains(&(vertex, is_built));
         // What a place leads to anyway is no meeting, or a short line would be bypassed.

@@ -87,8 +87,14 @@ impl Joined {
 }
 
 /// Takes time and memory near to linear in the number of positions, and refuses what would take more.
-pub fn join(lines: &[Line], points: &[Position], reach_metres: f64) -> Result<Joined, Crowded> {
-    let mut joined = pieces::cut(meetings::find(lines, points, reach_metres)?);
+/// The `forbidden` lines only show where a level passes through a position.
+pub fn join(
+    lines: &[Line],
+    forbidden: &[Line],
+    points: &[Position],
+    reach_metres: f64,
+) -> Result<Joined, Crowded> {
+    let mut joined = pieces::cut(meetings::find(lines, forbidden, points, reach_metres)?);
     joined.crossings = crossings::find(&joined);
     Ok(joined)
 }

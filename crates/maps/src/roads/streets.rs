@@ -115,18 +115,18 @@ impl Streets {
     }
 
     pub fn join(
-        Ways { ways, lines, way_of_line }: Ways,
+        Ways { ways, lines, way_of_line, forbidden }: Ways,
         budget: &Budget,
         report: &mut Report,
     ) -> Result<Self, ImportError> {
         budget.spend(join::bytes_of_cuts(lines.iter().map(|line| line.positions.len()).sum(), 0))?;
-        let mut joined = join::join(&lines, &[], 0.0)?;
+        let mut joined = join::join(&lines, &forbidden, &[], 0.0)?;
         // Existing cable runs along the roads, so its meetings with them are no news.
         let roads = lines.iter().zip(&way_of_line).filter(|(_, way)| ways[**way].role == Role::Road);
         let ends = roads.flat_map(|(line, _)| [line.positions.first(), line.positions.last()]).flatten();
         let road_ends: HashSet<_> = ends.map(|at| at.map(f64::to_bits)).collect();
         joined.touches.retain(|gap| road_ends.contains(&gap.at.map(f64::to_bits)));
-        drop((lines, road_ends));
+        drop((lines, forbidden, road_ends));
         budget.spend(BYTES_PER_FINDING * (joined.touches.len() + joined.crossings.found.len()))?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {

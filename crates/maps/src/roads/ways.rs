@@ -35,6 +35,8 @@ pub struct Ways {
     pub ways: Vec<Way>,
     pub lines: Vec<Line>,
     pub way_of_line: Vec<usize>,
+    /// A road that the tariffs forbid still shows that the one before it passes under a bridge, and does not end there.
+    pub forbidden: Vec<Line>,
 }
 
 impl Ways {
@@ -86,9 +88,11 @@ impl Ways {
                     at,
                 );
             }
+            let level = Level::of(&fields);
             let Some(price) =
                 tariffs.of_road(&class, &fields).reported(&class, &name, at, &mut unpriced, report)
             else {
+                self.forbidden.extend(geometry.parts.into_iter().map(|part| line(part, level, is_junction)));
                 continue;
             };
             let (mut polylines, mut inside) = (Vec::new(), None);
@@ -102,7 +106,7 @@ impl Ways {
                 let share = if polylines.is_empty() { "all" } else { "part" };
                 report.add(Kind::Avoided, &name, format!("{share} of it is in an area to avoid"), inside);
             }
-            let (level, attributes) = (Level::of(&fields), feature.attributes);
+            let attributes = feature.attributes;
             self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_junction);
         }
         if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(layer.notes) }
@@ -133,19 +137,18 @@ impl Ways {
 
     fn add(&mut self, way: Way, polylines: Vec<Vec<Position>>, is_junction: impl Fn(&Position) -> bool) {
         for polyline in polylines {
-            let positions: Vec<_> = polyline.into_iter().map(earth::to_centimetres).collect();
-            let is_noded = positions.iter().map(&is_junction).collect();
-            self.lines.push(Line {
-                positions,
-                level: way.level.layer,
-                is_noded,
-                is_built: way.role != Role::Road,
-                ..Line::default()
-            });
+            self.lines
+                .push(Line { is_built: way.role != Role::Road, ..line(polyline, way.level, &is_junction) });
             self.way_of_line.push(self.ways.len());
         }
         self.ways.push(way);
     }
+}
+
+fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -> bool) -> Line {
+    let positions: Vec<_> = polyline.into_iter().map(earth::to_centimetres).collect();
+    let is_noded = positions.iter().map(is_junction).collect();
+    Line { positions, level: level.layer, is_noded, ..Line::default() }
 }
 
 /// The word for it, if its `highway` says so, in whatever format.

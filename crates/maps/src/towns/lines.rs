@@ -32,7 +32,7 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
     };
     let lines: Vec<_> = drawn.iter_mut().map(line).collect();
     let towns: Vec<_> = network.towns.iter().map(|town| town.position).collect();
-    let joined = join::join(&lines, &towns, REACH_METRES).map_err(|Crowded(at)| {
+    let joined = join::join(&lines, &[], &towns, REACH_METRES).map_err(|Crowded(at)| {
         format!(
             "too many lines or towns lie on one another near {}; remove those that are repeated",
             spot(at)

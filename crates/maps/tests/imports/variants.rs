@@ -292,3 +292,31 @@ fn no_difference_is_proved_from_a_file_whose_drops_were_found_by_other_rules() {
     assert_eq!(proved(unstamped), [true; 3]);
     assert_eq!(proved(file.replace("SECTION Graph", "# Seen by Ann\nSECTION Graph")), [true; 3]);
 }
+
+#[test]
+fn forbidding_what_lies_beyond_a_crossing_does_not_join_a_bridge_to_the_road_beneath() {
+    let (west, south, middle) = ([0.0, 0.0], [100.0, -100.0], [100.0, 0.0]);
+    for [above, beneath] in [["street", "track"], ["track", "street"]] {
+        let roads = layer([
+            line(&[west, middle], json!({"class": "street", "bridge": "yes"})),
+            line(&[middle, [200.0, 0.0]], json!({"class": above, "bridge": "yes"})),
+            line(&[south, middle], json!({"class": "street"})),
+            line(&[middle, [100.0, 100.0]], json!({"class": beneath})),
+            line(
+                &[west, [-200.0, 0.0], [-200.0, -300.0], [100.0, -300.0], south],
+                json!({"class": "street"}),
+            ),
+        ]);
+        let sites = sites(&[west, south]);
+        let town = |tariffs| Town {
+            roads: roads.clone(),
+            sites: sites.clone(),
+            tariffs: Some(tariffs),
+            ..Town::default()
+        };
+        let original = town("class,price\ndrop,100\n*,1").plan();
+        original.assert_costs(1000.0);
+        original.what_if(json!({"tariff": ["track=never"]})).assert_costs(1000.0);
+        town("class,price\ndrop,100\ntrack,never\n*,1").plan().assert_costs(1000.0);
+    }
+}
