@@ -91,6 +91,7 @@ impl Peer {
         let Self { out, overlay, jobs, schedule, .. } = self;
         match event {
             Event::Received(bytes) => {
+                overlay.older_caller = version::older_caller(&bytes).or(overlay.older_caller);
                 let envelope = version::decode(out.config().version, &bytes);
                 self.receive_envelope(envelope)
             }

@@ -58,6 +58,11 @@ pub(crate) fn decode<T: DeserializeOwned>(newest: Version, bytes: &[u8]) -> Opti
     (PREVIOUS_VERSION..=newest).contains(&version).then(|| using(version, || codec::decode(value)))?
 }
 
+/// The previous release calls a stranger in the version before its own. Of that, this build can read only who sent it.
+pub(crate) fn older_caller(message: &[u8]) -> Option<crate::PeerId> {
+    codec::decode_first(message.strip_prefix(&[PREVIOUS_VERSION - 1])?)
+}
+
 /// A field that came with version `FIRST`. It is lost on its way through an older peer or disk, so it must be
 /// something that the fleet can do without. Outside messages and records, as in a digest, `None` takes no bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -58,6 +58,8 @@ pub struct Overlay {
     gateway_since: Option<Time>,
     /// When a leaf's first relay last told it of the roster.
     relay_heard: Option<Time>,
+    /// The last whose call could not be read. It is called back at the next beat, and then speaks its own version.
+    pub older_caller: Option<PeerId>,
 
     beats: u64,
     last_greeting: Time,
@@ -316,8 +318,9 @@ impl Overlay {
     }
 
     /// A peer that hears nobody, or only a few others like it, is heard of by these calls alone. They must not win it a role.
-    fn look_for_the_rest(&self, digests: Digests, out: &mut Outbox) {
-        let addresses = self.addresses_to_try(self.beats, out);
+    fn look_for_the_rest(&mut self, digests: Digests, out: &mut Outbox) {
+        let mut addresses = self.addresses_to_try(self.beats, out);
+        addresses.extend(self.older_caller.take().map(|peer| peer.address));
         if !addresses.is_empty() {
             let mut call = self.new_beat(Attachment::Probe, Extent::Me, digests, out);
             call.members.iter_mut().for_each(|me| me.is_unfit |= self.is_cut_off(out));
