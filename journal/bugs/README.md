@@ -114,6 +114,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
 | [A keeper that nothing could reach kept its weight, since it answered at its old address](an-answer-from-an-old-address.md) | Fixed |
+| [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
@@ -281,7 +282,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
-| [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
