@@ -35,7 +35,7 @@ At a2d687eb, as a release build, once each on a fresh seed. **All in this table 
 | `waves` | 431588052 | 144 | 0.919 | 0.0027 | 0.054 | 316 ms | 8.2 s | 6.2 s |
 | `short-jobs`, 300 peers | 304832744 | 3 | 0.978 | | 0.079 | 31 ms | 5.7 s | 2.0 s |
 
-A bold figure misses its scenario's target, as it did in [earlier runs](earlier-benchmarks.md#900-peers-on-one-machine). Of the eight runs of `short-jobs`, three had held when its time was up.
+A bold figure misses its scenario's target. Steals abroad missed in [earlier simulations](cost-against-size.md) too, and the other two in [real runs](earlier-benchmarks.md#900-peers-on-one-machine). Of the eight runs of `short-jobs`, three had held when its time was up.
 
 `recorded/power-cuts` needs machines that can lose power. Its load was played on nine real peers of one machine, with kills at [the times of its cuts](power-cuts.md), at a4f247cb with seed 538057126.
 It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what was not synced, so that says nothing of fsync.
@@ -43,6 +43,7 @@ It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what wa
 | Not played | Why |
 |---|---|
 | `tessera-900-idle`, `tessera-900-site-lost` | The simulator refuses them: one has no job, and the other has an `expect` |
+| `tessera-30h`, `every-beat`, to their ends | They were stopped at 35% and 48% of their nodes, after 67 and 52 minutes of a core, with the workers busy (seeds 697556280 and 453423243). That is slower than their files say, and was not traced |
 | `certificate-gaps` | It wants a core for each of 24 peers |
 | `cost-against-size` | It takes about two hours of a core, and the cores were in use |
 
