@@ -82,14 +82,16 @@ impl Threads {
     }
 
     /// Running threads do so once their tasks have ended.
-    pub fn free_cursors(&self) {
-        for thread in self.idle.iter().chain(self.running.values()) {
+    pub fn free_cursors(&mut self) {
+        for thread in self.idle.iter_mut().chain(self.running.values_mut()) {
+            // Or its job would come back to it, and leave another job's cursor lying on another thread.
+            thread.searched = None;
             let _ = thread.tasks.send(None);
         }
     }
 
     /// Returns what waits until the idle threads have freed their cursors.
-    pub fn await_idle(&self) -> impl FnOnce() + Send + use<> {
+    pub fn await_idle(&mut self) -> impl FnOnce() + Send + use<> {
         self.free_cursors();
         let (busy, done) = channel::<()>();
         for (thread, busy) in self.idle.iter().zip(std::iter::repeat(busy)) {
@@ -142,4 +144,19 @@ fn spawn(number: usize, prepare: fn()) -> io::Result<Thread> {
         .stack_size(WORKER_STACK_BYTES)
         .spawn(serve)
         .map(|_| Thread { tasks: thread, searched: None })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_that_was_freed_draws_no_task_to_its_thread() {
+        let [first, second] = [0, 1].map(|part| Some((JobId::of(b""), part)));
+        let mut threads = Threads::reserved(2, || ()).unwrap();
+        threads.idle[0].searched = first;
+        threads.free_cursors();
+        threads.idle[1].searched = second;
+        assert!(threads.take_thread(first).unwrap().searched == second, "the other cursor is left lying");
+    }
 }

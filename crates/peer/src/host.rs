@@ -259,7 +259,7 @@ impl Host {
         self.disk.push(key, operation)
     }
 
-    fn measure(&self) {
+    fn measure(&mut self) {
         let (await_idle, events) = (self.workers.threads.await_idle(), self.events.clone());
         let memory = self.library.memory().clone();
         tokio::task::spawn_blocking(move || {
