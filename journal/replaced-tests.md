@@ -228,6 +228,7 @@ By a reviewer who wrote none of them, and who read each diff against the old tes
 | Six planted flaws have scenes | Agreed. Each names the promises that it named before, and each run must pass without the flaw. It is **looser** in that nothing now shows that the random seeds reach those six |
 | Transcripts are compared only on the usual draws | Agreed. CI plays only those, so nothing in it changed |
 | `a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile` first reads the answer at that peer | Stricter. The peer now always has an answer to show wrongly |
+| A solution's second copy is timed for every find | Agreed. No find may be later than the old 20 ms, the old scene is among the three, and at least as many must take just 20 ms |
 
 ## The review of the tests that the fixes changed
 

@@ -37,7 +37,7 @@ That upgrade shared its cores with other fleets, which the script forbids. Its w
 So the rate follows which job has the workers, and how much CPU the graph gets. Alone on six cores the same seed held, after 47 s. That mends nothing: beside 0.2 this measure says little.
 
 After most of the mends, at 17bb40aa, 217 of the 218 scripts that show the bugs of cc5add4 held, and none showed. `a-remembered-seed-is-not-dialled` could not be played, since [its control took 25 s](../bugs/starved-peers-refuse-for-too-long.md).
-There `upgrade-in-faults`, `blackout`, `old-voters`, `bit-rot` and `broken-upload` held with seed 161748730, and the two added runs with seed 892297199. The whole check was not repeated.
+There `upgrade`, `upgrade-in-faults`, `blackout`, `old-voters`, `bit-rot` and `broken-upload` held with seed 161748730, and the two added runs with seed 892297199. A first run of `upgrade` was stopped in its closing reads, for want of time, and was not judged. The whole check was not repeated.
 
 [The scenarios that no script plays](scenarios-and-variants.md#the-large-scenarios) have their own page.
 
