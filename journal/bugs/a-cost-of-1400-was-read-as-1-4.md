@@ -8,6 +8,7 @@ Class 1. Fixed.
 A euro sign was heeded only after the number. The sheet of existing cable skipped the checks that the others get.
 
 **Fix.** The sites' coordinates speak for the routes and the tariffs too, and a euro sign counts on either side. The number is then refused, with the advice to give `--decimal-mark`. Existing cable gets the checks.
+Its last row is taken to be cut short only if an id in it is the start of another town's: at first, any last row without its remark and its line ending was refused.
 
 **Test.** `a_point_is_no_decimal_mark_just_for_the_commas_between_the_cells_of_someone_who_writes_otherwise` and `a_sheet_of_existing_cable_is_checked_as_the_others_are`, in `crates/maps/tests/imports/readers.rs`.
 

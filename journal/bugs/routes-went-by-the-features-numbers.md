@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `routes_name_no_towns_by_their_numbers_if_a_property_has_those_in_another_order`, in `crates/maps/tests/imports/readers.rs`.
 
-**Cost.** Towns that really go by their numbers, and also have a rank, need a property `id`.
+**Cost.** Towns that really go by their numbers, and have such a property, need a property `id`. At first that hit every layer with a `rank` or a `priority`. Those, an `order` and a `phase` name no town, and are let through.

@@ -35,7 +35,7 @@ pub struct Ways {
     pub ways: Vec<Way>,
     pub lines: Vec<Line>,
     pub way_of_line: Vec<usize>,
-    /// A road that the tariffs forbid still shows that the one before it passes under a bridge, and does not end there.
+    /// A road that the tariffs forbid, or an area cuts, still shows that one passes under a bridge, and does not end there.
     pub forbidden: Vec<Line>,
 }
 
@@ -95,9 +95,9 @@ impl Ways {
                 self.forbidden.extend(geometry.parts.into_iter().map(|part| line(part, level, is_junction)));
                 continue;
             };
-            let (mut polylines, mut inside) = (Vec::new(), None);
-            for polyline in tidy(geometry.parts, &name, report) {
-                let (runs, at) = areas.clip(polyline)?;
+            let (parts, mut polylines, mut inside) = (tidy(geometry.parts, &name, report), Vec::new(), None);
+            for polyline in &parts {
+                let (runs, at) = areas.clip(polyline.clone())?;
                 reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;
                 polylines.extend(runs);
                 inside = inside.or(at);
@@ -105,7 +105,10 @@ impl Ways {
             if inside.is_some() {
                 let share = if polylines.is_empty() { "all" } else { "part" };
                 report.add(Kind::Avoided, &name, format!("{share} of it is in an area to avoid"), inside);
+                self.forbidden.extend(parts.into_iter().map(|part| line(part, level, is_junction)));
             }
+            // The whole road shows where it passes another level, so what is left of it must not count again.
+            let is_junction = |at: &Position| inside.is_some() || is_junction(at);
             let attributes = feature.attributes;
             self.add(Way { name, role: Role::Road, class, price, level, attributes }, polylines, is_junction);
         }

@@ -8,6 +8,8 @@ use crate::gis::{Contents, Dataset, Feature, Fields, Format, Purpose, Reader, Sh
 use std::collections::HashSet;
 
 const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
+/// The last words of properties that put places in an order, and that nobody names one by.
+const ORDERS: [&str; 4] = ["order", "phase", "priority", "rank"];
 const MOST_OTHERS: usize = 100;
 const BYTES_PER_ROW: usize = 700;
 
@@ -75,7 +77,8 @@ impl Table<'_> {
                 && self.rows.iter().any(|row| text(row, &[name]).as_deref() != Some(number(row)))
         };
         let has_ids = self.rows.iter().any(|row| text(row, ID).is_some());
-        self.other_headings.iter().filter(|_| !has_ids).find(is_rival)
+        let is_order = |name: &str| name.rsplit(['_', ' ']).next().is_some_and(|word| ORDERS.contains(&word));
+        self.other_headings.iter().filter(|name| !has_ids && !is_order(name)).find(is_rival)
     }
 }
 

@@ -27,7 +27,13 @@ pub fn read(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportEr
 pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
     table.require(&[FROM, TO])?;
     table.unread(&[FROM, TO])?;
-    table.require_whole()?;
+    // Only the ids are read, so a last row without its other cells is sure unless one is the start of another.
+    let begins_another = |id| network.towns.iter().any(|town| town.id != id && town.id.starts_with(id));
+    let mut last_ids =
+        table.rows.last().into_iter().flat_map(|row| [FROM, TO].map(|end| table.cell(row, end)));
+    if last_ids.any(|id| begins_another(id.text)) {
+        table.require_whole()?;
+    }
     add(table, network, None)
 }
 

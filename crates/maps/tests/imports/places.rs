@@ -1,7 +1,7 @@
 //! Areas to avoid, and layers that lie elsewhere than they were taken to.
 
 use crate::files::zipped;
-use crate::town::{Town, area, dataset, degrees, feature, layer, lines, sites};
+use crate::town::{Town, area, dataset, degrees, feature, layer, line, lines, sites};
 use gridwise_maps::{Budget, Hints, Import};
 use serde_json::{Value, json};
 
@@ -120,4 +120,23 @@ fn a_shapefiles_hole_is_open_whichever_way_it_turns() {
     let part = ring([400.0, -100.0], [600.0, 50.0]);
     plan(&[part.clone(), ring([400.0, -50.0], [600.0, 100.0])]).assert_costs(ROUND);
     plan(&[part.clone(), part]).assert_costs(ROUND);
+}
+
+#[test]
+fn an_area_that_begins_at_a_bridge_does_not_join_it_to_the_road_beneath() {
+    let (west, south, middle) = ([0.0, 0.0], [100.0, -100.0], [100.0, 0.0]);
+    let cost = |street: &[[f64; 2]], corners: [[f64; 2]; 2]| {
+        let roads = layer([
+            line(&[west, middle, [200.0, 0.0]], json!({"bridge": "yes"})),
+            line(&[south, middle], json!({})),
+            line(street, json!({})),
+            line(&[west, [-200.0, 0.0], [-200.0, -300.0], [100.0, -300.0], south], json!({})),
+        ]);
+        let avoid = Some(layer([area(corners[0], corners[1], json!({}))]));
+        let tariffs = Some("class,price\ndrop,100\n*,1");
+        Town { roads, sites: sites(&[west, south]), avoid, tariffs, ..Town::default() }.plan()
+    };
+    cost(&[middle, [100.0, 100.0]], [[90.0, 0.0], [110.0, 160.0]]).assert_costs(1000.0);
+    // A street that does end at the bridge meets it, though an area cuts both elsewhere.
+    cost(&[south, [200.0, -100.0]], [[150.0, -200.0], [160.0, 10.0]]).assert_costs(200.0);
 }

@@ -313,6 +313,7 @@ fn a_sheet_of_existing_cable_is_checked_as_the_others_are() {
     assert!(fault("from,to,year\n1,12,2020\n2,1").contains("cut short"));
     assert!(fault("from,to,from\n1,12,2").contains("two columns"));
     assert_eq!(fault("from,to,year\n1,12,2020\n2,1\n"), "");
+    assert_eq!(fault("from,to,year\n1,12,2020\n12,2"), "");
 }
 
 #[test]
@@ -326,6 +327,9 @@ fn routes_name_no_towns_by_their_numbers_if_a_property_has_those_in_another_orde
     assert_eq!(fault("town_id", [2, 1], str::from_utf8(&drawn).unwrap()), "");
     for (name, ids) in [("town_id", [1, 2]), ("homes", [2, 2]), ("homes", [2, 3]), ("id", [2, 1])] {
         assert_eq!(fault(name, ids, sheet), "");
+    }
+    for (name, is_refused) in [("Priority", false), ("pop_rank", false), ("order_id", true)] {
+        assert_eq!(!fault(name, [2, 1], sheet).is_empty(), is_refused, "{name}");
     }
 }
 
