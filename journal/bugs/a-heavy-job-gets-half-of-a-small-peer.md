@@ -17,6 +17,7 @@ Each priority has its own lines (`lines.rs`). A job that keeps threads stands in
 `a_light_batch_leaves_most_of_the_peer_to_a_heavy_job` and `a_heavy_job_has_its_share_from_the_middle_of_a_batch_of_smaller_files`.
 
 **Cost.** Priority counts at most 64 to 1, so that all jobs get on, and 8 to 1 against a job that has only just come, which may be easy. So a stream of light jobs can take about half of a thread.
-An easy job of 2.7 s, behind a batch and beside a job of priority 8, takes 14 s on two threads, where it took 6. A thread that is shared by weight changes hands, which rebuilds a cursor: on real peers the job above had 70 to 80% of the nodes.
+An easy job of 2.7 s, behind a batch and beside a job of priority 8, takes 14 s on two threads, where it took 6. With a few other light jobs beside that one, on real peers of 2 to 4 threads, a job of 3 s took about 30 s, where it took 3. That is its share by weight. Jobs of under a second still pass at once.
+A thread that is shared by weight changes hands, which rebuilds a cursor: on real peers the job above had 70 to 80% of the nodes.
 
 **Tried.** With priority counting in full after a job's first slice, that easy job took 65 s. With priority not counting at all against the latest job, it took 4 to 8 s, but a stream would have had seven eighths of the thread.
