@@ -73,5 +73,18 @@ It was repeated at 98f3dab, after further changes to the protocol: none broken, 
 and changes of priority. Three failed: 41727018 on a bug, and 41199339 and 41457183 on wrong checks. All three are mended and kept as tests, but the million has
 not been run again since. Seed 41788732 holds, and alone takes minutes.
 
+**For 0.3 the million has not been run.** A seed now takes 70 to 95 ms of one core, so a million would take about 25 core-hours. These ran, from 900,000,000 on, and no seed twice:
+
+| Code | Seeds | Broke a promise |
+|---|---:|---|
+| a2d687eb, a release build | 42,500 | None |
+| Three working states between that and 13a46424, optimised and with assertions | 88,000 | Two, both mended: [a peer that never got ready](bugs/a-peer-owed-a-verdict-that-it-could-not-check.md), and [keepers that were never taken in](bugs/two-moved-keepers-were-heard-in-turn.md) |
+| 13a46424, built so too | 7,500 | None |
+
+At that rate a million would find about 15 more failures. Neither of the two gave a wrong answer or took one back.
+
+Seven seeds had lost a quorum at cc5add4, and four had failed the check of recovery. A change of the protocol gives them other victims and delays, so that they pass says little.
+Their fleets and schedules were therefore played with 100 other sets of victims and delays each, at 13a46424. All 1,100 runs held, and outlived 2,130 blows. The same was not played at cc5add4, for comparison.
+
 The first campaign, at 7ca5bc1, failed on two seeds: one bug and one wrong check, both in
 [bugs-found.md](bugs-found.md). Each widening of what the seeds draw has found something, so the next one probably will.

@@ -26,7 +26,7 @@ Class 5. Fixed.
 **Test.** Those, on other draws.
 
 **Later.** Draws 101 to 110 were chosen beforehand. They found [a peer that is left alone at the start](a-gateway-is-left-alone-at-the-start.md), which had also failed draws 42, and [an easy job that waits](an-easy-job-waits-two-seconds.md).
-The test of a solution's second copy was wrong, and so were [those of the rarer flaws](rare-flaws-rested-on-lucky-seeds.md). On other draws the five races must end as usual, and are not held to their transcripts.
+The test of a solution's second copy was wrong, and so were [those of the rarer flaws](rare-flaws-rested-on-lucky-seeds.md). Draws 103 still fail one test, over [a keeper's long votes](a-keeper-sends-long-votes-after-a-blackout.md). On other draws the five races must end as usual, and are not held to their transcripts.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 

@@ -62,7 +62,21 @@ fn reading_a_stopped_job_sends_its_tree_nowhere() {
 
 #[test]
 fn votes_in_a_large_fleet_do_not_each_carry_the_epochs() {
-    let Trial { mut fleet, job, .. } = Trial::begin(fleet(18));
+    few_votes_are_long_after_a_blackout(Trial::begin(fleet(18)));
+}
+
+#[test]
+fn nor_do_those_of_a_keeper_that_has_yet_to_meet_its_site() {
+    known::may_fail("a-keeper-sends-long-votes-after-a-blackout", "long votes", || {
+        for seconds in 1..=12 {
+            let mut trial = Trial::begin(fleet(18));
+            trial.fleet.wait(seconds.into());
+            few_votes_are_long_after_a_blackout(trial);
+        }
+    });
+}
+
+fn few_votes_are_long_after_a_blackout(Trial { mut fleet, job, .. }: Trial) {
     let all = fleet.ranked.clone();
     all.iter().for_each(|&machine| fleet.world.crash(machine, Damage::None));
     all.iter().for_each(|&machine| fleet.world.boot(machine));
@@ -74,7 +88,7 @@ fn votes_in_a_large_fleet_do_not_each_carry_the_epochs() {
     }
     let forwarded = crossings(&fleet, &["vote:"]);
     let long = forwarded.iter().filter(|&&length| length > 500).count();
-    assert!(long < 20, "{long} of {}", forwarded.len());
+    assert!(long < 20, "{long} long votes of {}", forwarded.len());
     assert!(matches!(fleet.ask(0, Request::Status { job, seen: None }), Reply::Job(_)));
 }
 
