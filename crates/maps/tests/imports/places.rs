@@ -136,7 +136,7 @@ fn an_area_that_begins_at_a_bridge_does_not_join_it_to_the_road_beneath() {
         let tariffs = Some("class,price\ndrop,100\n*,1");
         Town { roads, sites: sites(&[west, south]), avoid, tariffs, ..Town::default() }.plan()
     };
-    cost(&[middle, [100.0, 100.0]], [[90.0, 0.0], [110.0, 160.0]]).assert_costs(1000.0);
+    cost(&[middle, [100.0, 100.0]], [[90.0, 0.05], [110.0, 160.0]]).assert_costs(1000.0);
     // A street that does end at the bridge meets it, though an area cuts both elsewhere.
     cost(&[south, [200.0, -100.0]], [[150.0, -200.0], [160.0, 10.0]]).assert_costs(200.0);
 }
