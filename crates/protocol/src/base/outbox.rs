@@ -293,6 +293,11 @@ impl Outbox {
         self.writes.last_ended()
     }
 
+    /// How long a few bytes have lately taken, at worst.
+    pub fn write_time(&self) -> Duration {
+        self.writes.own_time()
+    }
+
     /// Why this peer cannot store: an error, or writes that hang.
     pub fn disk_trouble(&self) -> Option<&str> {
         self.writes.trouble()

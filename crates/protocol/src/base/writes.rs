@@ -81,6 +81,10 @@ impl Writes {
         self.is_stuck
     }
 
+    pub fn own_time(&self) -> Duration {
+        self.own_times[0].max(self.own_times[1])
+    }
+
     pub fn last_ended(&self) -> Time {
         self.last_ended
     }

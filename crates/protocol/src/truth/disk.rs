@@ -171,6 +171,11 @@ impl Disk {
             && self.age.writing.is_none()
     }
 
+    /// Nothing else of the job may be written before it, or a boot would take the record for lost.
+    pub(super) fn has_begun_record(&self) -> bool {
+        self.record.stored.is_some() || self.record.writing.is_some()
+    }
+
     /// The verdict in the job's record.
     pub fn mark(&self) -> Option<Mark> {
         self.record.stored.map(|(mark, ..)| mark)

@@ -722,6 +722,7 @@ impl Job {
         }
         self.follow_round(out);
         self.follow_upload();
+        let is_early = self.awaits_second_site(out);
         let unended = self.verdict_until_the_file_comes();
         let verdict = unended.as_ref().unwrap_or(&self.verdict);
         let contents = Contents {
@@ -735,7 +736,7 @@ impl Job {
             is_acknowledged: self.acknowledged.covers(self.verdict.mark()),
             kept: &mut self.kept,
         };
-        let saving = self.disk.save(contents, is_leaf, out);
+        let saving = is_early || self.disk.save(contents, is_leaf, out);
         if !self.verdict.is_abridged() && self.tree.is_lost() {
             self.tree.copy = Stored::AtRest;
         } else if self.verdict.is_abridged() && !self.has_stored_record() {
@@ -744,6 +745,15 @@ impl Job {
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || keeping
+    }
+
+    /// No vote can rest on a record from before the file has crossed, and the next would queue behind it.
+    /// A small file crosses sooner than a slow disk writes.
+    fn awaits_second_site(&self, out: &mut Outbox) -> bool {
+        self.upload == Upload::AtOneSite
+            && !self.disk.has_begun_record()
+            && out.write_time() > out.timing.retry()
+            && !out.is_due(self.submitted + out.timing.retry())
     }
 
     fn follow_upload(&mut self) {
@@ -845,8 +855,9 @@ impl Job {
     }
 
     pub fn checkpoint_now(&mut self, out: &mut Outbox) {
-        let elapsed = self.elapsed(out);
-        self.disk.checkpoint_now(self.id, elapsed, &mut self.plans, out);
+        if self.disk.has_begun_record() {
+            self.disk.checkpoint_now(self.id, self.elapsed(out), &mut self.plans, out);
+        }
     }
 
     /// Of this job and all that it resumed.

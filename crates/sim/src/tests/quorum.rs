@@ -3,7 +3,7 @@
 use super::stage::{Stage, job};
 use crate::intruders::REVOKING;
 use crate::setup::options;
-use crate::world::Damage;
+use crate::world::{Damage, Sighting};
 use protocol::{
     Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Site, Spec, Status, inspect,
 };
@@ -51,6 +51,42 @@ fn a_peer_that_is_cut_off_or_empty_lists_nothing() {
         fleet.heal_for(0.0);
         let first = (0..20).find_map(|_| fleet.listed(2));
         assert_eq!(first.map(|listed| listed.len()), Some(2), "{damage:?}");
+    }
+}
+
+/// Two sites of one, where machine 0 has just found its disk slow.
+fn after_a_slow_write() -> Stage {
+    let mut fleet = Stage::new(2, 1, Duration::from_millis(20), vec![job(1, 0), job(ENDLESS, 0)]);
+    fleet.submit(0, 0..1);
+    fleet.wait(2.0);
+    fleet.log.clear();
+    while !fleet.log.iter().any(|entry| matches!(entry, (_, 0, Sighting::Synced(Key::Pulse)))) {
+        fleet.world.machines[0].disk.stalled = Some((Key::Pulse, fleet.world.now() + Duration::from_secs(1)));
+        fleet.step();
+    }
+    fleet
+}
+
+#[test]
+fn a_slow_disk_is_not_kept_busy_with_a_record_that_no_vote_can_rest_on() {
+    let mut fleet = after_a_slow_write();
+    let job = fleet.submit(0, 1..2)[0];
+    while fleet.have_stored(&[0], Key::Job(job)) == 0 {
+        fleet.step();
+    }
+    assert_eq!(fleet.have_stored(&[1], Key::File(job)), 1);
+}
+
+#[test]
+fn a_slow_disk_gets_a_job_that_cannot_cross_soon_and_nothing_of_it_before_its_record() {
+    let mut fleet = after_a_slow_write();
+    let job = fleet.submit(0, 1..2)[0];
+    // The job has begun, and the other site has yet to hear of it.
+    fleet.wait(0.07);
+    fleet.world.crash(1, Damage::None);
+    for (seconds, copies) in [(0.3, 0), (0.3, 1)] {
+        fleet.wait(seconds);
+        assert_eq!([Key::Job(job), Key::File(job)].map(|key| fleet.have_stored(&[0], key)), [copies; 2]);
     }
 }
 
