@@ -258,6 +258,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On millions of edges `solve` ends more than a second after its time limit](a-huge-file-ends-late.md) | Open |
 | [After a blackout, a keeper can send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Open |
 | [A peer that is too small to read a job's file cannot list its edges](a-small-peer-lists-no-edges.md) | Open |
+| [A stream of easy jobs that outruns its share is begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |

@@ -231,6 +231,25 @@ fn a_stream_of_light_jobs_leaves_half_of_the_peer_to_a_heavy_one() {
 }
 
 #[test]
+fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
+    let mut fleet = lone_peer(1, [vec![job(1 << 30, 0); 5], vec![presolving(1, 0)]].concat());
+    for (subject, priority) in [3, -8, 3, 0, 0].into_iter().enumerate() {
+        fleet.add_with(subject, JobOptions { priority, needs: LARGE_FILE, ..options(subject) });
+    }
+    fleet.wait(10.0);
+    let mut stream = Vec::new();
+    for number in 0..200 {
+        stream.push(fleet.add_with(5, JobOptions { name: format!("easy/{number}"), ..options(5) }));
+        fleet.wait(0.2);
+    }
+    // Each takes 0.15 s, and a third of these 40 s is theirs.
+    let proved = stream.into_iter().filter(|&job| fleet.answer_for(job).status == Status::Optimal).count();
+    known::may_fail("a-stream-begins-more-than-it-finishes", "were proved", || {
+        assert!(proved >= 80, "{proved} were proved");
+    });
+}
+
+#[test]
 fn a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads() {
     let mut fleet = lone_peer(4, (0..9).map(|_| job(1 << 30, 0)).chain([easy(0)]).collect());
     let heavy = fleet.add_with(0, JobOptions { priority: 5, ..options(0) });
