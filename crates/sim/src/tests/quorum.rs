@@ -194,6 +194,18 @@ fn a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_i
 }
 
 #[test]
+fn a_queued_job_whose_file_is_deleted_beside_records_of_the_previous_version_is_not_left_out() {
+    let (mut fleet, job) = with_torn_files(3);
+    fleet.world.machines.iter_mut().for_each(|machine| _ = machine.disk.set(Key::File(job), None));
+    go_back(&mut fleet, job);
+    fleet.wait(20.0);
+    let listed = fleet.listed(0);
+    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
+        assert_ne!(listed, Some(Vec::new()), "it is left out")
+    });
+}
+
+#[test]
 fn a_queued_job_whose_file_is_deleted_on_every_disk_is_not_left_off_the_list() {
     let (mut fleet, job) = with_torn_files(3);
     fleet.world.machines.iter_mut().for_each(|machine| _ = machine.disk.set(Key::File(job), None));
