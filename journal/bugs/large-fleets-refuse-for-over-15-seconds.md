@@ -24,7 +24,7 @@ In `upgrade-in-faults` with seed 835308384, one wiped peer of nine refused for 4
 
 **Test.** `tests::thin_links` in the simulator, and `a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass`. They count messages.
 Both runs of seed 522992089 then held, on three busy cores: refusals ended 3 s after the pause, 12 s after the blackout and 6 s after a wipe. So did `upgrade-in-faults`, and the lab's older failures, once each: `large-turnover` 2139953221,
-`sites-wiped-in-turn` 1162280685, `site-then-keepers` 1328679576 and `hung-disks` 1305706673. One run that holds proves little, and 12 s is not far from 15. A fleet that is starved of cores can still miss it.
+`sites-wiped-in-turn` 1162280685, `site-then-keepers` 1328679576 and `hung-disks` 1305706673. One run that holds proves little, and 12 s is not far from 15. A fleet that is starved of cores [can still miss it](starved-peers-refuse-for-too-long.md), as `sites-wiped-in-turn` did with seed 755142242.
 
 **Cost.** A read takes one more round trip if only a keeper abroad has the newest long tree, or during a change of keepers in a large fleet. In a burst of cancellations, a peer that is no keeper stops work up to a second later, or 2.5 s if a message is lost or the keepers change. It takes no new work on the job meanwhile, or a wiped peer would search a cancelled job again.
 Polls, votes and canvasses have new fields.

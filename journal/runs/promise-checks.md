@@ -5,6 +5,25 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit e34d2d61, as a release build, with seed 755142242, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on 14 cores: 113,477 calls, 993 faults and 774,366 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 38 runs held, and two broke a promise. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P20. Seen before | `sites-wiped-in-turn` | 54 peers on three cores. After the second wipe, the wiped site refused nearly every read for 27 s, and some for 35 s. The other sites refused some too. No operator was needed. The third wipe was then not played | [Its peers were starved of CPU](../bugs/starved-peers-refuse-for-too-long.md) |
+| P21. A known cost | `return-into-a-loss` | Five of nine were left, of which two had restarted 0.2 s before the others died. The fleet refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+The first was played six more times on its seed, to find the cause. That mends nothing. On 11 cores, one read was refused for want of a quorum in all three wipes.
+On three cores it held twice, with refusals for up to 15 s, and a2d687eb broke it in two runs of three. So it is not new.
+
+`pace-graph-large` with seed 915005071, which broke P14 at a2d687eb, held at f61783f8.
+
+All 218 scripts that show the bugs of cc5add4 held at e34d2d61. One of them, `a-remembered-seed-is-not-dialled`, has starved peers too, and has shown or been unplayable in earlier runs, so one pass says little.
+
+## The check at a2d687eb
+
 Commit a2d687eb, as a release build, with seed 915005071, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on seven cores of its own: 112,174 calls, 948 faults and 763,562 cases.
 
