@@ -79,7 +79,7 @@ not been run again since. Seed 41788732 holds, and alone takes minutes.
 |---|---:|---|
 | a2d687eb, a release build | 42,500 | None |
 | Three working states between that and 13a46424, optimised and with assertions | 88,000 | Two, both mended: [a peer that never got ready](bugs/a-peer-owed-a-verdict-that-it-could-not-check.md), and [keepers that were never taken in](bugs/two-moved-keepers-were-heard-in-turn.md) |
-| 13a46424, built so too | 7,500 | None |
+| 13a46424, built so too | 9,000 | None |
 
 At that rate a million would find about 15 more failures. Neither of the two gave a wrong answer or took one back.
 

@@ -31,3 +31,4 @@ The test of a solution's second copy was wrong, and so were [those of the rarer 
 **Cost.** About 20 s more of one core in the simulator's tests.
 
 **Tried.** For the shares, the old limit on 14 peers, which do divide into sevenths: the lightest job then has 0.26 of the first minute if it comes first. A single minute after 20 s of settling still failed 1 of 48.
+On the product code of e34d2d61, nine of the ten pass. Draws 103 fail one test, for [a bug that is open](a-keeper-sends-long-votes-after-a-blackout.md).
