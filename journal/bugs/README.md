@@ -280,6 +280,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
+| [A test's certificate held the fragments of a plan that had been replaced](a-test-kept-the-fragments-of-a-replaced-plan.md) | Fixed |
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |

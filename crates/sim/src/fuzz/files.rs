@@ -125,7 +125,7 @@ fn certify(instance: steiner::Instance) -> Vec<Vec<u8>> {
     let archive = Archive::new(fragments.try_clone().unwrap(), u64::MAX);
     let options = local::Options { threads: 1, ..Default::default() };
     let preamble = local::certify(Arc::new(instance), &options, &archive).unwrap().1.unwrap();
-    fragments.rewind().unwrap();
+    fragments.seek(std::io::SeekFrom::Start(archive.start())).unwrap();
     let mut certificate = preamble[frame::MAGIC.len()..].chain(fragments);
     std::iter::from_fn(|| frame::read(&mut certificate).unwrap()).collect()
 }

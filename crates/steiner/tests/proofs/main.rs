@@ -57,7 +57,7 @@ fn certify_file(file: &str, settings: Settings, threads: usize) -> Vec<u8> {
     let archive = Archive::new(fragments.clone(), u64::MAX);
     let certified = local::certify(instance.clone(), &Options { threads, ..Options::default() }, &archive);
     let (_, preamble) = certified.unwrap_or_else(|failure| panic!("{failure}\n{settings:?}\n{file}"));
-    [preamble.unwrap(), fragments.0.lock().unwrap().clone()].concat()
+    [preamble.unwrap(), fragments.0.lock().unwrap()[archive.start() as usize..].to_vec()].concat()
 }
 
 /// Whether what the checker accepts is what brute force finds, or why it accepts nothing.
