@@ -189,6 +189,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
 | [Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
+| [Many threads that began together took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
@@ -226,7 +227,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
-| [Many threads that began together took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
