@@ -29,6 +29,6 @@ proposed, and a poll succeeds only if an epoch of its chain spans two sites.
 
 ## Limits
 
-An answer that was final before the fleet grew is on one site's disks until the new peers are ready, though it is no longer labelled so. A peer that starts with an
-empty disk and a file from before the change, and meets nobody, takes itself for a fleet of one site, and labels its answers so. The simulator does not change sites:
+An answer that was final before the fleet grew is [refused until a second site has stored it](bugs/grown-fleet-says-by-quorum.md). A peer that starts with an
+empty disk and a file from before the change, and meets nobody, [takes itself for a fleet of one site](bugs/an-old-file-makes-a-fleet-of-one-site.md), and labels its answers so. The simulator does not change sites:
 only the tests on real peers do.

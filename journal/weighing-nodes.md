@@ -49,7 +49,7 @@ Then the work and the nodes after the last restart were cut to a share, and both
 | `real-small` | Neither: the best of 16 windows counts, and the machine is that unsteady | Only by work | Only by work |
 | `real-lasting` | Only by work | Both | Both |
 
-`real-large` is not shown. On eight cores it [failed at 80%](runs/promise-checks.md#past-checks) (seed 1120595177), and **the cause was the machine's speed**. After the faults its workers were always busy, and did as much work a second as the control's.
+`real-large`, with 54 peers, has since [held](runs/promise-checks.md#the-check-at-a2d687eb). On eight cores it had [failed at 80%](runs/promise-checks.md#past-checks) (seed 1120595177), and **the cause was the machine's speed**. After the faults its workers were always busy, and did as much work a second as the control's.
 But work for each CPU second swung between 260 and 490 million in both runs. It did so in all three sites at once (correlations of 0.85 to 0.91, in steps of 5 s), and on different parts of the graph at once (0.91), which have only the cores in common.
 Its first crash comes at once, so its standard is the upper quartile of that swing. The check is unchanged, and needs a machine that keeps its speed.
 

@@ -260,6 +260,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that is too small to read a job's file cannot list its edges](a-small-peer-lists-no-edges.md) | Open |
 | [A stream of easy jobs that outruns its share is begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
+| [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [On a cover of 50,000 terminals one round of the cut LP keeps all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Open |

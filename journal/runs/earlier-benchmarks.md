@@ -181,8 +181,8 @@ The solver was tuned on all but the last row. Those maps are from `scripts/distr
 gridwise bench TABLE.csv --suite tariffs --time-limit 60 --threads 1 --parallel 10 --no-verify
 ```
 
-**One file is far behind SCIP-Jack:** track2-124 takes 182 to 196 s, against its 12 s in an earlier run on another machine. It needs a dynamic program
-that only just finishes, and that shares the thread with a search that cannot. The other ten files that SCIP-Jack has a time for take under half of it.
+**One file was far behind SCIP-Jack.** It now takes a second, but track2-124 then took 182 to 196 s, against its 12 s in an earlier run on another machine. It needed a dynamic program
+that only just finished, and that shared the thread with a search that could not. The other ten files that SCIP-Jack has a time for take under half of it.
 
 **Steadiness**, at a5da9ec, on `tariffs`, `frontier`, `streets` and `branching`. One run each, limited to 150 s. The most memory was 510 MB.
 
@@ -340,7 +340,7 @@ The journal has the designs that lost, for [stealing](../stealing.md) and [gossi
 
 **304 cores on 6,000-town maps**, in three sites and with a death every 10 s. Real, at about 997af8a, one run a job: 90% of the workers were busy 0.45 to 0.62 s after the
 plan. Searching took 90% of the live cores' time on a job of 32 s, and 96% on one of 345 s. Against one core's rate that was about **69% and 93%** efficient, where the
-targets are 85% and 95%. That rate [is uncertain](three-hundred-cores.md).
+targets are 85% and 95%. That rate [is uncertain](three-hundred-cores.md): the first figure was measured as 64%, and then corrected from another machine.
 
 **It has not been run on 900 machines.** 900 one-thread peers ran on 111 machines of 8 cores, in three sites
 60 ms and 50 Mbit/s apart. Real, at commit 1a08b2e, one run: they proved hc8p, made harder by switching off two bounds, in **536 s** and

@@ -45,7 +45,7 @@ first gateway. Six machines stayed dead. The others came back after 15 s, seven 
 
 [These misses were traced](../silent-sites.md), and the scheduler has changed since.
 
-## The final code, on six machines
+## Later code, on six machines
 
 Real, at commit 7b8968f, one run: 3x17 one-thread peers on six machines of 8 cores, with the same links, clients and side jobs (seed 2475192135).
 In the first 270 s there were 40 power cuts, one every 7 s, each of half a site. The machine came back after 4 s, ten times with empty disks. Site c was

@@ -1,10 +1,10 @@
 # Real instances on fleets
 
 The target is 85% efficiency on 90 separate machines, and at most 5% lost to deaths. **It was missed at 90 peers when last
-measured there, and the final code's efficiency could not be measured there**: machines were to be had only for [one run](full-scale.md).
+measured there, and later code's efficiency could not be measured there**: machines were to be had only for [one run](full-scale.md).
 So it was measured on one machine, which holds 27 peers at most.
 
-## The final code, on one machine
+## Later code, on one machine
 
 Real, at commit 1a08b2e, by `gridwise lab run`: one-thread peers in three sites, 60 ms and 50 Mbit/s apart, on a Xeon with 32
 virtual cores. Six clients recorded, with a side job every 5 s. All 50 runs proved the published optimum and broke no promise.
