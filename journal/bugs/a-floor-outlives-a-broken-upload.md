@@ -9,9 +9,12 @@ A blackout during the upload did the same. So did keepers that were too small fo
 Small keepers listed any job whose name they had heard.
 
 **Fix.** Nothing is acknowledged until two sites have the file. So a keeper neither votes for a job nor lists it until its record says that a second site has had the file (`truth/upload.rs`). It learns that from an offer from abroad, or from a summary, a vote or a floor.
-Votes and lists go by the same synced record, so to a poll or a handover such a keeper is one that has yet to store the job. `answers::model` covers that as it stands.
+Votes and lists go by the same synced record, so to a poll or a handover such a keeper is one that has yet to store the job. `answers::model` covers the rest as it stands.
 
 **Test.** `an_upload_that_breaks_off_after_a_change_of_keepers_is_on_no_list` and `keepers_that_are_too_small_for_a_file_list_no_upload_that_broke_off`, in the simulator. For slow disks, `a_slow_disk_is_not_kept_busy_with_a_record_that_no_vote_can_rest_on` and the test after it.
+`answers::model::uploads` plays the real `Job` of two or three keepers through every interleaving of one upload with syncs, up to three restarts and torn files: 54,000 states in 2 s.
+No keeper lists the job until two sites have had the file, one that has voted lists it from then on, and all vote in the end. It catches a keeper that answers at one site, and one that answers before its record is synced.
+It has no clock, so the wait of a slow disk is left to the simulator, as are version 9 and resumed jobs.
 
 **Cost.** In the uploader's site, one more write of the record and one more summary. A disk whose small writes have lately taken over 0.4 s is spared the first write: it gets nothing of a new job until a second site has the file, or 0.4 s have passed.
 If the file takes longer to cross, and that site's vote is needed, as in a fleet of two sites, the submission waits for both writes. On slow disks it may then be refused once, and must be repeated. A job that ends at once waits for two writes too, as it always has.

@@ -77,6 +77,10 @@ pub enum Flaw {
     VotesBelowFloor,
     /// Rule 8: keepers that are too small for a job's file acknowledge it by themselves.
     CountsVotesWithoutFiles,
+    /// Rule 8: a keeper answers for a job whose file has reached no second site.
+    AnswersAtOneSite,
+    /// Rule 9: a keeper answers for a job as soon as it hears of a second site, before its record says so.
+    AnswersAheadOfRecord,
     /// Rule 9: keepers that stay silent are replaced, even if the rest are no quorum.
     SealsWithoutQuorum,
     /// Rule 15: the list of jobs is what one peer has heard of.

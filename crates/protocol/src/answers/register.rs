@@ -410,7 +410,7 @@ fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnati
 }
 
 /// A keeper that can never fetch the file vouches for the verdict alone, if the vote can say so.
-fn stored(job: &Job, out: &Outbox) -> Option<Mark> {
+pub(super) fn stored(job: &Job, out: &Outbox) -> Option<Mark> {
     job.stored().or(job.recorded().filter(|_| job.is_too_large() && out.version() >= FLOORS))
 }
 

@@ -787,7 +787,9 @@ impl Job {
 
     /// The verdict that is synced, whatever has become of the file, once the record says that it is not at one site alone.
     pub fn recorded(&self) -> Option<Mark> {
-        self.disk.mark().filter(|_| self.disk.upload() >= Some(Upload::Abroad))
+        let upload =
+            if is_planted(Flaw::AnswersAheadOfRecord) { Some(self.upload) } else { self.disk.upload() };
+        self.disk.mark().filter(|_| upload >= Some(Upload::Abroad) || is_planted(Flaw::AnswersAtOneSite))
     }
 
     /// Whether the disk has had the file and has it no more, which no broken upload could explain.

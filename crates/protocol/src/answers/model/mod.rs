@@ -8,7 +8,9 @@
 //! - A poll or a handover changes nothing by hearing, so a slow answer is the same as a prompt one to a slow asker.
 //! - No time passes, and every disk's past is known to all.
 
+mod keeper;
 mod properties;
+mod uploads;
 
 use super::floors::Floors;
 use super::handover::Handover;
