@@ -281,6 +281,7 @@ By a reviewer who wrote none of those changes.
 | The local run that is stopped within a round has slow tiles, is stopped without patience, and must have been stopped | Yes. [It was never stopped](bugs/a-test-of-a-stop-never-stopped.md) | Stricter, says its reviewer. The old first run did all 300 tiles. With a checkpoint that drops its round's results, the old test passes and the new one fails |
 | The scenes of a torn file keep their job queued by having no threads, not by killing each peer that begins it | Yes. On other draws the peer died while it was asked, and the test waited for ever | As strict, says its reviewer. The demands are the same, and each scene fails without its half of the fix. The old peer died unanswered on 11 of 40 draws, and the new scenes pass on all |
 | The simulator's `changes` lets a peer show a forgotten job's final answer once damage has taken the deletion from every disk | Yes. [It demanded what no peer could know](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) | **Looser** by just that case. It still catches `SettledAtBoot`, at seed 1112. Two others found the check wrong, and a third has read the change and agrees |
+| It lets a list have a forgotten job in that same case | Yes, [for the same reason](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) | **Looser** by just that case. It still catches `ListsOwnCopy` |
 | The end-to-end test of a resumed job waits until the disks agree before its first wipe. A new scene in the simulator wipes at once | Yes. It demanded [work that only the wiped machine had](bugs/a-resumed-job-repeats-some-nodes.md) | It demands the same count, which had been an expected failure |
 | `Fleet::of` waits for the founding, and two tests give their client only the first peer | Yes. [Their job could go to another](bugs/a-tests-job-went-to-the-next-peer.md) | The demands are the same |
 | `a_list_in_the_previous_version_is_refused_if_it_would_lack_a_job_whose_file_is_torn` has three peers, of which two cannot tell that they had the file | Yes. Its one peer [now lists the job](bugs/a-torn-file-takes-a-queued-job-off-the-list.md), so there is nothing to refuse | The demands are the same, where a list would still lack the job |

@@ -9,8 +9,11 @@ A peer asked every keeper which jobs were forgotten, heard of none, and showed t
 `lost_disks.rs` learns of such a loss only when the keepers change or an operator recovers. A settled answer needs neither, so it came first.
 
 **Fix.** `checks/changes.rs` follows which disks hold each deletion, whether their machines are up or down. It excuses that one answer only while damage has taken the deletion from all of them.
-A peer that drops a deletion by itself is not excused, and lists, costs and bounds are checked as before.
+A peer that drops a deletion by itself is not excused, and costs and bounds are checked as before.
 
-**Test.** That seed is in `seeds_that_once_broke_a_promise_keep_it`. With the flaw `SettledAtBoot` planted, the same check still fails, at seed 1112.
+**Later.** Seed 2000012528 showed the same of a list, at 6c85a7a4. A fleet of one forgot a job, and that record rotted. A client's late retry then brought the file again. The peer knew only that it had lost the job's record, so it refused to show the job, but listed it.
+Lists now have the same excuse.
+
+**Test.** Both seeds are in `seeds_that_once_broke_a_promise_keep_it`. With the flaw `SettledAtBoot` planted, the same check still fails, at seed 1112.
 
 **Cost.** None in the product. A job whose deletion is lost on every disk comes back, and must be forgotten again.

@@ -61,6 +61,8 @@ impl Changes {
                 given < then && !lost.may_have_forgotten(&jobs[job], asked, |stored| fact.is_in(stored))
             })
         };
+        // Damage can take a deletion from every disk without any loss that `lost` knows of.
+        let is_on_no_disk = |id: JobId| self.deletions.get(&id).is_some_and(BTreeSet::is_empty);
         let mut news = Vec::new();
         match reply {
             Reply::List(listed) | Reply::PartialList { jobs: listed, .. } => {
@@ -74,7 +76,7 @@ impl Changes {
                         world.peer(call.machine).is_some_and(|peer| peer.knows_keepers_of(ticket.founding));
                     let is_due =
                         is_known(index, Fact::Exists, call.sent_at) && !job.forget_sent && !is_named_lost(id);
-                    let is_gone = is_known(index, Fact::Forgotten, call.sent_at);
+                    let is_gone = is_known(index, Fact::Forgotten, call.sent_at) && !is_on_no_disk(id);
                     require(!is_ours || if is_listed(id) { !is_gone } else { !is_due }, NeverWorse, || {
                         format!("{call:?} is wrong about job {index}: {listed:?}")
                     })?;
@@ -88,10 +90,9 @@ impl Changes {
             }
             Reply::Job(view) if view.acknowledged == Acknowledged::ByQuorum => {
                 let (job, status) = (&jobs[call.job], view.status);
-                let was_down = is_known(call.job, Fact::Forgotten, self.booted[&call.machine]);
-                // A final answer needs no change of keepers, so it can be shown before `lost` knows of any loss.
-                let is_on_no_disk = self.deletions.get(&view.job).is_some_and(BTreeSet::is_empty);
-                require(!was_down || is_on_no_disk || status == Status::Forgotten, NeverWorse, || {
+                let was_down = is_known(call.job, Fact::Forgotten, self.booted[&call.machine])
+                    && !is_on_no_disk(view.job);
+                require(!was_down || status == Status::Forgotten, NeverWorse, || {
                     format!(
                         "{call:?} was shown {status:?}, of a job that was forgotten before that peer started"
                     )
