@@ -26,9 +26,9 @@ Class 5. Fixed.
 **Test.** Those, on other draws.
 
 **Later.** Draws 101 to 110 were chosen beforehand. They found [a peer that is left alone at the start](a-gateway-is-left-alone-at-the-start.md), which had also failed draws 42, and [an easy job that waits](an-easy-job-waits-two-seconds.md).
-The test of a solution's second copy was wrong, and so were [those of the rarer flaws](rare-flaws-rested-on-lucky-seeds.md). Draws 103 still fail one test, over [a keeper's long votes](a-keeper-sends-long-votes-after-a-blackout.md). On other draws the five races must end as usual, and are not held to their transcripts.
+The test of a solution's second copy was wrong, and so were [those of the rarer flaws](rare-flaws-rested-on-lucky-seeds.md). Draws 103 failed one more, over [a keeper's long votes](a-keeper-sends-long-votes-after-a-blackout.md). On other draws the five races must end as usual, and are not held to their transcripts.
 
 **Cost.** About 20 s more of one core in the simulator's tests.
 
 **Tried.** For the shares, the old limit on 14 peers, which do divide into sevenths: the lightest job then has 0.26 of the first minute if it comes first. A single minute after 20 s of settling still failed 1 of 48.
-On the product code of e34d2d61, nine of the ten pass. Draws 103 fail one test, for [a bug that is open](a-keeper-sends-long-votes-after-a-blackout.md).
+On the product code of e34d2d61, nine of the ten pass. Draws 103 failed one test, for [a bug that has since been fixed](a-keeper-sends-long-votes-after-a-blackout.md).

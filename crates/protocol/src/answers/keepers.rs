@@ -167,7 +167,7 @@ impl Keepers {
         is_brief: bool,
         out: &Outbox,
     ) -> (Option<Epochs>, Since<BRIEF_VOTES, u64>) {
-        match is_brief && out.is_behind_gateways(asker) && out.version() >= BRIEF_VOTES {
+        match is_brief && out.is_site_large && out.is_abroad(asker) && out.version() >= BRIEF_VOTES {
             true => (None, Since(Some(self.digest).filter(|&mine| mine != theirs))),
             false => (self.unless_known(theirs), Since(None)),
         }

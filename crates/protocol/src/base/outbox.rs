@@ -19,6 +19,8 @@ pub struct Outbox {
     pub rng: Pcg64Mcg,
     /// Nothing is decided by these, apart from what the roster tells users.
     pub stats: Stats,
+    /// By the machines that it is known to have, since a peer that has just booted has yet to hear from most.
+    pub is_site_large: bool,
     config: Config,
     /// A new one, until the boot finds one on the disk.
     identity: Identity,
@@ -40,6 +42,7 @@ impl Outbox {
             timing: config.timing,
             rng: Pcg64Mcg::seed_from_u64(config.incarnation),
             stats: Stats { threads: config.threads, ..Stats::default() },
+            is_site_large: false,
             identity: Identity(search::mix(config.incarnation)),
             threads: config.threads,
             version: PREVIOUS_VERSION,

@@ -381,6 +381,7 @@ impl Overlay {
         let last_role = std::mem::replace(&mut self.role, role);
         self.gateway_since = (role == Role::Gateway).then(|| self.gateway_since.unwrap_or(out.now()));
 
+        out.is_site_large = self.roster.site(me.site).len() > FLAT_SITE;
         let routed = self.usable.iter().filter(|_| self.has_relays(out));
         out.set_gateways(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
 

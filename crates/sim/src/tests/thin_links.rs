@@ -67,13 +67,11 @@ fn votes_in_a_large_fleet_do_not_each_carry_the_epochs() {
 
 #[test]
 fn nor_do_those_of_a_keeper_that_has_yet_to_meet_its_site() {
-    known::may_fail("a-keeper-sends-long-votes-after-a-blackout", "long votes", || {
-        for seconds in 1..=12 {
-            let mut trial = Trial::begin(fleet(18));
-            trial.fleet.wait(seconds.into());
-            few_votes_are_long_after_a_blackout(trial);
-        }
-    });
+    for seconds in 1..=12 {
+        let mut trial = Trial::begin(fleet(18));
+        trial.fleet.wait(seconds.into());
+        few_votes_are_long_after_a_blackout(trial);
+    }
 }
 
 fn few_votes_are_long_after_a_blackout(Trial { mut fleet, job, .. }: Trial) {
