@@ -230,3 +230,21 @@ fn a_record_that_is_gone_beside_its_ledgers_counts_as_damaged_once() {
     write(Key::Identities);
     assert!(!recovered(home.path()).contains_key(&Key::Job(job)));
 }
+
+#[test]
+fn a_record_that_is_gone_beside_its_file_counts_as_damaged_unless_it_was_never_stored() {
+    let job = Digest([1; 16]);
+    let (record, file) = (Key::Job(job), Key::File(job));
+    for keys in [&[record, file][..], &[file, record], &[file]] {
+        let home = tempfile::tempdir().unwrap();
+        let write = |&key: &Key| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            Store::open(home.path(), "ours").unwrap().0.write(key, b"any").unwrap()
+        };
+        [Key::Identities].iter().chain(keys).for_each(write);
+        let was_stored = fs::remove_file(home.path().join(record.to_string())).is_ok();
+        assert_eq!(recovered(home.path()).contains_key(&record), was_stored, "{keys:?}");
+        write(&Key::Identities);
+        assert!(!recovered(home.path()).contains_key(&record));
+    }
+}

@@ -6,6 +6,7 @@ mod copies;
 mod queue;
 mod reading;
 mod spare_room;
+mod vanished;
 mod vouched;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
@@ -93,21 +94,8 @@ impl Store {
         if store.note_if_copied(&names, &records) {
             records.push((Key::Copied, Bytes::default()));
         }
-        records.extend(store.vanished_records(&names).map(|key| (key, Bytes::default())));
+        records.extend(store.vanished_records(&names).into_iter().map(|key| (key, Bytes::default())));
         Ok((store, records))
-    }
-
-    /// Ledgers are written seconds after their job's record, so one that is missing beside them counts as damaged.
-    /// It does so once: the peer then takes a new identity.
-    fn vanished_records(&self, names: &[String]) -> impl Iterator<Item = Key> {
-        let written = |key| self.file(key).metadata().and_then(|file| file.modified()).ok();
-        let noted = written(Key::Identities);
-        names.iter().filter_map(move |name| match name.parse() {
-            Ok(ledgers @ Key::Ledgers(job)) if noted.is_some() && written(ledgers) > noted => {
-                Some(Key::Job(job)).filter(|&record| matches!(self.file(record).try_exists(), Ok(false)))
-            }
-            _ => None,
-        })
     }
 
     /// A full disk must not keep its peer from searching, so what cannot be noted now is found again at the next start.
@@ -222,7 +210,7 @@ impl Store {
             let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
             draft.write_all(value)?;
             copies::stamp(draft.file());
-            draft.commit()
+            draft.commit().map(|()| self.note_if_paired(key))
         };
         let is_full = |error: &io::Error| {
             matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
