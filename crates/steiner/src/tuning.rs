@@ -28,6 +28,19 @@ pub(crate) const BACKOFF_SPINS: u32 = 200;
 pub(crate) const BACKOFF_YIELDS: u32 = 1000;
 pub(crate) const BACKOFF_NAP: Duration = Duration::from_micros(100);
 
+// ---- steps that ask for room: about what each keeps, and no more, since a refusal may fail the job
+
+/// For each unit of [`SHARD_SIZES`].
+pub(crate) const SHARD_BYTES_PER_SIZE: usize = 24;
+/// A worker's first LP.
+pub(crate) const LP_BYTES_PER_EDGE: usize = 120;
+/// Its first rows, where there are prizes or many leaves.
+pub(crate) const JUNCTION_ROW_BYTES_PER_EDGE: usize = 250;
+/// The weighting search.
+pub(crate) const WEIGHTING_BYTES_PER_EDGE: usize = 60;
+/// A copy of a tile's window.
+pub(crate) const WINDOW_BYTES_PER_EDGE: usize = 75;
+
 // ---- presolve: drafts and plans
 
 /// The work behind a draft for each of its bytes, since every peer gets a copy.

@@ -3,10 +3,12 @@
 mod common;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
+use local::Outcome;
 use peak_alloc::PeakAlloc;
 use rand::SeedableRng;
-use std::sync::Mutex;
+use search::{Cheapest, Instance as _, Racer, Slice};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 #[global_allocator]
 static MEMORY: PeakAlloc = PeakAlloc;
@@ -53,23 +55,91 @@ fn reading_a_file_takes_about_what_is_predicted() {
     }
 }
 
-#[test]
-fn a_search_that_is_refused_room_at_random_stays_right() {
+/// Runs the test alone, and refuses a third of the steps. Returns how many asked.
+fn refusing_room(test: impl FnOnce()) -> u64 {
     static ASKED: AtomicU64 = AtomicU64::new(0);
     let _alone = ONE_AT_A_TIME.lock();
     let may = || !search::mix(ASKED.fetch_add(1, Ordering::Relaxed)).is_multiple_of(3);
     search::ask_for_room(move |_| may().then(|| Box::new(()) as _));
+    ASKED.store(0, Ordering::Relaxed);
+    test();
+    ASKED.load(Ordering::Relaxed)
+}
+
+#[test]
+fn an_lp_that_is_refused_room_at_random_stays_right() {
+    let others = [
+        Technique::Presolve,
+        Technique::FlowBound,
+        Technique::ParentBound,
+        Technique::StarBound,
+        Technique::CoverBound,
+    ];
+    let asked = refusing_room(|| {
+        for seed in 0..300 {
+            let random = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+            let file = match seed % 9 {
+                0 => common::priced_cover(random).stp(),
+                1 => common::streets_with_rims(40, 20, random).stp(),
+                _ => oracle::Request::small(seed).stp(),
+            };
+            let assurance = if seed % 2 == 0 { Assurance::Plain } else { Assurance::Verify };
+            let optimum = |settings| {
+                let instance = Instance::parse(file.as_bytes(), settings).unwrap();
+                match local::solve(Arc::new(instance), &local::Options::default()).unwrap() {
+                    Outcome::Optimal { best, .. } => Some(best.cost),
+                    Outcome::Infeasible => None,
+                    Outcome::Stopped { .. } => panic!("it has no limit"),
+                }
+            };
+            let by_lp = optimum(Settings::default().without(others).with_assurance(assurance));
+            assert_eq!(by_lp, optimum(Settings::default()), "seed {seed}");
+        }
+    });
+    assert!(asked > 300, "{asked}");
+}
+
+/// A result that says that it could not be listed would end the rounds for the whole fleet.
+#[test]
+fn a_tile_that_is_refused_room_has_no_result() {
+    let mut refused = 0;
+    refusing_room(|| {
+        for seed in 0..12 {
+            let file = oracle::Case::map(seed).stp();
+            let instance =
+                Instance::parse(file.as_bytes(), Settings::default()).unwrap().with_slice(u64::MAX / 2);
+            let context = &mut Cheapest { helpers: 5, ..Cheapest::default() };
+            let Slice::Round(round) = instance.presolver(seed).run(Racer::FIRST, 1, context).unwrap() else {
+                continue;
+            };
+            let mut tiler = round.tiler();
+            let results = [(); 8].map(|()| tiler.run(0, context).unwrap());
+            refused += results.iter().filter(|result| result.is_none()).count();
+            assert!(results.iter().flatten().all(|result| result.len() > 1), "seed {seed}");
+        }
+    });
+    assert!(refused > 0);
+}
+
+#[test]
+fn a_search_that_is_refused_room_at_random_stays_right() {
     let bounds = [Technique::ParentBound, Technique::StarBound, Technique::CoverBound];
-    for seed in 0..200 {
-        let case = common::priced_cover(&mut rand_pcg::Pcg64Mcg::seed_from_u64(seed));
-        let optimum = common::bounds(&case.stp(), Settings::default(), &local::Options::default());
-        let others =
-            bounds.into_iter().skip(seed as usize % 4).chain([Technique::Presolve, Technique::CutLp]);
-        let settings =
-            Settings::default().without(others.chain((seed % 3 == 0).then_some(Technique::Heuristics)));
-        let settings =
-            settings.with_assurance(if seed % 2 == 0 { Assurance::Plain } else { Assurance::Verify });
-        assert_eq!(common::bounds(&case.stp(), settings, &local::Options::default()), optimum, "seed {seed}");
-    }
-    assert!(ASKED.load(Ordering::Relaxed) > 1000);
+    let asked = refusing_room(|| {
+        for seed in 0..200 {
+            let case = common::priced_cover(&mut rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+            let optimum = common::bounds(&case.stp(), Settings::default(), &local::Options::default());
+            let others =
+                bounds.into_iter().skip(seed as usize % 4).chain([Technique::Presolve, Technique::CutLp]);
+            let settings =
+                Settings::default().without(others.chain((seed % 3 == 0).then_some(Technique::Heuristics)));
+            let settings =
+                settings.with_assurance(if seed % 2 == 0 { Assurance::Plain } else { Assurance::Verify });
+            assert_eq!(
+                common::bounds(&case.stp(), settings, &local::Options::default()),
+                optimum,
+                "seed {seed}"
+            );
+        }
+    });
+    assert!(asked > 1000);
 }

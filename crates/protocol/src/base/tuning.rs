@@ -448,6 +448,8 @@ pub const SEARCHERS_PER_HELPER: f64 = 2.0;
 pub const GIFT_OF_TILES_DEPTH: usize = 7;
 /// A round draws so many helpers for each tile, by a hash. Each must parse the file, and with fewer some tiles would wait.
 pub const HELPERS_PER_TILE: u32 = 2;
+/// One more thread of a presolve takes up to a ninth of the job's needs at once, and the host's margin is a third of the memory.
+pub const PRESOLVE_THREADS_PER_FIT: usize = 3;
 /// Heuristic rounds for each thread and plan, while there is no node to search.
 pub const HEURISTIC_ROUNDS: usize = 2;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.

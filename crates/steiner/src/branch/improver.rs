@@ -6,7 +6,7 @@ use crate::effort::Effort;
 use crate::heuristic::{self, weighting::Weighting};
 use crate::hub::Hub;
 use crate::part::{Part, Size};
-use crate::tuning::{WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK};
+use crate::tuning::{WEIGHTING_BYTES_PER_EDGE, WEIGHTING_SHORTEST_TURN, WEIGHTING_TRIAL_WORK};
 use rustc_hash::FxBuildHasher;
 use search::{Context, Decision};
 use std::hash::BuildHasher;
@@ -54,10 +54,13 @@ impl Improver {
         if self.search.is_none() && (Size::of(graph).plain_share() < 0.5 || Hub::of(graph).is_some()) {
             return false;
         }
-        let search = self.search.get_or_insert_with(|| {
-            let held = context.best().and_then(|best| part.tree_of(&best.bytes));
-            Box::new(Weighting::new(graph, &held.unwrap_or_else(|| part.first_tree()), self.seed))
-        });
+        if self.search.is_none() && !context.interrupted() {
+            self.search = search::with_room(WEIGHTING_BYTES_PER_EDGE * graph.edges().len(), || {
+                let held = context.best().and_then(|best| part.tree_of(&best.bytes));
+                Box::new(Weighting::new(graph, &held.unwrap_or_else(|| part.first_tree()), self.seed))
+            });
+        }
+        let Some(search) = &mut self.search else { return false };
         let stop = || context.interrupted();
         let mut effort = Effort::new(budget, &stop);
         let found = search.find(graph, context.cutoff(), &mut effort);

@@ -16,9 +16,10 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::tuning::{
     CHAINS_WARM_SPACING, COLD_TYPICAL_DUAL, CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, FIRST_CREEP_PER_CUT,
-    LEAST_CREEP, LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC,
-    LP_RULING_OUT_GAP, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP, ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN,
-    SPARE_SHORTFALLS, ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    JUNCTION_ROW_BYTES_PER_EDGE, LEAST_CREEP, LP_EDGES_PER_THREAD, LP_FEWEST_RULED_OUT, LP_LATE_STEPS,
+    LP_ROUND_WORK_PER_ARC, LP_RULING_OUT_GAP, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, MOST_CREEP,
+    ROW_MOST_IDLE_ROUNDS, SPARE_MARGIN, SPARE_SHORTFALLS, ZERO_HALF_CREEP, ZERO_HALF_SHARE,
+    ZERO_HALF_TIGHT_SLACK,
 };
 use proof::format::Dual;
 use rand::{Rng, SeedableRng};
@@ -119,7 +120,8 @@ impl CutLp {
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
         let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
         if chains.is_some() {
-            rows.extend(at_plain_junctions(&digraph, chains.as_ref(), feeds));
+            let add = || rows.extend(at_plain_junctions(&digraph, chains.as_ref(), feeds));
+            search::with_room(JUNCTION_ROW_BYTES_PER_EDGE * digraph.edge_count(), add);
         }
         Self {
             digraph,

@@ -18,7 +18,7 @@ use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, HEAVIEST_ROW_WEIGHT, HOPELESS_ARC_FACTOR,
     IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE, LP_FEWEST_ITERATIONS,
-    LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, SHARD_SIZES,
+    LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
 use std::sync::OnceLock;
 
@@ -66,10 +66,10 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) {
-        let (mut shards, owners, costs) = self.shards((digraph, chains), rows, values, thin, effort);
-        if effort.interrupted() {
+        let Some((mut shards, owners, costs)) = self.shards((digraph, chains), rows, values, thin, effort)
+        else {
             return;
-        }
+        };
         let board = Board::new(&mut shards, values.len());
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
@@ -111,8 +111,6 @@ impl Steps {
 
     /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
     fn regions(&self, digraph: &Digraph, rows: &[Row], threads: usize) -> Vec<Vec<u32>> {
-        // Most of a long cut is in the one before.
-        let size = |row: &Row| 4 + row.arcs().len().min(10 + row.arcs().len() / 8);
         let total: usize = rows.iter().map(size).sum();
         let count = (threads - threads / 4).min(total / SHARD_SIZES[0]).max(total / SHARD_SIZES[1]);
         if count <= 1 {
@@ -160,14 +158,12 @@ impl Steps {
         values: &[f64],
         thin: f64,
         effort: &mut Effort,
-    ) -> (Vec<Shard>, Vec<u16>, Vec<f64>) {
+    ) -> Option<(Vec<Shard>, Vec<u16>, Vec<f64>)> {
         let Digraph { costs, sizes, alive, .. } = digraph;
         let regions = self.regions(digraph, rows, effort.threads());
-        let sum_up = |region: &Vec<u32>, _: &mut Effort| {
-            self.columns(digraph, region.iter().map(|&row| &rows[row as usize]))
-        };
+        let sum_up = |_, region: &[u32]| self.columns(digraph, region.iter().map(|&row| &rows[row as usize]));
         let (mut columns, mut owners) = (vec![Column::default(); values.len()], vec![0; values.len()]);
-        for (index, parts) in (0..).zip(effort.share(&regions, sum_up)) {
+        for (index, parts) in (0..).zip(for_each(&regions, rows, values.len(), effort, sum_up)?) {
             for (arc, Column { paid, load }) in parts {
                 let column = &mut columns[arc as usize];
                 (*column, owners[arc as usize]) =
@@ -190,7 +186,7 @@ impl Steps {
         let plays: Vec<bool> =
             (0..values.len()).map(|arc| alive[arc] && cost(arc) > 0.0 && !hopeless(arc)).collect();
         let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
-        let build = |(index, region): (usize, &Vec<u32>), _: &mut Effort| {
+        let build = |index: usize, region: &[u32]| {
             let is_stray = |&arc: &usize| values[arc] > 0.0 && plays[arc] && columns[arc].load == 0.0;
             let strays =
                 (0..if index == 0 { values.len() } else { 0 }).filter(is_stray).map(|arc| arc as Arc);
@@ -226,6 +222,27 @@ impl Steps {
             }
             shard
         };
-        (effort.share(regions.iter().enumerate(), build), owners, costs)
+        Some((for_each(&regions, rows, values.len(), effort, build)?, owners, costs))
     }
+}
+
+/// In a shard. Most of a long cut is in the one before.
+fn size(row: &Row) -> usize {
+    4 + row.arcs().len().min(10 + row.arcs().len() / 8)
+}
+
+/// What is made for all regions takes several times as much as the graph, so each looks for a stop and asks for room.
+fn for_each<T: Send>(
+    regions: &[Vec<u32>],
+    rows: &[Row],
+    arcs: usize,
+    effort: &mut Effort,
+    make: impl Fn(usize, &[u32]) -> T + Sync,
+) -> Option<Vec<T>> {
+    let made = effort.share(regions.iter().enumerate(), |(index, region), effort| {
+        let total: usize = region.iter().map(|&row| size(&rows[row as usize])).sum();
+        let bytes = SHARD_BYTES_PER_SIZE * total + size_of::<u32>() * arcs;
+        if effort.interrupted() { None } else { search::with_room(bytes, || make(index, region)) }
+    });
+    made.into_iter().collect()
 }

@@ -9,6 +9,7 @@ use proof::format::{MOST_WINDOWS, WindowReceipt};
 use search::{Context, Failure, Tiler};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The first byte of a round's draft. No plan starts with it.
 const FORMAT: u8 = 0xf1;
@@ -130,7 +131,7 @@ struct RoundTiler(Arc<Round>);
 
 impl Tiler for RoundTiler {
     fn run(&mut self, tile: u32, context: &mut dyn Context) -> Result<Option<Vec<u8>>, Failure> {
-        let (Round { shelf, task }, mut sheet) = (&*self.0, None);
+        let (Round { shelf, task }, mut sheet, mut was_stopped) = (&*self.0, None, false);
         let number = *task.numbers().get(tile as usize).ok_or_else(foreign)?;
         if let Some(atlas) = shelf.atlas() {
             task.fits(atlas).then_some(()).ok_or_else(foreign)?;
@@ -140,10 +141,14 @@ impl Tiler for RoundTiler {
                     .into_iter()
                     .for_each(|first| context.offer(first));
             }
-            share::alone(|stop| sheet = window::run(atlas, task, number, stop), &|| context.interrupted())
+            let run = |stop: &AtomicBool| {
+                sheet = window::run(atlas, task, number, stop);
+                was_stopped = stop.load(Ordering::Relaxed);
+            };
+            share::alone(run, &|| context.interrupted())
                 .map_err(|error| Failure(format!("cannot start a tile's thread: {error}")))?;
         }
         let bytes = postcard::to_stdvec(&sheet).expect("it holds only numbers and lists");
-        Ok((!context.interrupted()).then_some(bytes))
+        Ok((!was_stopped && !context.interrupted()).then_some(bytes))
     }
 }

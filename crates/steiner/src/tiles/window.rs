@@ -6,9 +6,11 @@ use super::task::{Kind, Sheet, Task};
 use crate::bottlenecks::among;
 use crate::components::{self, Listing};
 use crate::evidence::check_window;
-use crate::graph::{Edge, EdgeId, Graph, Vertex};
+use crate::graph::{Edge, EdgeId, Vertex};
 use crate::part::Part;
-use crate::tuning::{TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, VIRTUAL_SAMPLE_SIZE};
+use crate::tuning::{
+    TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, VIRTUAL_SAMPLE_SIZE, WINDOW_BYTES_PER_EDGE,
+};
 use crate::virtual_edges::VirtualEdges;
 use crate::{Assurance, Technique};
 use proof::format::Window;
@@ -63,10 +65,10 @@ impl Home<'_> {
         // Long links make every place near to all others.
         (window.len() <= TILE_MOST_WIDENING * home.len().max(TILE_LEAST_SIZE.0)).then_some(())?;
         let vertices = cells.vertices(&window);
-        let (graph, origins) = whole.induced(&vertices);
+        let (graph, origins) = self.with_room(&vertices, stop, || whole.induced(&vertices))?;
         let mut sheet = Sheet::default();
         let mut note = |listing: &Listing| sheet.shared = self.shared(listing, &vertices);
-        let mut plain = Listing::new(&graph, &[])?;
+        let mut plain = self.with_room(&vertices, stop, || Listing::new(&graph, &[]))??;
         // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
         let stopped = || stop.load(Relaxed);
         let ends = plain.complete_if_shrinking(&stopped)
@@ -93,9 +95,11 @@ impl Home<'_> {
     }
 
     fn list(&self, cells: &[Cell], added: &[Edge], stop: &AtomicBool) -> Option<Sheet> {
-        let (graph, stop): (&Graph, _) = (self.atlas.graph(), || stop.load(Relaxed));
-        let (vertices, homes) = (self.atlas.cells.vertices(cells), self.all_homes());
-        let mut listing = Listing::within(graph, added, vertices.clone())?;
+        let (graph, vertices, homes) =
+            (self.atlas.graph(), self.atlas.cells.vertices(cells), self.all_homes());
+        let mut listing =
+            self.with_room(&vertices, stop, || Listing::within(graph, added, vertices.clone()))??;
+        let stop = || stop.load(Relaxed);
         VirtualEdges::complete(&mut listing, &stop).then_some(())?;
         let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
@@ -106,6 +110,14 @@ impl Home<'_> {
             sheet.receipt = Some(check_window(graph, &listing, &self.witness(cells, &sheet), &stop)?);
         }
         Some(sheet)
+    }
+
+    /// For a step that copies the window, as every thread does when a round begins. With no room, the tile is stopped.
+    fn with_room<T>(&self, window: &[Vertex], stop: &AtomicBool, step: impl FnOnce() -> T) -> Option<T> {
+        let ends: usize = window.iter().map(|&vertex| self.atlas.graph().neighbours(vertex).len()).sum();
+        let made = search::with_room(WINDOW_BYTES_PER_EDGE * ends / 2, step);
+        stop.fetch_or(made.is_none(), Relaxed);
+        made
     }
 
     /// The listing is of these vertices of the atlas.

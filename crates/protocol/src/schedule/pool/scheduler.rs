@@ -11,7 +11,7 @@ use super::workers::{Slot, State};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
-use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES};
+use crate::base::tuning::{HEURISTIC_ROUNDS, MOST_SLICES, PRESOLVE_THREADS_PER_FIT};
 use crate::overlay::Overlay;
 use crate::schedule::queue::{End, effort};
 use crate::truth::{Admission, Job, Jobs};
@@ -281,7 +281,7 @@ impl Pool {
                 job,
                 Racer::FIRST,
                 generation,
-                (self.threads_for_presolve(out), helpers),
+                self.threads_for_presolve(job, helpers, out),
                 out,
             ),
         };
@@ -289,8 +289,13 @@ impl Pool {
         started.into_iter().for_each(|(task, work)| self.workers.start_in(line, job, task, work, out));
     }
 
-    fn threads_for_presolve(&self, out: &Outbox) -> usize {
-        (self.free_threads(out) / (1 + self.queue.len())).max(1)
+    /// With the `helpers` that it may count on. A presolve that is shared begins by making its graph twice.
+    fn threads_for_presolve(&self, job: &Job, helpers: usize, out: &Outbox) -> (usize, usize) {
+        let threads = (self.free_threads(out) / (1 + self.queue.len())).max(1);
+        match times_it_fits(job, out) {
+            1 => (1, 0),
+            times => (threads.min(PRESOLVE_THREADS_PER_FIT.saturating_mul(times)), helpers),
+        }
     }
 
     /// It waits for a free thread, or takes one that has had a turn.
@@ -337,8 +342,7 @@ impl Pool {
     }
 
     fn improve(&mut self, job: &mut Job, out: &mut Outbox) {
-        // They all begin at once, and each takes a share of the job's needs before it can be stopped.
-        let most = (out.config().memory / job.spec.options.needs.to_work.max(1)).max(1) as usize;
+        let most = times_it_fits(job, out);
         while !self.is_leaving
             && self.workers.may_start_spare(job)
             && self.workers.len() < out.threads()
@@ -404,7 +408,7 @@ impl Pool {
         idle_since.filter(|&since| out.is_due(since + out.timing.race_wait()))?;
         let job = jobs.wake(id)?;
         if let Some((task, work)) =
-            self.presolves.resume(job, racer, 0, (self.threads_for_presolve(out), 0), out)
+            self.presolves.resume(job, racer, 0, self.threads_for_presolve(job, 0, out), out)
         {
             self.workers.start(job, task, work, out);
         }
@@ -454,6 +458,11 @@ impl Pool {
             || (job.fit.suits_this_peer() && has_work)
             || self.workers.any(|slot| slot.job == job.id)
     }
+}
+
+/// Threads that begin together each take a share of the job's needs before they can be stopped, so this limits them.
+fn times_it_fits(job: &Job, out: &Outbox) -> usize {
+    (out.config().memory / job.spec.options.needs.to_work.max(1)).max(1) as usize
 }
 
 fn tile(job: &Job, code: Code, generation: u32) -> Option<(Task, Work)> {

@@ -16,7 +16,7 @@ use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
 use crate::part::Part;
-use crate::tuning::LP_WARM_ROUNDS;
+use crate::tuning::{LP_BYTES_PER_EDGE, LP_WARM_ROUNDS};
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 use std::ops::ControlFlow;
@@ -125,21 +125,12 @@ impl BranchAndCut {
         expansion
     }
 
-    /// `None` if the effort runs out first.
+    /// `None` if the effort runs out first, or there is no room.
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
-        let mut relaxation = self.warm_start.take().unwrap_or_else(|| {
-            effort.to_the_end(|effort| {
-                let (saved, feeds) =
-                    (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
-                let digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
-                if let Some(saved) = saved {
-                    return CutLp::restore(graph, digraph, feeds, &saved, effort);
-                }
-                let mut relaxation = CutLp::new(digraph, feeds, effort);
-                relaxation.start_from(graph, &held.tree());
-                relaxation
-            })
-        });
+        let mut relaxation = self.warm_start.take().or_else(|| {
+            let begin = || effort.to_the_end(|effort| self.first_relaxation(graph, held, effort));
+            search::with_room(LP_BYTES_PER_EDGE * graph.edges().len(), begin)
+        })?;
         // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
         if !self.code.is_empty() {
             while !relaxation.has_its_cuts() && relaxation.rounds < LP_WARM_ROUNDS {
@@ -159,6 +150,17 @@ impl BranchAndCut {
             relaxation.decide(decision.variable(), decision.included());
         }
         Some(Node::new(relaxation))
+    }
+
+    fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
+        let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
+        let digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
+        if let Some(saved) = saved {
+            return CutLp::restore(graph, digraph, feeds, &saved, effort);
+        }
+        let mut relaxation = CutLp::new(digraph, feeds, effort);
+        relaxation.start_from(graph, &held.tree());
+        relaxation
     }
 
     /// A leaf makes a poor root, since its edges keep their toll.
