@@ -40,7 +40,7 @@ off from a large job. An overlay for each job would mend that. Instead **roles g
 whatever fits a peer fits its parents. Among equal peers nothing changes.
 
 Keepers cannot be chosen so, since an answer needs two sites and the job may fit in only one. A keeper with no room to read
-the file stores the verdict on the word of its sender. It prunes nothing with it, and lists no edges.
+the file stores the verdict on the word of its sender. It prunes nothing with it, and [has a larger peer list its edges](bugs/a-small-peer-lists-no-edges.md).
 A keeper that has the room still parses the file to verify a tree, and lets it go after ten seconds.
 
 ## Files that no work needs
@@ -70,7 +70,7 @@ the top of each thread's heap, which `malloc_trim` does not return, so its thres
 ## Limits
 
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
-The few steps that are out of proportion to the file [ask for room first](bugs/flow-tables-outgrew-the-memory.md). The others must fit in the last quarter, so [only so many begin at once](bugs/many-threads-start-past-the-memory.md).
+The largest steps [ask for room first](bugs/flow-tables-outgrew-the-memory.md). The others must fit in the last quarter, so [only so many begin at once](bugs/many-threads-start-past-the-memory.md).
 Nothing enforces that. But some 230 benchmarks and odd shapes, each run for a few seconds with about the least budget that would start it, took at most 88% of that. A dozen with 8 or 32 threads took at most 94%.
 A file with groups takes up to a fifth more to parse than predicted, which that quarter covers.
 The packed files and plans that a peer holds are measured but not asked for in advance. The ledgers and trees of running jobs are only measured. The largest ledger among 900 peers took 77 KiB to send, and so at most 5 MiB to hold.

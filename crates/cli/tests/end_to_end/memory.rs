@@ -56,12 +56,9 @@ fn a_job_runs_on_the_one_peer_that_can_read_it() {
     let answer = fleet.ask("submit large.stp --wait").exits(0).answer();
     assert!(answer["status"] == "optimal" && answer["cost"] == 2, "{answer}");
     let read = format!("GET /v1/jobs/{}", answer["job"].as_str().unwrap());
-    known::fails("a-small-peer-lists-no-edges", "cannot list them", || {
-        eventually("it lists the edges", || {
-            let (status, reply) = fleet.http(0, &read, b"");
-            assert!(!reply.contains("--memory leaves"), "a small peer cannot list them: {reply}");
-            status == 200
-        });
+    eventually("a small peer lists the edges", || {
+        let (status, reply) = fleet.http(0, &read, b"");
+        status == 200 && reply.contains("\"edges\":[[1,2,1],[1,600000,1]]")
     });
     assert_small(&fleet, [0, 1]);
 }

@@ -1,10 +1,10 @@
 //! Asks the protocol about a job, and makes the JSON that a client sees.
 
-use super::{Outcome, State, bad_input};
-use crate::answer::{outline, status, with_edges};
+use super::{Outcome, State, bad_input, edges};
+use crate::answer::{outline, status};
 use crate::loader::{JobSettings, fall_back_on_start};
 use crate::turns::Turn;
-use api::{Answer, Edges, ErrorKind};
+use api::{Answer, Edges};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
 
@@ -63,15 +63,7 @@ pub async fn describe_in_turn(
         return Ok((answer, None));
     }
     let turn = state.queues.for_the_file(&view.options).await;
-    let (file, library, view) = (packed_file(state, view.job).await?, state.library.clone(), view.clone());
-    let listing = state.queues.for_edges(&view.options).await;
-    let add_tree = move || {
-        let _listing = listing;
-        let invalid = || ErrorKind::Unavailable.because("this peer's copy of the solution is not valid");
-        with_edges(answer, &view, &library.open(&file, &settings)?).ok_or_else(invalid)
-    };
-    let answer = state.offload(add_tree).await?;
-    Ok((Answer { edges: answer.edges.filter(|_| shows_edges), ..answer }, Some(turn)))
+    Ok((edges::add(state, view, answer, shows_edges).await?, Some(turn)))
 }
 
 async fn hash(state: &State, view: &JobView, settings: JobSettings) -> Outcome<Option<String>> {

@@ -3,6 +3,7 @@
 mod answer;
 mod audit;
 mod certificate;
+mod edges;
 mod export;
 mod gap_jobs;
 mod gate;
@@ -31,6 +32,7 @@ mod uploads;
 mod watch;
 mod what_if;
 
+pub use edges::list_for_smaller_peers;
 pub use gap_jobs::forget_orphans;
 pub use late::until_vouched_for;
 pub use map_work::serve_if_child;

@@ -92,7 +92,8 @@ impl Network {
         if !self.revocations.includes(theirs) {
             let _fetching = machine.fetching.lock().await;
             if !self.revocations.includes(theirs) {
-                self.learn(exchange(&machine.connection, Topic::Revocations, &[]).await?).await?;
+                let topic = Topic::Revocations;
+                self.learn(exchange(&machine.connection, topic, &[], topic.into()).await?).await?;
             }
         }
         if !self.admits(machine) || self.revocations.have_sites_changed() {

@@ -11,7 +11,7 @@ mod link;
 mod questions;
 mod window;
 
-pub use questions::Topic;
+pub use questions::{Limits, Topic};
 
 use crate::access::{Fingerprint, Revocations};
 use crate::clock::Moment;

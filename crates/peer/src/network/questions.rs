@@ -28,12 +28,32 @@ pub enum Topic {
     Vouch,
     /// How long ago some machines' revocations succeeded.
     Age,
+    /// An answer with its edges, for a peer that has no room to read the file.
+    Edges,
 }
 
 impl Topic {
     /// Proofs and lists yield to all of the protocol's messages. The rest are small, and messages may be waiting for them.
     fn priority(self) -> i32 {
-        if matches!(self, Self::Proofs | Self::Machines | Self::Vouch) { i32::MIN } else { i32::MAX }
+        if matches!(self, Self::Proofs | Self::Machines | Self::Vouch | Self::Edges) {
+            i32::MIN
+        } else {
+            i32::MAX
+        }
+    }
+}
+
+/// How long an answer may take, and how long it may be.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub time: Duration,
+    pub bytes: usize,
+}
+
+impl From<Topic> for Limits {
+    fn from(topic: Topic) -> Self {
+        let is_long = matches!(topic, Topic::Revocations | Topic::Vouch);
+        Self { time: PATIENCE, bytes: if is_long { MAX_MESSAGE_BYTES } else { MOST_BYTES } }
     }
 }
 
@@ -52,11 +72,21 @@ impl Network {
         topic: Topic,
         question: &[u8],
     ) -> Option<Vec<u8>> {
+        self.ask_within(topic.into(), address, topic, question).await
+    }
+
+    pub async fn ask_within(
+        self: &Arc<Self>,
+        limits: Limits,
+        address: SocketAddr,
+        topic: Topic,
+        question: &[u8],
+    ) -> Option<Vec<u8>> {
         let (network, question) = (self.clone(), question.to_vec());
         let ask = async move {
             let link = network.link(address);
-            let ask = async { exchange(&link.connection(&network).await, topic, &question).await };
-            let answer = timeout(PATIENCE, ask).await.ok().flatten();
+            let ask = async { exchange(&link.connection(&network).await, topic, &question, limits).await };
+            let answer = timeout(limits.time, ask).await.ok().flatten();
             network.release(link);
             answer
         };
@@ -75,20 +105,18 @@ impl Network {
     }
 }
 
-pub async fn exchange(connection: &Connection, topic: Topic, question: &[u8]) -> Option<Vec<u8>> {
+pub async fn exchange(
+    connection: &Connection,
+    topic: Topic,
+    question: &[u8],
+    limits: Limits,
+) -> Option<Vec<u8>> {
     let exchange = async {
         let (sender, mut receiver) = connection.open_bi().await.ok()?;
         say(sender, topic, &[&[topic as u8], question].concat()).await?;
-        receiver
-            .read_to_end(if matches!(topic, Topic::Revocations | Topic::Vouch) {
-                MAX_MESSAGE_BYTES
-            } else {
-                MOST_BYTES
-            })
-            .await
-            .ok()
+        receiver.read_to_end(limits.bytes).await.ok()
     };
-    timeout(PATIENCE, exchange).await.ok()?
+    timeout(limits.time, exchange).await.ok()?
 }
 
 async fn say(mut stream: SendStream, topic: Topic, bytes: &[u8]) -> Option<()> {
