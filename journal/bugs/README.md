@@ -190,10 +190,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
 | [Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
-| [Many threads that began together took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
+| [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
@@ -228,6 +228,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
+| [Many threads that began together, or one long step, took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
@@ -257,7 +258,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [On millions of edges `solve` ends more than a second after its time limit](a-huge-file-ends-late.md) | Open |
-| [A peer that is too small to read a job's file cannot list its edges](a-small-peer-lists-no-edges.md) | Open |
 | [A stream of easy jobs that outruns its share is begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
@@ -280,6 +280,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
+| [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
 | [A test's certificate held the fragments of a plan that had been replaced](a-test-kept-the-fragments-of-a-replaced-plan.md) | Fixed |

@@ -18,21 +18,41 @@ type Work = Box<dyn FnOnce(usize, &mut Worker) + Send>;
 /// The job and the part, if a task is a search.
 type Searched = Option<(JobId, u32)>;
 
+/// Whose cursor and whose tiler a thread keeps, or a task leaves.
+#[derive(Clone, Copy, Default)]
+struct Kept {
+    searched: Searched,
+    tiled: Option<JobId>,
+}
+
+impl Kept {
+    fn jobs(self) -> impl Iterator<Item = JobId> {
+        self.searched.map(|(job, _)| job).into_iter().chain(self.tiled)
+    }
+}
+
 struct Thread {
     /// `None` tells it to free its cursor.
     tasks: Sender<Option<Work>>,
-    /// What that cursor is of.
-    searched: Searched,
+    kept: Kept,
+}
+
+impl Thread {
+    fn free(&mut self) {
+        // Or its job would come back to it, and leave another job's cursor lying on another thread.
+        self.kept = Kept::default();
+        let _ = self.tasks.send(None);
+    }
 }
 
 /// They are started as they are needed, and end once this is dropped and their tasks are over.
 #[derive(Default)]
 pub struct Threads {
     idle: Vec<Thread>,
-    running: HashMap<WorkerId, Thread>,
+    running: HashMap<WorkerId, (JobId, Thread)>,
     orders: HashMap<WorkerId, (Sender<Order>, Arc<AtomicUsize>)>,
     /// For which the machine had no thread to give.
-    waiting: VecDeque<(WorkerId, Searched, Work)>,
+    waiting: VecDeque<(WorkerId, JobId, Kept, Work)>,
 }
 
 /// One task's. A solver looks for them in its inner loops, where even an empty channel would be felt.
@@ -63,12 +83,16 @@ impl Threads {
         task: Task,
         work: impl FnOnce(usize, &mut Worker, Task, Orders) + Send + 'static,
     ) {
+        if task.needs_the_whole_peer {
+            self.all().filter(|thread| thread.kept.jobs().any(|job| job != task.job)).for_each(Thread::free);
+        }
         let (sender, queue) = channel();
         let orders = Orders { queue, unread: Arc::default() };
         self.orders.insert(id, (sender, orders.unread.clone()));
         self.waiting.push_back((
             id,
-            task.searches(),
+            task.job,
+            Kept { searched: task.searches(), tiled: task.tiles() },
             Box::new(move |number, worker| work(number, worker, task, orders)),
         ));
         self.hand_out();
@@ -81,28 +105,34 @@ impl Threads {
         }
     }
 
-    /// Running threads do so once their tasks have ended.
-    pub fn free_cursors(&mut self) {
-        for thread in self.idle.iter_mut().chain(self.running.values_mut()) {
-            // Or its job would come back to it, and leave another job's cursor lying on another thread.
-            thread.searched = None;
-            let _ = thread.tasks.send(None);
-        }
+    fn all(&mut self) -> impl Iterator<Item = &mut Thread> {
+        self.idle.iter_mut().chain(self.running.values_mut().map(|(_, thread)| thread))
     }
 
-    /// Returns what waits until the idle threads have freed their cursors.
-    pub fn await_idle(&mut self) -> impl FnOnce() + Send + use<> {
-        self.free_cursors();
+    /// Running threads do so once their tasks have ended. Returns whether any may have been of a job that has no task.
+    pub fn free_cursors(&mut self) -> bool {
+        let at_work = Vec::from_iter(self.running.values().map(|&(job, _)| job));
+        let had_others = self.all().flat_map(|thread| thread.kept.jobs()).any(|job| !at_work.contains(&job));
+        self.all().for_each(Thread::free);
+        had_others
+    }
+
+    /// The same, but its answer waits until the idle threads have done so.
+    pub fn await_idle(&mut self) -> impl FnOnce() -> bool + Send + use<> {
+        let had_others = self.free_cursors();
         let (busy, done) = channel::<()>();
         for (thread, busy) in self.idle.iter().zip(std::iter::repeat(busy)) {
             let _ = thread.tasks.send(Some(Box::new(move |_, _| drop(busy))));
         }
-        move || _ = done.recv()
+        move || {
+            let _ = done.recv();
+            had_others
+        }
     }
 
     pub fn ended(&mut self, id: WorkerId) {
         self.orders.remove(&id);
-        self.idle.extend(self.running.remove(&id));
+        self.idle.extend(self.running.remove(&id).map(|(_, thread)| thread));
         self.hand_out();
     }
 
@@ -112,17 +142,18 @@ impl Threads {
     }
 
     fn hand_out(&mut self) {
-        while let Some(&(id, searches, _)) = self.waiting.front()
-            && let Some(Thread { tasks, searched }) = self.take_thread(searches)
+        while let Some(&(id, job, new, _)) = self.waiting.front()
+            && let Some(Thread { tasks, kept }) = self.take_thread(new.searched)
         {
             let _ = tasks.send(self.waiting.pop_front().map(|(.., work)| work));
-            self.running.insert(id, Thread { tasks, searched: searches.or(searched) });
+            let kept = Kept { searched: new.searched.or(kept.searched), tiled: new.tiled.or(kept.tiled) };
+            self.running.insert(id, (job, Thread { tasks, kept }));
         }
     }
 
     /// One whose cursor fits, since a new cursor begins with a cold bound. Otherwise the last to finish.
     fn take_thread(&mut self, searches: Searched) -> Option<Thread> {
-        match self.idle.iter().rposition(|thread| searches.is_some() && thread.searched == searches) {
+        match self.idle.iter().rposition(|thread| searches.is_some() && thread.kept.searched == searches) {
             Some(place) => Some(self.idle.remove(place)),
             None => self.idle.pop().or_else(|| spawn(self.running.len(), || ()).ok()),
         }
@@ -143,7 +174,7 @@ fn spawn(number: usize, prepare: fn()) -> io::Result<Thread> {
         .name("search".into())
         .stack_size(WORKER_STACK_BYTES)
         .spawn(serve)
-        .map(|_| Thread { tasks: thread, searched: None })
+        .map(|_| Thread { tasks: thread, kept: Kept::default() })
 }
 
 #[cfg(test)]
@@ -154,9 +185,12 @@ mod tests {
     fn a_cursor_that_was_freed_draws_no_task_to_its_thread() {
         let [first, second] = [0, 1].map(|part| Some((JobId::of(b""), part)));
         let mut threads = Threads::reserved(2, || ()).unwrap();
-        threads.idle[0].searched = first;
+        threads.idle[0].kept.searched = first;
         threads.free_cursors();
-        threads.idle[1].searched = second;
-        assert!(threads.take_thread(first).unwrap().searched == second, "the other cursor is left lying");
+        threads.idle[1].kept.searched = second;
+        assert!(
+            threads.take_thread(first).unwrap().kept.searched == second,
+            "the other cursor is left lying"
+        );
     }
 }

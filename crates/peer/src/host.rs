@@ -7,6 +7,7 @@ use crate::chronicle::Chronicle;
 use crate::clock::Moment;
 use crate::library::Library;
 use crate::loader::JobSettings;
+use crate::memory::mebibytes;
 use crate::network::Network;
 use crate::proofs::Desk;
 use crate::store::{Operation, Queue};
@@ -35,6 +36,8 @@ pub enum Question {
     /// With the credential of the user who asks, unless the peer itself does.
     Request(Request, Option<Serial>, oneshot::Sender<Reply>),
     Health(oneshot::Sender<Health>),
+    /// If the peer is idle, its threads free what they keep. The reply says whether there was any.
+    FreeIfIdle(oneshot::Sender<Option<bool>>),
     Census(oneshot::Sender<Census>),
     JobCount(oneshot::Sender<usize>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
@@ -51,7 +54,6 @@ pub enum Question {
 pub struct Health {
     pub stats: Stats,
     pub readiness: Result<(), NotReady>,
-    pub is_idle: bool,
     pub connections: u64,
     pub handshakes_refused: u64,
     pub messages_dropped: u64,
@@ -159,13 +161,13 @@ impl Host {
         self.leaving_since.is_some_and(|since| is_done() || since.elapsed() > LEAVE_WITHIN)
     }
 
-    fn handle(&mut self, event: Event) {
-        match &event {
+    fn handle(&mut self, mut event: Event) {
+        match &mut event {
             Event::Report(id, Report::Ended(_)) => self.workers.threads.ended(*id),
-            Event::ShortOfMemory { .. } => {
+            Event::ShortOfMemory { requests, cursors } => {
                 self.memory_shortages += 1;
-                self.workers.threads.free_cursors();
-                self.library.let_go();
+                *cursors = self.workers.threads.free_cursors();
+                *requests = requests.saturating_add(mebibytes(self.library.let_go()));
             }
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
@@ -180,6 +182,10 @@ impl Host {
                 if let Some(id) = self.callers.admit(&request, credential, caller) {
                     self.handle(Event::Request(id, request));
                 }
+            }
+            Question::FreeIfIdle(caller) => {
+                let await_idle = self.peer.is_idle().then(|| self.workers.threads.await_idle());
+                tokio::task::spawn_blocking(move || caller.send(await_idle.map(|wait| wait())));
             }
             Question::Census(caller) => drop(caller.send(self.peer.census())),
             Question::JobCount(caller) => drop(caller.send(self.peer.job_count())),
@@ -198,7 +204,6 @@ impl Host {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {
                     stats: self.peer.stats(self.now()),
-                    is_idle: self.peer.is_idle(),
                     readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),

@@ -109,9 +109,11 @@ impl Library {
         })
     }
 
-    /// Of the files that nothing uses. Returns whether there were any.
-    pub fn let_go(&self) -> bool {
-        !Vec::from_iter(lock(&self.parsed).iter_mut().filter_map(|parsed| parsed.kept.take())).is_empty()
+    /// Of the files that nothing uses. Returns about what they took.
+    pub fn let_go(&self) -> u64 {
+        let take = |parsed: &mut Parsed| Some((parsed.kept.take()?, parsed.bytes));
+        let kept = Vec::from_iter(lock(&self.parsed).iter_mut().filter_map(take));
+        kept.into_iter().filter_map(|(instance, bytes)| Arc::into_inner(instance).map(|_| bytes)).sum()
     }
 
     fn add(&self, newest: Parsed) {

@@ -180,7 +180,7 @@ impl Memory {
             // A step may be that of a request's own search, and no job must be blamed for that.
             let steps = if self.lodgers.searches().is_empty() { 0 } else { self.steps() };
             let requests = mebibytes(self.promised() + self.lodgers.inside() + steps);
-            let _ = events.blocking_send(Event::ShortOfMemory { requests });
+            let _ = events.blocking_send(Event::ShortOfMemory { requests, cursors: false });
         }
         has_evicted
     }
@@ -285,7 +285,7 @@ mod tests {
         assert!(memory.take(100 * MIB).is_ok());
         let mut small_pieces = vec![vec![1u8; 1000]; 200_000];
         let event = tokio::time::timeout(Duration::from_secs(120), heard.recv()).await;
-        assert!(matches!(event, Ok(Some(Event::ShortOfMemory { requests: 0 }))));
+        assert!(matches!(event, Ok(Some(Event::ShortOfMemory { requests: 0, .. }))));
         assert!(memory.take(MIB).is_err());
         // The last one pins the top of the heap.
         small_pieces.drain(..199_999);
@@ -296,7 +296,7 @@ mod tests {
     fn requests_at_a_refusal(memory: &Arc<Memory>) -> u64 {
         let (events, mut heard) = mpsc::channel(1);
         assert!(memory.room_for_step(memory.limit(), &events).is_none());
-        let Ok(Event::ShortOfMemory { requests }) = heard.try_recv() else { panic!("no shortage") };
+        let Ok(Event::ShortOfMemory { requests, .. }) = heard.try_recv() else { panic!("no shortage") };
         u64::from(requests) * MIB
     }
 

@@ -115,7 +115,9 @@ impl Peer {
                 addresses.iter().for_each(|&address| out.add_seed(address));
                 overlay.seeds.on_resolved(name, addresses);
             }
-            Event::ShortOfMemory { requests } => schedule.on_short_of_memory(requests, jobs, out),
+            Event::ShortOfMemory { requests, cursors } => {
+                schedule.on_short_of_memory(requests, cursors, jobs, out)
+            }
             Event::Measured(held) => schedule.on_measured(held, jobs, out),
             Event::Leave => schedule.leave(out),
         }

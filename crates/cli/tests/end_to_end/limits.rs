@@ -75,16 +75,59 @@ fn a_bound_whose_tables_do_not_fit_is_not_let_past_the_memory() {
     }
 }
 
-#[test]
-fn many_threads_that_begin_together_stay_within_the_memory() {
+fn peer_of_many_threads(mib: u64) -> Fleet {
     let mut fleet = Fleet::stopped("a");
     let peer = fleet.peer_command(0).replace("--threads 1", "--threads 32");
-    fleet.spawn(0, &format!("{peer} --join {} --memory 120M", fleet.address(0)));
+    fleet.spawn(0, &format!("{peer} --join {} --memory {mib}M", fleet.address(0)));
+    fleet
+}
+
+#[test]
+fn many_threads_that_begin_together_stay_within_the_memory() {
+    let fleet = peer_of_many_threads(120);
     let job = submit(&fleet, &hard(14), "--without presolve");
     fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
-    known::may_fail("many-threads-start-past-the-memory", "over its memory", || {
-        assert_within(&fleet, 0, 120);
-    });
+    assert_within(&fleet, 0, 120);
+}
+
+/// The first round of its LP takes a peer from about 95 MiB to 145.
+#[test]
+fn a_round_of_the_lp_that_does_not_fit_is_not_let_past_the_memory() {
+    let fleet = peer_of(138);
+    let job = submit(&fleet, &hard(14), "--without presolve");
+    fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+    assert_within(&fleet, 0, 138);
+}
+
+/// With 12 terminals, and costs that few reductions can tell apart.
+fn grid(side: u32) -> String {
+    let mut random = rand_pcg::Pcg64::seed_from_u64(1);
+    let vertices = side * side;
+    let across = (0..vertices).filter(|from| from % side > 0).map(|from| (from - 1, from));
+    let ends = across.chain((side..vertices).map(|to| (to - side, to)));
+    let edges = ends.map(|(from, to)| (from, to, 100 + random.next_u64() % 11)).collect();
+    let terminals = (0..12).map(|_| random.next_u32() % vertices).collect();
+    oracle::Case { vertices: vertices as usize, edges, terminals, decimals: 0 }.stp()
+}
+
+/// Each of the two takes over half of what is there for jobs.
+#[test]
+fn a_job_is_not_failed_for_the_cursor_that_another_has_left() {
+    let fleet = peer_of(190);
+    let other = submit(&fleet, &hard(11), "--without presolve,cut-lp,parent-bound");
+    eventually("it has its tables", || peak_mib(&fleet, 0) > 90);
+    fleet.ask(&format!("cancel {other}"));
+    prove(&fleet, &grid(180), "");
+}
+
+#[test]
+fn threads_that_presolve_together_stay_within_the_memory() {
+    for (file, mib) in [(hard(14), 110), (grid(180), 84)] {
+        let fleet = peer_of_many_threads(mib);
+        let job = submit(&fleet, &file, "");
+        fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+        assert_within(&fleet, 0, mib);
+    }
 }
 
 /// The peer may refuse it before it has read it all.
@@ -144,10 +187,13 @@ fn a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job() {
     start(&mut fleet, 1, 64);
     let job = submit(&fleet, &path(200_000, "1.25", &[1, 200_000], &[]), "--no-verify --round 0");
     fleet.await_job(&job, "it ends", |answer| answer["status"] == "optimal_rounded");
-    eventually("the page says why", || {
+    let shows = |fleet: &Fleet, words| {
         let (code, overview) = fleet.http(1, "GET /v1/watch", b"");
-        code == 200 && overview.contains("memory")
-    });
+        code == 200 && overview.contains(words)
+    };
+    eventually("the larger peer prices its tree", || shows(&fleet, "\"cost\":249998.75"));
+    fleet.kill(0);
+    eventually("the page says why", || shows(&fleet, "memory"));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::answer::{packed_file, settings, view};
 use super::gap_jobs::GapJobs;
 use super::{JobPath, Outcome, Parameters, Shared, State, gate};
+use crate::host::Question;
 use crate::proofs::{Certificate, Commission, Order, Searcher};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
 use axum::Json;
@@ -66,7 +67,7 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
     let loaded = state.offload(move || library.open(&file, &settings)).await?;
     let (instance, bytes_to_start) = (loaded.instance(), loaded.bytes_to_start());
-    let is_idle = state.health().await?.is_idle;
+    let is_idle = state.question(Question::FreeIfIdle).await?.is_some();
     let searcher = Searcher::new(state.library.clone(), gate::credential(), state.desk.threads, is_idle);
     Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, bytes_to_start, fleet, searcher })
 }

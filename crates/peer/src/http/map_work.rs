@@ -5,6 +5,7 @@ use super::watch::plan::{self, Format};
 use super::{Outcome, State, bad_input, gate, import, what_if};
 use crate::answer::{Trees, with_trees};
 use crate::child::{self, Stopped};
+use crate::host::Question;
 use crate::loader::{JobSettings, Loaded};
 use crate::lodgers::Outgrown;
 use crate::memory::mebibytes;
@@ -42,10 +43,12 @@ pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Byt
         Err(Stopped::Outgrown(outgrown)) => outgrown,
     };
     // The next try will have that much more.
-    let had_all = !state.library.let_go();
+    let had_all = state.library.let_go() == 0;
     let (had, all) = (mebibytes(bytes), state.memory.for_jobs());
     // A small request is never to blame.
-    let refusal = if had >= all || had > all / 3 && had_all && was_alone && state.health().await?.is_idle {
+    let refusal = if had >= all
+        || had > all / 3 && had_all && was_alone && state.question(Question::FreeIfIdle).await? == Some(false)
+    {
         too_large(had)
     } else {
         ErrorKind::Unavailable

@@ -6,6 +6,7 @@ use super::retries::{Attempt, default_name, hear_of_earlier};
 use super::ticket::Dated;
 use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
 use crate::access::User;
+use crate::host::Question;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded, gap_ppm};
 use crate::memory::{MIB, Room, mebibytes};
@@ -317,7 +318,9 @@ async fn largest_peer(state: &State) -> Outcome<u32> {
 /// A small request is never to blame.
 async fn refuse_if_hopeless(state: &State, bytes: u64) -> Outcome<()> {
     let (wanted, all) = (mebibytes(bytes), state.memory.for_jobs());
-    let may_be = wanted > all / 3 && largest_peer(state).await? == all && state.health().await?.is_idle;
+    let may_be = wanted > all / 3
+        && largest_peer(state).await? == all
+        && state.question(Question::FreeIfIdle).await?.is_some();
     let is_alone = || state.memory.has_one_user();
     if may_be
         && has_met_the_fleet(state).await?

@@ -49,7 +49,7 @@ impl Searcher {
             let is_roomy = || memory.can_spare(self.margin);
             let has_room = || {
                 lodger.bytes.store(resident().saturating_sub(before), Relaxed);
-                if !(is_roomy() || self.library.let_go() && is_roomy()) {
+                if !(is_roomy() || self.library.let_go() > 0 && is_roomy()) {
                     lodger.evict(false);
                 }
                 lodger.evicted().is_none()

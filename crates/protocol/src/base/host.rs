@@ -49,6 +49,8 @@ pub enum Event {
     /// The host repeats it for as long as that lasts.
     ShortOfMemory {
         requests: Mib,
+        /// Whether threads kept anything for a job that has no worker. The host frees that, and cannot say how much it was.
+        cursors: bool,
     },
     /// What the process holds beyond an idle peer.
     Measured(Mib),

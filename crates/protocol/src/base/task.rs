@@ -13,12 +13,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub struct Task {
-    pub(crate) job: JobId,
+    pub job: JobId,
     pub(crate) work: Work,
     pub(crate) best: Option<Arc<Solution>>,
     /// How far the job's search had come.
     pub(crate) nodes: u64,
     pub(crate) report_every: Duration,
+    /// Threads must then keep nothing for other jobs.
+    pub needs_the_whole_peer: bool,
 }
 
 impl Task {
@@ -41,6 +43,11 @@ impl Task {
             Work::Search { part, .. } => Some((self.job, part)),
             _ => None,
         }
+    }
+
+    /// The job, if it is a tile.
+    pub fn tiles(&self) -> Option<JobId> {
+        matches!(self.work, Work::Tile { .. }).then_some(self.job)
     }
 }
 

@@ -83,8 +83,8 @@ impl Schedule {
         self.setbacks.on_deaths(deaths, out);
     }
 
-    pub fn on_short_of_memory(&mut self, requests: Mib, jobs: &mut Jobs, out: &mut Outbox) {
-        self.pool.on_short_of_memory(requests, jobs, out);
+    pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
+        self.pool.on_short_of_memory(requests, cursors, jobs, out);
     }
 
     pub fn on_measured(&mut self, held: Mib, jobs: &mut Jobs, out: &mut Outbox) {

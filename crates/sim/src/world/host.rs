@@ -312,7 +312,7 @@ impl World {
     /// the time of the other nodes has passed too.
     fn step(&mut self, machine: usize, index: usize) {
         if self.is_short_of_memory(machine) {
-            self.tell(machine, Event::ShortOfMemory { requests: 0 });
+            self.tell(machine, Event::ShortOfMemory { requests: 0, cursors: false });
         }
         // That may have been all that a leaving peer was waiting for.
         let Some(thread) = self.threads(machine).get_mut(index) else { return };

@@ -20,15 +20,16 @@ pub enum Blame {
 }
 
 impl Blame {
-    /// The job had the only worker when memory ran short. Requests and idle files and plans held what was `loose`.
-    pub fn consider(&mut self, id: JobId, loose: Mib, jobs: &mut Jobs, out: &mut Outbox) {
+    /// The job had the only worker when memory ran short. Requests and idle files and plans held what was `loose`,
+    /// and threads may have kept other jobs' `cursors`.
+    pub fn consider(&mut self, id: JobId, loose: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         let others = jobs.running().filter(|job| job.id != id && job.is_in_work());
         let others = others.map(Job::memory).fold(0, Mib::saturating_add);
         let has_rivals = jobs.running().nth(1).is_some();
-        if loose.saturating_add(others) <= out.config().memory / BYSTANDERS_FRACTION {
+        if !cursors && loose.saturating_add(others) <= out.config().memory / BYSTANDERS_FRACTION {
             *self = Self::Suspect(id);
         } else if let Some(job) = jobs.wake(id) {
-            job.fit.needs_the_whole_peer |= has_rivals;
+            job.fit.needs_the_whole_peer |= has_rivals || cursors;
             out.note(Note::trouble(id, CROWDED));
         }
     }

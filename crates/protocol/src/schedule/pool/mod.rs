@@ -169,13 +169,13 @@ impl Pool {
         }
     }
 
-    pub fn on_short_of_memory(&mut self, requests: Mib, jobs: &mut Jobs, out: &mut Outbox) {
+    pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
             let had_more = self.challenges.drop_all() | self.outlooks.give_up(jobs);
             let loose = requests.saturating_add(jobs.free_what_is_idle(out));
             if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {
-                self.blame.consider(job, loose, jobs, out);
+                self.blame.consider(job, loose, cursors, jobs, out);
             }
         }
     }

@@ -166,6 +166,10 @@ impl Workers {
         });
         debug_assert!(self.len() <= out.config().most_workers(), "the host has a thread for each worker");
         let (nodes, report_every) = (job.nodes(), out.timing.beat);
-        out.emit(Effect::Start(self.last, crate::Task { job: job.id, work, best, nodes, report_every }));
+        let needs_the_whole_peer = job.fit.needs_the_whole_peer;
+        out.emit(Effect::Start(
+            self.last,
+            crate::Task { job: job.id, work, best, nodes, report_every, needs_the_whole_peer },
+        ));
     }
 }
