@@ -10,6 +10,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
 | [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
@@ -28,6 +29,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
+| [A layer with each street once for each direction lost its bridges](a-two-way-bridge-was-cut-off.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
@@ -36,6 +38,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
 | [A default in `--config` beat the command line](config-beats-the-command-line.md) | Fixed |
 | [Two costs over different sites were compared, "and that is proved"](costs-over-other-sites-compared.md) | Fixed |
+| [A cable that came to a road could not change to the cable along it](crossing-cables-met-only-at-a-vertex.md) | Fixed |
 | [`--crs` moved an ordinary GeoJSON to the equator](crs-flag-moves-wgs84-geojson.md) | Fixed |
 | [`1,200` without quotes was read as 1, if a blank made room for it](csv-row-with-a-surplus-blank.md) | Fixed |
 | [A stray quote took a site, and a sheet that was cut short was read as whole](csv-short-row-loses-a-site.md) | Fixed |

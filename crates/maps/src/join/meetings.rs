@@ -5,7 +5,7 @@ use super::{Gap, Line, NEAR_METRES, TOUCH_METRES};
 use crate::earth::{self, Position, key};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// Lines that lie on one another are all cut by all that lies on them. Beyond this many cuts, and one for each
 /// position given, the graph would outgrow its file.
@@ -117,20 +117,20 @@ fn ends(line: &[Vertex]) -> [Place; 2] {
 }
 
 /// Where a level other than the ground passes through a position, and so does another. Some layers have a vertex at
-/// every crossing, bridges included.
+/// every crossing, bridges included. Lines that lie on one another are one arm.
 fn flyovers<'a>(lines: impl Iterator<Item = &'a Line> + Clone) -> HashSet<([u64; 2], i8)> {
     let raised = lines.clone().filter(|line| line.level != 0).flat_map(|line| &line.positions);
-    let mut arms: HashMap<_, BTreeMap<i8, usize>> = raised.map(|&at| (key(at), BTreeMap::new())).collect();
+    let mut arms: HashMap<_, BTreeMap<i8, BTreeSet<_>>> =
+        raised.map(|&at| (key(at), BTreeMap::new())).collect();
     for line in lines {
         let legs = (1..line.positions.len()).filter(|&end| line.positions[end - 1] != line.positions[end]);
-        for index in
-            legs.flat_map(|end| [end - 1, end]).filter(|&index| line.is_noded.get(index) != Some(&true))
-        {
-            arms.entry(key(line.positions[index]))
-                .and_modify(|arms| *arms.entry(line.level).or_default() += 1);
+        let legs = legs.flat_map(|end| [[end - 1, end], [end, end - 1]]);
+        for leg in legs.filter(|&[from, _]| line.is_noded.get(from) != Some(&true)) {
+            let [from, to] = leg.map(|index| key(line.positions[index]));
+            arms.entry(from).and_modify(|arms| _ = arms.entry(line.level).or_default().insert(to));
         }
     }
-    arms.values_mut().for_each(|arms| arms.retain(|_, arms| *arms > 1));
+    arms.values_mut().for_each(|arms| arms.retain(|_, arms| arms.len() > 1));
     let shared = arms.iter().filter(|(_, levels)| levels.len() > 1);
     shared
         .flat_map(|(&at, levels)| levels.keys().filter(|&&level| level != 0).map(move |&level| (at, level)))
@@ -203,13 +203,19 @@ impl Meetings {
             }
         }
         let levels: HashSet<_> = own.keys().map(|&line| lines[line].level).collect();
-        let is_level = |level| {
-            levels.is_empty()
-                || levels.contains(&level)
-                || (level == 0
-                    && !self.aloft.contains(&place)
-                    && [self.uses[place], self.new_uses[place]].contains(&1))
-        };
+        // An end in the middle of a bridge stays up there.
+        let lies_on =
+            feet.iter().filter(|foot| foot.metres <= TOUCH_METRES).map(|foot| (&foot.line, &foot.along));
+        let is_midway = lies_on.chain(&own).any(|(&line, along)| {
+            let metres = self.lines[line].last().map_or(0.0, |end| end.along);
+            !lines[line].is_built
+                && levels.contains(&lines[line].level)
+                && (TOUCH_METRES..metres - TOUCH_METRES).contains(along)
+        });
+        let comes_down = !is_midway
+            && !self.aloft.contains(&place)
+            && [self.uses[place], self.new_uses[place]].contains(&1);
+        let is_level = |level| levels.is_empty() || levels.contains(&level) || (level == 0 && comes_down);
         let leads_to = |vertex, is_built| neighbours.contains(&(vertex, is_built));
         // What a place leads to anyway is no meeting, or a short line would be bypassed.
         feet.retain(|foot| {

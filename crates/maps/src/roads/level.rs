@@ -27,7 +27,7 @@ const KINDS: &[&str] = &[
 ];
 const NOTHING: &[&str] = &["", "-", "building_passage", "n/a", "none", "null", "passage"];
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Level {
     /// Lines that pass through one position are joined only if this is the same.
     pub layer: i8,

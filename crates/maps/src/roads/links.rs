@@ -34,8 +34,13 @@ pub fn add(
     links.close_gaps(snap, report)?;
     let (between_roads, mut gaps) = (links.found.len(), 0);
     if streets.has(Role::Existing) {
-        links.tie_in_existing()?;
+        let mut cables = DisjointSet::with_len(streets.nodes.len());
+        for piece in streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Existing) {
+            cables.join(piece.ends[0], piece.ends[1]);
+        }
+        links.tie_in_existing(&cables)?;
         links.tie_in_crossings()?;
+        links.tie_in_neighbours(&cables)?;
     }
     let mut known = HashSet::new();
     for (number, spots @ [from, to]) in links.found.into_iter().enumerate() {
@@ -71,16 +76,16 @@ impl Links<'_> {
         Ok(allowed)
     }
 
-    /// How many pieces of one role end at each node.
-    fn degrees(&self, role: Role) -> Vec<u8> {
+    /// How many pieces of the wanted ways end at each node.
+    fn degrees(&self, is_wanted: impl Fn(&Way) -> bool) -> Vec<u8> {
         let mut degrees = vec![0u8; self.streets.nodes.len()];
-        let pieces = self.streets.pieces.iter().filter(|piece| self.streets.ways[piece.way].role == role);
+        let pieces = self.streets.pieces.iter().filter(|piece| is_wanted(&self.streets.ways[piece.way]));
         pieces.flat_map(|piece| piece.ends).for_each(|end| degrees[end] = degrees[end].saturating_add(1));
         degrees
     }
 
     fn close_gaps(&mut self, snap: f64, report: &mut Report) -> Result<(), ImportError> {
-        let (streets, degrees) = (self.streets, self.degrees(Role::Road));
+        let (streets, degrees) = (self.streets, self.degrees(|way| way.role == Role::Road));
         for (number, piece) in streets.pieces.iter().enumerate() {
             let own = &streets.ways[piece.way];
             for side in (0..2).filter(|&side| own.role == Role::Road && degrees[piece.ends[side]] == 1) {
@@ -135,13 +140,11 @@ impl Links<'_> {
 
     /// A cable may have been surveyed apart from the roads, or drawn along older ones. Two lines that do not cross come
     /// nearest at a vertex of one of them, so each vertex is linked to what is near it.
-    fn tie_in_existing(&mut self) -> Result<(), ImportError> {
-        let (streets, mut cables) = (self.streets, DisjointSet::with_len(self.streets.nodes.len()));
-        for piece in streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Existing) {
-            cables.join(piece.ends[0], piece.ends[1]);
-        }
+    fn tie_in_existing(&mut self, cables: &DisjointSet) -> Result<(), ImportError> {
+        let streets = self.streets;
+        let aloft = self.degrees(|way| way.role == Role::Road && !way.level.is_on_ground);
         for (role, other) in [(Role::Road, Role::Existing), (Role::Existing, Role::Road)] {
-            let (degrees, mut done) = (self.degrees(role), HashSet::new());
+            let (degrees, mut done) = (self.degrees(|way| way.role == role), HashSet::new());
             let is_other = |piece: &Piece| {
                 streets.ways[piece.way].role == other && streets.ways[piece.way].level.is_on_ground
             };
@@ -150,8 +153,9 @@ impl Links<'_> {
                 let piece = &streets.pieces[number];
                 for from in (0..piece.polyline.len()).map(|index| streets.vertex(number, index)) {
                     let node = streets.end_at(from);
+                    // A loose end comes down to the ground, unless the bridge that it lies on goes on.
                     let is_open = streets.ways[piece.way].level.is_on_ground
-                        || node.is_some_and(|node| degrees[node] == 1);
+                        || node.is_some_and(|node| degrees[node] == 1 && aloft[node] < 2);
                     if !is_open || node.is_some_and(|node| !done.insert(node)) {
                         continue;
                     }
@@ -212,6 +216,27 @@ impl Links<'_> {
                     }
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Where one cable crosses a road, or ends beside it, another that runs along that road may have no vertex.
+    fn tie_in_neighbours(&mut self, cables: &DisjointSet) -> Result<(), ImportError> {
+        let streets = self.streets;
+        let arrives = |&[cable, road]: &[Spot; 2]| {
+            streets.way_of(cable.piece).role == Role::Existing
+                && (streets.end_at(cable).is_some() || earth::is_within(cable.at, road.at, TOUCH_METRES))
+        };
+        for [cable, road] in Vec::from_iter(self.found.iter().copied().filter(arrives)) {
+            self.budget.go_on()?;
+            let is_other = |piece: &Piece| {
+                let Way { role, level, .. } = streets.ways[piece.way];
+                role == Role::Existing
+                    && level.is_on_ground
+                    && !cables.is_joined(piece.ends[0], streets.pieces[cable.piece].ends[0])
+            };
+            let feet = self.allowed(road.at, &streets.feet(road.at, NEAR_METRES, is_other)?)?;
+            feet.iter().try_for_each(|foot| self.link(road, foot.spot))?;
         }
         Ok(())
     }

@@ -56,6 +56,7 @@ impl Ways {
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
         // There a shared node is a junction, by definition. A shared position need not be one.
         let is_junction = |at: &Position| is_osm && !twins.contains(&earth::key(*at));
+        let mut drawn = HashSet::new();
         for feature in layer.features {
             reader.budget.go_on()?;
             let name = feature.name(Purpose::Roads);
@@ -95,7 +96,10 @@ impl Ways {
                 self.forbidden.extend(geometry.parts.into_iter().map(|part| line(part, level, is_junction)));
                 continue;
             };
-            let (parts, mut polylines, mut inside) = (tidy(geometry.parts, &name, report), Vec::new(), None);
+            let (mut parts, mut polylines, mut inside) =
+                (tidy(geometry.parts, &name, report), Vec::new(), None);
+            // Some layers have a street once for each direction of its traffic, and it is still one road.
+            parts.retain(|part| drawn.insert((course(part), class.clone(), level, price.to_bits())));
             for polyline in &parts {
                 let (runs, at) = areas.clip(polyline.clone())?;
                 reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;
@@ -152,6 +156,12 @@ fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -
     let positions: Vec<_> = polyline.into_iter().map(earth::to_centimetres).collect();
     let is_noded = positions.iter().map(is_junction).collect();
     Line { positions, level: level.layer, is_noded, ..Line::default() }
+}
+
+/// The same from either end.
+fn course(polyline: &[Position]) -> Vec<[u64; 2]> {
+    let keys = || polyline.iter().map(|&at| earth::key(earth::to_centimetres(at)));
+    if keys().le(keys().rev()) { keys().collect() } else { keys().rev().collect() }
 }
 
 /// The word for it, if its `highway` says so, in whatever format.

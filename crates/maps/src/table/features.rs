@@ -5,11 +5,8 @@ use super::{DecimalMark, Row, Table, Value};
 use crate::ImportError;
 use crate::error::all_or_faults;
 use crate::gis::{Contents, Dataset, Feature, Fields, Format, Purpose, Reader, Shape, is_same_word};
-use std::collections::HashSet;
 
 const COLUMNS: [Column; 8] = [ID, NAME, SERVE, REVENUE, SOURCE, FROM, TO, COST];
-/// The last words of properties that put places in an order, and that nobody names one by.
-const ORDERS: [&str; 4] = ["order", "phase", "priority", "rank"];
 const MOST_OTHERS: usize = 100;
 const BYTES_PER_ROW: usize = 700;
 
@@ -64,22 +61,6 @@ fn has_rival_ids(features: &[Feature]) -> bool {
     let differ = own != named;
     [&mut own, &mut named].into_iter().for_each(|ids| ids.sort_unstable());
     differ && own == named
-}
-
-impl Table<'_> {
-    /// If the features go by their numbers for want of a property `id`: one that has those numbers in another order.
-    pub fn rival_of_numbers(&self) -> Option<&String> {
-        let text = |row: &Row, names: &[&str]| row.attributes.as_ref()?.fields().text(names);
-        let number = |row| self.cell(row, ID).text;
-        let is_rival = |name: &&String| {
-            let mut left = HashSet::<_>::from_iter(self.rows.iter().map(number));
-            self.rows.iter().all(|row| text(row, &[name]).is_some_and(|own| left.remove(&*own)))
-                && self.rows.iter().any(|row| text(row, &[name]).as_deref() != Some(number(row)))
-        };
-        let has_ids = self.rows.iter().any(|row| text(row, ID).is_some());
-        let is_order = |name: &str| name.rsplit(['_', ' ']).next().is_some_and(|word| ORDERS.contains(&word));
-        self.other_headings.iter().filter(|name| !has_ids && !is_order(name)).find(is_rival)
-    }
 }
 
 fn row(

@@ -6,10 +6,12 @@
 pub mod columns;
 mod features;
 mod numbers;
+mod rivals;
 mod text;
 mod workbook;
 
 pub use numbers::{DecimalMark, Numbers};
+pub use rivals::Rival;
 
 use crate::Budget;
 use crate::error::{ImportError, all_or_faults, quote};

@@ -9,8 +9,8 @@ use crate::avoid::Areas;
 use crate::gis::{Dataset, Purpose};
 use crate::import::{Import, Imported};
 use crate::sites::{FORGONE_NOTE, Site, Sites};
-use crate::table::columns::SERVE;
-use crate::table::{DecimalMark, Table};
+use crate::table::columns::{FROM, SERVE, TO};
+use crate::table::{DecimalMark, Rival, Table};
 use crate::{Budget, ImportError};
 use network::{Network, Town};
 
@@ -30,8 +30,8 @@ struct Words {
 /// What the file of towns shows of the files that refer to it.
 struct Signs {
     has_commas: bool,
-    /// A property that their `from` and `to` may mean as well.
-    rival_of_ids: Option<String>,
+    /// Properties that their `from` and `to` may mean as well.
+    rivals: Vec<Rival>,
 }
 
 impl Import<'_> {
@@ -87,9 +87,10 @@ impl Import<'_> {
             Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
         };
         let towns = all.into_iter().zip(&table.rows).map(town).collect::<Result<_, ImportError>>()?;
-        let (has_commas, rival_of_ids) =
-            (table.places_have(DecimalMark::Comma), table.rival_of_numbers().cloned());
-        Ok((towns, Signs { has_commas, rival_of_ids }))
+        Ok((
+            towns,
+            Signs { has_commas: table.places_have(DecimalMark::Comma), rivals: table.rivals_of_numbers() },
+        ))
     }
 
     fn add_routes(
@@ -137,10 +138,11 @@ impl Import<'_> {
 
 /// Whether it is sure where each row lies, by its line or else by its towns.
 fn check_place(table: &Table, network: &Network, signs: &Signs) -> Result<(), ImportError> {
-    if let Some((rival, row)) =
-        signs.rival_of_ids.as_ref().zip(table.rows.iter().find(|row| row.geometry.is_none()))
-    {
-        let rival = crate::error::quote(rival);
+    let undrawn = || table.rows.iter().filter(|row| row.geometry.is_none());
+    let ids = || Vec::from_iter(undrawn().flat_map(|row| [FROM, TO].map(|end| table.cell(row, end).text)));
+    let rival = signs.rivals.iter().find(|rival| rival.is_other_reading_of(&ids()));
+    if let Some((rival, row)) = rival.zip(undrawn().next()) {
+        let rival = crate::error::quote(&rival.name);
         let fault = format!(
             "the towns have no property `id`, so this may mean their {rival} or their features' numbers; give them one"
         );

@@ -35,6 +35,18 @@ fn existing_cable_is_linked_wherever_it_comes_near_a_road() {
 }
 
 #[test]
+fn a_cable_that_comes_to_a_road_is_linked_to_another_that_runs_along_it() {
+    for (beside, end) in [(0.0, -50.0), (-3.0, -50.0), (0.0, 4.0), (-3.0, 4.0)] {
+        let existing = Some(lines(&[&[[0.0, beside], [1000.0, beside]], &[[400.0, 500.0], [400.0, end]]]));
+        let sites = from_exchange(&[[900.0, beside], [400.0, 500.0]]);
+        let rules = Rules { longest_drop: 100.0, ..Rules::default() };
+        Town { roads: lines(&[STREET]), sites, existing, rules, ..Town::default() }
+            .plan()
+            .assert_costs(f64::max(end, 0.0) - beside);
+    }
+}
+
+#[test]
 fn scraps_beside_an_exchange_do_not_make_an_island_of_the_street() {
     for (north, drops) in [(20.0, 3), (20.0, 1), (150.0, 3)] {
         let scraps = [3.0, 4.0, 5.0].map(|gap| [[0.0, north + gap], [10.0, north + gap]]);
@@ -232,4 +244,23 @@ fn with_no_exchange_a_drop_through_a_site_still_leads_to_a_road() {
         let plan = Town { roads: lines(&[STREET]), sites, rules, ..Town::default() }.plan();
         assert!((240.0..=290.1).contains(&plan.cost), "{}", plan.cost);
     }
+}
+
+#[test]
+fn a_cable_that_ends_in_the_middle_of_a_bridge_stays_off_the_road_beneath() {
+    let (ramp, start, bridge) = ([0.0, -300.0], [0.0, -200.0], || json!({"bridge": "yes"}));
+    let cost = |span: &[Metres], cable: &[Metres]| {
+        let round = [[-500.0, 0.0], [500.0, 0.0], [500.0, 200.0], [0.0, 200.0]];
+        let roads = layer([line(&round, json!({})), line(span, bridge()), line(&[ramp, start], json!({}))]);
+        let (sites, existing) = (from_exchange(&[ramp, [-400.0, 0.0]]), Some(layer([line(cable, bridge())])));
+        Town { roads, sites, existing, ..Town::default() }.plan()
+    };
+    for span in [&[start, [0.0, 200.0]][..], &[start, [0.0, 0.0], [0.0, 200.0]]] {
+        for north in [-5.0, 0.0, 0.1, 5.0] {
+            cost(span, &[start, [0.0, north]]).assert_costs(1900.0 - north);
+        }
+    }
+    // Where the bridge ends too, it has come down.
+    let short = &[start, [0.0, -5.0]];
+    cost(short, short).assert_costs(505.0);
 }

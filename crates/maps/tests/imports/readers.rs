@@ -334,6 +334,19 @@ fn routes_name_no_towns_by_their_numbers_if_a_property_has_those_in_another_orde
 }
 
 #[test]
+fn a_few_routes_name_no_towns_by_their_numbers_if_a_property_has_those_for_others() {
+    let fault = |ids: [f64; 4], existing| {
+        let towns = layer([0, 1, 2, 3].map(|town| point([1e3 * town as f64, 0.0], json!({"no": ids[town]}))));
+        let routes = layer([line(&[[0.0; 2], [3e3, 0.0]], json!({"cost": 5}))]);
+        fault_between_towns([str::from_utf8(&towns).unwrap(), str::from_utf8(&routes).unwrap(), existing])
+    };
+    assert!(fault([0.0, 1.0, 2.0, 3.0], "from,to\n1,2").contains("`no`"));
+    assert!(fault([1.0, 2.0, 4.0, 7.0], "from,to\n2,4").contains("`no`"));
+    assert_eq!(fault([1.0, 2.0, 4.0, 7.0], "from,to\n1,2"), "");
+    assert_eq!(fault([1.0, 2.0, 4.0, 7.0], "from,to\n2,4\n3,4"), "");
+}
+
+#[test]
 fn no_flipped_bit_of_a_zipped_shapefile_makes_another_plan() {
     let whole = two_points(&dbf("revenue", b'N', 0, [b"1000", b"2000"]), "");
     let sites = |town: &Town| {

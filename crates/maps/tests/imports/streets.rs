@@ -269,3 +269,28 @@ fn to_forbid_a_road_that_the_plan_does_not_use_costs_nothing_though_it_parts_the
     old.assert_costs(180.0);
     old.what_if(json!({"tariff": ["lane=never"]})).assert_costs(180.0);
 }
+
+#[test]
+fn a_street_that_is_drawn_once_for_each_direction_is_one_road() {
+    let plan = |back: &[&str], sites_at: &[[f64; 2]], rules| {
+        let streets = [
+            ([0.0, 0.0], [1000.0, 0.0], "no"),
+            ([1000.0, 0.0], [1100.0, 0.0], "yes"),
+            ([1100.0, 0.0], [3000.0, 0.0], "no"),
+            ([3000.0, 5.0], [3000.0, 500.0], "no"),
+        ];
+        let drawn = |(from, to, bridge)| {
+            let road = |ends: [_; 2], class| line(&ends, json!({"class": class, "bridge": bridge}));
+            Vec::from_iter(
+                back.iter().map(|&class| road([to, from], class)).chain([road([from, to], "street")]),
+            )
+        };
+        Town { roads: layer(streets.map(drawn).concat()), sites: sites(sites_at), rules, ..Town::default() }
+            .plan()
+    };
+    for class in ["street", "footway"] {
+        plan(&[class], &[[900.0, 0.0], [1300.0, 0.0]], Rules::default()).assert_costs(400.0);
+    }
+    let houses = [[100.0, 10.0], [333.0, -10.0], [517.0, 10.0], [800.0, 10.0], [3010.0, 400.0]];
+    plan(&["street"], &houses, Rules { drops: 1, snap: 6.0, ..Rules::default() }).assert_costs(3350.0);
+}
