@@ -170,6 +170,7 @@ fn no_row_is_turned_off_by_what_may_be_a_remark() {
         "class,zone,price\nmain,old town,5\nmain,,1\n*,,1",
         "class,zone,price\n*,old town,5\n*,,1",
         "class,zone,price\nside,old town,5\n*,,1",
+        "class,protected,price\n*,yes,never\nmain,,1\ndrop,,1",
         "class,surface,price\nmain,sett,5\n*,,1",
         "class,owner,price\nexisting,them,5\n*,,1",
         "kind,price\nexisting,5\ndrop,1\n*,1",

@@ -39,6 +39,8 @@ pub struct Tally {
     attributes: HashSet<String>,
     /// And the classes that some line has.
     classes: HashSet<String>,
+    /// Whether some road fits no row.
+    has_unlisted: bool,
 }
 
 impl Tally {
@@ -49,6 +51,7 @@ impl Tally {
         }
         match line {
             Line::Road(class, fields) => {
+                self.has_unlisted |= rows.is_empty();
                 let others = CLASS.chunks(1).filter_map(|name| fields.text(name));
                 for class in others.chain([class.into()]).map(|class| class.to_lowercase()) {
                     self.classes
@@ -116,7 +119,8 @@ impl Tariffs {
     }
 
     /// A column that no road has may hold remarks, and its rows would then be off by mistake. It is surely a condition where it
-    /// is all that sets a row apart from another, and it does not matter in a row for a class that is not here.
+    /// is all that sets a row apart from another, and it does not matter in a row that would price nothing either way: one
+    /// for a class that is not here, or for anything where all has a row.
     fn refuse_remarks(&self, absent: &BTreeSet<&str>) -> Result<(), String> {
         let (tally, kinds) = (self.tally.borrow(), self.kinds.as_deref());
         let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
@@ -133,7 +137,9 @@ impl Tariffs {
         let is_here = |own: &(String, String)| {
             !(is_class(&own.0) || is_kind(own)) || own.1 == DROP || tally.classes.contains(&own.1)
         };
-        let lone = alike.iter().filter(|(rest, rows)| rows.len() == 1 && rest.iter().all(is_here));
+        let lacks_rows = tally.has_unlisted || self.row_of(Line::Drop(None)).is_none();
+        let matters = |rest: &Key| if rest.is_empty() { lacks_rows } else { rest.iter().all(is_here) };
+        let lone = alike.iter().filter(|(rest, rows)| rows.len() == 1 && matters(rest));
         let doubt =
             |row: &Tariff| Some((row.row, row.conditions.iter().find(|own| is_doubtful(own))?.0.clone()));
         match lone.filter_map(|(_, rows)| doubt(rows[0])).min() {
