@@ -145,9 +145,9 @@ impl Draft {
             .into_iter()
             .map(|[one, other]| if self.groups.contains(&one) { (one, other) } else { (other, one) });
         let others = self.demands.keys().filter(|site| !self.groups.contains(site)).map(|&site| (site, site));
-        let anchor = self.anchor();
-        let sites = self.demands.keys().copied().filter(|&site| Some(site) != anchor);
-        let homes = drops.chain(others).filter(|&(site, _)| Some(site) != anchor);
+        let no_sites = BTreeSet::from_iter(self.stubs().chain(self.anchor()));
+        let sites = self.demands.keys().copied().filter(|site| !no_sites.contains(site));
+        let homes = drops.chain(others).filter(|(site, _)| !no_sites.contains(site));
         let homes: HashSet<_> = homes.map(|(site, place)| (site, parts.root_of(place))).collect();
         let mut sizes = BTreeMap::<usize, usize>::new();
         for (_, part) in homes.iter().filter(|(site, _)| self.demands.get(site) == Some(&Demand::Required)) {
@@ -159,6 +159,14 @@ impl Draft {
             return sites.filter(|site| !housed.contains(site)).collect();
         };
         sites.filter(|&site| !homes.contains(&(site, mainland))).collect()
+    }
+
+    /// The vertices that bear the costs of forced routes.
+    fn stubs(&self) -> impl Iterator<Item = usize> {
+        self.legend.iter().filter_map(|entry| match *entry {
+            Entry::Forced(edge, stub) if edge != stub => Some(self.edges.get(stub.checked_sub(1)?)?.ends[1]),
+            _ => None,
+        })
     }
 
     /// It is required, and is no site.

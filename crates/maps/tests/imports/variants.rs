@@ -320,3 +320,11 @@ fn forbidding_what_lies_beyond_a_crossing_does_not_join_a_bridge_to_the_road_ben
         town("class,price\ndrop,100\ntrack,never\n*,1").plan().assert_costs(1000.0);
     }
 }
+
+#[test]
+fn a_forced_route_that_is_cut_off_is_named_by_its_own_ends() {
+    let file = "SECTION Graph\nNodes 5\nEdges 4\nE 1 2 1\nE 2 3 1\nE 3 4 1\nE 4 5 1\nEND\n\
+                SECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND\nEOF";
+    let cut = crate::town::variant(file, json!({"force": ["4:5"], "ban": ["3:4"]})).unwrap();
+    assert!(cut.imported.obstacle.unwrap().ends_with("from vertex 4, vertex 5 to the others. Cut off: 2."));
+}
