@@ -203,6 +203,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
+| [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
 | [An import that a small peer used to serve was refused now and then](an-import-at-the-edge-of-its-memory.md) | Fixed |
@@ -281,6 +282,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
+| [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |

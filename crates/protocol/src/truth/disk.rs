@@ -105,6 +105,8 @@ pub struct Disk {
     /// How many checkpoints of the running job have been begun, and how many are synced.
     begun: u64,
     synced: u64,
+    /// The last that some [`SavePoint`] waits for. It is written even if this peer has become a leaf since.
+    awaited: u64,
     /// What is being written, if the job has stopped.
     writing_kept: Option<KeptOffer>,
     /// The plan whose stored ledgers are all in memory too. A rival can displace a plan, and give way to it again.
@@ -213,8 +215,9 @@ impl Disk {
     }
 
     /// Has the next checkpoint written at the first chance.
-    pub fn hurry(&mut self) {
+    pub fn hurry(&mut self, point: SavePoint) {
         self.next_checkpoint = Time::ZERO;
+        self.awaited = self.awaited.max(point.checkpoint.unwrap_or(0));
     }
 
     pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
@@ -319,7 +322,7 @@ impl Disk {
         plans: &mut Plans,
         out: &mut Outbox,
     ) {
-        self.hurry();
+        self.next_checkpoint = Time::ZERO;
         self.checkpoint(job, elapsed, plans, false, out);
         self.progress.advance(out);
     }
@@ -333,7 +336,7 @@ impl Disk {
         out: &mut Outbox,
     ) {
         let every = if is_leaf { out.timing.leaf_checkpoint() } else { out.timing.checkpoint() };
-        let first = if is_leaf { every } else { out.timing.first_checkpoint() };
+        let first = if is_leaf && self.begun >= self.awaited { every } else { out.timing.first_checkpoint() };
         let is_wanted = plans.is_unsaved().is_some_and(|is_unsaved| is_unsaved || self.is_damaged);
         let plan = plans.plan_of_progress();
         self.taken_up = self.taken_up.filter(|&taken_up| Some(taken_up) == plan);

@@ -852,8 +852,8 @@ impl Job {
         self.disk.priority() >= Some(change)
     }
 
-    pub(super) fn save_soon(&mut self) {
-        self.disk.hurry();
+    pub(super) fn save_soon(&mut self, point: SavePoint) {
+        self.disk.hurry(point);
     }
 
     pub fn checkpoint_now(&mut self, out: &mut Outbox) {

@@ -207,7 +207,7 @@ impl Jobs {
         for job in self.all.values_mut() {
             let point = job.save_point(is_leaf);
             if !job.has_saved(point) {
-                job.save_soon();
+                job.save_soon(point);
                 out.timer(out.timing.moment());
                 self.touched.insert(job.id);
                 unsaved.push((job.id, point));

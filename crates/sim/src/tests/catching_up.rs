@@ -95,6 +95,24 @@ fn a_ready_peer_has_a_running_jobs_progress_on_its_own_disk() {
 }
 
 #[test]
+fn a_peer_that_becomes_a_leaf_while_it_saves_a_job_gets_ready() {
+    let (mut fleet, _) = fleet_with_history(1, 16, 0);
+    let old = fleet.ranked.clone();
+    fleet.submit(old[0], 0..1);
+    fleet.wait(10.0);
+    // The search moves on while their first checkpoints hang, so catching up takes a second one.
+    let slow = &old[12..];
+    restart(&mut fleet, slow, Damage::Wiped);
+    slow.iter().for_each(|&machine| fleet.world.machines[machine].disk.is_hung = true);
+    fleet.wait(5.0);
+    let joiner = fleet.world.add_machine(0, 1, vec![0]);
+    fleet.world.boot(joiner);
+    fleet.wait(5.0);
+    slow.iter().for_each(|&machine| fleet.world.unhang_disk(machine));
+    await_ready(&mut fleet, slow, 15);
+}
+
+#[test]
 fn a_peer_gets_ready_while_new_jobs_keep_coming() {
     const JOBS: usize = 500;
     let mut fleet = Stage::new(3, 3, Duration::from_millis(20), (0..JOBS).map(|_| job(5, 0)).collect());

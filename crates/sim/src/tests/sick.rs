@@ -191,6 +191,34 @@ fn a_job_that_shares_its_peers_with_a_killer_is_not_blamed() {
 }
 
 #[test]
+fn a_heavy_job_that_must_run_alone_lets_a_light_one_have_its_turns() {
+    for (threads, priority) in [(2, -1), (4, -3)] {
+        let jobs = vec![job(1 << 20, 0), job(1 << 21, 0)];
+        let mut fleet = Stage::new(1, 1, Duration::from_millis(100), jobs);
+        fleet.world.crash(0, Damage::Wiped);
+        fleet.world.machines[0].threads = threads;
+        fleet.world.boot(0);
+        fleet.wait(10.0);
+        let light = fleet.submit(0, 0..2)[1];
+        fleet.wait(5.0);
+        fleet.sicken(&[0], Symptom::NoMemory, None);
+        while fleet.deaths() == 0 {
+            fleet.step();
+        }
+        fleet.world.machines[0].sickness = None;
+        fleet.wait(10.0);
+        fleet.ask(0, Request::SetPriority { job: light, priority, clock: 1 });
+        fleet.wait(60.0);
+        let before = fleet.view(0, light).nodes;
+        fleet.wait(60.0);
+        // Half of what its weight is due.
+        let (weight, nodes) = (2f64.powi(priority.into()), fleet.view(0, light).nodes - before);
+        let least = 600.0 * threads as f64 * weight / (1.0 + weight) / 2.0;
+        assert!(nodes as f64 > least, "{nodes} nodes on {threads} threads");
+    }
+}
+
+#[test]
 fn jobs_that_must_run_apart_each_use_all_threads_in_their_turn() {
     let jobs = vec![job(1 << 20, 0), job(1 << 21, 0)];
     let mut fleet = Stage::new(1, 1, Duration::from_millis(20), jobs);

@@ -68,8 +68,10 @@ impl Turns {
         let per_thread = held.iter().map(|job| job.weight()).sum::<f64>() / out.threads().max(1) as f64;
         let is_crowded = held.len() > out.threads()
             || held.iter().any(|job| job.weight() < per_thread && !is_new(job, out));
+        // A job that runs alone takes turns for the whole peer. One that kept a thread would never let such a turn end.
+        let may_keep = is_crowded && !held.iter().any(|job| job.hints.restrictions.alone);
         let due = held.iter().map(|job| (job.id, (job.weight() / per_thread) as usize));
-        self.kept = due.filter(|&(_, threads)| threads > 0 && is_crowded).collect();
+        self.kept = due.filter(|&(_, threads)| threads > 0 && may_keep).collect();
 
         let left = |job: &Job| job.weight() - self.kept_for(job.id) as f64 * per_thread;
         let old = || held.iter().filter(|job| !is_new(job, out));
