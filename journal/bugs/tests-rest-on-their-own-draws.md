@@ -19,6 +19,7 @@ Class 5. Fixed.
 | `what_was_finished_within_a_gap_…` again | 1 of 120 | The system's fault: [a roll call took a fresh gift for an orphan](a-roll-call-rescues-a-fresh-gift.md) |
 | `a_long_presolve_gets_racers_…` | 2 of 40 | The system's fault: [racers were drawn among peers that never race](racers-drawn-among-relays.md) |
 | `a_blackout_within_a_round_…` | 6 of 40 | Its blackout took no time, so messages from before it arrived after it. They called tiles finished whose results were on no disk, and the holder ran those alone. With a second of darkness, 100 runs took 35 to 39 s of the 45 |
+| `a_challenger_that_never_wins_…` | 6 of 201 | Runs take 244 s, against a limit of 250. The challenger's share follows the high end of a forecast, and where that was too high they took up to 270. The design allows 300. The mean of eight was 240 to 247 on 100 sets |
 | `peers_of_many_threads_steal_…` | 1 of 100 | The mean of six runs is 6.5 s, but strays from 6.1 to 7.6, against a limit of 7.5 |
 
 **Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.

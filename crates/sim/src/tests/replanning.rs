@@ -58,11 +58,19 @@ fn one_thread_takes_turns_with_its_challenger() {
 
 #[test]
 fn a_challenger_that_never_wins_costs_little() {
-    // The search alone takes 200 s.
-    let mut fleet = Stage::new(3, 1, NODE, vec![Subject::shrinking(6001, 1, u32::MAX)]);
-    let job = fleet.submit(0, 0..1)[0];
-    fleet.wait(250.0);
-    assert!(fleet.is_proved(job));
+    // The search alone takes 200 s. The challenger's share follows a forecast, which may be too high in any one run.
+    let subjects = (0..8).map(|_| Subject::shrinking(6001, 1, u32::MAX)).collect();
+    let mut fleet = Stage::new(3, 1, NODE, subjects);
+    let seconds = |run: usize| {
+        let (start, job) = (fleet.world.now(), fleet.submit(0, run..run + 1)[0]);
+        fleet.wait(300.0);
+        assert!(fleet.is_proved(job), "the challenger has had over half of the search's effort");
+        let is_end = |sighting: &Sighting| matches!(sighting, Sighting::Noted(Note::Ended { .. }));
+        let (end, ..) = fleet.log.iter().rfind(|(.., sighting)| is_end(sighting)).unwrap();
+        (*end - start).as_secs_f64()
+    };
+    let runs: Vec<f64> = (0..8).map(seconds).collect();
+    assert!(runs.iter().sum::<f64>() / 8.0 <= 250.0, "{runs:.0?}");
 }
 
 #[test]
