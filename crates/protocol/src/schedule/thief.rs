@@ -126,7 +126,7 @@ impl Thief {
             return self.stop(out);
         }
         let mut ready = ready_jobs(jobs);
-        ready.retain(|&(job, _)| jobs.get(job).is_some_and(|job| !pool.is_too_full_for(job, jobs, out)));
+        ready.retain(|&(job, _)| jobs.get(job).is_some_and(|job| !pool.cannot_start(job, jobs, out)));
         if ready.is_empty() {
             *self = Self { early_gifts: std::mem::take(&mut self.early_gifts), ..Self::default() };
             return;

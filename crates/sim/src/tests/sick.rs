@@ -243,3 +243,37 @@ fn jobs_that_must_run_apart_each_use_all_threads_in_their_turn() {
     let share = searched.sum::<f64>() / 20.0;
     assert!(share > 0.9, "{share}");
 }
+
+#[test]
+fn an_easy_job_is_not_passed_round_peers_that_each_run_a_suspect() {
+    let mut subjects = Vec::from_iter((0..12).map(|_| job(1, 0)));
+    subjects[..6].iter_mut().for_each(|long| long.slow_presolve(10_000, 10_000));
+    let mut fleet = Stage::new(1, 6, Duration::from_millis(700), subjects);
+    for machine in 0..6 {
+        fleet.world.crash(machine, Damage::None);
+        fleet.world.machines[machine].threads = 4;
+        fleet.world.boot(machine);
+    }
+    fleet.wait(10.0);
+    (0..6).for_each(|machine| _ = fleet.submit(machine, machine..machine + 1));
+    fleet.wait(2.0);
+    for machine in 0..6 {
+        fleet.sicken(&[machine], Symptom::NoMemory, None);
+        while fleet.world.peer(machine).is_some() {
+            fleet.step();
+        }
+        fleet.world.machines[machine].sickness = None;
+    }
+    fleet.wait(20.0);
+    for machine in 0..6 {
+        let easy = fleet.submit(machine, machine + 6..machine + 7)[0];
+        fleet.wait(3.0);
+        let is_stolen = |sighting: &Sighting| match sighting {
+            Sighting::Noted(Note::Stole { job, .. }) => *job == easy.to_string(),
+            _ => false,
+        };
+        let steals = fleet.log.iter().filter(|(.., sighting)| is_stolen(sighting)).count();
+        assert!(steals <= 3, "{steals} steals");
+        assert_eq!(fleet.view(machine, easy).status, Status::Optimal);
+    }
+}

@@ -143,13 +143,15 @@ impl Pool {
         job.is_ready() && job.search().is_none() && (is_being_parsed || is_warm)
     }
 
-    /// Whether it has no room to parse this one, or to presolve it. Two such peers would steal it from each other without end.
-    pub fn is_too_full_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
+    /// Whether a free thread would be of no use to this job, for want of memory or because some job must run alone.
+    /// Two such peers would steal it from each other without end, and it would be at neither when its turn came.
+    pub fn cannot_start(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
         let is_crowded = || {
             self.workers.any(|slot| slot.is_active() && matches!(slot.task, Task::Presolve { .. }))
                 && !self.has_memory_for(job, jobs, out)
         };
-        job.search().is_none() && (job.file.lacks_memory() || is_crowded())
+        self.workers.any(|slot| !slot.task.is_spare() && slot.bars(job))
+            || (job.search().is_none() && (job.file.lacks_memory() || is_crowded()))
     }
 
     /// The job that a challenger has taken this peer's last worker from.

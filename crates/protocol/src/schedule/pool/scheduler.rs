@@ -31,7 +31,7 @@ enum Way {
 }
 
 impl Slot {
-    fn bars(&self, job: &Job) -> bool {
+    pub(super) fn bars(&self, job: &Job) -> bool {
         self.job != job.id && !self.is_dismissed() && (self.is_alone || job.hints.restrictions.alone)
     }
 
