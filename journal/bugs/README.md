@@ -107,6 +107,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
+| [A fleet that speaks version 9 keeps some of 0.2's faults](the-previous-protocol-keeps-its-faults.md) | Cannot be fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A peer that was only down during a revocation dropped its proofs, if it happened to ask a new machine](a-late-peer-asks-a-newcomer.md) | Fixed |
