@@ -32,5 +32,5 @@ On one thread, all 319 files of `classic`, `fibre`, `pace` and `branching` kept 
 - **Remote terminals on a covering problem,** beyond single precision. bipe2u with two at 2^24 was unproved at 8 s. Taking each
   terminal's cheapest edge off all of its edges, in presolve, would cure every remote case. The checker has no rule for it.
 - **Hard cores joined by two or three edges** are one part, so their searches multiply. Three 5-cubes in a chain can take over 5 s.
-- A cover of 50,000 terminals stayed at 19 nodes for a minute. [One round of the LP](bugs/one-round-of-the-lp-takes-a-minute.md) takes that long.
+- On a cover of 50,000 terminals one round of the LP takes a minute. [It pauses](bugs/one-round-of-the-lp-takes-a-minute.md) for the other methods.
 - The search by the cut LP, and the checker, still keep something of the graph's size for each ancestor.

@@ -358,6 +358,11 @@ pub(crate) const COVER_CUT_SUPPORTS: [f32; 4] = [0.05, 0.25, 0.5, 0.75];
 pub(crate) const WARM_CUTS_MOST_ARCS: usize = 16 << 20;
 /// The most rounds that go into the warm start.
 pub(crate) const LP_WARM_ROUNDS: u32 = 40;
+/// A round pauses once its cuts or its steps have taken this many times the turn, on each thread. Few do, since a
+/// pause holds the steps' memory and loses the flow.
+pub(crate) const LP_OVERRUN: u64 = 8;
+/// But not before they have done about as much as it takes to go on.
+pub(crate) const LP_LEAST_QUOTA_PER_EDGE: u64 = 200;
 /// For the passes of a round that count no work themselves.
 pub(crate) const LP_ROUND_WORK_PER_ARC: u64 = 60;
 /// A row goes after this many rounds in which it is slack.

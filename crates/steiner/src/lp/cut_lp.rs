@@ -3,10 +3,11 @@
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::exact_dual::ExactDual;
-use super::gradient::Steps;
+use super::gradient::{Run, Steps};
 use super::inequalities::Inequalities;
 use super::row::{Kind, Row, at_plain_junctions, reduced_costs, tight_along_chains, violated_at_vertices};
 use super::saved::{Pace, Saved};
+use super::visits::Visits;
 use super::witness::witness;
 use super::{ascent, separate, tour, zero_half};
 use crate::bound::arc;
@@ -38,13 +39,32 @@ fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
         .then(|| Chains::new(digraph, feeds))
 }
 
-/// The rows that some values violate.
+/// How far a round has come. Whatever is dropped of it costs only work.
+#[derive(Default)]
+enum Round {
+    #[default]
+    Due,
+    Seeking(Violated),
+    /// The rows that the values violate have been added, and the cuts among them took this work.
+    Separated(u64),
+    Stepping(Run),
+}
+
+/// A copy does not take over a pause.
+impl Clone for Round {
+    fn clone(&self) -> Self {
+        if let &Self::Separated(work) = self { Self::Separated(work) } else { Self::Due }
+    }
+}
+
+/// The rows that the values violate, as far as they have been found.
+#[derive(Default)]
 struct Violated {
-    zero_half: Vec<Row>,
-    cuts: Vec<Row>,
-    at_vertices: Vec<Row>,
-    /// The mean over the sinks, and the work of the cuts.
-    shortfall: f64,
+    seed: u64,
+    visits: Visits,
+    /// The zero-half cuts, and the rows about one vertex.
+    others: Option<(Vec<Row>, Vec<Row>)>,
+    /// Of the visits.
     work: u64,
 }
 
@@ -65,8 +85,9 @@ pub struct CutLp {
     pub saddle_value: f64,
     /// Whether the next search for violated rows is to include zero-half cuts.
     pub wants_zero_half: bool,
-    /// If the rows that the values violate have been added, the work of finding the cuts among them.
-    separated: Option<u64>,
+    /// After about so much work, [`CutLp::go_on`] and [`CutLp::evaluate`] pause the search for cuts, or the steps.
+    pub quota: u64,
+    round: Round,
     steps: Steps,
     inequalities: Inequalities,
     feeds: bool,
@@ -132,7 +153,8 @@ impl CutLp {
             shortfall: 1.0,
             saddle_value: 0.0,
             wants_zero_half: false,
-            separated: None,
+            quota: u64::MAX,
+            round: Round::Due,
             steps,
             inequalities: Inequalities::default(),
             feeds,
@@ -153,7 +175,7 @@ impl CutLp {
             return;
         }
         // A tree violates no row, but among leaves it takes long flows to see that.
-        self.separated = self.chains.as_ref().map(|_| 0);
+        self.round = if self.chains.is_some() { Round::Separated(0) } else { Round::Due };
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
         let mut stack = vec![self.digraph.root];
@@ -176,6 +198,7 @@ impl CutLp {
             chains: self.chains.clone(),
             rows: vec![],
             values,
+            round: Round::Due,
             steps: self.steps.clone(),
             inequalities: Inequalities::default(),
             random: self.random.clone(),
@@ -195,7 +218,7 @@ impl CutLp {
             self.digraph.sinks.push(vertex);
             self.rows.push(Row::new(Kind::Cut(vertex), self.digraph.incoming(vertex).map(|link| link.1), []));
         }
-        (self.wants_zero_half, self.separated) = (false, None);
+        (self.wants_zero_half, self.round) = (false, Round::Due);
         self.last_gap = f64::INFINITY;
         self.steps.loosen();
     }
@@ -203,6 +226,9 @@ impl CutLp {
     fn kill(&mut self, arcs: Vec<Arc>, effort: &mut Effort) {
         if arcs.is_empty() {
             return;
+        }
+        if !matches!(self.round, Round::Separated(_)) {
+            self.round = Round::Due;
         }
         let after = |arc: Arc| self.chains.as_ref().map_or(&[][..], |chains| chains.around(arc).1);
         for arc in arcs.iter().flat_map(|&arc| [arc].into_iter().chain(after(arc).iter().copied())) {
@@ -223,7 +249,7 @@ impl CutLp {
     }
 
     /// Computes the exact bound, and rules out the arcs that no tree of at most `dearest` can use.
-    /// Returns `None` if there is no such tree. Spare threads meanwhile find the next round's rows.
+    /// Returns `None` if there is no such tree. Spare threads meanwhile seek the next round's rows.
     pub fn evaluate(
         &mut self,
         graph: &Graph,
@@ -232,10 +258,10 @@ impl CutLp {
         effort: &mut Effort,
     ) -> Option<ExactDual> {
         let dual = effort.on_at_most(self.threads(effort), |effort| {
-            let seed = (effort.threads() > 1 && self.separated.is_none()).then(|| self.random.random());
+            let violated = (effort.threads() > 1).then(|| self.take_violated()).flatten();
             let mut told = std::mem::take(&mut self.inequalities);
             let (violated, (dual, dear)) = effort.beside(
-                |effort| seed.map(|seed| self.violated(seed, effort)),
+                |effort| violated.map(|violated| self.seek(violated, effort)),
                 |effort| self.exact_dual(graph, dearest, notes, &mut told, effort),
             );
             self.inequalities = told;
@@ -313,52 +339,72 @@ impl CutLp {
         (dual.estimate(), move |effort: &mut Effort| witness(graph, &self.digraph, &self.rows, &dual, effort))
     }
 
-    /// Adds violated rows, and takes one run of gradient steps.
+    /// A whole round, or the rest of one.
     pub fn improve(&mut self, effort: &mut Effort) {
-        effort.on_at_most(self.threads(effort), |effort| {
-            if self.separated.is_none() {
-                let seed = self.random.random();
-                let violated = self.violated(seed, effort);
-                self.add(violated);
-            }
-            self.rounds += 1;
-            self.purge(effort);
-            let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
-            effort.spend(passes);
-            let other_work = (self.separated.take().unwrap_or(0) + passes)
-                * if self.has_its_cuts() { LP_LATE_STEPS } else { 1 };
-            self.steps.run(
-                (&self.digraph, self.chains.as_deref()),
-                &mut self.rows,
-                &mut self.values,
-                self.creep,
-                other_work,
-                effort,
-            );
-            self.saddle_value = self.lagrangian(effort);
-        });
+        self.quota = u64::MAX;
+        self.go_on(effort);
     }
 
-    fn violated(&self, seed: u64, effort: &mut Effort) -> Violated {
+    /// Adds violated rows, and takes one run of gradient steps. Returns false if either has paused.
+    pub fn go_on(&mut self, effort: &mut Effort) -> bool {
+        effort.on_at_most(self.threads(effort), |effort| {
+            if let Some(violated) = self.take_violated() {
+                let violated = self.seek(violated, effort);
+                self.add(violated);
+            }
+            let run = match std::mem::take(&mut self.round) {
+                Round::Separated(work) => self.begin_run(work, effort),
+                Round::Stepping(run) => Some(run),
+                paused => {
+                    self.round = paused;
+                    return false;
+                }
+            };
+            if let Some(mut run) = run {
+                if !run.go_on(self.quota, effort) {
+                    self.round = Round::Stepping(run);
+                    return false;
+                }
+                self.steps.end(
+                    run,
+                    (&self.digraph, self.chains.as_deref()),
+                    &mut self.rows,
+                    &mut self.values,
+                );
+            }
+            (self.rounds, self.saddle_value) = (self.rounds + 1, self.lagrangian(effort));
+            true
+        })
+    }
+
+    fn begin_run(&mut self, work_of_cuts: u64, effort: &mut Effort) -> Option<Run> {
+        self.purge(effort);
+        let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
+        effort.spend(passes);
+        let other_work = (work_of_cuts + passes) * if self.has_its_cuts() { LP_LATE_STEPS } else { 1 };
+        let graph = (&self.digraph, self.chains.as_deref());
+        self.steps.begin(graph, &self.rows, &self.values, self.creep, other_work, effort)
+    }
+
+    /// `None` if the round is past seeking them.
+    fn take_violated(&mut self) -> Option<Violated> {
+        match &mut self.round {
+            Round::Due => Some(Violated { seed: self.random.random(), ..Violated::default() }),
+            Round::Seeking(violated) => Some(std::mem::take(violated)),
+            Round::Separated(_) | Round::Stepping(_) => None,
+        }
+    }
+
+    fn seek(&self, violated: Violated, effort: &mut Effort) -> Violated {
+        let Violated { seed, mut visits, others: known, work } = violated;
         let random = &mut Pcg64Mcg::seed_from_u64(seed);
         let other_random = &mut Pcg64Mcg::from_rng(random);
         let cuts = |effort: &mut Effort| {
             let before = effort.spent();
-            let cuts = self.violated_cuts(random, effort);
-            let shortfall = cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>();
-            let sinks = self
-                .rows
-                .iter()
-                .chain(&cuts)
-                .filter_map(|row| if let Kind::Cut(sink) = row.kind { Some(sink) } else { None });
-            let sinks = if self.has_long_chains() {
-                rustc_hash::FxHashSet::from_iter(sinks).len().max(1)
-            } else {
-                self.digraph.sinks.len()
-            };
-            (cuts, shortfall / sinks as f64, effort.spent() - before)
+            self.seek_cuts(random, (&mut visits, self.quota), effort);
+            work + effort.spent() - before
         };
-        let others = |effort: &mut Effort| {
+        let mut others = |effort: &mut Effort| {
             effort.beside(
                 |effort| self.zero_half_cuts(other_random, effort),
                 |_| {
@@ -372,25 +418,43 @@ impl CutLp {
                 },
             )
         };
-        let ((cuts, shortfall, work), (zero_half, at_vertices)) = effort.beside(cuts, others);
-        Violated { zero_half, cuts, at_vertices, shortfall, work }
+        let (work, others) = effort.beside(cuts, |effort| known.or_else(|| Some(others(effort))));
+        Violated { seed, visits, others, work }
     }
 
-    fn add(&mut self, Violated { zero_half, cuts, at_vertices, shortfall, work }: Violated) {
-        (self.shortfall, self.separated) = (shortfall, Some(work));
+    /// Unless there are more to seek.
+    fn add(&mut self, violated: Violated) {
+        if !violated.visits.are_over() {
+            self.round = Round::Seeking(violated);
+            return;
+        }
+        let (cuts, (zero_half, at_vertices)) =
+            (violated.visits.found.cuts, violated.others.unwrap_or_default());
+        let shortfall = self.mean_shortfall(&cuts);
+        (self.shortfall, self.round) = (shortfall, Round::Separated(violated.work));
         if self.rounds > 0 && shortfall < CREEP_MARGIN * self.creep {
             self.creep = (self.creep / 2.0).max(LEAST_CREEP);
         }
         self.rows.extend([zero_half, cuts, at_vertices].into_iter().flatten());
     }
 
-    fn violated_cuts(&self, random: &mut Pcg64Mcg, effort: &mut Effort) -> Vec<Row> {
+    fn mean_shortfall(&self, cuts: &[Row]) -> f64 {
+        let sink = |row: &Row| if let Kind::Cut(sink) = row.kind { Some(sink) } else { None };
+        let sinks = if self.has_long_chains() {
+            rustc_hash::FxHashSet::from_iter(self.rows.iter().chain(cuts).filter_map(sink)).len().max(1)
+        } else {
+            self.digraph.sinks.len()
+        };
+        cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks as f64
+    }
+
+    fn seek_cuts(&self, random: &mut Pcg64Mcg, visits: (&mut Visits, u64), effort: &mut Effort) {
         let Self { digraph, rows, values, creep, .. } = self;
         if let Some(chains) = &self.chains {
             let enough_for_spare =
                 1.0 - (SPARE_MARGIN * self.shortfall).clamp(SPARE_SHORTFALLS[0], SPARE_SHORTFALLS[1]);
             tour::Tour { digraph, chains, rows, values, creep: *creep, enough_for_spare }
-                .violated_cuts(random, effort)
+                .seek_cuts(random, visits, effort)
         } else {
             let order = |_: &mut Effort| {
                 let lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();
@@ -399,7 +463,7 @@ impl CutLp {
             };
             let (sinks, capacities) = effort.beside(order, |_| Vec::from_iter(self.capacities()));
             let enough = 1.0 - self.creep.max(1e-5);
-            separate::violated_cuts(&self.digraph, capacities.into_iter(), enough, &sinks, effort)
+            separate::seek_cuts(&self.digraph, capacities.into_iter(), enough, &sinks, visits, effort)
         }
     }
 

@@ -20,6 +20,7 @@ use crate::tuning::{
     IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE, LP_FEWEST_ITERATIONS,
     LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
+use std::ops::Range;
 use std::sync::OnceLock;
 
 /// How the steps are shared between the primal and the dual side, and among threads.
@@ -28,6 +29,30 @@ pub struct Steps {
     pub typical_dual: f64,
     pub dual_share: f64,
     places: std::sync::Arc<OnceLock<Places>>,
+}
+
+/// The iterations from one anchor. They hold only for the rows and values that they began with.
+pub(super) struct Run {
+    shards: Vec<Shard>,
+    board: Board,
+    owners: Vec<u16>,
+    costs: Vec<f64>,
+    left: Range<usize>,
+}
+
+impl Run {
+    /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
+    pub fn go_on(&mut self, quota: u64, effort: &mut Effort) -> bool {
+        let Self { shards, board, left, .. } = self;
+        let work: u64 = shards.iter().map(Shard::work).sum();
+        let count = (left.len() as u64).min((quota / work.max(1)).max(1));
+        lockstep(shards, count as usize, effort, |shard, since| {
+            shard.iterate(left.start + since, since + 1 == left.len(), board)
+        });
+        effort.spend(count * work);
+        left.start += count as usize;
+        left.start == left.end || effort.interrupted()
+    }
 }
 
 /// What some rows add up to on an arc.
@@ -56,29 +81,34 @@ impl Steps {
         self.dual_share = self.dual_share.max(LOOSE_DUAL_SHARE);
     }
 
-    /// Improves `values` and the rows' duals. Values below `thin` get the discount.
-    pub fn run(
-        &mut self,
-        (digraph, chains): (&Digraph, Option<&Chains>),
-        rows: &mut [Row],
-        values: &mut [f64],
+    /// Values below `thin` get the discount. `None` if it is interrupted, or there is no room.
+    pub(super) fn begin(
+        &self,
+        graph: (&Digraph, Option<&Chains>),
+        rows: &[Row],
+        values: &[f64],
         thin: f64,
         other_work: u64,
         effort: &mut Effort,
-    ) {
-        let Some((mut shards, owners, costs)) = self.shards((digraph, chains), rows, values, thin, effort)
-        else {
-            return;
-        };
+    ) -> Option<Run> {
+        let (mut shards, owners, costs) = self.shards(graph, rows, values, thin, effort)?;
         let board = Board::new(&mut shards, values.len());
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(LP_FEWEST_ITERATIONS, LP_MOST_ITERATIONS) as usize;
-        lockstep(&mut shards, count, effort, |shard, iteration| {
-            shard.iterate(iteration, iteration + 1 == count, &board)
-        });
-        effort.spend(first_work + count as u64 * work);
+        effort.spend(first_work);
+        Some(Run { shards, board, owners, costs, left: 0..count })
+    }
+
+    /// Moves `values` and the rows' duals to where the run has come.
+    pub(super) fn end(
+        &mut self,
+        Run { shards, owners, costs, .. }: Run,
+        (digraph, chains): (&Digraph, Option<&Chains>),
+        rows: &mut [Row],
+        values: &mut [f64],
+    ) {
         let (mut primal_squares, mut dual_squares) = (0.0, 0.0);
         for (index, shard) in (0..).zip(&shards) {
             for (line, &arc) in

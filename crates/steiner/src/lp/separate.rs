@@ -6,10 +6,10 @@
 
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
+use super::visits::Visits;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{MOST_CUTS_PER_SINK, SINK_STRETCHES_PER_THREAD};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use crate::tuning::MOST_CUTS_PER_SINK;
 
 /// Flows are integers, in units of this share of a tree.
 const WHOLE: i32 = 1 << 20;
@@ -45,39 +45,30 @@ struct Flow<'a> {
     work: u64,
 }
 
-/// The cuts whose `capacities` add up to less than `enough`. Sinks that follow each other should lie close together.
-pub fn violated_cuts(
+/// Finds the cuts whose `capacities` add up to less than `enough`. Sinks that follow each other should lie close together.
+pub(super) fn seek_cuts(
     digraph: &Digraph,
     capacities: impl Iterator<Item = f64>,
     enough: f64,
     sinks: &[Vertex],
+    (visits, quota): (&mut Visits, u64),
     effort: &mut Effort,
-) -> Vec<Row> {
+) {
     let units = |share: f64| (share * f64::from(WHOLE)) as i32;
     let capacity = |(capacity, &alive): (f64, &bool)| if alive { units(capacity) } else { 0 };
     let capacities: Vec<i32> = capacities.zip(&digraph.alive).map(capacity).collect();
     // A sink's cuts depend only on which sinks come before it, and not on the flow that those have left.
-    let (taken, stretch) =
-        (AtomicUsize::new(0), effort.stretch(sinks.len()).div_ceil(SINK_STRETCHES_PER_THREAD));
-    let found = effort.share(0..effort.threads().min(sinks.len()), |_, effort| {
-        let (mut flow, mut rows, mut passed) = (Flow::new(digraph, &capacities, units(enough)), vec![], 0);
-        while let start = taken.fetch_add(stretch, Relaxed)
-            && start < sinks.len()
-        {
-            for index in start..sinks.len().min(start + stretch) {
-                let served = &sinks[std::mem::replace(&mut passed, index)..index];
-                flow.set_sources(served, true);
-                let (sink, mut own) = (sinks[index], vec![]);
-                flow.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut own);
-                rows.append(&mut own);
-                if !effort.spend(std::mem::take(&mut flow.work)) {
-                    return rows;
-                }
-            }
+    visits.go_on(sinks.len(), quota, effort, || {
+        let mut flow = Flow::new(digraph, &capacities, units(enough));
+        move |passed, place, found| {
+            let (sink, mut own) = (sinks[place], vec![]);
+            flow.set_sources(&sinks[passed], true);
+            flow.serve(sink, Target { border: vec![sink], inner_excess: 0 }, &mut own);
+            flow.set_sources(&[sink], true);
+            found.cuts.append(&mut own);
+            std::mem::take(&mut flow.work)
         }
-        rows
     });
-    found.into_iter().flatten().collect()
 }
 
 impl<'a> Flow<'a> {

@@ -2,7 +2,8 @@ use super::differences::Differences;
 use super::digraph::Digraph;
 use super::gradient::Steps;
 use super::row::{Kind, Row};
-use super::separate::violated_cuts;
+use super::separate::seek_cuts;
+use super::visits::Visits;
 use super::zero_half::halve;
 use super::{CutLp, Saved};
 use crate::bound::arc;
@@ -57,6 +58,15 @@ fn random_tree(graph: &Graph, root: Vertex, random: &mut Pcg64Mcg) -> Vec<f64> {
     values
 }
 
+/// With a pause after each `quota`.
+fn violated_cuts(digraph: &Digraph, values: &[f64], enough: f64, sinks: &[Vertex], quota: u64) -> Vec<Row> {
+    let (mut visits, effort) = (Visits::default(), &mut Effort::new(u64::MAX, &|| false));
+    while !visits.are_over() {
+        seek_cuts(digraph, values.iter().copied(), enough, sinks, (&mut visits, quota), effort);
+    }
+    visits.found.cuts
+}
+
 #[test]
 fn every_row_holds_for_every_tree_and_zero_half_cuts_halve_the_gap() {
     let (mut rounded, mut open) = (0, [0, 0]);
@@ -99,10 +109,9 @@ fn a_sink_gets_cuts_just_if_one_is_violated_whatever_flow_is_left() {
         let digraph = Digraph::new(&graph, graph.terminals()[0]);
         let values: Vec<f64> =
             digraph.alive.iter().map(|_| f64::from(random.random_range(0..8)) / 8.0).collect();
-        let cuts = pools[seed as usize % 2].install(|| {
-            let effort = &mut Effort::new(u64::MAX, &|| false);
-            violated_cuts(&digraph, values.iter().copied(), 0.99, &digraph.sinks, effort)
-        });
+        let quota = [u64::MAX, 300, 0][seed as usize % 3];
+        let cuts = pools[seed as usize % 2]
+            .install(|| violated_cuts(&digraph, &values, 0.99, &digraph.sinks, quota));
         assert!(cuts.iter().all(|cut| cut.slack(&values) < 0.0), "seed {seed}");
         let mut sources = 1 << digraph.root;
         for &sink in &digraph.sinks {
@@ -155,13 +164,57 @@ fn shards_take_the_steps_that_one_thread_would() {
         let CutLp { digraph, mut rows, mut values, .. } = relaxation.clone();
         pool(threads).unwrap().install(|| {
             let effort = &mut Effort::new(u64::MAX, &|| false);
-            Steps::new(&rows).run((&digraph, None), &mut rows, &mut values, 0.01, 0, effort);
+            let mut steps = Steps::new(&rows);
+            let mut run = steps.begin((&digraph, None), &rows, &values, 0.01, 0, effort).unwrap();
+            while !run.go_on(100_000, effort) {}
+            steps.end(run, (&digraph, None), &mut rows, &mut values);
             (values, effort.spent())
         })
     });
     let distance = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| (a - b).abs()).sum::<f64>();
     assert!(shared.1 > alone.1, "arcs in several shards make more work");
     assert!(1000.0 * distance(&alone.0, &shared.0) < distance(&alone.0, &relaxation.values));
+}
+
+#[test]
+fn pauses_change_nothing_in_a_run_of_steps() {
+    let graph = with_groups(20, Role::Group, &mut Pcg64Mcg::seed_from_u64(0));
+    let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(1);
+    let mut whole = CutLp::new(Digraph::new(&graph, 400).with_leaves(&graph), true, effort);
+    (0..3).for_each(|_| whole.improve(effort));
+    // A second thread finds the cuts beforehand.
+    pool(2).unwrap().install(|| {
+        whole.evaluate(&graph, 1 << 50, &Default::default(), &mut Effort::new(u64::MAX, &|| false))
+    });
+    let mut paused = whole.clone();
+    paused.quota = 0;
+    whole.improve(effort);
+    assert!((0..).take_while(|_| !paused.go_on(effort)).count() > 50);
+    assert_eq!(
+        (paused.values, paused.saddle_value, paused.rounds),
+        (whole.values, whole.saddle_value, whole.rounds)
+    );
+}
+
+#[test]
+fn whatever_befalls_a_paused_round_no_optimum_is_lost() {
+    for seed in 0..100 {
+        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false));
+        let (case, graph) = covering(9, 12, random);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, graph.terminals()[0]), true, effort);
+        let optimum = case.optimum().unwrap();
+        for _ in 0..100 {
+            relaxation.quota = random.random_range(0..3000);
+            relaxation.go_on(effort);
+            if random.random_bool(0.1) {
+                let mut side = relaxation.clone();
+                side.decide(random.random_range(0..9), random.random());
+                side.improve(effort);
+            }
+            let dual = relaxation.evaluate(&graph, optimum, &Default::default(), effort);
+            assert!(dual.is_some_and(|dual| dual.bound() <= optimum), "seed {seed}");
+        }
+    }
 }
 
 fn grid(side: u32, random: &mut Pcg64Mcg) -> Graph {
@@ -274,7 +327,7 @@ fn the_carried_flow_leaves_no_group_cut_off_on_any_number_of_threads() {
         });
         let CutLp { digraph, values, .. } = &relaxation;
         for &sink in &digraph.sinks {
-            let cuts = violated_cuts(digraph, values.iter().copied(), 0.85, &[sink], effort);
+            let cuts = violated_cuts(digraph, values, 0.85, &[sink], u64::MAX);
             assert!(cuts.is_empty(), "{threads} threads: {} short", cuts[0].slack(values));
         }
     }

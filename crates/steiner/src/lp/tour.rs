@@ -8,13 +8,13 @@ use super::carry::{Flow, NEARLY_WHOLE};
 use super::chains::{Chain, Chains, Inlet};
 use super::digraph::Digraph;
 use super::row::{Kind, Row};
+use super::visits::Visits;
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{SINK_STRETCHES_PER_THREAD, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN};
+use crate::tuning::{SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN};
 use rand::Rng;
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 pub(super) struct Tour<'a> {
     pub digraph: &'a Digraph,
@@ -77,39 +77,36 @@ pub(super) fn length(value: f64, random: &mut impl Rng) -> u64 {
 }
 
 impl Tour<'_> {
-    pub fn violated_cuts(&self, random: &mut (impl Rng + Send), effort: &mut Effort) -> Vec<Row> {
+    pub fn seek_cuts(
+        &self,
+        random: &mut (impl Rng + Send),
+        (visits, quota): (&mut Visits, u64),
+        effort: &mut Effort,
+    ) {
         let Self { digraph, chains, values, creep, .. } = *self;
         let (stops, empty) =
             effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep));
         effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
-        let (taken, stretch) =
-            (AtomicUsize::new(0), effort.stretch(stops.len()).div_ceil(SINK_STRETCHES_PER_THREAD));
         let reach = (SPARE_JUNCTIONS_PER_INLET / (1.0 - self.enough_for_spare)) as usize;
-        let found = effort.share(0..effort.threads().min(stops.len()), |_, effort| {
-            let (mut flow, mut rows, mut missed, mut passed) = (empty.clone(), vec![], vec![], 0);
-            while let start = taken.fetch_add(stretch, Relaxed)
-                && start < stops.len()
-            {
+        visits.go_on(stops.len(), quota, effort, || {
+            let (mut flow, stops) = (empty.clone(), &stops);
+            move |passed, place, found| {
                 // Otherwise each stretch would draw its first flow all the way from the root.
-                stops[passed..start]
+                stops[passed]
                     .iter()
                     .filter_map(|stop| stop.source)
                     .for_each(|source| flow.make_source(source));
-                passed = stops.len().min(start + stretch);
-                for &Stop { sink, is_spare, .. } in &stops[start..passed] {
-                    match is_spare {
-                        true => missed.extend(flow.test(sink, self.enough_for_spare, reach)),
-                        false => rows.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
-                    }
-                    if !effort.spend(flow.take_work()) {
-                        return (rows, missed);
-                    }
+                let Stop { sink, is_spare, .. } = stops[place];
+                match is_spare {
+                    true => found.missed.extend(flow.test(sink, self.enough_for_spare, reach)),
+                    false => found.cuts.extend(flow.serve(sink, 1.0 - creep.max(1e-5))),
                 }
+                flow.take_work()
             }
-            (rows, missed)
         });
-        let (rows, missed): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-        rows.into_iter().flatten().chain(self.farthest(missed.into_iter().flatten().collect())).collect()
+        if visits.are_over() {
+            visits.found.cuts.extend(self.farthest(std::mem::take(&mut visits.found.missed)));
+        }
     }
 
     fn stops(&self, random: &mut impl Rng) -> Vec<Stop> {

@@ -151,9 +151,9 @@ mod tests {
 
     #[test]
     fn a_turn_with_no_budget_takes_a_few_passes_over_a_cover() {
-        known::fails("one-round-of-the-lp-takes-a-minute", "for each terminal", || {
-            let work = longest_turn(1000);
-            assert!(work < 5000, "{work} for each terminal");
-        });
+        for terminals in [1000, 4000] {
+            let work = longest_turn(terminals);
+            assert!(work < 5000, "{work} for each of {terminals} terminals");
+        }
     }
 }

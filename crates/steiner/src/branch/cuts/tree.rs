@@ -16,7 +16,7 @@ use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
 use crate::part::Part;
-use crate::tuning::{LP_BYTES_PER_EDGE, LP_WARM_ROUNDS};
+use crate::tuning::{LP_BYTES_PER_EDGE, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS};
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 use std::ops::ControlFlow;
@@ -28,13 +28,22 @@ struct Node {
     recorded: u32,
     /// If it has been judged since its last round, the dearest tree that was wanted then.
     paused_at: Option<Cost>,
+    /// Of the round that is under way.
+    work: u64,
     /// The vertex that it was split on, and where probing left each side.
     probed: Option<(Vertex, [Option<CutLp>; 2])>,
 }
 
 impl Node {
     fn new(relaxation: CutLp) -> Self {
-        Self { relaxation, convergence: Convergence::default(), recorded: 0, paused_at: None, probed: None }
+        Self {
+            relaxation,
+            convergence: Convergence::default(),
+            recorded: 0,
+            paused_at: None,
+            work: 0,
+            probed: None,
+        }
     }
 }
 
@@ -131,10 +140,11 @@ impl BranchAndCut {
             let begin = || effort.to_the_end(|effort| self.first_relaxation(graph, held, effort));
             search::with_room(LP_BYTES_PER_EDGE * graph.edges().len(), begin)
         })?;
+        relaxation.quota = quota(graph, effort);
         // A thread that takes one subtree will take more, so the root's rounds are worth keeping.
         if !self.code.is_empty() {
             while !relaxation.has_its_cuts() && relaxation.rounds < LP_WARM_ROUNDS {
-                effort.to_the_end(|effort| relaxation.improve(effort));
+                effort.to_the_end(|effort| relaxation.go_on(effort));
                 if !effort.remains() {
                     self.warm_start = Some(relaxation);
                     return None;
@@ -189,23 +199,28 @@ impl BranchAndCut {
     ) -> Option<Expansion> {
         let (mut has_improved, uses_zero_half) = (false, self.settings.uses(Technique::ZeroHalf));
         node.relaxation.wants_zero_half |= uses_zero_half && node.recorded == 0;
+        node.relaxation.quota = quota(graph, effort);
         while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor) {
             if node.paused_at.take() != Some(dearest)
                 && let ControlFlow::Break(end) = self.judge(graph, node, dearest, held, effort)
             {
                 return end;
             }
-            // Every call makes a round, however little effort it has.
+            // Every call works on a round, however little effort it has.
             if std::mem::replace(&mut has_improved, true) && !effort.remains() {
                 node.paused_at = Some(dearest);
                 return None;
             }
-            let Node { relaxation, convergence, .. } = node;
+            let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
+            relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
+            let is_over = effort.to_the_end(|effort| relaxation.go_on(effort));
+            *work += effort.spent() - before;
+            if !is_over {
+                node.paused_at = Some(dearest);
+                return None;
+            }
             effort.to_the_end(|effort| {
-                relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
-                let before = effort.spent();
-                relaxation.improve(effort);
-                self.rounding.run(graph, relaxation, effort.spent() - before, held, effort);
+                self.rounding.run(graph, relaxation, std::mem::take(work), held, effort)
             });
         }
         Some(Expansion::Closed)
@@ -270,4 +285,10 @@ impl BranchAndCut {
         node.probed = probe.map(|probe| (chosen.vertex, probe.sides.map(Some)));
         Decision::new(chosen.vertex, chosen.inflow >= 0.5)
     }
+}
+
+/// What one part of a round may take before it pauses.
+fn quota(graph: &Graph, effort: &Effort) -> u64 {
+    let least = LP_LEAST_QUOTA_PER_EDGE * graph.edges().len() as u64;
+    effort.left().saturating_mul(LP_OVERRUN * effort.threads() as u64).max(least)
 }
