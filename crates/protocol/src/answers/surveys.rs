@@ -15,6 +15,17 @@ use search::mix;
 use std::collections::BTreeMap;
 
 impl Value for Mark {
+    /// The forgotten jobs, which come to be most, all have the same.
+    type Packed = Option<Box<Self>>;
+
+    fn pack(self) -> Self::Packed {
+        (self != Self::of_forgotten_job()).then(|| Box::new(self))
+    }
+
+    fn unpack(packed: &Self::Packed) -> Self {
+        packed.as_deref().copied().unwrap_or_else(Self::of_forgotten_job)
+    }
+
     fn fingerprint(self, job: JobId) -> Fingerprint {
         let Self { cost, unrounded, end, bound, unchecked } = self;
         let cost = unrounded.iter().flat_map(|digits| digits.0).fold(cost, |all, digit| mix(all) ^ digit);
@@ -125,5 +136,16 @@ impl Surveys {
             let page = page(whole.as_ref().unwrap_or(held), &survey, out.process(), keepers.epochs());
             out.send(asker, Body::Change(Change::Page(page)));
         }
+    }
+}
+
+#[test]
+fn a_forgotten_jobs_mark_takes_one_word_of_a_set() {
+    let forgotten = Mark::of_cost(7).join(Mark::of_forgotten_job());
+    assert!(forgotten.pack().is_none() && size_of_val(&forgotten.pack()) == size_of::<usize>());
+    for mark in
+        [forgotten, Mark { cost: 7, ..forgotten }, Mark::of_cost(search::Cost::MAX), Mark::of_lost_job()]
+    {
+        assert_eq!(Mark::unpack(&mark.pack()), mark);
     }
 }

@@ -10,11 +10,26 @@ use crate::base::tuning::{MOST_LISTED, SKETCH_PARTS};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub trait Value: Copy {
+    /// How a set keeps it. There is one for every job that the fleet has ever had.
+    type Packed: Clone + Eq + std::hash::Hash;
+
+    fn pack(self) -> Self::Packed;
+    fn unpack(packed: &Self::Packed) -> Self;
     fn fingerprint(self, job: JobId) -> Fingerprint;
 }
 
 /// For a value that is too large to keep twice. It must have been made from the job's id too.
 impl Value for Fingerprint {
+    type Packed = Self;
+
+    fn pack(self) -> Self {
+        self
+    }
+
+    fn unpack(packed: &Self) -> Self {
+        *packed
+    }
+
     fn fingerprint(self, _: JobId) -> Fingerprint {
         self
     }
@@ -71,12 +86,12 @@ pub enum Difference<Jobs> {
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct JobSet<V> {
-    each: BTreeMap<JobId, V>,
+pub struct JobSet<V: Value> {
+    each: BTreeMap<JobId, V::Packed>,
     total: Fingerprint,
 }
 
-impl<V> Default for JobSet<V> {
+impl<V: Value> Default for JobSet<V> {
     fn default() -> Self {
         Self { each: BTreeMap::new(), total: Fingerprint::default() }
     }
@@ -84,7 +99,8 @@ impl<V> Default for JobSet<V> {
 
 impl<V: Value> FromIterator<(JobId, V)> for JobSet<V> {
     fn from_iter<Values: IntoIterator<Item = (JobId, V)>>(values: Values) -> Self {
-        let mut set = Self { each: values.into_iter().collect(), ..Self::default() };
+        let each = values.into_iter().map(|(job, value)| (job, value.pack())).collect();
+        let mut set = Self { each, ..Self::default() };
         set.total = set.sum(Span::ALL);
         set
     }
@@ -92,16 +108,19 @@ impl<V: Value> FromIterator<(JobId, V)> for JobSet<V> {
 
 impl<V: Value> JobSet<V> {
     pub fn get(&self, job: JobId) -> Option<V> {
-        self.each.get(&job).copied()
+        self.each.get(&job).map(V::unpack)
     }
 
     pub fn set(&mut self, job: JobId, value: Option<V>) {
         let before = match value {
-            Some(value) => self.each.insert(job, value),
+            Some(value) => self.each.insert(job, value.pack()),
             None => self.each.remove(&job),
         };
-        self.total =
-            before.into_iter().chain(value).fold(self.total, |sum, one| sum.toggle(one.fingerprint(job)));
+        self.total = before
+            .iter()
+            .map(V::unpack)
+            .chain(value)
+            .fold(self.total, |sum, one| sum.toggle(one.fingerprint(job)));
     }
 
     pub fn total(&self) -> Fingerprint {
@@ -111,7 +130,7 @@ impl<V: Value> JobSet<V> {
     /// A span comes from another peer, and may be backwards.
     pub fn within(&self, part: impl Part) -> impl Iterator<Item = (JobId, V)> {
         part.spans().flat_map(|span| {
-            let onwards = self.each.range(span.first..).map(|(&job, &value)| (job, value));
+            let onwards = self.each.range(span.first..).map(|(&job, value)| (job, V::unpack(value)));
             onwards.take_while(move |&(job, _)| job <= span.last)
         })
     }

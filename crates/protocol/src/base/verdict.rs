@@ -99,6 +99,10 @@ impl Mark {
         Self { end: Some(EndKind::Infeasible), ..Self::of_cost(0) }
     }
 
+    pub fn of_forgotten_job() -> Self {
+        Self { end: Some(EndKind::Forgotten), ..Self::of_cost(Cost::MAX) }
+    }
+
     pub fn is_of_lost_job(self) -> bool {
         self.end == Some(EndKind::Infeasible) && self.cost < Cost::MAX
     }
@@ -121,7 +125,7 @@ impl Mark {
     pub fn join(self, other: Self) -> Self {
         let end = self.end.max(other.end);
         if end == Some(EndKind::Forgotten) {
-            return Self { end, ..Self::of_cost(Cost::MAX) };
+            return Self::of_forgotten_job();
         } else if self.is_of_lost_job() || other.is_of_lost_job() {
             return if self.covers(other) { self } else { other };
         }
