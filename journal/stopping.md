@@ -43,4 +43,4 @@ The usual figure is 1 to 4. About half of the graphs were proved before their st
 The suite runs 30 graphs of 60,000 edges, which shows only a gross fault: with `Effort::spend` made deaf it still passed, since each turn has a budget too.
 To look for a quadratic loop, run it with `GRIDWISE_TEST_EDGES=600000 GRIDWISE_TEST_SEEDS=0..400`.
 
-`estimate` [heeds a limit too](bugs/an-estimate-never-ended.md), and a signal ends it at once. A huge file [still ends late](bugs/a-huge-file-ends-late.md). A cover of 50,000 terminals is still at its root after 50 s, with a gap of 4%, and stops within 0.3 s.
+`estimate` [heeds a limit too](bugs/an-estimate-never-ended.md), and a signal ends it at once. A huge run [stops ahead of its limit](bugs/a-huge-file-ends-late.md), but is [late after a signal](bugs/a-signal-ends-a-huge-run-late.md). A cover of 50,000 terminals is still at its root after 50 s, with a gap of 4%, and stops within 0.3 s.

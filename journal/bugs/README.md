@@ -263,13 +263,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [On millions of edges `solve` ends more than a second after its time limit](a-huge-file-ends-late.md) | Open |
+| [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [A stream of easy jobs that outruns its share is begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [On a cover of 50,000 terminals one round of the cut LP keeps all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
@@ -278,6 +277,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
 | [A job of high priority got only about half of a small peer](a-heavy-job-gets-half-of-a-small-peer.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
+| [On millions of edges `solve` ended more than a second after its time limit, and `estimate` 14 s after](a-huge-file-ends-late.md) | Fixed |
 | [A disk that hung was given 64 threads, and its fleet was too slow to change keepers](a-hung-disk-took-every-thread.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
@@ -340,6 +340,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
+| [On a cover of 50,000 terminals one round of the cut LP kept all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page showed one job's figures under another's name](page-keeps-the-last-comparison.md) | Fixed |

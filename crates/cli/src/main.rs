@@ -20,6 +20,7 @@ mod remote;
 mod saves;
 mod seen;
 mod show;
+mod stop;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::Exit;

@@ -80,7 +80,7 @@ impl Run {
     pub fn finish(&self, patience: Duration, mut is_wanted: impl FnMut() -> bool) -> Result<(), Failure> {
         while !self.wait() && is_wanted() {}
         let since = Instant::now();
-        while !self.host.lock().lone.has_solution() && since.elapsed() < patience && !self.wait() {}
+        while !self.has_solution() && since.elapsed() < patience && !self.wait() {}
         self.host.leave();
         // A search reports at once. Whoever takes longer is in a long pass of presolve, and has nothing to tell.
         let patience = patience.min(since.elapsed() + patience / 3);
@@ -109,6 +109,10 @@ impl Run {
             }
         }
         state.is_over()
+    }
+
+    pub fn has_solution(&self) -> bool {
+        self.host.lock().lone.has_solution()
     }
 
     /// A job that was stopped from outside is still `Running`.

@@ -37,7 +37,7 @@ mod workers;
 
 pub use access::FleetFile;
 pub use http::{CompanyCertificate, serve_if_child};
-pub use memory::LEAST_BUDGET;
+pub use memory::{LEAST_BUDGET, resident};
 pub use process::{Ending, Options, may_pass, run};
 pub use protocol::{PREVIOUS_VERSION, VERSION, Version};
 

@@ -129,9 +129,11 @@ impl Loaded {
     /// Gives an answer its tree, in the file's own numbers. After rounding, that decides its cost, its gap and
     /// whether it is optimal (rule 12). `None` unless the solution is valid, and costs what it says.
     pub fn with_tree(&self, mut answer: Answer, solution: &Solution) -> Option<Answer> {
-        self.instance().cost_of(&solution.bytes).filter(|&cost| cost == solution.cost)?;
-        let Self::Steiner(instance) = self else { return Some(Answer { edges: Some(Vec::new()), ..answer }) };
-        let edges = instance.stated_edges_of(&solution.bytes)?;
+        let Self::Steiner(instance) = self else {
+            let is_valid = self.instance().cost_of(&solution.bytes) == Some(solution.cost);
+            return is_valid.then(|| Answer { edges: Some(Vec::new()), ..answer });
+        };
+        let edges = instance.stated_edges_if_valid(solution)?;
         if let Some(decimals) = instance.rounded_to() {
             let cost = shown_cost(instance, &edges);
             let bound = Amount::parse(answer.lower_bound.as_ref()?.as_str())?;

@@ -8,7 +8,7 @@ use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
 use crate::{Assurance, Settings, Start, Technique, bitmap, plan, presolve, tiles};
-use search::{Challenger, Cost, Failure, Presolver, Unrounded};
+use search::{Challenger, Cost, Failure, Presolver, Solution, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -209,19 +209,24 @@ impl Instance {
 
     /// A solution's edges in the file's order, or `None` if the bytes are not a solution.
     pub fn edges_of(&self, solution: &[u8]) -> Option<Vec<FileEdge>> {
-        self.list(solution, |edge| self.graph.edges()[edge as usize].cost)
+        Some(self.list(self.tree_of(solution)?, |edge| self.graph.edges()[edge as usize].cost))
     }
 
     /// The same, at the file's own costs.
     pub fn stated_edges_of(&self, solution: &[u8]) -> Option<Vec<StatedEdge>> {
-        self.list(solution, |edge| self.stated_cost(edge))
+        Some(self.list(self.tree_of(solution)?, |edge| self.stated_cost(edge)))
     }
 
-    fn list<T>(&self, solution: &[u8], cost: impl Fn(EdgeId) -> T) -> Option<Vec<(u32, u32, T)>> {
-        let mut edges = self.tree_of(solution)?.edges;
+    /// The same, if it costs what it says.
+    pub fn stated_edges_if_valid(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
+        let tree = self.tree_of(&solution.bytes).filter(|tree| tree.cost == solution.cost)?;
+        Some(self.list(tree, |edge| self.stated_cost(edge)))
+    }
+
+    fn list<T>(&self, Tree { mut edges, .. }: Tree, cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
         edges.retain(|&edge| (edge as usize) < self.graph.edges().len());
         edges.sort_unstable();
-        Some(self.in_numbers(&edges, cost))
+        self.in_numbers(&edges, cost)
     }
 
     fn tree_of(&self, solution: &[u8]) -> Option<Tree> {

@@ -197,7 +197,7 @@ fn what_follows_a_stop_does_not_grow_with_the_file() {
         search::on_deep_stack(|| solve(&instance, 1, 0, stop)).unwrap();
         work() - stop
     };
-    known::fails("a-huge-file-ends-late", "times the work", || {
+    known::fails("a-signal-ends-a-huge-run-late", "times the work", || {
         let growth = after_a_stop(300_000) / after_a_stop(3_000);
         assert!(growth < 3.0, "{growth:.0} times the work");
     });

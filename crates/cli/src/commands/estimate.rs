@@ -1,11 +1,15 @@
 use crate::exit::Exit;
 use crate::input::{Input, Verifying, seconds};
 use crate::show;
+use crate::stop::Stop;
 use anyhow::{Context, Result};
-use peer::loader::JobSettings;
-use search::estimate::{Mean, Options, estimate};
+use api::Decimal;
+use peer::loader::{JobSettings, Loaded};
+use search::Cost;
+use search::estimate::{Estimate, Mean, Options, estimate};
 use serde_json::json;
 use std::path::PathBuf;
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
 /// Estimate the core-hours that a proof would take, by sampling its search tree on one core
@@ -20,7 +24,7 @@ pub struct Args {
     #[arg(long, default_value = "60", value_parser = seconds)]
     seconds: Duration,
 
-    /// Give up after this long, presolve included
+    /// Give up after this long, the reading and presolve included
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     time_limit: Option<Duration>,
 
@@ -49,23 +53,21 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let assurance = args.verifying.assurance();
-    let settings =
-        JobSettings { without: args.without, round: args.round, assurance, ..JobSettings::default() };
-    let Input { name, loaded, .. } = Input::read(&args.file, settings.solver()?)?;
-    let units = loaded.units();
-    let assumed_cost =
-        args.cost.map(|cost| units.parse(&cost).context("--cost is not a cost in this file's units"));
-    let options = Options {
-        time: args.seconds,
-        time_limit: args.time_limit.unwrap_or(Duration::MAX),
-        least_probes: 2,
-        assumed_cost: assumed_cost.transpose()?,
-        seed: args.seed,
+    let (stop, assurance) = (Stop::after(args.time_limit), args.verifying.assurance());
+    let settings = JobSettings {
+        without: args.without.clone(),
+        round: args.round.clone(),
+        assurance,
+        ..JobSettings::default()
     };
-    let found = estimate(&*loaded.instance(), &options)?.context("the terminals cannot be joined")?;
-    let (cost, lower_bound) = (units.format(found.best), units.format(found.lower_bound));
-    if let Some(decimals) = loaded.rounded_to() {
+    let (file, name) = (args.file.clone(), Input::name_of(&args.file));
+    let loaded = stop.wait_for(move || Ok(Input::read(&file, settings.solver()?)?.loaded))?;
+    let found = loaded.as_ref().map_or(Ok(cut_short(Cost::MAX, 0)), |loaded| sample(loaded, &args, &stop))?;
+    let units = loaded.as_ref().map(Loaded::units).unwrap_or_default();
+    let cost = (found.best < Cost::MAX).then(|| units.format(found.best));
+    let (lower_bound, seen) =
+        (units.format(found.lower_bound), cost.as_ref().map_or("none", Decimal::as_str));
+    if let Some(decimals) = loaded.as_ref().and_then(Loaded::rounded_to) {
         eprintln!("The costs are rounded down to {decimals} decimals.");
     }
     if args.json {
@@ -73,21 +75,44 @@ pub fn run(args: Args) -> Result<Exit> {
         show::json(&json!({
             "name": name, "nodes": nodes, "seconds": seconds, "probes": found.probes,
             "nodes_sampled": found.nodes_sampled, "cost": cost, "lower_bound": lower_bound,
-            "assurance": loaded.assurance(assurance),
+            "assurance": loaded.as_ref().map_or(assurance, |loaded| loaded.assurance(assurance)),
         }))?;
     } else if found.is_cut_short {
         show::line(format!(
-            "{name}: no estimate within the --time-limit of {} s. Best cost seen {cost}, lower bound {lower_bound}",
-            options.time_limit.as_secs_f64(),
+            "{name}: no estimate within the --time-limit of {} s. Best cost seen {seen}, lower bound {lower_bound}",
+            args.time_limit.unwrap_or_default().as_secs_f64(),
         ))?;
     } else {
         let (nodes, time) = (found.nodes, core_time(found.seconds));
         show::line(format!(
-            "{name}: about {:.1e} nodes and {time}, from {} probes. Best cost seen {cost}, lower bound {lower_bound}",
+            "{name}: about {:.1e} nodes and {time}, from {} probes. Best cost seen {seen}, lower bound {lower_bound}",
             nodes.value, found.probes,
         ))?;
     }
     Ok(if found.is_cut_short { Exit::Unproved } else { Exit::Done })
+}
+
+fn sample(loaded: &Loaded, args: &Args, stop: &Stop) -> Result<Estimate> {
+    let parse =
+        |cost: &String| loaded.units().parse(cost).context("--cost is not a cost in this file's units");
+    let options = Options {
+        time: args.seconds,
+        time_limit: stop.time_left().unwrap_or(Duration::MAX),
+        least_probes: 2,
+        assumed_cost: args.cost.as_ref().map(parse).transpose()?,
+        seed: args.seed,
+    };
+    let (instance, (tell, told)) = (loaded.instance(), channel());
+    let found = stop.wait_for(move || {
+        estimate(&*instance, &options, &|best, bound| _ = tell.send((best, bound)))?
+            .context("the terminals cannot be joined")
+    })?;
+    let (best, bound) = told.try_iter().last().unwrap_or((Cost::MAX, 0));
+    Ok(found.unwrap_or(cut_short(best, bound)))
+}
+
+fn cut_short(best: Cost, lower_bound: Cost) -> Estimate {
+    Estimate { best, lower_bound, is_cut_short: true, ..Estimate::default() }
 }
 
 fn core_time(seconds: Mean) -> String {

@@ -5,6 +5,7 @@ use crate::layers::Opened;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
+use crate::stop::Stop;
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Status};
@@ -14,18 +15,9 @@ use maps::Atlas;
 use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, Loaded, fall_back_on_start, gap_ppm};
 use protocol::{Found, JobView};
-use search::{ArchiveError, Failure, WORKER_STACK_BYTES};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
-use std::cell::OnceCell;
+use search::{ArchiveError, Failure};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
-
-/// After a stop, how long the file, a first tree and the workers' last reports may take together. Freeing a large map
-/// takes the rest of a second.
-const PATIENCE: Duration = Duration::from_millis(600);
+use std::time::Duration;
 
 /// Prove an instance's optimum on this machine
 ///
@@ -91,7 +83,7 @@ pub(super) fn prove(
     start: Option<Opened>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
 ) -> Result<(Exit, Option<Spent>)> {
-    let stop = Stop::new(args.solving.time_limit)?;
+    let stop = Stop::after(args.solving.time_limit).or_at_a_signal()?;
     let mut settings = args.solving.settings();
     if args.certificate.is_some() {
         settings.assurance = Assurance::Certify;
@@ -137,45 +129,6 @@ pub(super) fn prove(
     delivered.map(|()| (exit, None))
 }
 
-/// The time limit and the signals. A second signal does no more than the first, since `timeout` and shells often send two.
-struct Stop {
-    started: Instant,
-    limit: Option<Duration>,
-    interrupted: Arc<AtomicBool>,
-    noticed: OnceCell<Instant>,
-}
-
-impl Stop {
-    fn new(limit: Option<Duration>) -> std::io::Result<Self> {
-        let (started, interrupted) = (Instant::now(), Arc::new(AtomicBool::new(false)));
-        signal_hook::flag::register(SIGTERM, interrupted.clone())?;
-        signal_hook::flag::register(SIGINT, interrupted.clone())?;
-        // Once caught, a limit on file sizes is an error of one save, like a full disk.
-        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-        Ok(Self { started, limit, interrupted, noticed: OnceCell::new() })
-    }
-
-    fn time_left(&self) -> Option<Duration> {
-        self.limit.map(|limit| limit.saturating_sub(self.started.elapsed()))
-    }
-
-    fn is_due(&self) -> bool {
-        self.status() == Status::Cancelled || self.time_left() == Some(Duration::ZERO)
-    }
-
-    /// It begins to run out once a stop is due.
-    fn patience(&self) -> Duration {
-        let overdue = self.is_due().then(|| self.noticed.get_or_init(Instant::now).elapsed());
-        PATIENCE.saturating_sub(overdue.unwrap_or_default())
-    }
-
-    /// Of a run that ends unproved.
-    fn status(&self) -> Status {
-        if self.interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit }
-    }
-}
-
-/// The largest files take seconds.
 fn read_unless_stopped(
     file: &Path,
     start: Option<Opened>,
@@ -183,24 +136,14 @@ fn read_unless_stopped(
     stop: &Stop,
 ) -> Result<Option<(Input, JobSettings)>> {
     let file = file.to_owned();
-    let read_input = move || {
+    stop.wait_for(move || {
         let input = Input::read_with_start(&file, settings.solver()?, start.as_ref())?;
         let again = |finer: &JobSettings| {
             anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
         };
         let loaded = settings.keep_prizes(input.loaded, again)?;
-        anyhow::Ok((Input { loaded, ..input }, settings))
-    };
-    let (sender, read) = channel();
-    let reader = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
-    reader.spawn(move || drop(sender.send(read_input())))?;
-    loop {
-        match read.recv_timeout(PATIENCE / 20) {
-            Err(RecvTimeoutError::Timeout) if stop.patience().is_zero() => return Ok(None),
-            Err(RecvTimeoutError::Timeout) => {}
-            read => return read.context("the file's reader panicked")?.map(Some),
-        }
-    }
+        Ok((Input { loaded, ..input }, settings))
+    })
 }
 
 struct Job {
@@ -228,6 +171,9 @@ impl Job {
                 Some(answer) if args.json_progress => line.update_as_json(&answer),
                 Some(answer) => line.update(show::summary(&answer)),
                 None => {}
+            }
+            if self.run.has_solution() {
+                self.stop.rehearse(|| self.conclude(None, Duration::ZERO));
             }
             !self.stop.is_due()
         })?;

@@ -108,6 +108,14 @@ fn an_estimate_ends_at_its_time_limit_in_presolve_or_in_a_probe() {
 }
 
 #[test]
+fn an_estimate_does_not_wait_beyond_its_time_limit_for_its_file() {
+    let desk = Desk::new();
+    assert!(std::process::Command::new("mkfifo").arg(desk.path("slow.stp")).status().unwrap().success());
+    let found = desk.run("estimate slow.stp --json --time-limit 0").exits(3).answer();
+    assert!(found["cost"].is_null() && found["lower_bound"] == 0, "{found}");
+}
+
+#[test]
 fn a_sample_that_would_outlast_the_time_limit_is_made_shorter() {
     let desk = Desk::new();
     desk.write("cube.stp", crate::certificates::hypercube(3));

@@ -9,13 +9,20 @@ pub struct Held<'a> {
     /// A cost to prune with although no such solution is held. What is closed then only has that for a bound.
     assumed: Cost,
     stop: &'a dyn Fn() -> bool,
+    tell: &'a dyn Fn(Cost, Cost),
     /// The highest bound raised since this was last reset.
     pub bound: Cost,
 }
 
 impl<'a> Held<'a> {
     pub fn new(cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>, assumed: Option<Cost>) -> Self {
-        Self { cost_of, best: None, assumed: assumed.unwrap_or(Cost::MAX), stop: &|| false, bound: 0 }
+        let assumed = assumed.unwrap_or(Cost::MAX);
+        Self { cost_of, best: None, assumed, stop: &|| false, tell: &|_, _| (), bound: 0 }
+    }
+
+    /// It is told the best cost and the bound whenever they may have changed.
+    pub fn telling(self, tell: &'a dyn Fn(Cost, Cost)) -> Self {
+        Self { tell, ..self }
     }
 
     pub fn until(self, stop: &'a dyn Fn() -> bool) -> Self {
@@ -49,11 +56,13 @@ impl Context for Held<'_> {
     fn offer(&mut self, solution: Solution) {
         if solution.cost < self.best_cost() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
             self.best = Some(Arc::new(solution));
+            (self.tell)(self.best_cost(), self.bound);
         }
     }
 
     fn raise_bound(&mut self, bound: Cost) {
         self.bound = self.bound.max(bound);
+        (self.tell)(self.best_cost(), self.bound);
     }
 
     fn interrupted(&self) -> bool {

@@ -49,16 +49,24 @@ pub struct Estimate {
     pub is_cut_short: bool,
 }
 
-/// `None` if the instance has no solution.
-pub fn estimate(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
-    crate::on_deep_stack(|| sample_instance(instance, options))
+/// `None` if the instance has no solution. It `tell`s presolve's best cost and bound as they come, for whoever cannot wait.
+pub fn estimate(
+    instance: &dyn Instance,
+    options: &Options,
+    tell: &(dyn Fn(Cost, Cost) + Sync),
+) -> Result<Option<Estimate>, Failure> {
+    crate::on_deep_stack(|| sample_instance(instance, options, tell))
 }
 
-fn sample_instance(instance: &dyn Instance, options: &Options) -> Result<Option<Estimate>, Failure> {
+fn sample_instance(
+    instance: &dyn Instance,
+    options: &Options,
+    tell: &dyn Fn(Cost, Cost),
+) -> Result<Option<Estimate>, Failure> {
     let started = Instant::now();
     let cost_of = |solution: &[u8]| instance.cost_of(solution);
     let stop = || started.elapsed() >= options.time_limit;
-    let mut held = Held::new(&cost_of, None).until(&stop);
+    let mut held = Held::new(&cost_of, None).until(&stop).telling(tell);
     let plan = match instance.presolve(1, options.seed, &mut held)? {
         Presolved::Infeasible => return Ok(None),
         Presolved::Plan(bytes) => instance.open(&bytes)?,

@@ -1,0 +1,114 @@
+//! The time limit and the signals of a command that searches on this machine. It ends within a second of either.
+
+use anyhow::{Context, Result};
+use api::Status;
+use rustix::time::{ClockId, clock_gettime};
+use search::WORKER_STACK_BYTES;
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+/// After a stop, how long the file, a first tree and the workers' last reports may take together.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// What that leaves of the second, to list the tree and free the memory. A run that needs more stops ahead of its limit.
+const ENDING: Duration = Duration::from_millis(300);
+/// The kernel frees every page before it reports the end.
+const FREEING_A_GIB: Duration = Duration::from_millis(300);
+/// A worker's last tree is verified, and then listed and printed.
+const LISTINGS_AT_THE_END: u32 = 3;
+
+pub struct Stop {
+    pub started: Instant,
+    limit: Option<Duration>,
+    interrupted: Arc<AtomicBool>,
+    noticed: OnceCell<Instant>,
+    listing: OnceCell<Duration>,
+}
+
+impl Stop {
+    pub fn after(limit: Option<Duration>) -> Self {
+        let (interrupted, noticed, listing) = Default::default();
+        Self { started: Instant::now(), limit, interrupted, noticed, listing }
+    }
+
+    /// A second signal does no more than the first, since `timeout` and shells often send two.
+    pub fn or_at_a_signal(self) -> std::io::Result<Self> {
+        signal_hook::flag::register(SIGTERM, self.interrupted.clone())?;
+        signal_hook::flag::register(SIGINT, self.interrupted.clone())?;
+        // Once caught, a limit on file sizes is an error of one save, like a full disk.
+        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+        Ok(self)
+    }
+
+    pub fn time_left(&self) -> Option<Duration> {
+        self.limit.map(|limit| limit.saturating_sub(self.started.elapsed()))
+    }
+
+    /// Times the listing of a tree, once, if a limit is yet to come.
+    pub fn rehearse<T>(&self, list: impl FnOnce() -> T) {
+        // A pause of the process is no part of it.
+        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        if self.limit.is_some() && self.listing.get().is_none() && !self.is_due() {
+            let before = clock();
+            list();
+            _ = self.listing.set(clock().saturating_sub(before));
+        }
+    }
+
+    /// How far ahead of its limit a process with so much memory must stop.
+    fn lead(&self, resident: u64) -> Duration {
+        let listing = self.listing.get().copied().unwrap_or_default();
+        let freeing = FREEING_A_GIB.mul_f64(resident as f64 / f64::from(1 << 30));
+        (LISTINGS_AT_THE_END * listing + freeing).saturating_sub(ENDING)
+    }
+
+    /// It stays so.
+    pub fn is_due(&self) -> bool {
+        let is_time = |left| left <= self.lead(peer::resident());
+        if self.status() == Status::Cancelled || self.time_left().is_some_and(is_time) {
+            self.noticed.get_or_init(Instant::now);
+        }
+        self.noticed.get().is_some()
+    }
+
+    /// It begins to run out once a stop is due.
+    pub fn patience(&self) -> Duration {
+        let overdue = self.is_due().then(|| self.noticed.get().map(Instant::elapsed));
+        PATIENCE.saturating_sub(overdue.flatten().unwrap_or_default())
+    }
+
+    /// Of a run that ends unproved.
+    pub fn status(&self) -> Status {
+        if self.interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit }
+    }
+
+    /// `None` if patience runs out first. One pass over the largest files takes seconds, and looks for no stop.
+    pub fn wait_for<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let (sender, result) = channel();
+        std::thread::Builder::new()
+            .stack_size(WORKER_STACK_BYTES)
+            .spawn(move || drop(sender.send(work())))?;
+        loop {
+            match result.recv_timeout(PATIENCE / 20) {
+                Err(RecvTimeoutError::Timeout) if self.patience().is_zero() => return Ok(None),
+                Err(RecvTimeoutError::Timeout) => {}
+                result => return result.context("a thread panicked")?.map(Some),
+            }
+        }
+    }
+}
+
+#[test]
+fn only_a_run_that_is_slow_to_end_stops_ahead_of_its_limit() {
+    let stop = Stop::after(Some(Duration::from_secs(3600)));
+    assert_eq!([500 << 20, 11 << 30].map(|bytes| stop.lead(bytes)), [0, 3].map(Duration::from_secs));
+    assert!(!stop.is_due());
+    stop.listing.set(Duration::from_secs(1800)).unwrap();
+    assert!(stop.is_due() && stop.status() == Status::TimeLimit);
+}
