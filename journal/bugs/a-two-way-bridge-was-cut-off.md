@@ -2,7 +2,7 @@
 
 Class 1. Fixed.
 
-**Seen.** OSMnx, and many a routing database, export a two-way street as two lines. With Andorra's roads in that form, 60 sites were "optimal" at 5,300,336, for about 3,570,000.
+**Seen.** OSMnx, and many a routing database, export a two-way street as two lines. On OSMnx's export of Andorra, 80 sites were "optimal" at 142,565, for 100,274.
 With `--drops 1` neighbours tapped different twins, and the street was dug twice. `--snap` found no loose end. A second model of `docs/roads.md`, in Python, found it on random maps.
 
 **Cause.** Two levels are left apart where both pass through a position, and that was judged by counting the lines' arms. Two twins that end at the foot of a bridge passed for one bridge that goes on.
@@ -13,3 +13,4 @@ Twins also took two of a site's nearest roads.
 **Test.** `a_street_that_is_drawn_once_for_each_direction_is_one_road`, in `crates/maps/tests/imports/streets.rs`.
 
 **Cost.** A plan shows the attributes of the first twin only, and `what-if --tariff` knows only those.
+Two bridges that really fork at a point where two roads meet are still taken to pass over them, with the finding `bridge`. Among 29,000 real roads in such layers, one junction was of that kind.
