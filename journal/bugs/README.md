@@ -264,7 +264,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
-| [A stream of easy jobs that outruns its share is begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
@@ -290,6 +289,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
+| [A stream of easy jobs beside heavier searches was begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Fixed |
 | [A test's certificate held the fragments of a plan that had been replaced](a-test-kept-the-fragments-of-a-replaced-plan.md) | Fixed |
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |

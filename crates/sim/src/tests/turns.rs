@@ -242,11 +242,9 @@ fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
         stream.push(fleet.add_with(5, JobOptions { name: format!("easy/{number}"), ..options(5) }));
         fleet.wait(0.2);
     }
-    // Each takes 0.15 s, and a third of these 40 s is theirs.
+    // Each takes 0.15 s, and once they pile up nearly two thirds of these 40 s are theirs.
     let proved = stream.into_iter().filter(|&job| fleet.answer_for(job).status == Status::Optimal).count();
-    known::may_fail("a-stream-begins-more-than-it-finishes", "were proved", || {
-        assert!(proved >= 80, "{proved} were proved");
-    });
+    assert!(proved >= 140, "{proved} were proved");
 }
 
 #[test]

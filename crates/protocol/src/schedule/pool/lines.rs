@@ -57,15 +57,17 @@ impl Line {
     }
 
     /// The lesser job stands further ahead.
-    pub fn order(self, a: &Job, b: &Job) -> Ordering {
+    pub fn order(self, a: &Job, b: &Job, out: &Outbox) -> Ordering {
         let size = |job: &Job| (f64::from(job.spec.file.length) / job.weight()) as u64;
         let served = |job: &Job| {
-            let service = job.hints.service;
-            (service.last.map(|_| service.total), Reverse(job.priority()), job.submitted())
+            let served = job.hints.service.last.map(|_| job.hints.service.total);
+            // Making its plan does not end a job's first turn, or a stream would be begun and never finished.
+            let goes_on = job.search().is_some() && served.is_some_and(|it| it < out.timing.short_slice());
+            (!goes_on, served, Reverse(job.priority()), job.submitted())
         };
         match self {
             Self::Newest => (b.submitted(), b.id).cmp(&(a.submitted(), a.id)),
-            Self::Smallest => size(a).cmp(&size(b)).then(Self::Newest.order(a, b)),
+            Self::Smallest => size(a).cmp(&size(b)).then(Self::Newest.order(a, b, out)),
             Self::LeastServed => served(a).cmp(&served(b)),
             Self::Oldest(_) => a.submitted().cmp(&b.submitted()),
             Self::Round(_) => waiting_since(a).cmp(&waiting_since(b)),
@@ -79,7 +81,7 @@ impl Line {
             let guesses = [Self::Newest, Self::Smallest, Self::LeastServed];
             for line in guesses.into_iter().filter(|_| is_new(job, out)).chain([Self::last_of(job, out)]) {
                 let head = heads.entry(line).or_insert(job);
-                *head = std::cmp::min_by(*head, job, |a, b| line.order(a, b));
+                *head = std::cmp::min_by(*head, job, |a, b| line.order(a, b, out));
             }
         }
         heads.into_iter().collect()

@@ -28,6 +28,8 @@ pub struct Turns {
     heaviest: f64,
     /// The weight of each priority's round. Together they weigh as much as their heaviest job, however many they hold.
     rounds: BTreeMap<Line, f64>,
+    /// What the new jobs of each priority weigh together.
+    backlogs: BTreeMap<i8, f64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,6 +83,11 @@ impl Turns {
             *rounds.entry(Line::round_of(job)).or_default() += left(job) * most / total;
         }
         (self.heaviest, self.rounds) = (held.iter().map(|job| left(job)).fold(0.0, f64::max), rounds);
+
+        self.backlogs.clear();
+        for job in held.iter().filter(|job| is_new(job, out)) {
+            *self.backlogs.entry(job.priority()).or_default() += job.weight();
+        }
     }
 
     pub fn kept_for(&self, job: JobId) -> usize {
@@ -98,7 +105,11 @@ impl Turns {
 
     /// Of the line, while it serves that job. The heaviest job has one for each of the line's shares.
     fn weight(&self, line: Line, job: &Job, out: &Outbox) -> f64 {
-        let weight = self.rounds.get(&line).copied().unwrap_or(job.weight());
+        let weight = match self.backlogs.get(&job.priority()) {
+            // It serves them all alike, so it has the weight of all. Or they would pile up beside one heavier job.
+            Some(backlog) if line == Line::LeastServed => job.weight().max(backlog / line.shares()),
+            _ => self.rounds.get(&line).copied().unwrap_or(job.weight()),
+        };
         let least = match is_fresh(job, out) || self.is_latest(job, out) {
             true => LEAST_FRESH_WEIGHT,
             false => MOST_SLICES.recip(),
@@ -177,7 +188,7 @@ impl Turns {
             // All who head no line wait in this one, behind a head that may be unable to begin.
             out.is_due(slot.since + out.timing.slice())
         } else {
-            line.order(waiting, served).is_lt()
+            line.order(waiting, served, out).is_lt()
         };
         if !is_over {
             out.timer(out.timing.short_slice());
