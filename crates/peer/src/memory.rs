@@ -136,6 +136,11 @@ impl Memory {
         self.budget.saturating_sub(self.held())
     }
 
+    /// That part of what was [left](Self::left) which can be compared with what the peer has [for jobs](Self::for_jobs).
+    pub fn below_the_limit(&self, left: u64) -> u64 {
+        left.saturating_sub(self.budget - self.limit)
+    }
+
     /// Tells the protocol whenever the process is over its limit. It looks as often as `threads` could get it there,
     /// with the children.
     pub fn watch(self: Arc<Self>, threads: usize, events: mpsc::Sender<Event>) -> std::io::Result<()> {
@@ -290,6 +295,13 @@ mod tests {
         // The last one pins the top of the heap.
         small_pieces.drain(..199_999);
         assert!(memory.take(100 * MIB).is_ok());
+    }
+
+    #[test]
+    fn a_child_that_began_beside_others_has_not_had_all_that_there_is_for_jobs() {
+        let memory = Memory::new(1 << 40);
+        let had_all = |held: u64| mebibytes(memory.below_the_limit((1 << 40) - held)) >= memory.for_jobs();
+        assert!(had_all(20 * MIB) && !had_all(56 * MIB));
     }
 
     /// What the protocol hears that requests hold, once a step is refused.

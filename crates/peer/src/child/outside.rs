@@ -35,10 +35,11 @@ pub async fn run(memory: &Arc<Memory>, user: Option<Serial>, inputs: Vec<Bytes>)
     // It is dropped before the child is waited for, so its id is never another's.
     let lodger = memory.lodgers.admit(user, Kind::Child(id), 0);
     let _room = memory.empty_room();
-    let allowed = Outgrown { bytes: memory.left(), was_alone: false };
+    let left = memory.left();
+    let allowed = Outgrown { bytes: memory.below_the_limit(left), was_alone: false };
     let (mut errors, mut words) = (errors.take(MOST_VERDICT_BYTES as u64), Vec::new());
     let (_, reply, _) =
-        tokio::join!(write_inputs(&mut input, allowed.bytes, inputs), read_reply(output, &lodger), async {
+        tokio::join!(write_inputs(&mut input, left, inputs), read_reply(output, &lodger), async {
             (errors.read_to_end(&mut words).await, drop(errors))
         },);
     let words = String::from_utf8_lossy(&words);
