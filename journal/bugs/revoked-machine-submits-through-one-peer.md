@@ -18,7 +18,7 @@ That and [one more case](a-thief-passes-for-an-operator.md) are left.
 
 **Test.** `end_to_end/late.rs`, on real peers. `crates/sim/src/tests/late.rs` has the job, the priority, the resumption, the proof and the deletion.
 
-**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. One that went on running, and cannot show [whom it has heard](late-peers-drop-their-own-search.md), then loses its ledgers, and any proof that no quorum holds, even one that it has shown `without_quorum`.
+**Cost.** A peer with jobs that was away while a machine was revoked starts again once, which takes about 2 s. One that went on running, and has heard any other since, then [loses its ledgers](late-peers-drop-their-own-search.md), and any proof that no quorum holds, even one that it has shown `without_quorum`.
 The fleet has the ledgers from before the cut, unless the job fits only such peers, and proves it again. A fleet that needs a late peer for its quorum waits 6 s longer for it, unless half of the keepers have run throughout.
 
 **Tried.** The first version asked a whole quorum, and gave a peer whose verdicts were struck a new identity. The check's `revocations` then lost the quorum in four runs of five: one keeper of six was revoked,

@@ -17,10 +17,6 @@ impl Moment {
         Self(clock_gettime(CLOCK).try_into().unwrap_or_default())
     }
 
-    pub fn less(self, time: Duration) -> Self {
-        Self(self.0.saturating_sub(time))
-    }
-
     pub fn elapsed(self) -> Duration {
         Self::now().0.saturating_sub(self.0)
     }

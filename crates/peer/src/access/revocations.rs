@@ -187,13 +187,6 @@ impl Revocations {
         self.held.send_modify(|held| held.lateness.missed.clear());
     }
 
-    /// Unless it has since missed another. Returns whether it has ended.
-    pub fn end_lateness_about(&self, missed: &BTreeSet<u64>) -> bool {
-        self.held.send_if_modified(|held| {
-            (held.lateness.missed == *missed).then(|| held.lateness.missed.clear()).is_some()
-        })
-    }
-
     /// The protocol must then be silent until the process has started again.
     pub fn have_sites_changed(&self) -> bool {
         self.held.borrow().sites != self.sites

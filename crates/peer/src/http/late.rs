@@ -1,16 +1,14 @@
 //! What a peer does that has learnt of a machine's revocation only after it had succeeded.
 //!
 //! Until then it may have believed that machine. So only other late peers hear it now, while it asks one that was in time
-//! what a quorum holds, and how long ago the revocation succeeded. If its [witnesses](super::witnesses) show that
-//! nothing has come from that machine since, it carries on. Otherwise it starts again, and of what it has written since
+//! what a quorum holds, and how long ago the revocation succeeded. It starts again, and of what it has written since
 //! it keeps [no more than that](protocol::keep_only). Each peer reads only its own clock.
 //!
 //! If the fleet has no quorum without the late peers, they may hold the last copies, and keep all.
 
+use super::State;
 use super::news::hears_quorum;
-use super::{State, witnesses};
 use crate::access::Revocations;
-use crate::clock::Moment;
 use crate::network::Topic;
 use crate::store::Note;
 use futures_util::{StreamExt, stream};
@@ -49,7 +47,6 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
     state.network.answer_with(Topic::Age, move |missed| {
         postcard::to_stdvec(&own_age(&revocations, missed)).unwrap_or_default()
     });
-    witnesses::testify(&state);
     loop {
         state.revocations.until(|| state.revocations.is_late().then_some(())).await;
         tracing::warn!("this peer has missed a machine's revocation, and asks the fleet what it may keep");
@@ -58,18 +55,11 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
             vouched = ask_those_in_time(&state, &refused) => vouched,
             () = until_quorum_is_late(&state, &refused) => None,
         };
-        let Some((mut vouched, succeeded)) = vouched else {
+        let Some(mut vouched) = vouched else {
             tracing::warn!("the fleet has no quorum without the peers that missed it, so this one keeps all");
             state.network.excuse();
             continue;
         };
-        if let Some(succeeded) = succeeded
-            && witnesses::acquit(&state, &vouched.missed, succeeded).await
-        {
-            tracing::warn!("nothing of that machine's has reached this peer since, so it loses nothing");
-            state.network.put_off_judgement();
-            continue;
-        }
         // A peer that was only down has saved its ledgers again at the start, and nothing while it was being judged.
         if last_run < vouched.since {
             vouched.since =
@@ -103,18 +93,24 @@ async fn find_age(state: &State, missed: &[u8]) -> Option<Duration> {
     timeout(LOOK_FOR_AGE, pin!(ages).next()).await.ok()?
 }
 
-/// With when the revocation succeeded, if one knows. `None` if they hear no quorum. `refused` is when one was first asked in vain.
-async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<(Note, Option<Moment>)> {
+/// `None` if they hear no quorum. `refused` is when one was first asked in vain.
+async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<Note> {
     let (mut in_time, mut pause) = (state.network.in_time.subscribe(), BETWEEN_TRIES);
     loop {
         let peer = (*in_time.wait_for(Option::is_some).await.ok()?)?;
-        let (began, moment, time) = (Instant::now(), Moment::now(), crate::since_1970());
-        let missed = state.revocations.lateness().missed;
+        let (began, time, missed) =
+            (Instant::now(), crate::since_1970(), state.revocations.lateness().missed);
         let answer = state.network.ask(peer, Topic::Vouch, &postcard::to_stdvec(&missed).ok()?).await;
         match answer.map(|answer| postcard::from_bytes::<(Option<Duration>, Vec<u8>)>(&answer)) {
             Some(Ok((age, vouched))) => {
-                let since = age.and_then(|age| time.checked_sub(age)).unwrap_or_default();
-                return Some((Note { missed, since, vouched }, age.map(|age| moment.less(age))));
+                let since = match age {
+                    // It has heard nobody since then, so all that it has written is its own.
+                    Some(age) if state.network.alone_for() > age.saturating_add(began.elapsed()) => {
+                        Duration::MAX
+                    }
+                    age => age.and_then(|age| time.checked_sub(age)).unwrap_or_default(),
+                };
+                return Some(Note { missed, since, vouched });
             }
             Some(_) if refused.get_or_init(|| began).elapsed() > LOOK_FOR_QUORUM => return None,
             Some(_) => {}

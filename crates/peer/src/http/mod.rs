@@ -31,7 +31,6 @@ mod unsent;
 mod uploads;
 mod watch;
 mod what_if;
-mod witnesses;
 
 pub use edges::list_for_smaller_peers;
 pub use gap_jobs::forget_orphans;

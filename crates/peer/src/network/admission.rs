@@ -8,6 +8,7 @@
 use super::Network;
 use super::questions::{Topic, exchange};
 use crate::access::{Fingerprint, Revocations};
+use crate::clock::Moment;
 use crate::lock;
 use api::Serial;
 use protocol::{Bytes, Lane};
@@ -28,7 +29,7 @@ const TIME_TO_FOLLOW: Duration = Duration::from_secs(7);
 /// The other end of a connection.
 pub struct Machine {
     pub connection: Connection,
-    pub serial: Option<Serial>,
+    serial: Option<Serial>,
     /// Held while its revocations are fetched, so that a burst of messages asks once.
     fetching: Mutex<()>,
 }
@@ -98,8 +99,6 @@ impl Network {
         if !self.admits(machine) || self.revocations.have_sites_changed() {
             return None;
         }
-        // From before the lateness is read, so that no message slips past an acquittal.
-        let mut hearsay = lock(&self.hearsay);
         let (is_sender_late, is_late) = (self.revocations.is_holder_late(theirs), self.revocations.is_late());
         if is_late && is_sender_late == Some(false) {
             self.in_time.send_replace(Some(machine.address()));
@@ -115,18 +114,19 @@ impl Network {
             self.first_heard.get_or_init(crate::since_1970);
         }
         if !is_late || is_sender_late != Some(false) {
-            if hearsay.is_deaf {
-                return None;
-            }
-            hearsay.note(machine.serial?, Some(machine.address()));
+            *lock(&self.last_heard) = Moment::now();
         }
         Some(message.into())
+    }
+
+    /// For how long it has taken no message that might be a revoked machine's word.
+    pub fn alone_for(&self) -> Duration {
+        lock(&self.last_heard).elapsed()
     }
 
     /// For a late peer that keeps all that it has. It goes on hearing those that are about to do the same.
     pub fn excuse(&self) {
         *lock(&self.excused) = Some(Instant::now());
-        lock(&self.hearsay).forget();
         self.revocations.end_lateness();
         self.put_off_judgement();
     }

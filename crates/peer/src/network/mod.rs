@@ -6,20 +6,18 @@
 mod admission;
 mod backlog;
 mod config;
-mod hearsay;
 mod latest;
 mod link;
 mod questions;
 mod window;
 
-pub use hearsay::Testimony;
 pub use questions::{Limits, Topic};
 
 use crate::access::{Fingerprint, Revocations};
+use crate::clock::Moment;
 use crate::{FleetFile, lock};
 use admission::Machine;
 use anyhow::{Context, Result};
-use hearsay::Hearsay;
 use link::{Link, Parcel};
 use protocol::{Bytes, Event, Lane, MAX_MESSAGE_BYTES, Version};
 use quinn::{Connection, Endpoint, Incoming};
@@ -60,7 +58,8 @@ pub struct Network {
     pub in_time: watch::Sender<Option<SocketAddr>>,
     /// When it first took a message that might be a revoked machine's word, since 1970.
     pub first_heard: OnceLock<Duration>,
-    pub hearsay: Mutex<Hearsay>,
+    /// When it last took one, or else when it started.
+    last_heard: Mutex<Moment>,
     excused: Mutex<Option<std::time::Instant>>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
@@ -102,7 +101,7 @@ impl Network {
             revocations,
             in_time: watch::Sender::default(),
             first_heard: OnceLock::new(),
-            hearsay: Mutex::new(Hearsay::new()),
+            last_heard: Mutex::new(Moment::now()),
             excused: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),
@@ -263,7 +262,7 @@ impl Network {
             let mut stream = tokio::select! {
                 Ok(stream) = machine.connection.accept_uni() => stream,
                 Ok(streams) = machine.connection.accept_bi() => {
-                    tokio::spawn(self.clone().answer(machine.clone(), streams));
+                    tokio::spawn(self.clone().answer(streams));
                     continue;
                 }
                 else => break,

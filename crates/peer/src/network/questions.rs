@@ -1,7 +1,6 @@
 //! Questions from one host to another, which the protocol never sees.
 
 use super::Network;
-use super::admission::Machine;
 use crate::lock;
 use protocol::MAX_MESSAGE_BYTES;
 use quinn::{Connection, RecvStream, SendStream};
@@ -31,8 +30,6 @@ pub enum Topic {
     Age,
     /// An answer with its edges, for a peer that has no room to read the file.
     Edges,
-    /// Whom it has heard, and when.
-    Testimony,
 }
 
 impl Topic {
@@ -98,11 +95,9 @@ impl Network {
 
     pub(super) async fn answer(
         self: Arc<Self>,
-        machine: Arc<Machine>,
         (sender, mut receiver): (SendStream, RecvStream),
     ) -> Option<()> {
         let question = receiver.read_to_end(MOST_BYTES).await.ok()?;
-        lock(&self.hearsay).note(machine.serial?, None);
         let asked = *question.first()?;
         let (topic, answerer) =
             lock(&self.answerers).iter().find(|(topic, _)| *topic as u8 == asked)?.clone();
