@@ -137,7 +137,7 @@ impl Requests {
                     (*task, *deadline) = (Task::Saving(job, change), at.out.timer(at.out.timing.request));
                     return true;
                 }
-                _ if !at.out.is_due(*deadline) => return true,
+                _ if !at.out.is_due(*deadline + at.answers.grace(at.out)) => return true,
                 Handled::NotYet(refusal) => refusal,
                 Handled::NoQuorum(founding) => at.answers.no_quorum(founding, at.overlay, at.out),
             };

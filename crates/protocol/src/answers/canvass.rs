@@ -61,6 +61,10 @@ impl Canvass {
         }
     }
 
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
     }

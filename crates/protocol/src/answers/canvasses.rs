@@ -2,6 +2,7 @@
 
 use super::canvass::Canvass;
 use super::keepers::Keepers;
+use super::pace::Pace;
 use super::surveys::{on_disk_in, page};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
@@ -82,7 +83,7 @@ impl Canvasses {
         }
     }
 
-    pub fn advance(&mut self, keepers: &Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.entries.retain(|entry| Arc::strong_count(&entry.shares) > 1);
         for index in 0..self.entries.len() {
             let must_begin = match &self.entries[index].canvass {
@@ -96,7 +97,7 @@ impl Canvasses {
                 entry.canvass = Some(Canvass::new(entry.buckets, entry.marks, keepers.epochs(), jobs, out));
                 (entry.began, entry.next_send, self.last_began) = (out.now(), out.now(), out.now());
             }
-            entry.send(overlay, out);
+            entry.send(&mut keepers.pace, overlay, out);
         }
     }
 
@@ -127,7 +128,7 @@ impl Entry {
         self.is_hurried || out.is_due(self.next_send)
     }
 
-    fn send(&mut self, overlay: &Overlay, out: &mut Outbox) {
+    fn send(&mut self, pace: &mut Pace, overlay: &Overlay, out: &mut Outbox) {
         let Some(canvass) = self.canvass.as_ref().filter(|_| out.is_due(self.next_send)) else { return };
         let is_first = self.next_send == self.began;
         self.next_send = out.timer(match self.is_hurried {
@@ -137,6 +138,8 @@ impl Entry {
         let detector = overlay.detector(out);
         let keepers = canvass.epochs().all().flat_map(Epoch::keepers);
         let mut peers: BTreeSet<PeerId> = keepers.flat_map(|keeper| detector.addresses_of(keeper)).collect();
+        peers.retain(|&peer| pace.is_overdue(canvass.round(), peer, out));
+        pace.on_asked(canvass.round(), &peers, out);
         if is_first && self.buckets == 0 {
             // Each answer from behind the gateways takes three hops, so a site is left out if the rest look enough.
             let is_spare = |&site: &Site| {

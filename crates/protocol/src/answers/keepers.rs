@@ -4,6 +4,7 @@ use super::arrears::Arrears;
 use super::digests::Digests;
 use super::identity::Identities;
 use super::margin::{self, margin};
+use super::pace::Pace;
 use super::record::KeepersRecord;
 use super::refusal;
 use super::seal::Disks;
@@ -28,6 +29,7 @@ pub struct Keepers {
     digest: u64,
     known: Digests,
     pub arrears: Arrears,
+    pub pace: Pace,
     /// What the disk has, beside the identity, and what is on its way there.
     stored: Option<Saved>,
     writing: Option<Saved>,

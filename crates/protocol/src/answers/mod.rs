@@ -26,6 +26,7 @@ mod margin;
 #[cfg(test)]
 mod model;
 mod orders;
+mod pace;
 mod poll;
 mod record;
 mod recovery;
@@ -60,6 +61,7 @@ use orders::Orders;
 use register::Register;
 use seal::Disks;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use surveys::Surveys;
 use tombstones::Tombstones;
 use upkeep::Upkeep;
@@ -113,6 +115,7 @@ impl Answers {
 
     pub fn beat(&mut self, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.keepers.arrears.ask_for_trees(self.keepers.epochs(), jobs, out);
+        self.keepers.pace.beat(out);
         self.upkeep.beat(&self.keepers, overlay, out);
     }
 
@@ -157,6 +160,7 @@ impl Answers {
     }
 
     pub fn on_canvassed(&mut self, from: PeerId, page: &Page, out: &mut Outbox) {
+        self.keepers.pace.on_answer(page.round, from, out);
         if self.keepers.heed(from, &page.epochs, page.named_epochs.0, out) {
             self.canvasses.on_page(from, page, &self.keepers, out);
         }
@@ -187,6 +191,7 @@ impl Answers {
     }
 
     pub fn on_vote(&mut self, from: PeerId, mut vote: Vote, job: &mut Job, out: &mut Outbox) {
+        self.keepers.pace.on_answer(vote.round, from, out);
         // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
         if !self.keepers.heed(from, &vote.epochs, vote.named_epochs.0, out) {
             return;
@@ -244,6 +249,11 @@ impl Answers {
         let is_lost =
             |job| self.has_caught_up && self.keepers.arrears.despairs_of(job, canvass.mark(job), out);
         canvass.jobs().into_iter().filter(|&job| !jobs.knows(job) && !is_lost(job)).collect()
+    }
+
+    /// How much longer than usual a request should wait.
+    pub fn grace(&self, out: &Outbox) -> Duration {
+        self.keepers.pace.grace(out)
     }
 
     /// For a request that has waited in vain for the keepers of this founding, or of all.
@@ -304,7 +314,7 @@ impl Answers {
         let is_worth = || has_caught_up && self.keepers.may_answer(overlay, out);
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
         self.orders.advance(&self.canvasses, out);
-        self.canvasses.advance(&self.keepers, jobs, overlay, out);
+        self.canvasses.advance(&mut self.keepers, jobs, overlay, out);
     }
 
     /// Where there are no keepers to recover, an operator's word is that the fleet is new.

@@ -286,7 +286,7 @@ impl Register {
     fn refuse_late_waiters(&mut self, job: &Job, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) {
         // A quorum that has answered is only waiting for its disks. A new request would wait for them all over again.
         let has_quorum = self.quorum_heard.is_some_and(|heard| out.since(heard) < out.timing.silence());
-        let grace = if has_quorum { out.timing.slow_disks() } else { Duration::ZERO };
+        let grace = if has_quorum { out.timing.slow_quorum() } else { keepers.pace.grace(out) };
         if job.is_settled() {
             let now = out.now();
             let is_late = |waiter: &Waiter| waiter.accepts_two_sites && now >= waiter.deadline + grace;
@@ -333,10 +333,11 @@ impl Polling {
         }
     }
 
-    fn send(&mut self, job: &Job, keepers: &Keepers, overlay: &Overlay, out: &mut Outbox) {
+    fn send(&mut self, job: &Job, keepers: &mut Keepers, overlay: &Overlay, out: &mut Outbox) {
         let (poll, age) = (&self.poll, out.since(self.started));
         let (round, mark, is_slow) = (poll.round(), poll.value().mark(), age >= out.timing.retry());
-        if self.sent.replace((round, mark)) == Some((round, mark)) && !out.is_due(self.next_send) {
+        let is_repeat = self.sent.replace((round, mark)) == Some((round, mark));
+        if is_repeat && !out.is_due(self.next_send) {
             return;
         }
         self.next_send = self.next_try(out);
@@ -358,12 +359,14 @@ impl Polling {
         };
         // One that is slow is more likely waiting for its disk than for another copy.
         let is_due = |&(sent, at): &(Mark, Time)| sent != tree || out.since(at) >= out.timing.silence();
-        let (lacking, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
+        let (lacking, mut others): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
             let last = self.sent_value.get(peer);
             let has_answered = is_slow && self.answered.contains_key(peer);
             let is_first = is_news && last.is_none_or(|&(sent, _)| sent != tree);
             !poll.is_stored_at(*peer) && (is_first || (has_answered && last.is_none_or(is_due)))
         });
+        others.retain(|&peer| !is_repeat || keepers.pace.is_overdue(round, peer, out));
+        keepers.pace.on_asked(round, &others, out);
         self.sent_value.extend(lacking.iter().map(|&peer| (peer, (tree, out.now()))));
         for (to, verdict) in [(lacking, Some(poll.value().clone())), (others, None)] {
             out.send_to_all(&to, Body::Keep(Box::new(Keep { verdict, ..self.keep(job, keepers) })));

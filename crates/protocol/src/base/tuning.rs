@@ -53,7 +53,7 @@ in_beats! {
     back_off = 1;
     /// A disk on which no write has ended for this long is stuck. No client would wait any longer for it.
     stuck_disk = 3;
-    /// Nor for one on which a few bytes take this long, twice running. A request and `slow_disks` leave little more.
+    /// Nor for one on which a few bytes take this long, twice running. A request and `slow_quorum` leave little more.
     slow_disk = 5;
     /// After a sweep, for each [`JOBS_PER_REST`] jobs. It is several times what they took.
     sweep_rest = 1 / 400;
@@ -132,12 +132,15 @@ in_beats! {
     /// A poll is repeated no sooner than this for each that its peer has under way. Or a busy peer would get votes faster
     /// than it reads them, and each too late for its poll.
     retry_per_poll = 1 / 25;
+    /// How late the keepers answer is known from this long a past. An answer that takes longer is of no use to a request.
+    lag_memory = 10;
     /// A presolve improves its tree many times a beat. With no client waiting, one of them is sent to the keepers.
     unasked_poll_gap = 1;
     /// How long the keepers get before a client that can do without a quorum is answered without one.
     quorum_wait = 1;
     /// A request waits this much longer for a quorum that has answered. Each keeper may have a write to end before its own.
-    slow_disks = 5 / 2;
+    /// It waits as long for keepers whose answers are coming late.
+    slow_quorum = 5 / 2;
     /// A keeper that nobody can replace keeps its weight until a quorum has missed it for this long. Promise 4 allows an
     /// absence of 12 beats, and has the next step come after 15. One more beat goes to noticing, and one to the handover.
     grace = 25 / 2;
@@ -393,6 +396,10 @@ pub const MOST_WAITING_SURVEYS: usize = 64;
 pub const MOST_ORDERS: usize = 1024;
 /// Of one kind, that wait for keepers who are slow to answer. More would only make them slower.
 pub const MOST_SLOW_CANVASSES: usize = 2;
+/// A site's lag is the running mean of about so many answers, so that one keeper that was paused hardly counts.
+pub const ANSWERS_PER_LAG: u32 = 8;
+/// A question is repeated only after so many times that lag, since half of the answers take longer than the mean.
+pub const LAGS_PER_REPEAT: u32 = 2;
 /// A recovery reads the disks of this many peers of each site.
 pub const SURVIVORS_PER_SITE: usize = 32;
 /// Requests to recover that wait at one peer.

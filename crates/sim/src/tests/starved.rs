@@ -1,9 +1,64 @@
-//! Tests that the keepers still change while their peers are starved of CPU, and so stand still now and then.
+//! Tests of peers that are starved of CPU, and so answer late, or stand still now and then.
 
 use super::keepers::{Trial, fleet};
 use super::stage::Stage;
 use crate::dice::Dice;
+use crate::world::{Partition, Sighting};
+use protocol::{Reply, Request, inspect};
 use std::time::Duration;
+
+/// Every answer from abroad takes so long, and the first peer has had time to notice.
+fn with_late_answers(round_trip_ms: u32) -> Trial {
+    let mut trial = Trial::begin(fleet(3));
+    trial.fleet.world.network.shape.round_trip_ms = round_trip_ms;
+    (0..3).for_each(|_| _ = trial.is_readable_at(0));
+    trial.fleet.log.clear();
+    trial
+}
+
+/// It takes a canvass, and then a poll.
+fn set_priority(trial: &mut Trial) -> Reply {
+    trial.fleet.ask(0, Request::SetPriority { job: trial.job, priority: 1, clock: 1 })
+}
+
+fn questions(fleet: &Stage, kind: &str) -> usize {
+    let is_question = |seen: &Sighting| matches!(seen, Sighting::Sent { to: 8, message } if inspect::message(message).starts_with(kind));
+    fleet.log.iter().filter(|(_, from, seen)| *from == 0 && is_question(seen)).count()
+}
+
+#[test]
+fn no_question_is_repeated_while_its_answer_is_on_its_way() {
+    let mut trial = with_late_answers(1500);
+    assert!(matches!(set_priority(&mut trial), Reply::Job(_)));
+    assert_eq!(questions(&trial.fleet, "Canvass("), 1);
+    // One reads, and one may have to write.
+    assert!((1..=2).contains(&questions(&trial.fleet, "Keep(")), "{}", questions(&trial.fleet, "Keep("));
+}
+
+#[test]
+fn one_that_was_lost_is_still_repeated_in_time() {
+    let mut trial = with_late_answers(1500);
+    let until = trial.fleet.world.now() + Duration::from_secs(1);
+    let sides = (0..9).map(|machine| Some(u8::from(machine == 0))).collect();
+    trial
+        .fleet
+        .world
+        .network
+        .partition(Partition { sides, one_way: false, flapping: None, revolving: None }, until);
+    assert!(matches!(set_priority(&mut trial), Reply::Job(_)));
+}
+
+#[test]
+fn a_request_waits_for_keepers_that_answer_late_and_no_longer_once_they_are_silent() {
+    let mut trial = with_late_answers(3500);
+    assert!(matches!(set_priority(&mut trial), Reply::Job(_)));
+    assert!(trial.is_readable_at(0));
+    trial.fleet.cut_off(&[0, 1, 2]);
+    trial.fleet.wait(15.0);
+    let began = trial.fleet.world.now();
+    assert!(!trial.is_readable_at(0));
+    assert!(trial.fleet.world.now() < began + Duration::from_secs_f64(3.1));
+}
 
 /// Four of nine are lost, so that a quorum needs all of the rest.
 fn bare_majority() -> (Trial, Vec<usize>) {
