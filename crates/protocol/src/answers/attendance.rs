@@ -5,7 +5,6 @@
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::FLAT_SITE;
 use crate::overlay::{Answer, Overlay};
 use crate::{PeerId, Process, Time};
 use std::collections::BTreeSet;
@@ -68,12 +67,10 @@ impl Attendance {
 pub fn candidates(per_site: usize, overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
     let detector = overlay.detector(out);
     let of_site = |site| {
-        let usable = overlay.whole_site(site, out);
+        let (mut usable, above) = (overlay.whole_site(site, out), overlay.upper_half(site, out));
         // Far enough down the order that a few deaths do not make relays of them.
-        let (above, below) = usable.split_at(if usable.len() > FLAT_SITE { usable.len() / 2 } else { 0 });
-        let (well, unwell): (Vec<PeerId>, Vec<PeerId>) =
-            below.iter().chain(above).partition(|&&peer| detector.is_well(peer));
-        well.into_iter().chain(unwell).take(per_site)
+        usable.sort_by_key(|peer| (!detector.is_well(*peer), above.contains(peer)));
+        usable.into_iter().take(per_site)
     };
     (0..out.config().sites).flat_map(of_site).collect()
 }

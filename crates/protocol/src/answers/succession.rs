@@ -64,7 +64,7 @@ pub fn plan(
     // A site does not grow while one of its keepers is in doubt, since the newcomer may be there to replace that one.
     let in_doubt: Vec<Process> = staying.iter().copied().filter(|one| !round.able.contains(one)).collect();
     others.retain(|one| count_at(&in_doubt, one) == 0 || count_at(&seated, one) == KEEPERS_PER_SITE);
-    let chosen = choose([staying, others].concat(), &last, overlay);
+    let chosen = choose([staying, others].concat(), &last, overlay, out);
     let sparing = |is_spared: &dyn Fn(&Process) -> bool| {
         let mut chosen = chosen.clone();
         for old in seated.iter().filter(|old| is_spared(old)) {
@@ -142,10 +142,11 @@ fn count_at(all: &[Process], one: &Process) -> usize {
 }
 
 /// The keepers that there should be. As few change as may.
-pub fn choose(mut present: Vec<Process>, current: &Epoch, overlay: &Overlay) -> Vec<Process> {
+pub fn choose(mut present: Vec<Process>, current: &Epoch, overlay: &Overlay, out: &Outbox) -> Vec<Process> {
+    let above = BTreeSet::from_iter((0..out.config().sites).flat_map(|site| overlay.upper_half(site, out)));
     present.sort_by_key(|one| {
         let is_backbone = overlay.backbone(one.peer.site).contains(&one.peer);
-        (is_backbone, !has_disk(current.keepers(), one), one.peer.rank())
+        (is_backbone, !has_disk(current.keepers(), one), above.contains(&one.peer), one.peer.rank())
     });
     let mut chosen: Vec<Process> = Vec::new();
     for one in present {

@@ -231,7 +231,8 @@ impl Upkeep {
     ) {
         let newest = keepers.epochs().all().max().cloned().unwrap_or_else(|| Epoch::first(Vec::new()));
         let survivors = self.last_round.present.clone();
-        let next = newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay)).recovered();
+        let next =
+            newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay, out)).recovered();
         if next.spans_enough_sites(out) {
             let change = Progress::with_own(next, keepers, with_files(jobs), out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });

@@ -15,7 +15,7 @@ use crate::base::tuning::{
     FLAT_SITE, FRONT_ABROAD, GATEWAYS, MOST_ATTACHED, MOST_UNFIT_PROBED, SMALL_FLEET, WHOLE_ROSTER_EVERY,
 };
 use crate::{PeerId, Site, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Who gets which ledger traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +86,17 @@ impl Overlay {
         let usable = self.usable(site);
         let first_leaf = (0..usable.len()).find(|&place| Role::at(place, usable.len()) == Role::Leaf);
         &usable[..first_leaf.unwrap_or(0)]
+    }
+
+    /// The first half of a large site, in the order of roles. Members that have only lately fallen silent count too,
+    /// since a site that has restarted is heard of bit by bit, and would pass for a small one meanwhile.
+    pub fn upper_half(&self, site: Site, out: &Outbox) -> BTreeSet<PeerId> {
+        let detector = self.detector(out);
+        let all = in_order_of_roles(
+            self.roster.site(site).filter(|one| detector.is_alive(one) || !one.is_lost(out)),
+        );
+        let half = if all.len() > FLAT_SITE { all.len() / 2 } else { 0 };
+        all.take(half).map(|member| member.peer).collect()
     }
 
     pub fn gateway_since(&self) -> Option<Time> {

@@ -134,3 +134,20 @@ fn it_does_so_within_15_seconds() {
         move_the_weight_within(15, 2600, 300)
     });
 }
+
+#[test]
+fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
+    let mut trial = Trial::begin(fleet(18));
+    let site = trial.fleet.ranked[18..36].to_vec();
+    let keepers =
+        |fleet: &Stage| Vec::from_iter(fleet.world.keepers().into_iter().filter(|one| site.contains(one)));
+    let away = keepers(&trial.fleet)[..2].to_vec();
+    trial.lose(&away);
+    let fleet = &mut trial.fleet;
+    fleet.wait(6.0);
+    let chosen = keepers(fleet);
+    assert!(chosen.len() == 5 && away.iter().all(|one| !chosen.contains(one)), "{chosen:?}");
+    away.iter().for_each(|&machine| fleet.world.boot(machine));
+    fleet.wait(6.0);
+    assert_eq!(keepers(fleet), chosen);
+}
