@@ -32,12 +32,16 @@ pub(crate) const BACKOFF_NAP: Duration = Duration::from_micros(100);
 
 /// For each unit of [`SHARD_SIZES`].
 pub(crate) const SHARD_BYTES_PER_SIZE: usize = 24;
+/// The beginning of a presolve, for each vertex and edge.
+pub(crate) const NETWORK_BYTES_PER_ITEM: usize = 80;
 /// A worker's first LP.
 pub(crate) const LP_BYTES_PER_EDGE: usize = 120;
 /// Its first rows, where there are prizes or many leaves.
 pub(crate) const JUNCTION_ROW_BYTES_PER_EDGE: usize = 250;
 /// The weighting search.
 pub(crate) const WEIGHTING_BYTES_PER_EDGE: usize = 60;
+/// A worker's first node of the cover bound, for each vertex and edge.
+pub(crate) const COVER_BYTES_PER_ITEM: usize = 250;
 /// A copy of a tile's window.
 pub(crate) const WINDOW_BYTES_PER_EDGE: usize = 75;
 

@@ -80,6 +80,7 @@ fn an_lp_that_is_refused_room_at_random_stays_right() {
             let random = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
             let file = match seed % 9 {
                 0 => common::priced_cover(random).stp(),
+                2 => oracle::Case::map(seed).stp(),
                 1 => common::streets_with_rims(40, 20, random).stp(),
                 _ => oracle::Request::small(seed).stp(),
             };

@@ -110,6 +110,28 @@ fn grid(side: u32) -> String {
     oracle::Case { vertices: vertices as usize, edges, terminals, decimals: 0 }.stp()
 }
 
+/// The cuts of a random graph have no place, so every shard of its LP holds most arcs, and each pair is told of each.
+#[test]
+fn shards_that_share_most_arcs_are_not_let_past_the_memory() {
+    let (mut random, vertices) = (rand_pcg::Pcg64::seed_from_u64(1), 12_000);
+    let mut edge = |to: u32| (random.next_u32() % to, to, 100 + random.next_u64() % 11);
+    let edges = (1..vertices).flat_map(|to| [to; 6]).map(&mut edge).collect();
+    let terminals = (0..100).map(|_| random.next_u32() % vertices).collect();
+    let file = oracle::Case { vertices: vertices as usize, edges, terminals, decimals: 0 }.stp();
+    let fleet = peer_of(230);
+    let job = submit(&fleet, &file, "--without presolve");
+    fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+    assert_within(&fleet, 0, 230);
+}
+
+#[test]
+fn the_first_node_of_the_cover_bound_is_not_let_past_the_memory() {
+    let fleet = peer_of(80);
+    let job = submit(&fleet, &grid(180), "--without presolve,cut-lp,flow-bound,star-bound");
+    fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+    assert_within(&fleet, 0, 80);
+}
+
 /// Each of the two takes over half of what is there for jobs.
 #[test]
 fn a_job_is_not_failed_for_the_cursor_that_another_has_left() {

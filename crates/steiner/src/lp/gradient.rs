@@ -92,7 +92,7 @@ impl Steps {
         effort: &mut Effort,
     ) -> Option<Run> {
         let (mut shards, owners, costs) = self.shards(graph, rows, values, thin, effort)?;
-        let board = Board::new(&mut shards, values.len());
+        let board = Board::new(&mut shards, values.len())?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)

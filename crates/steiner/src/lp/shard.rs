@@ -145,12 +145,17 @@ impl Shard {
 }
 
 impl Board {
-    /// Introduces the shards that hold the same arc to each other.
-    pub fn new(shards: &mut [Shard], arc_count: usize) -> Self {
+    /// Introduces the shards that hold the same arc to each other, if there is room for every such pair.
+    pub fn new(shards: &mut [Shard], arc_count: usize) -> Option<Self> {
         let mut holders = vec![0u16; arc_count];
         shards.iter().flat_map(|shard| &shard.arcs).for_each(|&arc| holders[arc as usize] += 1);
+        let pairs: usize = holders.iter().map(|&count| usize::from(count).pow(2) - usize::from(count)).sum();
+        search::with_room(pairs * size_of::<(u32, u32)>(), || Self::between(shards, &holders))
+    }
+
+    fn between(shards: &mut [Shard], holders: &[u16]) -> Self {
         // Each post's shard and line, and the last post about the same arc.
-        let (mut posts, mut latest) = (Vec::<(usize, u32, u32)>::new(), vec![NOWHERE; arc_count]);
+        let (mut posts, mut latest) = (Vec::<(usize, u32, u32)>::new(), vec![NOWHERE; holders.len()]);
         for index in 0..shards.len() {
             let (earlier, [shard, ..]) = shards.split_at_mut(index) else { break };
             shard.first_post = posts.len();

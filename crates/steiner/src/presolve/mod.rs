@@ -22,7 +22,8 @@ use crate::schedule::Scheduled;
 use crate::schedule::Sharing;
 use crate::tiles::{Shelf, Task, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, NETWORK_BYTES_PER_ITEM, SLICE_WORK,
+    WORK_BETWEEN_SAVED_ROOTS,
 };
 use crate::{Settings, Technique, bitmap};
 use progress::Progress;
@@ -363,10 +364,15 @@ impl search::Presolver for Presolver {
         }
         let mut subproblems = match self.subproblems.take() {
             Some(subproblems) => subproblems,
-            None => match self.begin(context)? {
-                Some(subproblem) => vec![subproblem],
-                None => return Ok(Slice::Done(Presolved::Infeasible)),
-            },
+            None => {
+                // The peer has seen that the job fits, but not what other jobs' searches have grown to.
+                let size = self.graph().vertex_count() + self.graph().edges().len();
+                match search::with_room(NETWORK_BYTES_PER_ITEM * size, || self.begin(context)).transpose()? {
+                    Some(Some(subproblem)) => vec![subproblem],
+                    Some(None) => return Ok(Slice::Done(Presolved::Infeasible)),
+                    None => return Ok(Slice::Paused),
+                }
+            }
         };
         let slice = self.slice(&mut subproblems, racer, threads, context);
         self.subproblems = Some(subproblems);

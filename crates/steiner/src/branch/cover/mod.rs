@@ -9,6 +9,7 @@ use super::Searcher;
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::part::Part;
+use crate::tuning::COVER_BYTES_PER_ITEM;
 use node::{Node, Progress};
 use search::{Code, Context, Decision, Expansion};
 use std::sync::Arc;
@@ -35,6 +36,24 @@ impl CoverCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
         Self { part, notes, code: Code::new(), node: None, arrival: Arrival::Jumped }
     }
+
+    /// Brings the node to the code, and says whether it is open. `None` if there is no room to make it.
+    fn enter(&mut self, context: &dyn Context) -> Option<bool> {
+        let is_open = match (&mut self.node, self.arrival) {
+            (None, _) => {
+                let size = self.part.graph.vertex_count() + self.part.graph.edges().len();
+                search::with_room(COVER_BYTES_PER_ITEM * size, || {
+                    let node = Node::new(self.part.clone(), self.notes.clone(), context);
+                    self.node.insert(node).rebuild(&self.code, context)
+                })?
+            }
+            (Some(node), Arrival::Jumped) => node.rebuild(&self.code, context),
+            (Some(node), Arrival::Descended) => node.inherit(&self.code, context),
+            (Some(_), Arrival::Entered) => true,
+        };
+        self.arrival = Arrival::Entered;
+        Some(is_open)
+    }
 }
 
 impl Searcher for CoverCursor {
@@ -43,16 +62,11 @@ impl Searcher for CoverCursor {
     }
 
     fn expand(&mut self, context: &mut dyn Context, until: u64) -> Option<Expansion> {
-        let node = self.node.get_or_insert_with(|| Node::new(self.part.clone(), self.notes.clone(), context));
         loop {
-            let is_open = match std::mem::replace(&mut self.arrival, Arrival::Entered) {
-                Arrival::Jumped => node.rebuild(&self.code, context),
-                Arrival::Descended => node.inherit(&self.code, context),
-                Arrival::Entered => true,
-            };
-            if context.interrupted() {
+            let is_open = self.enter(context)?;
+            let Some(node) = self.node.as_mut().filter(|_| !context.interrupted()) else {
                 return Some(Expansion::Interrupted);
-            }
+            };
             match if is_open { node.look(self.code.len(), context) } else { Progress::Closed } {
                 Progress::Closed => return Some(Expansion::Closed),
                 Progress::Split(decision) => return Some(Expansion::Split(decision)),
