@@ -193,7 +193,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
-| [Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
+| [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Cannot be fixed |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |

@@ -1,8 +1,8 @@
-# Each forgotten job keeps a small file, and up to 0.9 KB of every peer's memory
+# Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory
 
-Class 4. Open.
+Class 4. Cannot be fixed, while the fleet must run beside 0.2. It has been made smaller.
 
-**Seen.** In [the soak](../runs/soak-of-jobs.md) of 20,000 jobs a peer's peak rose from 34 to 53 MiB.
+**Seen.** In [the soak](../runs/soak-of-jobs.md) of 20,000 jobs a peer's peak rose from 34 to 53 MiB. It now rises to 48.
 
 **Cause.** Nothing leaks but the jobs' records. A heap profile after 2,000 jobs had 0.37 KB for each, and nothing else that grew:
 
@@ -12,11 +12,22 @@ Class 4. Open.
 | 40 | Its fingerprint in the catalog |
 | 35 | Its id among those whose proofs are no longer kept |
 
-The rest of the peak comes and goes. While the jobs are listed, the asker and each keeper copy every job's mark, which takes 0.1 KB, two or three times.
+The rest of the peak comes and goes. While the jobs are listed, the asker and each keeper copy every job's mark, two or three times.
 
-**Fix.** None. Any disk may come back, however old, and only the record tells the fleet that its job was forgotten (rule 7). Records that expire would let such a job return.
-Keeping them on the disk alone would leave the ids, a fifth of this, and make every message about an old job wait for a read. A million jobs take under 1 GB.
+No record can be dropped. Any disk may come back, however old, and offer a job. If it was forgotten it must not return (rule 7). If it was not, that disk may have its last copy, which must be kept.
+The offers look alike, and ids are hashes, with no order or age. So the fleet must remember which of all its jobs were forgotten, and that grows with their number.
+Nor is the id enough: a peer takes a job's end only together with its spec, which it holds against the id. And a disk that goes back to 0.2 must have the file that 0.2 reads.
 
-**Test.** The end of `jobs_that_come_and_go_leave_memory_descriptors_and_disk_flat`, in `cli/tests/end_to_end/soak.rs`. It is expected to fail. The rest of that test holds the growth to its present rate.
+**Fix.** In those copies a forgotten job's mark now takes one word, where it took 0.1 KB (`answers/surveys.rs`).
 
-**Cost.** None.
+The records still count against `--memory`. A peer of 96M was at half of that after 20,000 jobs, and one that they have filled refuses work until it is given more. Allow 0.7 GB for a million.
+
+**Test.** The end of `jobs_that_come_and_go_leave_memory_descriptors_and_disk_flat`, in `cli/tests/end_to_end/soak.rs`. It is expected to fail. The rest of that test limits the growth.
+`a_forgotten_jobs_mark_takes_one_word_of_a_set` holds the smaller copies.
+
+**Cost.** An allocation for each other job in such a copy.
+
+**Tried.** On paper only:
+- Records on the disk alone. The ids stay, so it is not flat either. Every message about an old job would wait for a read, and a damaged record could no longer be written again from memory.
+- One record for all: "every job from before this time is forgotten, but these". That is flat, but needs jobs that carry a time which the keepers have ordered. No present job does, and a peer of 0.2 would
+  go on showing them all. It would take [two releases](../../CONTRIBUTING.md#a-format).

@@ -17,6 +17,6 @@ The cover bound still gets few turns there, but by the scheduler's choice: it fo
 paused steps against unbroken ones, and paused rounds against brute force.
 
 **Cost.** A paused round holds its matrices until its next turn. Of 75 benchmark files, the 73 that were proved in 25 s took the same work as before, to the million units.
-A dive, and the probes of one split, are still whole rounds. They come only after the rounds that have earned them.
+A dive, and the probes of one split, are still whole rounds.
 
 **Tried.** On paper, a round that is cut short, and a pause at the end of every turn. Either would change the solver's speed on every map.

@@ -21,4 +21,5 @@ At a264497f, in a test build on three busy cores, it took 522 s. These are the g
 | 20,000 | 53 | 22 | 39 | 16 |
 
 Descriptors, threads and files are flat. Two things are not, since a forgotten job must be remembered: each leaves one small file, and raised the peak by 0.9 KB, where it had been 5 KB.
+Since the marks of forgotten jobs are packed, the same stages from 4,000 jobs on peak at 38, 41, 43, 46 and 48 MiB, which is under 0.7 KB a job.
 [A heap profile](../bugs/forgotten-jobs-leave-their-records.md) found nothing else that grows.
