@@ -72,6 +72,6 @@ the top of each thread's heap, which `malloc_trim` does not return, so its thres
 The solver does not know the budget, so a method with a large table outgrows a peer where another would have fitted.
 The largest steps [ask for room first](bugs/flow-tables-outgrew-the-memory.md). The others must fit in the last quarter, so [only so many begin at once](bugs/many-threads-start-past-the-memory.md).
 Nothing enforces that, so it is tested by sweeps: real peers, with budgets near the least that starts the file, and an allocator that notes who grows beyond the limit.
-Each step that those found now asks. After that, some 500 runs of 40 shapes, with 1 to 32 threads, up to four jobs and each bound forced in turn, took at most 91%.
+Some 1,000 runs of 40 shapes, with 1 to 32 threads, several jobs at once and each bound forced in turn, found the steps on that page, which now ask. The last 140 runs, with all of them, took at most 85%.
 A file with groups takes up to a fifth more to parse than predicted, which that quarter covers.
 The packed files and plans that a peer holds, and the opening of another peer's plan, are measured but not asked for in advance. The ledgers and trees of running jobs are only measured. The largest ledger among 900 peers took 77 KiB to send, and so at most 5 MiB to hold.

@@ -25,3 +25,4 @@ Each shard, their pairs, a worker's first LP or node of the cover, the weighting
 `steiner/tests/memory.rs` refuses a third of these steps, and demands the same answers.
 
 **Cost.** With a large file and little memory for each thread, fewer threads presolve it, or look for trees in a search's first seconds. A file of 200,000 edges gets one thread below 280M, and all of 32 from 1.4G. Each such step of over 1 MiB reads the process's size.
+What a step asks for is an estimate, so a job that only just fits may fall either way: of 23 tight cases, one is now set aside and two are now proved.
