@@ -264,6 +264,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [During an upgrade, a job that no peer can do may wait to be set aside](a-job-waits-for-the-keepers-to-be-upgraded.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
@@ -286,6 +287,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
+| [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
@@ -355,6 +357,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test failed if its probe of `/readyz` met a peer that was starting itself again](readiness-probe-meets-a-restart.md) | Fixed |
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
 | [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
+| [A fleet that had fallen behind stayed so, since its peers repeated their questions](repeated-questions-kept-a-fleet-behind.md) | Fixed |
 | [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
 | [A valid export was refused for good during an upgrade](restore-refused-during-an-upgrade.md) | Fixed |
 | [Each retry without a ticket gave a fleet that was too busy one more job](retries-without-a-ticket-fed-the-load.md) | Fixed |

@@ -11,6 +11,6 @@ Class 5. Fixed.
 **Test.** `a_job_that_fits_nowhere_is_set_aside_beside_a_peer_of_the_previous_version`, in `crates/sim/src/tests/memory.rs`. Nine real peers set such a job aside within a second, both with three of 0.2 and when all were held back.
 
 **Cost.** A keeper of 0.2 counts each question in `gridwise_refused_messages_total`, and is like one that is down. While such keepers are needed for a quorum, only a gateway of 0.2 ends the job, alone as it always did.
-If every gateway has been upgraded by then, the job waits for the next keepers to be.
+If every gateway has been upgraded by then, [the job waits](a-job-waits-for-the-keepers-to-be-upgraded.md) for the next keepers to be.
 
 **Tried.** Letting one gateway decide, as 0.2 does, ended jobs that other peers were working on, which is worse. Taking a silent keeper to agree would be the same.

@@ -5,12 +5,17 @@ Class 5. Open.
 **Seen.** After a blackout of 30 peers on one core, where a client at each peer submits until it is served, the last one can wait over 15 s. With assertions on, on a very busy machine, it did so in 16 of 38 blackouts, mostly for 16 to 21 s.
 That is the scene of [`a-remembered-seed-is-not-dialled`](a-remembered-seed-is-not-dialled.md). So built, 18 peers on one core also broke P20 and P27 in `slow-disks`, with seed 915005071.
 As a release build, 54 peers on three cores refused reads for 35 s after a site was wiped, in `sites-wiped-in-turn` with seed 755142242. [On 11 cores they refused one read](../runs/promise-checks.md#the-last-check).
+With the mends below, it still broke P20 in all four runs where other work left it two cores. In one of those, refusals went on for a minute.
+[900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.
 
 In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
 
-**Cause.** Three causes made this far worse, and are mended: [a grace that began again](a-stall-began-the-grace-again.md), [the threads of a hung disk](a-hung-disk-took-every-thread.md), and [retries that made more jobs](retries-without-a-ticket-fed-the-load.md).
+**Cause.** Five causes made this far worse, and are mended: [a grace that began again](a-stall-began-the-grace-again.md), [the threads of a hung disk](a-hung-disk-took-every-thread.md), [retries that made more jobs](retries-without-a-ticket-fed-the-load.md),
+[questions that were repeated too soon](repeated-questions-kept-a-fleet-behind.md), and [keepers that were changed twice](a-returning-site-changed-its-keepers-twice.md).
 
 What is left is the work itself. The keepers have changed after 2 or 3 s. Then 29 jobs each reach 30 peers and a quorum's disks, which takes the whole core for 6 s or more, and late answers bring repeated questions on top.
+In `sites-wiped-in-turn` on two cores, the gateways and the process that plays the network were waiting for a core 85 to 95% of the time. A round trip to the keepers then takes seconds, and a poll begins again at each step of a handover.
+No part of a profile stood out: the protocol had 42% of its thread, and QUIC, the runtime and the kernel the rest. The searches already give way, and took a tenth of the CPU.
 A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and then three round trips to a quorum.
 
 **Fix.** None. No limit in seconds can hold however seldom a quorum runs, since no timeout may stand in for it (rule 9). Faster code would move the point at which it breaks.

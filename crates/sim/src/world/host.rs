@@ -231,7 +231,9 @@ impl World {
         }
         let (now, Some(to)) = (self.now(), self.machine_at(address)) else { return };
         self.sightings.push((from, Sighting::Sent { to, message: message.clone() }));
-        if !self.network.connects(from, to, now) {
+        let is_unknown = self.machines[to].is_of_old_release
+            && protocol::inspect::message(&message).starts_with("SetAside(");
+        if is_unknown || !self.network.connects(from, to, now) {
             return;
         }
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);

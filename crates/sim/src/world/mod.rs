@@ -70,6 +70,8 @@ pub(crate) struct Machine {
     pub process: Option<Process>,
     /// Everything that the machine does takes this many times as long.
     pub slowdown: u32,
+    /// It drops a gateway's proposal to set a job aside, as release 0.2 does. A build that is only held back does not.
+    pub is_of_old_release: bool,
     pub sickness: Option<Sickness>,
     /// Of its last processes, as far back as each died of its work.
     deaths: Vec<Death>,
@@ -202,6 +204,7 @@ impl World {
             disk,
             process: None,
             slowdown: 1,
+            is_of_old_release: false,
             sickness: None,
             deaths: Vec::new(),
             join,
