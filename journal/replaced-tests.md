@@ -231,6 +231,8 @@ By a reviewer who wrote none of them, and who read each diff against the old tes
 | `a_peer_that_was_down_shows_no_job_that_was_forgotten_meanwhile` first reads the answer at that peer | Stricter. The peer now always has an answer to show wrongly |
 | A solution's second copy is timed for every find | Agreed. No find may be later than the old 20 ms, the old scene is among the three, and at least as many must take just 20 ms |
 | The tests' certificates [leave out a replaced plan's fragments](bugs/a-test-kept-the-fragments-of-a-replaced-plan.md) (1b53d631) | Agreed. The old test made a certificate that neither `solve` nor a peer would, since both copy from `Archive::start`. The seeds and the demands are the same, and where no plan is replaced so are the bytes |
+| The simulator's list may have a forgotten job whose deletion is on no disk (a2c3863e) | Agreed. No peer could know of that deletion. It is **looser** by just that case: only damage takes a disk out of the count, and a deletion that was never stored is not excused |
+| `a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job` first demands the true cost (3886d6fd) | Stricter. The old test demanded a refusal that was the bug. Its assertion stays, once the larger peer is dead |
 
 ## The review of the tests that the fixes changed
 

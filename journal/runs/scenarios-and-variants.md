@@ -43,9 +43,24 @@ It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what wa
 | Not played | Why |
 |---|---|
 | `tessera-900-idle`, `tessera-900-site-lost` | The simulator refuses them: one has no job, and the other has an `expect` |
-| `tessera-30h`, `every-beat`, to their ends | They were stopped at 35% and 48% of their nodes, after 67 and 52 minutes of a core, with the workers busy (seeds 697556280 and 453423243). That is slower than their files say, and was not traced |
+| `tessera-30h`, `every-beat`, to their ends | They were stopped at 35% and 48% of their nodes, after 67 and 52 minutes of a core, with the workers busy (seeds 697556280 and 453423243). [Their files had promised less](#why-the-long-simulations-were-slow) |
 | `certificate-gaps` | It wants a core for each of 24 peers |
 | `cost-against-size` | It takes about two hours of a core, and the cores were in use |
+
+## Why the long simulations were slow
+
+The files of `every-beat` and `tessera-30h` said 40 and 50 minutes, and the runs above were heading for 110 and 190. So a hundredth of the first and a fortieth of the second were played by three builds at once, on one core, with one seed.
+
+| Seconds of CPU | 0.2 | cc5add4 | e34d2d61 | The file's figure, scaled |
+|---|---|---|---|---|
+| `every-beat` | 51 | 52 | 69 | 24 |
+| `tessera-30h` | 201 | 197 | 270 | 75 |
+
+**The simulated fleet is no slower:** under all three, `every-beat` ends within a second, and `tessera-30h` within two beats. Most of the gap is older than the fixes. The figures were of 1a08b2e, which is before 0.2, and were taken at another time, so that part may be the code or the machine.
+The machine alone moved one build's time by up to 30% between two runs.
+
+The fixes cost the simulator a third more CPU. A profile is flat, and only the reading of ledgers has plainly grown. The keepers' [probes of each other](../bugs/one-flaky-machine-takes-the-quorum-along.md) show in the traffic:
+membership takes 0.15 Mbit a beat between the sites of `every-beat`, where it took 0.06. The files now give the present times.
 
 ## The variants
 
