@@ -233,6 +233,9 @@ By a reviewer who wrote none of them, and who read each diff against the old tes
 | The tests' certificates [leave out a replaced plan's fragments](bugs/a-test-kept-the-fragments-of-a-replaced-plan.md) (1b53d631) | Agreed. The old test made a certificate that neither `solve` nor a peer would, since both copy from `Archive::start`. The seeds and the demands are the same, and where no plan is replaced so are the bytes |
 | The simulator's list may have a forgotten job whose deletion is on no disk (a2c3863e) | Agreed. No peer could know of that deletion. It is **looser** by just that case: only damage takes a disk out of the count, and a deletion that was never stored is not excused |
 | `a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job` first demands the true cost (3886d6fd) | Stricter. The old test demanded a refusal that was the bug. Its assertion stays, once the larger peer is dead |
+| `a_challenger_that_never_wins_costs_little` takes the mean of eight (12cb90af) | Agreed. `SHARE_SO_FAR` lets a challenger have half of the search's effort, which makes 300 s. It is **looser** for one run. The mean keeps the old limit, and is within 10 s of it |
+| Five expected failures became plain tests: many threads' memory, a small peer's edges, long votes, a turn of the LP, and a stream of jobs | Stricter. Each keeps its scene and its limit, but the stream's must now finish 140 jobs, not 80 |
+| Two tests of the LP's cuts and shards also pause (70ddaa84) | Agreed, with the same assertions. A third of the first one's seeds do not pause |
 
 ## The review of the tests that the fixes changed
 

@@ -22,6 +22,22 @@ On three cores it held twice, with refusals for up to 15 s, and a2d687eb broke i
 
 All 218 scripts that show the bugs of cc5add4 held at e34d2d61. One of them, `a-remembered-seed-is-not-dialled`, has starved peers too, and has shown or been unplayable in earlier runs, so one pass says little.
 
+## A second check at e34d2d61
+
+The same build, with seed 227990630, on seven cores, by another reviewer: 116,370 calls, 993 faults and 777,916 cases. **Nothing was wrong, lost or taken back.** 38 runs held, and the same two broke.
+
+In `sites-wiped-in-turn` the third wiped site refused nearly every read for 36 s, and the other two for 14 s. For most of that time the keepers were in place, and none was silent. Its three cores were [never idle](../bugs/starved-peers-refuse-for-too-long.md).
+In `return-into-a-loss` two of the five that were left had restarted 0.1 s before the others died.
+
+`scripts/check-promises` ran on six cores with seed 627150656, without its seeds of the simulator. Its command line and its attacks held, with 1,022 and 354 checks. So did 51 of its 53 scenarios, which had 1,305 deaths and 2,735,575 cases.
+
+| Failed | Seed | What happened | Cause |
+|---|---|---|---|
+| `wide-sites` | 271466800 | The fleet refused from its second blow to the end | That blow and the first wiped [8 of the 15 keepers](../bugs/a-blow-takes-most-keepers.md) in 5 s, during a cut. About one draw in 4,000 does that. On this seed cc5add4 refused too, until it was stopped half a minute later |
+| `real-large` | 1795526001 | No promise broke, but its hard job was not proved within the scenario's 280 s | Too few cores. Its control, with no fault, took 281 s |
+
+At 76974f19, with assertions, 25 kinds of run were played with seed 853337591: 79,667 calls and 739 faults. None broke. `ill-equipped` could not be played, as at a2d687eb.
+
 ## The check at a2d687eb
 
 Commit a2d687eb, as a release build, with seed 915005071, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).

@@ -47,6 +47,9 @@ It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what wa
 | `certificate-gaps` | It wants a core for each of 24 peers |
 | `cost-against-size` | It takes about two hours of a core, and the cores were in use |
 
+At e34d2d61, seven of the 15 runs of `cost-against-size` were played, and no promise broke: all six of 90 peers (seed 146482108), and 900 × 1 on two billion nodes (577026680).
+Their ledgers and busy shares were as [at 1a08b2e](cost-against-size.md#against-size), and links carried up to a quarter more. On 90 peers more steals went abroad: 22 to 24% with one worker each, and 39% with 16, where it was 14 to 19%.
+
 ## Why the long simulations were slow
 
 The files of `every-beat` and `tessera-30h` said 40 and 50 minutes, and the runs above were heading for 110 and 190. So a hundredth of the first and a fortieth of the second were played by three builds at once, on one core, with one seed.
