@@ -37,6 +37,10 @@ In `return-into-a-loss` two of the five that were left had restarted 0.1 s befor
 | `real-large` | 1795526001 | No promise broke, but its hard job was not proved within the scenario's 280 s | Too few cores. Its control, with no fault, took 281 s |
 
 At 76974f19, with assertions, 25 kinds of run were played with seed 853337591: 79,667 calls and 739 faults. None broke. `ill-equipped` could not be played, as at a2d687eb.
+At ce4e6e86 the two runs that were added then held (seed 833627709), and so did the command line, the attacks and `rounded-in-faults` (115565433).
+But there `real-presolve` **failed promise 5**, at 83% (1470352880). With assertions and four cores for six peers, its search outlasted the deadline. The workers kept their CPU time, but late in that search a second of it counts half as much work. It did so in the control too.
+
+After [the mend of the repeated questions](../bugs/starved-peers-refuse-for-too-long.md), at a6bc48a1 with assertions, `sites-wiped-in-turn` held on three cores with both seeds that had broken it.
 
 ## The check at a2d687eb
 

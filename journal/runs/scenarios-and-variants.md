@@ -48,7 +48,7 @@ It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what wa
 | `cost-against-size` | It takes about two hours of a core, and the cores were in use |
 
 At e34d2d61, seven of the 15 runs of `cost-against-size` were played, and no promise broke: all six of 90 peers (seed 146482108), and 900 × 1 on two billion nodes (577026680).
-Their ledgers and busy shares were as [at 1a08b2e](cost-against-size.md#against-size), and links carried up to a quarter more. On 90 peers more steals went abroad: 22 to 24% with one worker each, and 39% with 16, where it was 14 to 19%.
+Their ledgers and busy shares were as [at 1a08b2e](cost-against-size.md#against-size), and links carried up to a quarter more. On 90 peers more steals went abroad: 22 to 24% with one worker each, and 39% with 16, where it was 14 to 19%. A run of 900 × 16 was stopped after 25 minutes, and 9,000 peers were not tried.
 
 ## Why the long simulations were slow
 
