@@ -13,7 +13,8 @@ Then the request gave up after 3 s, its answers came too late to count, and its 
 **Fix.** A peer times the answers of each site (`answers/pace.rs`). It repeats a question there only after twice their mean, or 2.5 s at most. Each answer is timed from the last copy, so a loss does not pass for a delay.
 While some site takes over 0.4 s, a request waits 5.5 s, as it does for slow disks. What counts as a vote or a quorum is unchanged.
 
-Canvasses fell from 10,000 messages a second to 2,500 at their worst. Played in turn with those two runs, the same seeds refused for 17 and 27 s. So [a fleet with too little CPU can still take over 15 s](starved-peers-refuse-for-too-long.md).
+Canvasses fell from 10,000 messages a second to 2,500 at their worst. On three idle cores both seeds held, and refusals ended within 7 s of each restart.
+On two, played in turn with the runs above, they refused for 17 and 27 s. So [a fleet with too little CPU can still take over 15 s](starved-peers-refuse-for-too-long.md).
 
 **Test.** `no_question_is_repeated_while_its_answer_is_on_its_way` and the two after it, in `sim/src/tests/starved.rs`.
 

@@ -74,6 +74,7 @@ The script's 100,000 seeds of the simulator were left out.
 
 That upgrade shared its cores with other fleets, which the script forbids. Its workers were 99% busy. A peer of 0.2 reports no work, so the checker counts nodes, and a worker expands ten times as many of that scenario's graph as of its paced tree.
 So the rate follows which job has the workers, and how much CPU the graph gets. Alone on six cores the same seed held, after 47 s. That mends nothing: beside 0.2 this measure says little.
+Later that seed was played with no fault and no upgrade, on four busy cores. Its workers were always busy, and their nodes a second still swung between 286 and 614 from one 5 s window to another. So the measure was at fault, and not the fleet.
 
 After most of the mends, at 17bb40aa, 217 of the 218 scripts that show the bugs of cc5add4 held, and none showed. `a-remembered-seed-is-not-dialled` could not be played, since [its control took 25 s](../bugs/starved-peers-refuse-for-too-long.md).
 There `upgrade`, `upgrade-in-faults`, `blackout`, `old-voters`, `bit-rot` and `broken-upload` held with seed 161748730, and the two added runs with seed 892297199. A first run of `upgrade` was stopped in its closing reads, for want of time, and was not judged. The whole check was not repeated.
