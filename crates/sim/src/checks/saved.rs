@@ -5,7 +5,8 @@
 use super::{Checked, Promise::ProgressKept, require};
 use crate::clients::Job;
 use crate::world::{Sighting, World};
-use protocol::{BlobId, Bytes, JobId, Key, Status, inspect};
+use protocol::{BlobId, Bytes, JobId, Key, Note, Status, inspect};
+use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub(crate) struct Saved {
     whole: BTreeMap<(usize, JobId), Bytes>,
     /// Jobs that some disk has had as proved or forgotten.
     done: BTreeSet<JobId>,
+    /// Where a merge that was broken on purpose has collapsed a node. What lay below it is gone, and is searched again.
+    collapsed: BTreeSet<(usize, String)>,
 }
 
 impl Saved {
@@ -27,6 +30,11 @@ impl Saved {
                 if world.peer(machine).is_some() =>
             {
                 return self.compare(machine, job, jobs, world);
+            }
+            Sighting::Noted(Note::Trouble { job: Some(ref job), ref message })
+                if is_planted(Flaw::HalfFinishes) && message.contains("without the checker's receipt") =>
+            {
+                self.collapsed.insert((machine, job.clone()));
             }
             Sighting::Booted => {
                 let held: Vec<JobId> = jobs.iter().filter_map(|job| job.id).collect();
@@ -64,7 +72,8 @@ impl Saved {
         // What was finished within a gap is stored as a bound, which falls with the cutoff.
         let has_gap =
             world.peer(machine).and_then(|peer| peer.options(id)).is_none_or(|it| it.gap_ppm.is_some());
-        require(inspect::ledgers_cover(now, &before, !has_gap), ProgressKept, || {
+        let with_codes = !has_gap && !self.collapsed.contains(&(machine, id.to_string()));
+        require(inspect::ledgers_cover(now, &before, with_codes), ProgressKept, || {
             format!("machine {machine} has written less progress of {id:?} over more")
         })
     }
