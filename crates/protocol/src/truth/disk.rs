@@ -130,7 +130,7 @@ struct Deleted {
 /// What a peer held of a job at some moment: its verdict, its priority, and the first checkpoint that has its ledgers.
 #[derive(Clone, Copy)]
 pub struct SavePoint {
-    mark: Mark,
+    pub(super) mark: Mark,
     priority: Option<PriorityChange>,
     checkpoint: Option<u64>,
 }

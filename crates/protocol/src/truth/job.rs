@@ -808,7 +808,9 @@ impl Job {
         self.disk.point(mark, self.priority_change, Some(&self.plans).filter(|_| !is_leaf))
     }
 
-    pub fn has_saved(&self, point: SavePoint) -> bool {
+    pub fn has_saved(&self, mut point: SavePoint) -> bool {
+        // The file may have turned out to be lost since, and then no end is stored.
+        point.mark = self.verdict_until_the_file_comes().map_or(point.mark, |unended| unended.mark());
         self.disk.has_reached(point, self.plans.is_unsaved().is_some())
             && self.file.unsaved().is_none()
             && self.kept.is_saved()

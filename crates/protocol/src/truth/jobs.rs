@@ -293,8 +293,10 @@ impl Jobs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::record::seal;
     use crate::base::tuning::MOST_JOBS;
-    use crate::base::verdict::EndKind;
+    use crate::base::verdict::{EndKind, Verdict};
+    use crate::truth::{JobRecord, Upload};
     use crate::{BlobId, Ticket};
 
     #[test]
@@ -310,5 +312,21 @@ mod tests {
         jobs.wake(spec(0).id()).unwrap().end(EndKind::Forgotten, None, &mut out);
         jobs.advance(false, &mut out, |_, _| false);
         assert!(!jobs.is_full());
+    }
+
+    #[test]
+    fn nothing_waits_for_the_end_of_a_job_whose_file_turns_out_to_be_lost() {
+        let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
+        let ticket = Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
+        let spec = Spec { ticket, options: Default::default(), file: BlobId::of(&[]) };
+        let (id, version) = (spec.id(), (Verdict::default().mark(), false, None, Upload::Stored));
+        jobs.restore(Key::Job(id), &seal(&JobRecord::of(&spec, &Default::default(), version)), &mut out);
+        let job = jobs.wake(id).unwrap();
+        job.advance(false, &mut out);
+        job.end(EndKind::Cancelled, None, &mut out);
+        let [(_, point)] = jobs.save_now(false, &mut out)[..] else { panic!("its end is not stored yet") };
+        let job = jobs.wake(id).unwrap();
+        job.on_read(Key::File(id), Ok(None), &mut out);
+        assert!(job.has_saved(point));
     }
 }
