@@ -2,7 +2,7 @@
 
 Class 5. Open.
 
-**Seen.** Every gateway has been upgraded, but peers of 0.2 still hold half of the keepers' weight. A job that fits no peer, or fails at all of them, then does not end as `failed`. It ends once enough keepers are upgraded. Other jobs go on, and it can be cancelled.
+**Seen.** Every gateway has been upgraded, but peers of 0.2 still hold half of the keepers' weight. A job that fits no peer, or fails at all of them, then does not end as `failed`. It ends about a minute after enough keepers are upgraded. Five real peers, of which three were of 0.2, showed both. Other jobs go on, and it can be cancelled.
 
 **Cause.** [Only a quorum sets a job aside](nothing-is-set-aside-during-an-upgrade.md) (rule 14). A keeper of 0.2 drops the question, and only a gateway of 0.2 would decide alone.
 
