@@ -290,6 +290,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
+| [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |

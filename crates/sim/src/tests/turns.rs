@@ -159,6 +159,19 @@ fn an_easy_job_passes_a_young_batch_that_fills_the_memory() {
 }
 
 #[test]
+fn an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms() {
+    for delay in [0.0, 0.1, 0.3, 1.1] {
+        // It comes in a batch, and each of them needs the one room for a guest.
+        let mut fleet = lone_peer(1, [vec![job(1 << 30, 0); 11], vec![job(13, 9000)]].concat());
+        (0..8).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
+        fleet.wait(delay);
+        let job = fleet.add(11, LARGE_FILE);
+        (8..11).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
+        fleet.assert_proved_within(60.0, &[job]);
+    }
+}
+
+#[test]
 fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
     let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
     (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));

@@ -29,6 +29,7 @@ use challenges::Challenges;
 use memory::Throttle;
 use outlooks::Outlooks;
 use presolves::Presolves;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use task::Task;
 use turns::Turns;
@@ -47,6 +48,8 @@ pub struct Pool {
     next: Vec<JobId>,
     /// Jobs that are parsed beyond what fits.
     guests: Vec<JobId>,
+    /// Searches that were closed within their first slice. They have no queue, but keep their places in the lines.
+    sent_away: BTreeSet<JobId>,
     turns: Turns,
     workers: Workers,
     presolves: Presolves,

@@ -8,6 +8,7 @@ use super::Pool;
 use super::lines::is_new;
 use super::turns::is_fresh;
 use super::workers::{Slot, State};
+use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{HELD_FRACTION, MOST_SLICES, TURN_PER_LOSS};
 use crate::truth::{Admission, Job, Jobs};
@@ -198,8 +199,28 @@ impl Pool {
             }
         }
         if job.search().is_some() && !self.workers.any(|slot| slot.job == job.id && !slot.is_dismissed()) {
+            if self.queue.len_of(job.id) > 0 && job.hints.service.total < out.timing.slice() {
+                self.sent_away.insert(job.id);
+            }
             job.close(out);
         }
+    }
+
+    /// A search that was sent away goes on as soon as it is open again. Its claims yield to any rescuer's.
+    pub(super) fn welcome_back(&mut self, jobs: &mut Jobs, out: &Outbox) {
+        self.sent_away.retain(|&id| {
+            let Some(job) = jobs.get(id).filter(|job| job.is_running()) else { return false };
+            let Some(search) = job.search() else { return job.plans.awaits_search() };
+            let parts = search.part_count();
+            if !job.is_up_to_date() {
+                return true;
+            }
+            if let Some(job) = jobs.wake(id) {
+                let roots = (0..parts).map(|part| Subtree { part: Some(part), ..Subtree::default() });
+                roots.for_each(|root| self.queue.push(job, root, 0, out));
+            }
+            false
+        });
     }
 }
 

@@ -46,6 +46,7 @@ impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.turns.count(&mut self.workers, jobs, out);
+        self.welcome_back(jobs, out);
         let held: Vec<&Job> = jobs.running().filter(|job| job.is_ready() && self.holds(job.id)).collect();
         self.turns.reserve(&held, out);
         // Or a waiting job would take every thread whose turn is over, and no challenger would ever have one.
@@ -170,7 +171,9 @@ impl Pool {
         if self.workers.any(Slot::is_working) || !queued.iter().all(|job| is_resting(job)) {
             queued.retain(|job| !is_resting(job));
         }
-        let waiting: Vec<&Job> = queued.iter().copied().filter(|job| self.awaits_turn(job)).collect();
+        let mut waiting: Vec<&Job> = queued.iter().copied().filter(|job| self.awaits_turn(job)).collect();
+        let sent_away = self.sent_away.iter().filter_map(|&job| jobs.get(job));
+        waiting.extend(sent_away.filter(|job| job.is_ready_but_for_room() && !job.hints.is_left_to_others));
         self.turns.line_up(&waiting, &self.workers, jobs, out);
         // A presolve needs its draft, and makes one more plan for the disk.
         let is_behind = jobs.shelf.is_behind(out);
