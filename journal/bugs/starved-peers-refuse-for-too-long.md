@@ -6,6 +6,7 @@ Class 5. Open.
 That is the scene of [`a-remembered-seed-is-not-dialled`](a-remembered-seed-is-not-dialled.md). So built, 18 peers on one core also broke P20 and P27 in `slow-disks`, with seed 915005071.
 As a release build, 54 peers on three cores refused reads for 35 s after a site was wiped, in `sites-wiped-in-turn` with seed 755142242. [On 11 cores they refused one read](../runs/promise-checks.md#the-last-check).
 With the mends below, that run held on three idle cores, on that seed and on 227990630, and refusals ended within 7 s. It still broke P20 in all four runs where other work left it two cores. In one of those, refusals went on for a minute.
+With assertions on, `thin-links` with seed 522992089 refused for 22 s after its blackout. Before the last two mends it was 18 s, in one run each.
 [900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.
 
 In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
