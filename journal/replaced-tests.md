@@ -187,7 +187,6 @@ New kinds of run and the detector changed what a simulator seed plays, so a seed
 |---|---|---|
 | `jobs_share_the_fleet_by_their_weights` | Each of three first minutes on nine peers within 0.08 | Each of three runs on 14 peers within 0.08, over two minutes once settled. Nine of the old runs, the old three among them, within 0.04 on average, and each within 0.16 |
 | `a_merge_that_collapses_half_a_node` | No disk's ledgers ever hold less | The same, but for the job and the machine where that planted bug has collapsed a node. That is **looser** by work which the bug has destroyed. The run goes on, and must still reach its proof |
-| `an_easy_job_passes_a_fresh_batch_…` | One run of each case within 3 s | Nine runs of each, the old one first, within 3 s. Where the job is the smallest at one thread, most of them, and all within 3.3 s. That is **looser** by 0.3 s in that case |
 | `a_challenger_that_never_wins_costs_little` | One run within 250 s | The mean of eight, the old one first, within 250 s, and each within 300. That is **looser** for one run, and as strict for a challenger that costs more |
 | `a_cut_that_heals_before_work_runs_short_wastes_little` | The mean of 12 runs under 63.5 s | The mean of 60, those 12 among them, under 63.5 s, and a third of them under 62.5 |
 | `old_disks_do_not_bring_a_replaced_plan_back` | One site is down. The plan is replaced in 35 s, and is the same 10 s after the site returns | Each site in turn. It is replaced in 15 s, or in 50 where the challenger died. No survivor goes back at any moment of those 10 s |

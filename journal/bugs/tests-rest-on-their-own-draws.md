@@ -21,7 +21,7 @@ Class 5. Fixed.
 | `a_blackout_within_a_round_…` | 6 of 40 | Its blackout took no time, so messages from before it arrived after it. They called tiles finished whose results were on no disk, and the holder ran those alone. With a second of darkness, 100 runs took 35 to 39 s of the 45 |
 | `a_challenger_that_never_wins_…` | 6 of 201 | Runs take 244 s, against a limit of 250. The challenger's share follows the high end of a forecast, and where that was too high they took up to 270. The design allows 300. The mean of eight was 240 to 247 on 100 sets |
 | `a_merge_that_collapses_half_a_node` | Draws 210 and 224 | The planted bug collapsed the root, the ledger refused that, and the job was searched again, as the test means it to be. A checkpoint in between held less than the one before, which `saved` took for a fault of the disk's |
-| `an_easy_job_passes_a_fresh_batch_…` | 6 of 100 | The smallest job takes 2.6 s at one thread, against a limit of 3. The first job of the batch is the smallest as it comes. If its first turn is booked to that line, the line owes it, as every line does, and the easy job takes 3.1 to 3.2 s |
+| `an_easy_job_passes_a_fresh_batch_…` | 6 of 100 | The system's fault, and still open: [the smallest job pays for another's turn](the-smallest-job-pays-for-anothers-turn.md) |
 | `peers_of_many_threads_steal_…` | 1 of 100 | The mean of six runs is 6.5 s, but strays from 6.1 to 7.6, against a limit of 7.5 |
 
 **Fix.** [The replacements](../replaced-tests.md#tests-that-rested-on-their-draws). `GRIDWISE_TEST_DRAWS=N` plays the tests on the Nth other set of draws.

@@ -90,24 +90,35 @@ impl Stage {
 #[test]
 fn an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest() {
     for (threads, place, file_bytes) in [(1, 40, 9000), (1, 20, 100), (4, 40, 9000), (4, 20, 100)] {
-        let is_prompt = |&restarts: &usize| {
-            let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
-            subjects[place] = easy(file_bytes);
-            let mut fleet = lone_peer(threads, subjects);
-            for _ in 0..restarts {
-                fleet.world.crash(0, Damage::None);
-                fleet.world.boot(0);
-            }
-            let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
-            fleet.wait(3.0);
-            let is_prompt = fleet.answer_for(jobs[place]).status == Status::Optimal;
-            // The first job is the smallest as it comes, and now and then has a turn that this line must pay for.
-            let may_owe = (threads, place) == (1, 20);
-            fleet.assert_proved_within(if may_owe { 0.3 } else { 0.0 }, &[jobs[place]]);
-            is_prompt
-        };
-        assert!((0..9).filter(is_prompt).count() >= 5);
+        let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
+        subjects[place] = easy(file_bytes);
+        let mut fleet = lone_peer(threads, subjects);
+        let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
+        fleet.assert_proved_within(3.0, &[jobs[place]]);
     }
+}
+
+#[test]
+fn the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch() {
+    let is_late = |&restarts: &usize| {
+        let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
+        subjects[20] = easy(100);
+        let mut fleet = lone_peer(1, subjects);
+        for _ in 0..restarts {
+            fleet.world.crash(0, Damage::None);
+            fleet.world.boot(0);
+        }
+        let jobs: Vec<_> = (0..41).map(|subject| fleet.add(subject, SMALL_FILE)).collect();
+        fleet.wait(3.0);
+        let is_late = fleet.answer_for(jobs[20]).status != Status::Optimal;
+        // A turn of 0.2 s takes a line with one share of 8.5 that long to pay.
+        fleet.assert_proved_within(1.7, &[jobs[20]]);
+        is_late
+    };
+    let late = (0..60).filter(is_late).count();
+    known::may_fail("the-smallest-job-pays-for-anothers-turn", "it is late", || {
+        assert_eq!(late, 0, "it is late")
+    });
 }
 
 #[test]
