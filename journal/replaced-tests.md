@@ -297,3 +297,4 @@ By a reviewer who wrote none of those changes.
 | On other draws than the usual, the five races are not held to their transcripts | Yes. A transcript has the times of one set of draws | On the usual draws they are unchanged. On others the outcome of each race is still demanded |
 | A solution's second copy is timed for every find after three deaths, and not for the first three finds after one | Yes. On 6 of 60 sets of draws there were only two finds, or one went with the copy of another that was found under 1 ms before it, and took 19 ms | Each find must reach every leaf in 20 ms. Only one that follows another within those may be sooner, and at least three must be no such. The first scene is the old one |
 | A small peer's page must show a rounded job's true cost while a larger peer lives, and say that it lacks the memory only once that is killed | Yes. It demanded [the refusal that is now mended](bugs/a-small-peer-lists-no-edges.md) | The page must still be served, and say why, when the job cannot be read |
+| `a_line_may_end_on_itself` expects 14.992 for a part of a route, and not 15 | Yes. 15 was [its share on a sphere](bugs/town-lengths-on-a-sphere.md). On the ellipsoid it is 1,498.33 m of 3,997.77, as PROJ measures too | The same map, and still one exact figure |

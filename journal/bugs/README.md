@@ -7,9 +7,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
+| [Two bridges that fork just where two roads meet are taken to pass over them](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Cannot be fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |

@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `a_cable_that_ends_in_the_middle_of_a_bridge_stays_off_the_road_beneath`, in `crates/maps/tests/imports/drops.rs`.
 
-**Cost.** None. A cable is on a bridge only if its own `bridge` says so, as a plan's does. Any other may as well be buried beneath it.
+**Cost.** None. A cable is on a bridge only if its own `bridge` says so, as a plan's does, or if it [follows all of one](a-cable-along-a-bridge-met-the-road-beneath.md). Any other may as well be buried beneath it.

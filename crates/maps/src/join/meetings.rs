@@ -160,7 +160,7 @@ impl Meetings {
                 let place = place_of(&mut this, position, line.level);
                 let along = match vertices.last() {
                     Some(last) if last.place == place => continue,
-                    Some(last) => last.along + 1e3 * earth::kilometres(this.positions[last.place], position),
+                    Some(last) => last.along + earth::metres(this.positions[last.place], position),
                     None => 0.0,
                 };
                 vertices.push(Vertex { place, along });

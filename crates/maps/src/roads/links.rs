@@ -21,6 +21,8 @@ struct Links<'a> {
     ground: &'a Ground,
     budget: &'a Budget<'a>,
     found: Vec<[Spot; 2]>,
+    /// The pieces of existing cable that are on a bridge or in a tunnel, though they do not say so.
+    carried: HashSet<usize>,
 }
 
 pub fn add(
@@ -30,7 +32,7 @@ pub fn add(
     budget: &Budget,
     report: &mut Report,
 ) -> Result<(), ImportError> {
-    let mut links = Links { streets, ground, budget, found: Vec::new() };
+    let mut links = Links { streets, ground, budget, found: Vec::new(), carried: HashSet::new() };
     links.close_gaps(snap, report)?;
     let (between_roads, mut gaps) = (links.found.len(), 0);
     if streets.has(Role::Existing) {
@@ -38,6 +40,7 @@ pub fn add(
         for piece in streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Existing) {
             cables.join(piece.ends[0], piece.ends[1]);
         }
+        links.find_carried()?;
         links.tie_in_existing(&cables)?;
         links.tie_in_crossings()?;
         links.tie_in_neighbours(&cables)?;
@@ -66,7 +69,7 @@ impl Links<'_> {
     /// Of each way's feet, the nearest that a link may lead to.
     fn allowed(&self, from: Position, feet: &[Foot]) -> Result<Vec<Foot>, Crowded> {
         let (mut ways, mut allowed) = (HashSet::new(), Vec::new());
-        for foot in feet {
+        for foot in feet.iter().filter(|foot| !self.carried.contains(&foot.spot.piece)) {
             let way = self.streets.pieces[foot.spot.piece].way;
             if !ways.contains(&way) && self.ground.allows([from, foot.spot.at])? {
                 ways.insert(way);
@@ -138,11 +141,40 @@ impl Links<'_> {
         }
     }
 
+    /// Those that are joined to a bridge or a tunnel at both ends, and lie on it all the way.
+    fn find_carried(&mut self) -> Result<(), ImportError> {
+        let (streets, aloft) = (self.streets, self.degrees(Way::is_road_aloft));
+        let is_aloft = |piece: &Piece| streets.ways[piece.way].is_road_aloft();
+        'pieces: for (number, piece) in streets.pieces.iter().enumerate() {
+            if streets.way_of(number).role != Role::Existing || piece.ends.iter().any(|&end| aloft[end] == 0)
+            {
+                continue;
+            }
+            for start in 0..piece.polyline.len() - 1 {
+                self.budget.go_on()?;
+                for share in [0.0, 0.5] {
+                    if streets
+                        .feet(streets.spot((number, start), share).at, TOUCH_METRES, is_aloft)?
+                        .is_empty()
+                    {
+                        continue 'pieces;
+                    }
+                }
+            }
+            self.carried.insert(number);
+        }
+        Ok(())
+    }
+
+    fn is_on_ground(&self, piece: usize) -> bool {
+        self.streets.way_of(piece).level.is_on_ground && !self.carried.contains(&piece)
+    }
+
     /// A cable may have been surveyed apart from the roads, or drawn along older ones. Two lines that do not cross come
     /// nearest at a vertex of one of them, so each vertex is linked to what is near it.
     fn tie_in_existing(&mut self, cables: &DisjointSet) -> Result<(), ImportError> {
         let streets = self.streets;
-        let aloft = self.degrees(|way| way.role == Role::Road && !way.level.is_on_ground);
+        let aloft = self.degrees(Way::is_road_aloft);
         for (role, other) in [(Role::Road, Role::Existing), (Role::Existing, Role::Road)] {
             let (degrees, mut done) = (self.degrees(|way| way.role == role), HashSet::new());
             let is_other = |piece: &Piece| {
@@ -154,7 +186,7 @@ impl Links<'_> {
                 for from in (0..piece.polyline.len()).map(|index| streets.vertex(number, index)) {
                     let node = streets.end_at(from);
                     // A loose end comes down to the ground, unless the bridge that it lies on goes on.
-                    let is_open = streets.ways[piece.way].level.is_on_ground
+                    let is_open = self.is_on_ground(number)
                         || node.is_some_and(|node| degrees[node] == 1 && aloft[node] < 2);
                     if !is_open || node.is_some_and(|node| !done.insert(node)) {
                         continue;
@@ -200,6 +232,9 @@ impl Links<'_> {
         };
         for piece in (0..streets.pieces.len()).filter(|&piece| is(piece, Role::Existing)) {
             self.budget.go_on()?;
+            if self.carried.contains(&piece) {
+                continue;
+            }
             for cable in (1..streets.pieces[piece].polyline.len()).map(|end| (piece, end - 1)) {
                 for road in streets
                     .segments_along(streets.ends(cable))?

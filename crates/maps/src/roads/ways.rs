@@ -30,6 +30,13 @@ pub struct Way {
     pub attributes: Attributes,
 }
 
+impl Way {
+    /// A bridge or a tunnel.
+    pub fn is_road_aloft(&self) -> bool {
+        self.role == Role::Road && !self.level.is_on_ground
+    }
+}
+
 #[derive(Default)]
 pub struct Ways {
     pub ways: Vec<Way>,

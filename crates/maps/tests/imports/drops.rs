@@ -264,3 +264,23 @@ fn a_cable_that_ends_in_the_middle_of_a_bridge_stays_off_the_road_beneath() {
     let short = &[start, [0.0, -5.0]];
     cost(short, short).assert_costs(505.0);
 }
+
+#[test]
+fn a_cable_that_is_drawn_along_a_whole_bridge_stays_off_the_road_beneath() {
+    let (ramp, start, end) = ([0.0, -300.0], [0.0, -200.0], [0.0, 200.0]);
+    let plan = |tag: &str, span: &[Metres], cable: &[Metres]| {
+        let round = line(&[[-500.0, 0.0], [500.0, 0.0], [500.0, 200.0], end], json!({}));
+        let roads = layer([round, line(span, json!({tag: "yes"})), line(&[ramp, start], json!({}))]);
+        let (sites, existing) = (from_exchange(&[ramp, [-400.0, 0.0]]), Some(lines(&[cable])));
+        Town { roads, sites, existing, ..Town::default() }.plan()
+    };
+    let spans = [&[start, end][..], &[start, [0.0, 0.0], end], &[start, [0.0, 5.0], end]];
+    for (tag, span) in ["bridge", "tunnel"].into_iter().flat_map(|tag| spans.map(|span| (tag, span))) {
+        for cable in spans {
+            plan(tag, span, &[&[ramp], cable].concat()).assert_costs(1600.0);
+        }
+        plan(tag, span, &[ramp, end]).assert_costs(1600.0);
+        // This one only shares the bridge's ends.
+        plan(tag, span, &[ramp, start, [-50.0, -100.0], [-50.0, 100.0], end]).assert_costs(350.0);
+    }
+}

@@ -132,7 +132,8 @@ fn an_end_near_a_town_leads_to_it_unless_the_lines_have_dead_ends() {
 #[test]
 fn a_line_may_end_on_itself() {
     let lasso = road(&[[0.0, 0.0], [2000.0, 0.0], [2000.0, 500.0], [1000.0, 500.0], [1000.0, 0.0]], 40);
-    assert_eq!(cost(&import(&[[0.0, 0.0], [1000.0, 500.0]], &[lasso]).unwrap()).unwrap(), "15");
+    // On the ellipsoid that is 1,498.33 m of 3,997.77.
+    assert_eq!(cost(&import(&[[0.0, 0.0], [1000.0, 500.0]], &[lasso]).unwrap()).unwrap(), "14.992");
 }
 
 #[test]

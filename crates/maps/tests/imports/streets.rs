@@ -294,3 +294,16 @@ fn a_street_that_is_drawn_once_for_each_direction_is_one_road() {
     let houses = [[100.0, 10.0], [333.0, -10.0], [517.0, 10.0], [800.0, 10.0], [3010.0, 400.0]];
     plan(&["street"], &houses, Rules { drops: 1, snap: 6.0, ..Rules::default() }).assert_costs(3350.0);
 }
+
+#[test]
+fn two_bridges_that_fork_where_two_roads_meet_are_joined_to_them() {
+    let (fork, left, right) = ([0.0, 0.0], [-300.0, 400.0], [300.0, 400.0]);
+    let bridges = [left, right].map(|end| line(&[fork, end], json!({"bridge": "yes"})));
+    let roads = [&[[-300.0, 0.0], fork][..], &[fork, [900.0, 0.0], [900.0, 400.0], right]];
+    let roads = layer(roads.map(|road| line(road, json!({}))).into_iter().chain(bridges));
+    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], right]), ..Town::default() }.plan();
+    known::fails("forked-bridges-pass-over-their-junction", "it goes round", || {
+        assert!(plan.cost < 801.0, "it goes round");
+    });
+    assert_eq!(plan.found("bridge").len(), 1);
+}
