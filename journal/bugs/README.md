@@ -22,6 +22,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
+| [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [An area to avoid whose ring was made of several lines held nothing](a-ring-of-several-lines-held-nothing.md) | Fixed |
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |

@@ -153,10 +153,8 @@ impl Links<'_> {
             for start in 0..piece.polyline.len() - 1 {
                 self.budget.go_on()?;
                 for share in [0.0, 0.5] {
-                    if streets
-                        .feet(streets.spot((number, start), share).at, TOUCH_METRES, is_aloft)?
-                        .is_empty()
-                    {
+                    let at = streets.spot((number, start), share).at;
+                    if streets.feet(at, TOUCH_METRES, is_aloft)?.is_empty() {
                         continue 'pieces;
                     }
                 }
@@ -227,19 +225,17 @@ impl Links<'_> {
 
     fn tie_in_crossings(&mut self) -> Result<(), ImportError> {
         let streets = self.streets;
-        let is = |piece: usize, role| {
-            streets.way_of(piece).role == role && streets.way_of(piece).level.is_on_ground
-        };
-        for piece in (0..streets.pieces.len()).filter(|&piece| is(piece, Role::Existing)) {
+        let is_road = |way: &Way| way.role == Role::Road && way.level.is_on_ground;
+        for piece in 0..streets.pieces.len() {
             self.budget.go_on()?;
-            if self.carried.contains(&piece) {
+            if streets.way_of(piece).role != Role::Existing || !self.is_on_ground(piece) {
                 continue;
             }
             for cable in (1..streets.pieces[piece].polyline.len()).map(|end| (piece, end - 1)) {
                 for road in streets
                     .segments_along(streets.ends(cable))?
                     .into_iter()
-                    .filter(|road| is(road.0, Role::Road))
+                    .filter(|road| is_road(streets.way_of(road.0)))
                 {
                     let legs = [cable, road].map(|segment| streets.ends(segment));
                     let at =

@@ -1,6 +1,7 @@
 //! With a reach, some vertices of drops have free edges to sites: a [tip](super::tips), a site that cable may pass through, and
 //! the cuts of its drops. Those of one site are a *spur*. With no exchange, a spur alone would pass for a plan that meets no road.
 
+use super::tips;
 use crate::draft::{Demand, Draft};
 use crate::legend::{Entry, Role, Stretch};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 pub struct Spur {
     /// That it may serve.
     pub sites: BTreeSet<usize>,
+    /// That its drops begin at.
+    own: Option<usize>,
     /// Where it meets the roads.
     feet: BTreeSet<usize>,
 }
@@ -43,7 +46,9 @@ impl Spurs {
         let is_site = |vertex: usize| draft.groups.contains(&vertex) && draft.positions[vertex].is_some();
         for [site, vertex] in draft.edges.iter().map(|edge| edge.ends).filter(|ends| is_site(ends[0])) {
             if let Some(&spur) = spurs.of_vertex.get(&vertex) {
-                spurs.all.entry(spur).or_default().sites.insert(site);
+                let entry = spurs.all.entry(spur).or_default();
+                entry.sites.insert(site);
+                entry.own = entry.own.or((vertex == spur).then_some(site));
             }
         }
         spurs
@@ -90,6 +95,16 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
     let had = next_to(known);
     spots.retain(|spot| !had.contains(spot) && !draft.groups.contains(spot) && !spurs.has(*spot));
     let anchor = known.unwrap_or_else(|| {
+        // A site that cable may pass through is still a plan by itself, on a vertex that leads nowhere else.
+        let tips = tips::all(draft);
+        let passed = spurs.all.iter().filter(|(first, _)| !tips.contains_key(first));
+        for site in
+            passed.filter_map(|(_, spur)| spur.own).filter(|own| required.iter().all(|site| site == own))
+        {
+            let alone = draft.add_vertex(draft.positions[site]);
+            draft.add_edge([site, alone], 0);
+            spots.insert(alone);
+        }
         let anchor = draft.add_vertex(None);
         draft.demands.insert(anchor, Demand::Required);
         draft.groups.insert(anchor);

@@ -284,3 +284,24 @@ fn a_cable_that_is_drawn_along_a_whole_bridge_stays_off_the_road_beneath() {
         plan(tag, span, &[ramp, start, [-50.0, -100.0], [-50.0, 100.0], end]).assert_costs(350.0);
     }
 }
+
+#[test]
+fn a_site_that_cable_may_pass_through_is_a_plan_by_itself_with_a_reach_too() {
+    for revenue in [None, Some(400)] {
+        let sites = [([100.0, 300.0], revenue), ([110.0, 290.0], Some(100)), ([900.0, 10.0], Some(5))];
+        let sites = layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue}))));
+        let town = |reach| Town {
+            roads: lines(&[STREET]),
+            sites: sites.clone(),
+            rules: Rules { transit: true, reach, ..Rules::default() },
+            ..Town::default()
+        };
+        town(None).plan().assert_costs(105.0);
+        let plan = town(Some(50.0)).plan();
+        plan.assert_costs(105.0);
+        plan.what_if(json!({"tariff": ["drop=0.1"]})).assert_costs(30.1);
+        let road = format!("{},{}", degrees([500.0, 0.0])[1], degrees([500.0, 0.0])[0]);
+        plan.what_if(json!({"ban": [road]})).assert_costs(105.0);
+        assert!(plan.what_if(json!({"force": [road]})).cost > 900.0);
+    }
+}
