@@ -10,6 +10,8 @@ Class 1. Cannot be fixed.
 - A cable is nearer than one that a drop reached by slanting round the end of a forbidden river.
 - Between towns, a cable starts at a town that met no line, and so had been joined at no cost to a cable up to 50 m off.
 
+A drop that slants round the end of a forbidden river counts as the shortest too. On one random map such a drop of 19 m took away a straight one of 131 m: 5,768, and 2,469 with the straight one.
+
 **Cause.** The rules that give a site its drops look at what is nearest: three roads, none 100 m beyond the shortest, and none if a road is within reach. A town is joined to the nearest line only while it meets none.
 
 **Fix.** None can keep those rules. With the street alone, the farm must have its drop of 300 m. With the track too, that drop is over 100 m longer than the shortest, so it must not.
