@@ -6,7 +6,7 @@ use super::steady;
 use crate::dice::Dice;
 use crate::workload::Library;
 use crate::world::{Damage, Sighting, World};
-use protocol::{Event, Reply, Request, Site};
+use protocol::{Event, Key, Reply, Request, Site};
 use std::time::Duration;
 
 /// Three sites of machines that have yet to boot.
@@ -166,4 +166,21 @@ fn an_operators_word_holds_while_the_previous_version_is_spoken() {
     fleet.wait(30.0);
     assert!(refusal(&mut fleet, 2).is_some());
     assert!(matches!(fleet.ask(2, Request::Recover), Reply::Recovered { was_needed: true, .. }));
+}
+
+#[test]
+fn a_lone_peer_that_moves_before_its_identity_is_stored_founds_its_fleet() {
+    let mut fleet = Stage::new(1, 1, Duration::ZERO, Vec::new());
+    let roster = fleet.world.machines[0].disk.get(Key::Roster).cloned();
+    fleet.world.crash(0, Damage::Wiped);
+    fleet.world.machines[0].disk.set(Key::Roster, roster);
+    fleet.world.relocate(&[0], false);
+    fleet.world.boot(0);
+    fleet.wait(30.0);
+    let why = refusal(&mut fleet, 0).and_then(|_| refusal(&mut fleet, 0));
+    fleet.ask(0, Request::Recover);
+    assert_eq!(founders(&mut fleet, 0), 1);
+    known::fails("a-new-peer-waits-for-its-old-address", "most of its machines are silent", || {
+        assert_eq!(why, None)
+    });
 }
