@@ -14,5 +14,6 @@ The job above now takes under a second. Thirty jobs of 1 s with such plans took 
 
 **Cost.** A hard job may be parsed and opened a few more times in its first second. If another peer has rescued its work meanwhile, both search it until their claims meet.
 A search that has had more than a slice still waits for a room, as does one that is resumed. Rooms go in the order of waiting, so whatever its priority it may wait for a turn of each job before it.
+That is [still open](rooms-go-in-the-order-of-waiting.md), as are waits in a stream of easy jobs, one of which this fix may have made longer.
 
 **Tried.** On paper: to keep such a search open beyond what fits would let a stream of them pass `--memory`. To keep every new search in the lines would parse a hard one for each fifth of a second of its head start.

@@ -89,3 +89,18 @@ fn a_cable_to_a_nearer_island_takes_no_drop_to_another_away() {
         assert_no_dearer(town(&roads, &site, &cables[..1]), town(&roads, &site, &cables));
     });
 }
+
+#[test]
+fn a_drop_round_a_rivers_end_takes_no_straight_one_away() {
+    let beyond: &[Metres] = &[[1000.0, 0.0], [1000.0, 150.0], [0.0, 150.0]];
+    let river_ending_at = |east| Town {
+        barriers: Some(layer([line(&[[-100.0, 140.0], [east, 140.0]], json!({"waterway": "river"}))])),
+        tariffs: Some("class,crosses,price\ndrop,river,never\ndear,,100\n*,,1"),
+        rules: Rules::default(),
+        ..town(&[("dear", beyond)], &[[500.0, 131.0]], &[])
+    };
+    river_ending_at(1100.0).plan().assert_costs(631.0);
+    known::fails(PAGE, "the optimum rose", || {
+        assert_no_dearer(river_ending_at(1100.0), river_ending_at(505.0))
+    });
+}

@@ -183,6 +183,24 @@ fn an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms() {
 }
 
 #[test]
+fn an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms() {
+    let mut fleet = lone_peer(1, [vec![job(1 << 30, 0); 14], vec![job(61, 0)]].concat());
+    let job = fleet.add_with(14, JobOptions { needs: LARGE_FILE, priority: 4, ..options(14) });
+    fleet.wait(2.0);
+    assert_eq!(fleet.view_after(Request::Cancel { job }).status, Status::Cancelled);
+    (0..14).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
+    fleet.wait(40.0);
+    let job = fleet.view_after(Request::Resume { job, time_limit: None, gap_ppm: None }).job;
+    // It has about a second of work left, and those that hold the two rooms have had their turns by then.
+    fleet.wait(80.0);
+    let status = fleet.answer_for(job).status;
+    known::fails("rooms-go-in-the-order-of-waiting", "it waits", || {
+        assert_eq!(status, Status::Optimal, "it waits")
+    });
+    fleet.assert_proved_within(400.0, &[job]);
+}
+
+#[test]
 fn an_easy_jobs_search_does_not_wait_for_a_round_of_hard_ones() {
     let mut fleet = lone_peer(1, (0..40).map(|_| job(1 << 30, 0)).chain([easy(9000)]).collect());
     (0..40).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
