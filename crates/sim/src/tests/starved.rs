@@ -135,9 +135,10 @@ fn it_does_so_within_15_seconds() {
     });
 }
 
-#[test]
-fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
+/// Two keepers of a site of 18 are lost after so many seconds, and return. Says who keeps it meanwhile, and who then.
+fn keepers_around_a_return(delay: f64) -> [Vec<usize>; 2] {
     let mut trial = Trial::begin(fleet(18));
+    (delay > 0.0).then(|| trial.fleet.wait(delay));
     let site = trial.fleet.ranked[18..36].to_vec();
     let keepers =
         |fleet: &Stage| Vec::from_iter(fleet.world.keepers().into_iter().filter(|one| site.contains(one)));
@@ -149,5 +150,19 @@ fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
     assert!(chosen.len() == 5 && away.iter().all(|one| !chosen.contains(one)), "{chosen:?}");
     away.iter().for_each(|&machine| fleet.world.boot(machine));
     fleet.wait(6.0);
-    assert_eq!(keepers(fleet), chosen);
+    [chosen, keepers(fleet)]
+}
+
+#[test]
+fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
+    let [chosen, later] = keepers_around_a_return(0.0);
+    assert_eq!(later, chosen);
+}
+
+#[test]
+fn so_it_does_whenever_they_are_lost() {
+    let runs = [0.1, 0.3, 0.5, 0.7, 0.9, 1.5].map(keepers_around_a_return);
+    known::may_fail("a-gateway-stands-in-for-a-keeper", "they change again", || {
+        assert!(runs.iter().all(|[chosen, later]| chosen == later), "they change again")
+    });
 }
