@@ -19,7 +19,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How late a peer may be before the next is asked as well.
@@ -45,6 +45,8 @@ pub struct Client {
     has_asked_around: Arc<OnceCell<()>>,
     /// The peer that answered last.
     favourite: Arc<AtomicUsize>,
+    /// When a job was last acknowledged. A fleet that is working through a batch is not unavailable.
+    progress: watch::Sender<Instant>,
     patience: Duration,
     batch_time: Duration,
 }
@@ -61,6 +63,7 @@ impl Client {
             connections: Arc::new(Connections::new(credential, notes)?),
             has_asked_around: Arc::default(),
             favourite: Arc::default(),
+            progress: watch::Sender::new(Instant::now()),
             patience: Duration::from_secs(10),
             batch_time: Duration::ZERO,
         })
@@ -91,8 +94,8 @@ impl Client {
         let target = format!("/v1/jobs?{}", query(&parameters)?);
         let expected =
             self.batch_time + Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-        self.json(Call { method: Method::POST, target, body: file.0.clone(), is_packed: true, expected })
-            .await
+        let call = Call { method: Method::POST, target, body: file.0.clone(), is_packed: true, expected };
+        self.json(call).await.inspect(|_| _ = self.progress.send_replace(Instant::now()))
     }
 
     pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
@@ -160,6 +163,7 @@ impl Client {
             connections: self.connections.clone(),
             has_asked_around: self.has_asked_around.clone(),
             favourite: Arc::default(),
+            progress: self.progress.clone(),
             patience: Duration::ZERO,
             batch_time: Duration::ZERO,
         }
@@ -234,9 +238,10 @@ impl Client {
     async fn fail_over(&self, call: &Call) -> Result<Bytes, Error> {
         self.has_asked_around.get_or_init(|| self.ask_around()).await;
         let started = Instant::now();
+        let is_patient = || started.max(*self.progress.borrow()).elapsed() < self.patience;
         loop {
             match self.round(call).await {
-                Err(error) if error.kind == ErrorKind::Unavailable && started.elapsed() < self.patience => {
+                Err(error) if error.kind == ErrorKind::Unavailable && is_patient() => {
                     sleep(BETWEEN_ROUNDS).await;
                 }
                 outcome => return outcome,

@@ -424,5 +424,5 @@ fn a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum() {
         std::thread::sleep(Duration::from_millis(200));
     }
     let _ = (client.kill(), client.wait());
-    assert!(!is_refused(), "some were refused");
+    assert!(!is_refused(), "some were refused: {:.2000}", fleet.desk.read("errors"));
 }

@@ -57,6 +57,17 @@ fn a_peer_whose_writes_hang_still_hears_of_a_revocation() {
 }
 
 #[test]
+fn a_batch_waits_for_a_slow_disk_as_long_as_its_jobs_are_being_taken() {
+    let mut fleet = with_a_sick_machine("ab", "a,b");
+    fleet.start_joining(1, &fleet.address(0));
+    eventually("it is ready", || fleet.http(0, "GET /readyz", b"").0 == 200);
+    fleet.desk.write("disk-is-slow", "");
+    fleet.desk.write("job", ENDLESS);
+    // With the usual patience, which is less than the disk takes for them all.
+    fleet.ask(&format!("submit --patience 10 {}", "job ".repeat(150))).exits(0);
+}
+
+#[test]
 fn retries_without_a_ticket_give_a_slow_fleet_no_more_jobs() {
     let mut fleet = with_a_sick_machine("ab", "a,b");
     fleet.start_joining(1, &fleet.address(0));

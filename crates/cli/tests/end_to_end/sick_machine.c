@@ -1,5 +1,5 @@
 // Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started,
-// or none by the collector of a certificate.
+// or none by the collector of a certificate, or syncs take 20 ms each, one after another.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -30,7 +30,13 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
 }
 
 int fsync(int file) {
+    static pthread_mutex_t head = PTHREAD_MUTEX_INITIALIZER;
     hang(file);
+    if (!access("disk-is-slow", F_OK)) {
+        pthread_mutex_lock(&head);
+        usleep(20000);
+        pthread_mutex_unlock(&head);
+    }
     return REAL(fsync)(file);
 }
 
