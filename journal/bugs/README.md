@@ -276,6 +276,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
+| [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Open |
 | [Where memory is full, an urgent job can wait for minutes behind all that came before it](rooms-go-in-the-order-of-waiting.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Open |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Open |

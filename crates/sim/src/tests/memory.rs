@@ -88,6 +88,20 @@ fn a_job_that_outgrows_the_small_peers_moves_to_the_large_one() {
 }
 
 #[test]
+fn it_troubles_few_small_peers_however_soon_it_reaches_the_large_one() {
+    let troubled = [0, 1, 2, 3].map(|large| {
+        let mut fleet = small_but_for(&[large], vec![growing(101, 2 * SMALL)]);
+        let job = fleet.submit_needing(0, Needs::default());
+        fleet.wait(20.0);
+        assert_eq!(fleet.status_of(job).status, Status::Optimal);
+        fleet.troubled_machines().len()
+    });
+    known::may_fail("many-small-peers-try-a-large-job", "they run short", || {
+        assert!(troubled.iter().all(|&count| count <= 4), "they run short: {troubled:?}")
+    });
+}
+
+#[test]
 fn jobs_that_fit_nowhere_are_set_aside_and_others_go_on() {
     let mut fleet = small_but_for(&[], vec![job(101, 0), growing(101, 2 * SMALL), job(1001, 0)]);
     let jobs = [(0, UNREADABLE), (1, Needs::default()), (2, Needs::default())];
