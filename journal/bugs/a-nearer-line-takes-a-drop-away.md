@@ -10,8 +10,7 @@ Class 1. Cannot be fixed.
 - A cable is nearer than one that a drop reached by slanting round the end of a forbidden river.
 - Between towns, a cable starts at a town that met no line, and so had been joined at no cost to a cable up to 50 m off.
 
-A drop that slants round the end of a forbidden river counts as the shortest too. On one random map such a drop of 19 m took away a straight one of 131 m: 5,768, and 2,469 with the straight one.
-So a shorter river can raise the optimum, as one more road can: it opens a nearer drop, and the same limit of 100 m then holds.
+Such a drop once took straight ones away too. [That is mended](a-slanting-drop-took-straight-ones-away.md).
 
 **Cause.** The rules that give a site its drops look at what is nearest: three roads, none 100 m beyond the shortest, and none if a road is within reach. A town is joined to the nearest line only while it meets none.
 
@@ -20,7 +19,7 @@ Let the track be dear enough, and the optimum rises. The same two steps hold for
 The limits stay. They keep a plan from leaving the roads for the fields, and a town from being joined for nothing to a cable that it does not meet.
 `what-if` [proves no difference](a-saving-from-other-drops-was-proved.md) that goes against its change. `--drops` offers more roads.
 
-**Test.** Expected failures: `a_nearer_road_takes_no_drop_away`, `a_cable_to_a_nearer_island_takes_no_drop_to_another_away` and `a_drop_round_a_rivers_end_takes_no_straight_one_away` in `crates/maps/tests/imports/more.rs`,
+**Test.** Expected failures: `a_nearer_road_takes_no_drop_away` and `a_cable_to_a_nearer_island_takes_no_drop_to_another_away` in `crates/maps/tests/imports/more.rs`,
 and `a_cable_that_starts_at_a_town_keeps_no_other_from_it` in `joining.rs`.
 
 **Cost.** None.

@@ -104,7 +104,7 @@ fn search(
     });
     let places =
         &Index::new(sites.iter().filter_map(|site| Some(([site.at?; 2], site.at?)))).for_wide_searches();
-    let drops = Drops { streets, ground, rules, places };
+    let drops = Drops { streets, ground, rules, places, may_round: true };
     let (nets, feet) = match exchanges[..] {
         [] => (islands::of_one_tree(&others, drops, budget)?, Vec::new()),
         _ => {

@@ -8,7 +8,7 @@ use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::legend::Role;
 use std::collections::{HashMap, HashSet};
 
-/// No drop is this much longer than a site's shortest, or the plan would leave the roads for the fields.
+/// No drop is this much longer than a site's shortest straight one, or the plan would leave the roads for the fields.
 pub const SPARE_METRES: f64 = 100.0;
 const FIRST_SEARCH_METRES: f64 = 50.0;
 /// An existing drop is a site's own if it ends this near, whatever other sites there are.
@@ -21,15 +21,29 @@ pub struct Drops<'a> {
     pub rules: Rules,
     /// Of all sites, wanted or not.
     pub places: &'a Index<Position>,
+    /// Whether a drop may slant round the end of a forbidden barrier.
+    pub may_round: bool,
 }
 
 /// Which pieces a search may end at.
 pub type Wanted<'a> = &'a dyn Fn(&Piece) -> bool;
 
 impl Drops<'_> {
-    /// Nearest first. Roads are chosen as if there were no existing cable, so that more of it never takes a drop away.
+    /// Nearest first.
     pub fn all(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let (mut feet, longest) = (self.own(at, is_wanted)?, self.rules.longest_drop);
+        let mut feet = self.own(at, is_wanted)?;
+        feet.extend(self.new_ones(at, is_wanted)?);
+        // A drop round a barrier is one more choice, and takes no other away.
+        if feet.iter().any(|foot| foot.rounds_barrier) {
+            feet.extend(Self { may_round: false, ..self }.new_ones(at, is_wanted)?);
+        }
+        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
+        Ok(feet)
+    }
+
+    /// Roads are chosen as if there were no existing cable, so that more of it never takes a drop away.
+    fn new_ones(self, at: Position, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let (mut feet, longest) = (Vec::new(), self.rules.longest_drop);
         let shortest = match self.shortest(at, Role::Road, longest, is_wanted)? {
             None => self.shortest(at, Role::Existing, longest, is_wanted)?,
             road => road,
@@ -38,7 +52,6 @@ impl Drops<'_> {
             feet.extend(self.nearest(at, Role::Road, most, self.rules.drops, is_wanted)?);
             feet.extend(self.to_cables(at, most, is_wanted)?);
         }
-        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
         Ok(feet)
     }
 
@@ -120,15 +133,13 @@ impl Drops<'_> {
         let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
         let is_open =
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
-        // Each with whether it passes the end of a barrier, which may only be where that was no longer drawn.
-        let mut feet =
-            Vec::from_iter(streets.feet(at, most, is_open)?.into_iter().rev().map(|foot| (foot, false)));
+        let mut feet = Vec::from_iter(streets.feet(at, most, is_open)?.into_iter().rev());
         let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::new());
         let (mut done, mut passed) = (HashSet::new(), HashSet::new());
-        while let Some((foot, is_last_resort)) = feet.pop() {
+        while let Some(foot) = feet.pop() {
             let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
             let (count, price) = (counts.entry(piece.cluster).or_insert(0), way(piece).price.to_bits());
-            if *count == few || done.contains(&piece.whole.0) || (is_last_resort && !chosen.is_empty()) {
+            if *count == few || done.contains(&piece.whole.0) || (foot.rounds_barrier && !chosen.is_empty()) {
                 continue;
             }
             // A road that only leads on from a nearer one, at the same price, is not another road.
@@ -139,13 +150,14 @@ impl Drops<'_> {
                 });
             if !is_sequel {
                 if !self.ground.allows([at, foot.spot.at])? {
-                    let is_last_resort = !self.ground.areas.blocks([at, foot.spot.at])?;
-                    if (!is_last_resort || chosen.is_empty())
+                    // The end of a barrier may only be where it was no longer drawn, so that is a last resort.
+                    let rounds_barrier = !self.ground.areas.blocks([at, foot.spot.at])?;
+                    if (!rounds_barrier || (self.may_round && chosen.is_empty()))
                         && let Some(other) = self.aslant(at, foot)?.filter(|other| other.metres <= most)
                     {
                         feet.insert(
-                            feet.partition_point(|own| own.0.metres > other.metres),
-                            (other, is_last_resort),
+                            feet.partition_point(|own| own.metres > other.metres),
+                            Foot { rounds_barrier, ..other },
                         );
                     }
                     continue;

@@ -48,6 +48,8 @@ pub struct Foot {
     pub segment: Segment,
     pub share: f64,
     pub metres: f64,
+    /// Whether the way to it slants round the end of a forbidden barrier.
+    pub rounds_barrier: bool,
 }
 
 pub struct Streets {
@@ -206,7 +208,13 @@ impl Streets {
         let plane = std::cell::LazyCell::new(|| Plane::at(centre));
         let foot = |segment: Segment| {
             let (share, metres) = plane.foot(self.ends(segment));
-            (metres <= most).then(|| Foot { spot: self.spot(segment, share), segment, share, metres })
+            (metres <= most).then(|| Foot {
+                spot: self.spot(segment, share),
+                segment,
+                share,
+                metres,
+                rounds_barrier: false,
+            })
         };
         let mut feet: Vec<_> = segments.into_iter().filter_map(foot).collect();
         feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));

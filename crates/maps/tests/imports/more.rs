@@ -100,7 +100,8 @@ fn a_drop_round_a_rivers_end_takes_no_straight_one_away() {
         ..town(&[("dear", beyond)], &[[500.0, 131.0]], &[])
     };
     river_ending_at(1100.0).plan().assert_costs(631.0);
-    known::fails(PAGE, "the optimum rose", || {
-        assert_no_dearer(river_ending_at(1100.0), river_ending_at(505.0))
-    });
+    assert_no_dearer(river_ending_at(1100.0), river_ending_at(505.0));
+    // Nor does it take the place of one.
+    let with_one_drop = Town { rules: Rules { drops: 1, ..Rules::default() }, ..river_ending_at(505.0) };
+    with_one_drop.plan().assert_costs(631.0);
 }
