@@ -81,7 +81,17 @@ not been run again since. Seed 41788732 holds, and alone takes minutes.
 | Three working states between that and 13a46424, optimised and with assertions | 88,000 | Two, both mended: [a peer that never got ready](bugs/a-peer-owed-a-verdict-that-it-could-not-check.md), and [keepers that were never taken in](bugs/two-moved-keepers-were-heard-in-turn.md) |
 | 13a46424, built so too | 9,000 | None |
 
-At that rate a million would find about 15 more failures. Neither of the two gave a wrong answer or took one back.
+Neither of the two gave a wrong answer or took one back. Then 303,800 more ran, from 2,000,000,000 on, with assertions, and no seed twice. A build for the one processor, with link-time optimisation and mimalloc, was only 9% faster.
+
+| Code | Seeds | Broke a promise |
+|---|---:|---|
+| 6c85a7a4 | 80,800 | Three, all mended: two for [a job that waited for ever](bugs/a-suspect-never-ends-its-turn.md), and [a wrong check](bugs/a-check-demanded-a-deletion-that-no-disk-held.md) |
+| f9940ccc | 82,800 | One, a known issue: [a job left the list](bugs/a-torn-file-takes-a-queued-job-off-the-list.md) under version 9, with every copy of its file lost |
+| 4ffe5e8c | 29,800 | None |
+| c684b9de | 69,400 | One, mended: [a peer that never got ready](bugs/a-peer-waits-to-store-an-end-without-a-file.md) |
+| 68ab4473 | 41,000 | Two, both open: that known issue again, and [a new peer that waits for `recover`](bugs/a-new-peer-waits-for-its-old-address.md) |
+
+None showed a wrong cost, bound or proof. At that rate a million would have about 20 failures.
 
 Seven seeds had lost a quorum at cc5add4, and four had failed the check of recovery. A change of the protocol gives them other victims and delays, so that they pass says little.
 Their fleets and schedules were therefore played with 100 other sets of victims and delays each, at 13a46424. All 1,100 runs held, and outlived 2,130 blows. The same was not played at cc5add4, for comparison.

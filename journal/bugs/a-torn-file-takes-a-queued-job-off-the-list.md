@@ -19,5 +19,5 @@ If every copy is lost, the job stays listed and unreadable until it is cancelled
 
 What 0.2 holds cannot be mended. Its keepers answer for a lost file just as for one that never came, and its records are the same bytes in both cases. So the job is still left out if a quorum of such keepers has lost the file, or if it is deleted from records of version 9.
 Nor can that version hand over a job with no file, so it is left out if every copy is lost and most keepers are then replaced before the upgrade is over.
-That can befall a proved job too. In `gridwise sim --seed 2000090350` at f9940ccc, four of five disks are wiped and the file is torn on the fifth. The new keepers can store only what a broken upload leaves, and a quorum of them need not include the fifth. The simulator does not excuse it.
+That can befall a proved job too. In `gridwise sim --seed 2000090350` at f9940ccc, four of five disks are wiped and the file is torn on the fifth. The new keepers can store only what a broken upload leaves, and a quorum of them need not include the fifth. The simulator does not excuse it, and seed 2000300490 at 68ab4473 shows the same of a running job.
 `a_queued_job_whose_file_is_deleted_beside_records_of_the_previous_version_is_not_left_out` shows that limit, and is expected to fail.

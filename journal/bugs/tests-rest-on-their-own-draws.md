@@ -35,3 +35,13 @@ The test of a solution's second copy was wrong, and so were [those of the rarer 
 
 **Tried.** For the shares, the old limit on 14 peers, which do divide into sevenths: the lightest job then has 0.26 of the first minute if it comes first. A single minute after 20 s of settling still failed 1 of 48.
 On the product code of e34d2d61, nine of the ten pass. Draws 103 failed one test, for [a bug that has since been fixed](a-keeper-sends-long-votes-after-a-blackout.md).
+
+**The last count.** Ten sets in a row do **not** pass. These are the simulator's unit tests, and for 301 to 310 also `tests/flaws.rs`. Every set that was played to its end is here.
+
+| Product code | Pass | Fail, each one test |
+|---|---|---|
+| 6c85a7a4 | 201, 202, 204, 205 | 203: the long votes, since fixed |
+| f9940ccc | | 206: [a new leaf](a-new-leaf-waits-for-a-checkpoint.md), fixed. 207: the challenger's test, replaced |
+| 4ffe5e8c | 208, 209, 221 | 210: the collapsed node's test, replaced. 220, 222: [the smallest job](the-smallest-job-pays-for-anothers-turn.md), open |
+| c684b9de | 211, 223, 225 to 228 | 224: as 210 |
+| 68ab4473 | 301, 303 to 306, 308 | 302: [a gateway as keeper](a-gateway-stands-in-for-a-keeper.md). 307: [many small peers](many-small-peers-try-a-large-job.md). 309, 310: [a stream](a-stream-falls-just-short-of-its-share.md). All three are open |

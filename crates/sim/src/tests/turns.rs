@@ -284,9 +284,13 @@ fn a_stream_of_light_jobs_leaves_half_of_the_peer_to_a_heavy_one() {
     assert!(fleet.answer_for(heavy).nodes > before + 300);
 }
 
-#[test]
-fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
+/// Of 200 easy jobs beside five searches. Restarts beforehand give other draws.
+fn proved_of_a_stream(restarts: usize) -> usize {
     let mut fleet = lone_peer(1, [vec![job(1 << 30, 0); 5], vec![presolving(1, 0)]].concat());
+    for _ in 0..restarts {
+        fleet.world.crash(0, Damage::None);
+        fleet.world.boot(0);
+    }
     for (subject, priority) in [3, -8, 3, 0, 0].into_iter().enumerate() {
         fleet.add_with(subject, JobOptions { priority, needs: LARGE_FILE, ..options(subject) });
     }
@@ -296,9 +300,22 @@ fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
         stream.push(fleet.add_with(5, JobOptions { name: format!("easy/{number}"), ..options(5) }));
         fleet.wait(0.2);
     }
+    stream.into_iter().filter(|&job| fleet.answer_for(job).status == Status::Optimal).count()
+}
+
+#[test]
+fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
     // Each takes 0.15 s, and once they pile up nearly two thirds of these 40 s are theirs.
-    let proved = stream.into_iter().filter(|&job| fleet.answer_for(job).status == Status::Optimal).count();
+    let proved = proved_of_a_stream(0);
     assert!(proved >= 140, "{proved} were proved");
+}
+
+#[test]
+fn so_does_every_such_stream() {
+    let proved = [1, 2, 3, 4].map(proved_of_a_stream);
+    known::may_fail("a-stream-falls-just-short-of-its-share", "too few", || {
+        assert!(proved.iter().all(|&count| count >= 140), "too few: {proved:?}")
+    });
 }
 
 #[test]
