@@ -237,6 +237,9 @@ By a reviewer who wrote none of them, and who read each diff against the old tes
 | `a_challenger_that_never_wins_costs_little` takes the mean of eight (12cb90af) | Agreed. `SHARE_SO_FAR` lets a challenger have half of the search's effort, which makes 300 s. It is **looser** for one run. The mean keeps the old limit, and is within 10 s of it |
 | Five expected failures became plain tests: many threads' memory, a small peer's edges, long votes, a turn of the LP, and a stream of jobs | Stricter. Each keeps its scene and its limit, but the stream's must now finish 140 jobs, not 80 |
 | Two tests of the LP's cuts and shards also pause (70ddaa84) | Agreed, with the same assertions. A third of the first one's seeds do not pause |
+| `saved` lets a ledger shrink where `HalfFinishes` has collapsed a node (4201d61b) | Agreed. It is **looser** only while that flaw is planted, and only for the job and the machine that it hit |
+| `an_easy_job_passes_a_fresh_batch_…` allowed 3.3 s in one case, and not 3 (b513c498) | **Not agreed.** The system was late, and the test was not wrong. The old test is back, and [the bug has a page](bugs/the-smallest-job-pays-for-anothers-turn.md) |
+| `a_line_may_end_on_itself` expects 14.992 | Agreed. Lengths are now on the ellipsoid. The map is the same, and the figure is still exact |
 
 ## The review of the tests that the fixes changed
 

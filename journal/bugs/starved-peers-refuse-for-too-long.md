@@ -4,7 +4,7 @@ Class 5. Open.
 
 **Seen.** After a blackout of 30 peers on one core, where a client at each peer submits until it is served, the last one can wait over 15 s. With assertions on, on a very busy machine, it did so in 16 of 38 blackouts, mostly for 16 to 21 s.
 That is the scene of [`a-remembered-seed-is-not-dialled`](a-remembered-seed-is-not-dialled.md). So built, 18 peers on one core also broke P20 and P27 in `slow-disks`, with seed 915005071.
-As a release build, 54 peers on three cores refused reads for 35 s after a site was wiped, in `sites-wiped-in-turn` with seed 755142242. [On 11 cores they refused one read](../runs/promise-checks.md#the-last-check).
+As a release build, 54 peers on three cores refused reads for 35 s after a site was wiped, in `sites-wiped-in-turn` with seed 755142242. [On 11 cores they refused one read](../runs/promise-checks.md#the-check-at-e34d2d61).
 With the mends below, that run held on three idle cores, on that seed and on 227990630, and refusals ended within 7 s. It still broke P20 in all four runs where other work left it two cores. In one of those, refusals went on for a minute.
 With assertions on, `thin-links` with seed 522992089 refused for 22 s after its blackout. Before the last two mends it was 18 s, in one run each.
 [900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.

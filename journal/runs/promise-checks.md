@@ -3,7 +3,7 @@
 Each check holds what clients saw against [the promises](../../docs/promises.md), while peers fail under load.
 [The index of tests](../../docs/promise-tests.md#checking-them-all) says how to repeat one.
 
-## The last check
+## The check at e34d2d61
 
 Commit e34d2d61, as a release build, with seed 755142242, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on 14 cores: 113,477 calls, 993 faults and 774,366 cases.
@@ -40,7 +40,8 @@ At 76974f19, with assertions, 25 kinds of run were played with seed 853337591: 7
 At ce4e6e86 the two runs that were added then held (seed 833627709), and so did the command line, the attacks and `rounded-in-faults` (115565433).
 But there `real-presolve` **failed promise 5**, at 83% (1470352880). With assertions and four cores for six peers, its search outlasted the deadline. The workers kept their CPU time, but late in that search a second of it counts half as much work. It did so in the control too.
 
-After [the mend of the repeated questions](../bugs/starved-peers-refuse-for-too-long.md), at a6bc48a1 with assertions, `sites-wiped-in-turn` held on three cores with both seeds that had broken it.
+After [the mend of the repeated questions](../bugs/starved-peers-refuse-for-too-long.md), at a6bc48a1 with assertions, `sites-wiped-in-turn` held on three cores with both seeds that had broken it. Five runs that harm the keepers held too (247192004).
+`thin-links` with seed 522992089 **broke P20** there: 54 peers on four saturated cores refused for 22 s after the blackout. With assertions and without that mend it broke too, at 18 s. The release build of e34d2d61 held, at 12 s.
 
 ## The check at a2d687eb
 
