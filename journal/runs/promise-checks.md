@@ -3,6 +3,29 @@
 Each check holds what clients saw against [the promises](../../docs/promises.md), while peers fail under load.
 [The index of tests](../../docs/promise-tests.md#checking-them-all) says how to repeat one.
 
+## The last check
+
+Commit 68ab4473, as a release build, with seed 485748212, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on ten cores: 111,129 calls, 1,000 faults and 761,209 cases. A few mends to `import` came later.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 38 runs held, and two broke a promise. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P20 | `slow-disks` | Each sync took 0.8 s. After a site was wiped, one of its peers refused a client for 16.1 s. No operator was needed | [A slow start, and two changes of keepers](../bugs/a-wiped-site-on-slow-disks-is-late.md) |
+| P21. A known cost | `return-into-a-loss` | Five of nine were left, of which two had restarted 0.1 s before the others died. The fleet refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+`thin-links` with seed 522992089, which [had broken with assertions](#a-second-check-at-e34d2d61), held on this build.
+
+`scripts/check-promises` ran meanwhile on ten other cores, with seed 414339405 and up to 200 peers at once.
+
+| Part | Result |
+|---|---|
+| 46 scenarios on synthetic trees | No promise broke, in 1,124 deaths and 2,221,056 cases. But `large-turnover` (1107322176) **failed**: one of its blows was not played, since no peer listed all the running peers of its site for the lab to find a gateway |
+| The command line, and the attacks | Held, 999 and 354 checks |
+| `real-presolve` and `rounded-in-faults`, each after its control | Held |
+| The other five on generated graphs, and the simulator's seeds | Not played, for want of time |
+
 ## The check at e34d2d61
 
 Commit e34d2d61, as a release build, with seed 755142242, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
