@@ -274,6 +274,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [A stream of easy jobs now and then finishes a little less than its share](a-stream-falls-just-short-of-its-share.md) | Open |
+| [On slow disks, a wiped site can refuse for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
