@@ -23,8 +23,8 @@ Each of the 40 kinds of run was played once, on ten cores: 111,129 calls, 1,000 
 |---|---|
 | 46 scenarios on synthetic trees | No promise broke, in 1,124 deaths and 2,221,056 cases. But `large-turnover` (1107322176) **failed**: one of its blows was not played, since no peer listed all the running peers of its site for the lab to find a gateway |
 | The command line, and the attacks | Held, 999 and 354 checks |
-| `real-presolve` and `rounded-in-faults`, each after its control | Held |
-| The other five on generated graphs, and the simulator's seeds | Not played, for want of time |
+| `real-presolve`, `rounded-in-faults`, `rounded-and-resumed` and `limits`, each after its control, on three to six cores | Held |
+| `real-small`, `real-large`, `real-lasting`, and the simulator's seeds | Not played, for want of time |
 
 ## The check at e34d2d61
 
