@@ -20,6 +20,17 @@ The same for cc5add4, where the bugs were listed, against 2f05ca97, which also h
 | The quarter: proved | 30, 34, 34 | 34, 36, 36 |
 | The whole batch, in seconds | 27.2, 26.2, 26.2 | 27.1, 27.2, 27.2 |
 
+And cc5add4 against cac13829, which has all the fixes but one to `import`:
+
+| | cc5add4 | cac13829 |
+|---|---|---|
+| One thread: proved | 119, 119, 119 | 119, 119, 119 |
+| Their shifted geometric mean, in seconds | 0.854, 0.851, 0.830 | 0.921, 0.933, 0.884 |
+| The quarter: proved | 35, 35, 35 | 36, 36, 34 |
+| The whole batch, in seconds | 26.2, 26.2, 27.2 | 27.2, 27.2, 27.2 |
+
+Here the solver is 8% slower on one thread, and the ranges do not overlap. Which fix costs that was not traced.
+
 These runs are too short to show what [slower trials](../bugs/trials-stall-the-whole-fleet.md) cost a long search.
 
 ```sh
