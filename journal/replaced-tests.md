@@ -240,6 +240,8 @@ By a reviewer who wrote none of them, and who read each diff against the old tes
 | `saved` lets a ledger shrink where `HalfFinishes` has collapsed a node (4201d61b) | Agreed. It is **looser** only while that flaw is planted, and only for the job and the machine that it hit |
 | `an_easy_job_passes_a_fresh_batch_…` allowed 3.3 s in one case, and not 3 (b513c498) | **Not agreed.** The system was late, and the test was not wrong. The old test is back, and [the bug has a page](bugs/the-smallest-job-pays-for-anothers-turn.md) |
 | `a_line_may_end_on_itself` expects 14.992 | Agreed. Lengths are now on the ellipsoid. The map is the same, and the figure is still exact |
+| The scenes of `a_large_site_that_looks_small_…` (e6aa24ad) and `a_stream_that_outruns_…` (0a245fd1) moved into helpers, which expected failures share | The same. Each old test calls its helper with no delay and no restart, so it plays the same steps on the same draws, and has the same assertions |
+| `a_drop_round_a_rivers_end_takes_no_straight_one_away` became a plain test (f5e47462) | Stricter. It keeps its map, and adds a case with one drop |
 
 ## The review of the tests that the fixes changed
 

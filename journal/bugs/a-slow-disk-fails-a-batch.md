@@ -11,5 +11,7 @@ That this was also the cause of the one failure is likely, but not shown.
 **Fix.** A client's patience now counts from the last acknowledgement of any of its jobs (`api/client.rs`). That disk takes all 800, in 79 s.
 
 **Test.** `a_batch_waits_for_a_slow_disk_as_long_as_its_jobs_are_being_taken`, in `end_to_end/machine.rs`.
+A reviewer tried to make the client wait for ever, with `--patience 4` and three real peers. With two dead, it gave up after 6 s for one file or 30, with or without `--wait`, and after 13 s for 300, which go in two lots.
+A file of 20 MiB that fitted no disk failed, and the 30 beside it were taken. That took 82 to 94 s, and 82 s alone before this fix: patience is looked at only between rounds of the peers, and a large file's round is long.
 
 **Cost.** A file that no peer can take now is tried until 10 s after the rest of its batch has been taken. A script that uses the API itself still gets 503, and must repeat the request with its ticket.

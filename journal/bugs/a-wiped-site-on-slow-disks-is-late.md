@@ -10,5 +10,6 @@ On the same seed e34d2d61 held, but its keepers changed just as late, so it is p
 **Fix.** None has been tried.
 
 **Test.** **None shows it.** The scenario `slow-disks` has the same faults with syncs of 0.5 s, and holds. So did two scenes in the simulator, with writes of up to 2.5 s and no other clients, which were not kept.
+So did five runs of the lab at 6796b0d0 that wiped each site in turn and read at once, on 9 and 18 peers with up to 20 side jobs a second. The lab cannot make a sync slower than 0.5 s.
 
 **Cost.** None.
