@@ -5,6 +5,20 @@ Each check holds what clients saw against [the promises](../../docs/promises.md)
 
 ## The last check
 
+Commit 6796b0d0, as a release build, with seed 777134415, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
+Each of the 40 kinds of run was played once, on 16 cores: 116,714 calls, 1,014 faults and 804,638 cases.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** 38 runs held, and two broke a promise. No case of P59 came up.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P21. A known cost | `absences` | Eight of 15 were left, of which seven had restarted 0.2 s before the others died. The fleet refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+| P21. A known cost | `return-into-a-loss` | Five of nine were left, of which two had restarted 0.1 s before the others died. The fleet refused until `recover` | The same |
+
+`slow-disks` held on this seed, but nothing has mended what broke it below. `scripts/check-promises` was not run on this commit.
+
+## The check at 68ab4473
+
 Commit 68ab4473, as a release build, with seed 485748212, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on ten cores: 111,129 calls, 1,000 faults and 761,209 cases. A few mends to `import` came later.
 
