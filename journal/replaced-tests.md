@@ -303,3 +303,4 @@ By a reviewer who wrote none of those changes.
 | A solution's second copy is timed for every find after three deaths, and not for the first three finds after one | Yes. On 6 of 60 sets of draws there were only two finds, or one went with the copy of another that was found under 1 ms before it, and took 19 ms | Each find must reach every leaf in 20 ms. Only one that follows another within those may be sooner, and at least three must be no such. The first scene is the old one |
 | A small peer's page must show a rounded job's true cost while a larger peer lives, and say that it lacks the memory only once that is killed | Yes. It demanded [the refusal that is now mended](bugs/a-small-peer-lists-no-edges.md) | The page must still be served, and say why, when the job cannot be read |
 | `a_line_may_end_on_itself` expects 14.992 for a part of a route, and not 15 | Yes. 15 was [its share on a sphere](bugs/town-lengths-on-a-sphere.md). On the ellipsoid it is 1,498.33 m of 3,997.77, as PROJ measures too | The same map, and still one exact figure |
+| `forgotten_jobs_take_no_memory` compares its peaks in KiB, and not in whole MiB | In part. [Rounding put its limit anywhere from 1 to 2 MiB](bugs/a-busy-peer-grows-by-a-mebibyte.md). But the run that failed grew by at least 1,025 KiB, more than any of 16 replays (520 to 984), and that is not explained | **Looser**, says its reviewer, who does not accept it as a replacement. 2,048 KiB is the most that the old one ever allowed: from the first peaks of four replays it failed at 1,300 to 1,580. The old leak, of 3,908 KiB, would still fail. A limit of 1,024 KiB would be as strict. So the bug is open, and the old assertion stays beside the new one, as an expected failure |

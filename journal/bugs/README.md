@@ -268,6 +268,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [On a busy machine, a peer grows by more than its test allows](a-busy-peer-grows-by-a-mebibyte.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Open |
 | [During an upgrade, a job that no peer can do may wait to be set aside](a-job-waits-for-the-keepers-to-be-upgraded.md) | Open |

@@ -40,9 +40,12 @@ A bold figure misses its scenario's target. Steals abroad missed in [earlier sim
 `recorded/power-cuts` needs machines that can lose power. Its load was played on nine real peers of one machine, with kills at [the times of its cuts](power-cuts.md), at a4f247cb with seed 538057126.
 It held, with 80 deaths, 1,659 side jobs and 309,275 cases. A kill keeps what was not synced, so that says nothing of fsync.
 
+`tessera-900-idle` was later played once on real peers, at 6796b0d0 with seed 1767933163, on 16 cores of a machine that was 95% busy. It broke no promise, but missed both targets: a peer took 1.6% of a core on average (target 0.5%),
+and the largest 81 MiB (target 30). The code from before the fixes missed them too, with 1.1% and 40 MiB, but on a quieter machine. The difference was not traced.
+
 | Not played | Why |
 |---|---|
-| `tessera-900-idle`, `tessera-900-site-lost` | The simulator refuses them: one has no job, and the other has an `expect` |
+| `tessera-900-site-lost` | The simulator refuses it, since it has an `expect` |
 | `tessera-30h`, `every-beat`, to their ends | They were stopped at 35% and 48% of their nodes, after 67 and 52 minutes of a core, with the workers busy (seeds 697556280 and 453423243). [Their files had promised less](#why-the-long-simulations-were-slow) |
 | `certificate-gaps` | It wants a core for each of 24 peers |
 | `cost-against-size` | It takes about two hours of a core, and the cores were in use |

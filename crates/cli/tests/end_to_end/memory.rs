@@ -22,10 +22,14 @@ fn fleet_of(sizes: [u64; 3]) -> Fleet {
 }
 
 pub fn peak_mib(fleet: &Fleet, peer: usize) -> u64 {
+    peak_kib(fleet, peer) >> 10
+}
+
+pub fn peak_kib(fleet: &Fleet, peer: usize) -> u64 {
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", fleet.pid(peer).as_raw_nonzero())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("the peer has died");
-    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    peak.trim_end_matches("kB").trim().parse().unwrap()
 }
 
 #[track_caller]
