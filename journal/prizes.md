@@ -107,7 +107,7 @@ At cc5add4, before roles and the changes that followed them, on a quiet machine 
 | lauf | 3.6 | 6.3 | 44 | 29 |
 
 At 10 s every bound is within 0.5%, and every plan within 0.3%, but for aachen-all's, which is 2.8% too dear until 15 s. On one thread, optional-moderate took 7.4 s and optional-demanding 118.
-[The benchmarks](../docs/benchmarks.md) have later figures.
+[The benchmarks](../docs/reference/benchmarks.md) have later figures.
 
 At 75bfd117 `prizes` was run beside dapcstp, on one core each of a loaded machine, by processor time. All 44 files that it proves in 100 s are proved, 33 of them in half its time or less. An earlier run had 37.
 Eight of the other eleven take both programs under 0.04 s.

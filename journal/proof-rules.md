@@ -2,7 +2,7 @@
 
 **The problem.** The solver has some thirty-five techniques and gains more. A rule for each would not fit in a checker that
 can be read in a day, and a witness from each would tie every speed-up to the proof.
-[The format](../docs/certificate.md) began with nine steps and one kind of dual, in a checker of 1,880 lines. With every technique covered, that has about 5,500.
+[The format](../docs/reference/certificate.md) began with nine steps and one kind of dual, in a checker of 1,880 lines. With every technique covered, that has about 5,500.
 
 **Only lower bounds are proved.** The tree is checked against the file by itself, so no step has to say how to lift a solution.
 A bound test needs no tree either: it caps what the piece can claim.

@@ -9,7 +9,7 @@ Release 0.2 transformed both into a plain problem (Duin and Volgenant 1987), onc
 that made it a leaf, and a revenue was one more edge, to a hub. No proof rule had to change, which was the attraction. That version is in commit 9f46713.
 
 But the solver then had to search for what the import had known, and the hub made everything near everything. Of 46 requests with a reach or a revenue on real cities,
-21 were unproved after 120 s. So the file now [states its prizes, groups and roots](../docs/format.md), and both transformations are gone from here.
+21 were unproved after 120 s. So the file now [states its prizes, groups and roots](../docs/reference/format.md), and both transformations are gone from here.
 
 One optimum changed. A site that must be served now gets its drop even if it is alone, where the plain problem laid nothing. Thirteen requests on three cities
 were solved in both forms, and cost the same to the cent.

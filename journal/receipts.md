@@ -22,7 +22,7 @@ searching for ever.
 
 **What it costs.** Five bytes for each finished node in a ledger, since the bound is written only where it changes. With six peers on bip42u the largest ledger grew from 661 and 697 bytes to 887 and 954,
 and on i640-215 from 190 to 324 and 360. The job took 14.9 to 15.6 s before and 14.9 to 16.2 s after. It was not measured on hundreds of peers, whose synthetic trees have no receipts.
-Checks of 32 bits keep it that small, and guard only against accidents. [The docs](../docs/certificate.md#what-verify-checks-and-what-it-trusts) list what is still trusted.
+Checks of 32 bits keep it that small, and guard only against accidents. [The docs](../docs/reference/certificate.md#what-verify-checks-and-what-it-trusts) list what is still trusted.
 
 A search within `--gap` finishes nodes by stored bounds, which have no receipts. Its ledgers therefore refuse only a false receipt, and not a missing one. It is `optimal` only if the root's receipt is good all the same.
 

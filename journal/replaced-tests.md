@@ -147,7 +147,7 @@ Four of those were looser in one respect. The next review read their mending, an
 | Beside the previous version, the 60 s begin when the tiles end (b4a41a9e) | Yes. In seed 2012783 no tile could be shared, and the promise leaves presolve out | Only since ace8a147. Before it, a whole presolve's time was added even if no tile was left |
 | The planted flaws of tiles are sought in 240 seeds, not 24, and an assertion may catch them (68b5dc76) | It rested on the order of draws | Only since 53ac16a8. The test without flaws played 24 seeds, which no longer caught one. Both now play 64 |
 | With `solve` as a lone peer, 300 tiles may be run up to ten more times for each further thread (8864a958) | Yes, once threads took tiles from both ends | For a stop, only since 1cf6bfc8: no tile that was finished before it may run again. Until then half of them could be lost. The change was not announced |
-| A stopped presolve goes on from its last draft, and no longer from a plan that it makes at the stop (8864a958) | No. That plan [is no longer saved](fleet-of-one.md) | **No**, it asks less, as [the documents](../docs/saved-runs.md) now promise less. Its check of the saved tree was dropped too, and is back (1cf6bfc8) |
+| A stopped presolve goes on from its last draft, and no longer from a plan that it makes at the stop (8864a958) | No. That plan [is no longer saved](fleet-of-one.md) | **No**, it asks less, as [the documents](../docs/guide/saved-runs.md) now promise less. Its check of the saved tree was dropped too, and is back (1cf6bfc8) |
 | A save whose solution is invalid gives no finished nodes, where it gave an error (8864a958) | The behaviour changed | Yes |
 | The history checker reads prizes, roots and groups (bea36732) | Yes. It called right answers broken | Yes. A plain file is judged as before, and no plan may pass through a group |
 | A false local reduction is left out, where it failed the presolve (5ea27a16) | The behaviour changed | Yes. Any rejection that was not planted still fails a test |

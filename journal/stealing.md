@@ -2,7 +2,7 @@
 
 Real figures are from 900 peer processes on one 32-core machine, on shaped links, searching the paced synthetic tree for about
 a minute with nine deaths (`scenarios/tessera-900-short.toml`). They are one run each, unless they say otherwise.
-[The protocol's page](../docs/protocol.md#stealing) says how stealing works now, and [priorities](priorities.md) how jobs share the fleet.
+[The protocol's page](../docs/internals/protocol.md#stealing) says how stealing works now, and [priorities](priorities.md) how jobs share the fleet.
 
 ## The problem
 

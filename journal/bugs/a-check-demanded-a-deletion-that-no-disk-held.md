@@ -5,7 +5,7 @@ Class 5. Fixed.
 **Seen.** `gridwise sim --seed 10401862`, one of 45,000 seeds, broke `NeverWorse`. A job was proved and forgotten. Then all 11 disks were restored from copies, and later rolled back, to before the deletion.
 A peer asked every keeper which jobs were forgotten, heard of none, and showed the job's true optimum. Harsher faults showed the same about once in 5,000 runs.
 
-**Cause.** The check was wrong. The peers held just what they would have held had nobody deleted the job, and [promise 4](../../docs/promises.md) needs one holder to be left.
+**Cause.** The check was wrong. The peers held just what they would have held had nobody deleted the job, and [promise 4](../../docs/reference/promises.md) needs one holder to be left.
 `lost_disks.rs` learns of such a loss only when the keepers change or an operator recovers. A settled answer needs neither, so it came first.
 
 **Fix.** `checks/changes.rs` follows which disks hold each deletion, whether their machines are up or down. It excuses that one answer only while damage has taken the deletion from all of them.

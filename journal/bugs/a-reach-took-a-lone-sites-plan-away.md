@@ -2,7 +2,7 @@
 
 Class 1. Fixed.
 
-**Seen.** Three sites had revenues of 1,500, 100 and 100, and no cable paid. The plan was the first site alone, at 200. With a reach of 50 m it was no site, "optimal" at 1,600. A second model of `docs/roads.md`, in Python, found it on random maps.
+**Seen.** Three sites had revenues of 1,500, 100 and 100, and no cable paid. The plan was the first site alone, at 200. With a reach of 50 m it was no site, "optimal" at 1,600. A second model of `docs/guide/roads.md`, in Python, found it on random maps.
 
 **Cause.** A site that cable may pass through is a plan by itself, as a town is. The required leaf that [holds a plan for several sites to the roads](a-drop-through-a-site-met-no-road.md) held that plan to them too, on the maps that needed the leaf.
 
@@ -13,4 +13,4 @@ Class 1. Fixed.
 **Cost.** On those maps, a vertex and two edges for each such site.
 
 **Tried.** The same model found `--transit` plans a little too dear beside existing cable: 1,386, for 1,365. That was the model's fault. It had links from the far end of other links, and without those it agrees.
-A link begins at a crossing or a vertex, and `docs/roads.md` now says so.
+A link begins at a crossing or a vertex, and `docs/guide/roads.md` now says so.

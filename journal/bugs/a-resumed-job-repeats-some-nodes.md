@@ -9,7 +9,7 @@ Twenty copies of the test at once showed it in 12 of 60 runs.
 The test mostly passed all the same, since it counted from the `nodes` in the reply, and that lacks the other peers' last second.
 
 **Why it cannot be fixed.** A worker may finish a node an instant before its job stops, and its machine may be wiped an instant after. No message can have left by then. A reply that waited for the ledgers would not help the other machines,
-nor a job that stops at its time limit. So `/readyz` vouches for [all but the last few seconds](../../docs/operating.md), for a stopped job as for one that runs. No tree that a client was shown is lost, and the lost nodes are searched again.
+nor a job that stops at its time limit. So `/readyz` vouches for [all but the last few seconds](../../docs/operating/fleet.md), for a stopped job as for one that runs. No tree that a client was shown is lost, and the lost nodes are searched again.
 The old test asked for less: only the nodes that the reply had counted. A reply could be made to count only what two sites hold, or to wait for that. But `nodes` is one peer's view, and no promise covers it, and a machine that is lost before the reply would take its work all the same.
 
 **Test.** The test was wrong, and is [replaced](../replaced-tests.md). `a_cancelled_job_goes_on_after_a_blackout_and_the_wiping_of_every_peer` in `cli/tests/end_to_end/resuming.rs` now waits until the three disks agree, and demands the same count.

@@ -3,7 +3,7 @@
 Class 1. Fixed.
 
 **Seen.** OSMnx, and many a routing database, export a two-way street as two lines. On OSMnx's export of Andorra, 80 sites were "optimal" at 142,565, for 100,274.
-With `--drops 1` neighbours tapped different twins, and the street was dug twice. `--snap` found no loose end. A second model of `docs/roads.md`, in Python, found it on random maps.
+With `--drops 1` neighbours tapped different twins, and the street was dug twice. `--snap` found no loose end. A second model of `docs/guide/roads.md`, in Python, found it on random maps.
 
 **Cause.** Two levels are left apart where both pass through a position, and that was judged by counting the lines' arms. Two twins that end at the foot of a bridge passed for one bridge that goes on.
 Twins also took two of a site's nearest roads.

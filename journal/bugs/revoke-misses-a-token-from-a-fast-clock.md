@@ -13,6 +13,6 @@ If one is new, the authority takes it in and revokes again, above it. The rule i
 **Test.** `end_to_end/revoking.rs`: `a_backup_revokes_what_a_fast_clock_issued_and_the_name_can_be_used_again`.
 
 **Cost.** A backup that adds a name again, without knowing that it was revoked, issues a credential that peers refuse. It looks exactly like the fast clock's, so one of the two must lose.
-`docs/access.md` already said to revoke such a name first, which now also teaches the backup. `user add --peer` tries its token, and does so by itself. A clock still matters in [one case](a-token-follows-an-unseen-revocation.md).
+`docs/operating/access.md` already said to revoke such a name first, which now also teaches the backup. `user add --peer` tries its token, and does so by itself. A clock still matters in [one case](a-token-follows-an-unseen-revocation.md).
 
 **Tried.** A new kind of line, or a new field in the token, would be plainer. Peers of 0.2 refuse such a token, and drop such a line, so that their fingerprint never matches.

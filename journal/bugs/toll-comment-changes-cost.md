@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** Release 0.2 wrote such comments, and the solver's reader honoured them in every plain file. `check` added the solver's tolls back before it asked the checker, whose own reading never saw the difference.
 
-**Fix.** Tolls count only in a file with the marks of 0.2's `import` or of its Python package, which wrote them too ([the rules](../../docs/format.md)), and the answer has a note. `check` now takes no number from the solver's reader: `proof/src/answer.rs` judges the tree, its cost and its bound by `prices.rs` and `tolls.rs`, the checker's own exact reading.
+**Fix.** Tolls count only in a file with the marks of 0.2's `import` or of its Python package, which wrote them too ([the rules](../../docs/reference/format.md)), and the answer has a note. `check` now takes no number from the solver's reader: `proof/src/answer.rs` judges the tree, its cost and its bound by `prices.rs` and `tolls.rs`, the checker's own exact reading.
 
 **Test.** `a_toll_counts_only_in_a_file_that_the_last_release_wrote` in `cli/tests/end_to_end/numbers.rs`.
 

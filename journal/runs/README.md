@@ -1,6 +1,6 @@
 # Reports of runs
 
-Each page reports what was measured at one commit, and is not kept up to date. [The benchmarks](../../docs/benchmarks.md) have the
+Each page reports what was measured at one commit, and is not kept up to date. [The benchmarks](../../docs/reference/benchmarks.md) have the
 present figures, and [the journal](../README.md) has the decisions.
 
 | | |

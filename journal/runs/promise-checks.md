@@ -1,7 +1,7 @@
 # The checks of the promises
 
-Each check holds what clients saw against [the promises](../../docs/promises.md), while peers fail under load.
-[The index of tests](../../docs/promise-tests.md#checking-them-all) says how to repeat one.
+Each check holds what clients saw against [the promises](../../docs/reference/promises.md), while peers fail under load.
+[The index of tests](../../docs/internals/promise-tests.md#checking-them-all) says how to repeat one.
 
 ## The last check
 
@@ -173,7 +173,7 @@ Each of the 40 kinds of run was played once, on 11 cores of a busy machine: 110,
 
 | Broken | Run | What happened | Cause |
 |---|---|---|---|
-| P40. **New** | `revocations` | A site missed the revocation of `shared`, and started in a cut. That user asked there to forget a job that an admin had forgotten long before, and got 200 with its name and owner. Nothing changed, and its other requests there got 503 | `has_news` in `http/news.rs` excuses `shared`, and a change that is moot needs no quorum (`begin` in `changes.rs`). [The docs](../../docs/access.md) admit such reads, but the promise does not |
+| P40. **New** | `revocations` | A site missed the revocation of `shared`, and started in a cut. That user asked there to forget a job that an admin had forgotten long before, and got 200 with its name and owner. Nothing changed, and its other requests there got 503 | `has_news` in `http/news.rs` excuses `shared`, and a change that is moot needs no quorum (`begin` in `changes.rs`). [The docs](../../docs/operating/access.md) admit such reads, but the promise does not |
 | P20. Known after the pause, **new** after the blackout | `thin-links` | 54 peers, on links of 10 Mbit/s with a round trip of 200 ms and 1% loss. Many reads were refused for 25 s after a pause of 18 peers, and nearly all for 20 s after a blackout. No operator was needed | Not traced. The keepers changed twice each time, and reads that did succeed then took 2 to 3 s, where 3 s is a refusal. So the links were likely full. On the same seed cc5add4 broke after the pause too, but held after the blackout, which now needs a seal first |
 | P20. Seen before | `sites-wiped-in-turn` | After the second wipe of 54 peers, two did not show a job within 15 s. Refusals ended 26 s after the restart. The third wipe was then not played | Not traced. The new keepers were in place after 5 s, and the run's cores were saturated for nearly all of that time. The refill is the likely cause |
 | P21. A known cost | `absences`, `return-into-a-loss` | 8 of 15 and 5 of 9 were left, of which 7 and 2 had restarted 0.1 s before the others died. Both fleets refused until `recover`, and then had every job | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |

@@ -1,11 +1,11 @@
 # What was promised at cc5add4
 
 A reviewer who wrote none of the code listed all that the requirements and the documents promised at that commit. The list is frozen, so that a promise cannot be
-kept by rewording it. [The checks](promise-checks.md) and the pages of the bugs cite it by number. [docs/promises.md](../../docs/promises.md) is what holds today.
+kept by rewording it. [The checks](promise-checks.md) and the pages of the bugs cite it by number. [docs/reference/promises.md](../../docs/reference/promises.md) is what holds today.
 
 **A broken promise is a bug, even if it is a known issue or a stated limit.** Where the documents promised less than was required, or less than release 0.2 (9f46713) did, the list has the stronger promise.
 
-Of the sources, *required* is what the users asked for, *rule N* is in `ARCHITECTURE.md`, *0.2* is that release's `docs/promises.md`, and any other name is that page of `docs/`, or the README or SECURITY.
+Of the sources, *required* is what the users asked for, *rule N* is in `ARCHITECTURE.md`, *0.2* is that release's `docs/reference/promises.md`, and any other name is that page of `docs/`, or the README or SECURITY.
 A job or a solution is **acknowledged** once any peer has shown it to any client.
 
 ## Above all

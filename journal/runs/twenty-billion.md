@@ -50,7 +50,7 @@ and replaced about 25 minutes later. Meanwhile the clients made far fewer calls,
 | Sent between all sites, over two minutes, Mbit/s | 3.4 | 3.2 | 4.2 |
 | A peer's disk, MiB | 0.7 | **12.1** | 12.1 |
 
-- **The disk grows** steadily, by 8 KiB for each side job, since nobody [forgot](../../docs/operating.md) the ended ones. It did not follow the search's pace, which varied sixfold.
+- **The disk grows** steadily, by 8 KiB for each side job, since nobody [forgot](../../docs/operating/fleet.md) the ended ones. It did not follow the search's pace, which varied sixfold.
 - Memory is flattered by the deaths, since few peers lived an hour. One that lived from the 5th minute to the 30th grew by about 5 MiB. A few peers took 100 to 300 MiB more in one step, and then grew no faster than the rest. We did not trace that step.
 
 ## The forecasts misled us

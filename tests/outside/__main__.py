@@ -1,4 +1,4 @@
-"""The whole outside check of docs/promises.md, with fresh seeds. `scripts/check-promises` runs it."""
+"""The whole outside check of docs/reference/promises.md, with fresh seeds. `scripts/check-promises` runs it."""
 
 import argparse
 import json

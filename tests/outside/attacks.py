@@ -1,4 +1,4 @@
-"""Attacks on the roles, revocation and limits of running fleets. docs/access.md and SECURITY.md make the claims."""
+"""Attacks on the roles, revocation and limits of running fleets. docs/operating/access.md and SECURITY.md make the claims."""
 
 import http.client
 import io

@@ -1,6 +1,6 @@
 """Prizes, groups and exchanges on a fleet whose peers die.
 
-Clients record every answer. Each is then priced by this module's own reading of docs/format.md.
+Clients record every answer. Each is then priced by this module's own reading of docs/reference/format.md.
 """
 
 import http.client

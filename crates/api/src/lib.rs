@@ -1,4 +1,4 @@
-//! The HTTP API of `docs/api.md`: its JSON, and a [`Client`] that fails over between peers.
+//! The HTTP API of `docs/reference/api.md`: its JSON, and a [`Client`] that fails over between peers.
 //! This crate knows nothing of the protocol or the solver.
 
 mod access;

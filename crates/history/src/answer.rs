@@ -1,4 +1,4 @@
-//! What a peer says of a job, read from the JSON of `docs/api.md`.
+//! What a peer says of a job, read from the JSON of `docs/reference/api.md`.
 
 use crate::Cost;
 use serde::{Deserialize, Serialize};

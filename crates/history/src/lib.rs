@@ -1,6 +1,6 @@
 //! Clients that record what a fleet tells them, and a checker that judges the record against the promises.
 //!
-//! This crate must never depend on the system that it judges. It knows `docs/promises.md` and `docs/api.md`.
+//! This crate must never depend on the system that it judges. It knows `docs/reference/promises.md` and `docs/reference/api.md`.
 
 mod answer;
 mod check;

@@ -1,4 +1,4 @@
-//! `--trace`: what the peer did and when, as JSON lines. `docs/api.md` lists them.
+//! `--trace`: what the peer did and when, as JSON lines. `docs/reference/api.md` lists them.
 
 use anyhow::{Context, Result};
 use protocol::{PeerId, Stats};

@@ -96,7 +96,7 @@ impl Sites {
         self.roots.iter().zip(self.roots.iter().skip(1)).map(|(&a, &b)| ([a, b], 0))
     }
 
-    /// The steps are those of "Roots, prizes and groups" in `docs/certificate.md`.
+    /// The steps are those of "Roots, prizes and groups" in `docs/reference/certificate.md`.
     pub fn as_plain(&self) -> Plain {
         let (mut lines, mut drops) =
             (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());

@@ -1,4 +1,4 @@
-//! The checker's own reading of the tolls that release 0.2 put into its files. `docs/format.md` has the rules.
+//! The checker's own reading of the tolls that release 0.2 put into its files. `docs/reference/format.md` has the rules.
 
 use crate::instance::Kept;
 use crate::sites::Sites;

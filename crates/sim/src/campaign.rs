@@ -46,7 +46,7 @@ pub struct Tally {
     pub recoveries: u64,
     /// Faults with calm before and after them, which left a majority and so had to leave a quorum.
     pub blows_outlived: u64,
-    /// Pairs of answers that went back within the limit that `docs/promises.md` states.
+    /// Pairs of answers that went back within the limit that `docs/reference/promises.md` states.
     pub reads_back_after_lost_disks: u64,
     /// A digest of every message and its time. A replay has the same one.
     pub fingerprint: u64,

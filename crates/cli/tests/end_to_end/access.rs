@@ -1,4 +1,4 @@
-//! Users, machines and their revocation, as `docs/access.md` describes them.
+//! Users, machines and their revocation, as `docs/operating/access.md` describes them.
 
 use crate::harness::{Desk, ENDLESS, Fleet, eventually, reply, request};
 use crate::solve::PATH_OF_THREE;
@@ -56,7 +56,7 @@ fn audit(fleet: &Fleet, peer: usize) -> Vec<Value> {
 fn each_role_may_do_what_is_documented_and_no_more() {
     let fleet = fleet("ab", &[("rita", "reader"), ("paul", "planner"), ("ada", "admin")]);
     let routes: Value = serde_json::from_str(&fleet.http(0, "GET /openapi.json", b"").1).unwrap();
-    let documented = include_str!("../../../../docs/api.md");
+    let documented = include_str!("../../../../docs/reference/api.md");
     for (path, methods) in routes["paths"].as_object().unwrap() {
         for (method, _) in methods.as_object().unwrap().iter().filter(|(_, it)| it["security"].is_null()) {
             let line = format!("{} {path}", method.to_uppercase());

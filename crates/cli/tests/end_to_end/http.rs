@@ -1,4 +1,4 @@
-//! The API as `docs/api.md` describes it, without our client.
+//! The API as `docs/reference/api.md` describes it, without our client.
 
 use crate::harness::{ENDLESS, Fleet, eventually, reply, request};
 use crate::solve::PATH_OF_THREE;
@@ -86,11 +86,11 @@ fn operators_get_health_metrics_and_a_description_of_every_route() {
     let (_, metrics) = fleet.http(0, "GET /metrics", b"");
     assert!(metrics.contains("gridwise_live_peers{site=\"b\"} 1\n"), "{metrics}");
 
-    let documented = include_str!("../../../../docs/api.md");
+    let documented = include_str!("../../../../docs/reference/api.md");
     for (path, methods) in ok(anonymous("GET /openapi.json"))["paths"].as_object().unwrap() {
         for (method, operation) in methods.as_object().unwrap() {
             let line = format!("{} {path}", method.to_uppercase());
-            assert!(documented.contains(&format!("`{line}`")), "{line} is not in docs/api.md");
+            assert!(documented.contains(&format!("`{line}`")), "{line} is not in docs/reference/api.md");
             let status = reply(request(&fleet.api(0), &line.replace("{job}", "0"), "Accept: */*", b"")).0;
             assert_eq!(status == 401, operation["security"].is_null(), "{line}");
         }

@@ -54,7 +54,7 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
     let names: Vec<_> = names
         .map(|(name, kind)| format!("{name}{}", if kind == "counter" { "_total" } else { "" }))
         .collect();
-    let documented = include_str!("../../../../docs/monitoring.md");
+    let documented = include_str!("../../../../docs/operating/monitoring.md");
     names
         .iter()
         .for_each(|name| assert!(documented.contains(&format!("`{name}`")), "{name} is not documented"));

@@ -1,4 +1,4 @@
-//! Judges a history against `docs/promises.md`. Each check has a file, and all read the same evidence.
+//! Judges a history against `docs/reference/promises.md`. Each check has a file, and all read the same evidence.
 
 mod evidence;
 mod gap_never_grows;
@@ -35,7 +35,7 @@ pub struct Judgement {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Violation {
-    /// Its name in `docs/promises.md`.
+    /// Its name in `docs/reference/promises.md`.
     pub check: &'static str,
     pub job: String,
     pub at: Seconds,

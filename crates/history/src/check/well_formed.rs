@@ -1,4 +1,4 @@
-//! The history can be judged, and every reply is one that `docs/api.md` allows for a valid request.
+//! The history can be judged, and every reply is one that `docs/reference/api.md` allows for a valid request.
 
 use super::{Evidence, Findings, require};
 use crate::{Call, Event, Reply, Status};

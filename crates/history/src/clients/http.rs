@@ -1,4 +1,4 @@
-//! The HTTP API of `docs/api.md`, always over TLS.
+//! The HTTP API of `docs/reference/api.md`, always over TLS.
 
 use crate::{Job, Reply, Request};
 use anyhow::Context;

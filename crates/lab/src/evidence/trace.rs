@@ -1,4 +1,4 @@
-//! Reads peers' traces, as `docs/api.md` describes them.
+//! Reads peers' traces, as `docs/reference/api.md` describes them.
 
 use anyhow::{Context, Result};
 use gauges::{Boot, Note, Stats};

@@ -1,5 +1,5 @@
 //! Which peers carry a site's traffic, so that a fault can aim at them. `GET /v1/fleet` lists each site in the
-//! overlay's order, and docs/protocol.md says how that order gives the roles.
+//! overlay's order, and docs/internals/protocol.md says how that order gives the roles.
 
 use super::{Fleet, Machine, agent};
 use anyhow::{Context, Result};

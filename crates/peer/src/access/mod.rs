@@ -1,4 +1,4 @@
-//! Who belongs to a fleet, and who may use it. `docs/access.md` says what that promises.
+//! Who belongs to a fleet, and who may use it. `docs/operating/access.md` says what that promises.
 //!
 //! The [`Authority`] stays with the operator. It signs machines' certificates, users' tokens, revocations and
 //! changes of the sites, and peers hold only what it takes to check those.

@@ -1,4 +1,4 @@
-//! `/metrics`, and the list of peers for Prometheus to scrape. `docs/monitoring.md` describes them.
+//! `/metrics`, and the list of peers for Prometheus to scrape. `docs/operating/monitoring.md` describes them.
 
 use super::answer::settings;
 use super::{Outcome, Shared, State, news, operations, peers};

@@ -1,4 +1,4 @@
-//! The HTTP API of `docs/api.md`.
+//! The HTTP API of `docs/reference/api.md`.
 
 mod answer;
 mod audit;

@@ -6,7 +6,7 @@
 //! each subtree for which bottlenecks offer something cheaper.
 //!
 //! Every test is strict and depends only on costs, so the result does not depend on the order of the work.
-//! `docs/arguments.md` states the tests, and the checker runs them again.
+//! `docs/reference/arguments.md` states the tests, and the checker runs them again.
 
 mod level;
 mod pairing;

@@ -107,7 +107,7 @@ pub(super) fn shift_for(whole: &Graph, added: &[Edge]) -> Option<u32> {
         .checked_ilog2()
 }
 
-/// One of so many choices, as `docs/arguments.md` defines it.
+/// One of so many choices, as `docs/reference/arguments.md` defines it.
 fn noise([a, b]: [Vertex; 2], choices: Cost) -> Cost {
     let name = u64::from(a.min(b)) << 32 | u64::from(a.max(b));
     let bits = (0..2).fold(name, |bits, _| (bits ^ bits >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));

@@ -1,4 +1,4 @@
-//! What a file asks beyond joining its terminals: roots, prizes and groups. `docs/format.md` has their meaning.
+//! What a file asks beyond joining its terminals: roots, prizes and groups. `docs/reference/format.md` has their meaning.
 
 use super::Amount;
 use crate::graph::{Graph, Vertex};
