@@ -302,7 +302,9 @@ impl Atlas {
     }
 
     pub(super) fn has_tip(&self, site: u32, tip: u32) -> bool {
-        self.tips.get(&tip) == Some(&site)
+        self.tips
+            .get(&tip)
+            .is_some_and(|&own| self.instance.coordinates(own) == self.instance.coordinates(site))
     }
 
     /// Every road, route and existing cable, as one MultiLineString to draw beneath a plan.

@@ -28,14 +28,31 @@ struct Map<'a> {
 }
 
 /// It may be called again after a change, and adds only what is missing.
-pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
+pub fn complete(draft: &mut Draft, reach: Option<f64>, budget: &Budget) -> Result<(), ImportError> {
+    reach.iter().try_for_each(|&reach| add_edges(draft, reach, budget))?;
+    if reach.is_some() || !draft.fees.is_empty() {
+        spurs::anchor(draft, |draft| Map::new(draft, reach.unwrap_or(0.0)).has_a_rich_spur());
+    }
+    Ok(())
+}
+
+fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
     let trunk = trunk(draft, &tips::all(draft));
     let mut added = Vec::new();
-    for site in map.may_hold_a_plan(budget)? {
+    // A drop is forced by being its site's only edge.
+    let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
+        Entry::Forced(edge, stub) if edge == stub => Some(draft.edges.get(edge.checked_sub(1)?)?.ends[0]),
+        _ => None,
+    }));
+    for site in map.may_hold_a_plan(budget)?.into_iter().filter(|site| !held.contains(site)) {
         budget.go_on()?;
         let (plane, known) = (Plane::at(map.at(site)), &map.neighbours[site]);
         let known: HashSet<_> = known.iter().map(|&(vertex, _)| vertex).collect();
+        // A site at an exchange's own point needs no cable.
+        if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
+            continue;
+        }
         let mut inside = trunk.around(map.at(site), reach)?;
         inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
         inside.sort_unstable();
@@ -43,7 +60,6 @@ pub fn complete(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Im
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
     }
     added.into_iter().for_each(|ends| draft.add_edge(ends, 0));
-    spurs::anchor(draft, |draft| Map::new(draft, reach).has_a_rich_spur());
     Ok(())
 }
 

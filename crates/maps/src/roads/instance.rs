@@ -35,6 +35,8 @@ pub struct Drafted {
 struct Graph<'a> {
     /// The sites that are part of the problem are its first vertices.
     draft: Draft,
+    /// The other [parties](points) at a site's point.
+    others: HashMap<usize, Vec<usize>>,
     streets: &'a Streets,
     ground: &'a Ground,
     vertex_of_node: Vec<Option<usize>>,
@@ -73,24 +75,25 @@ impl Survey {
 
         let positions = served.iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)).collect();
         for (site, vertex) in sites.iter_mut().zip(&vertices) {
-            let is_due = !site.is_connected && vertex.is_some_and(|vertex| !served[vertex].0.is_source());
+            let is_due = vertex.is_some() && !site.is_connected && !site.is_source;
             site.fee = ground.tariffs.fees.of(site.premises(), scale).filter(|_| is_due);
-            site.vertex = vertex.map(|vertex| vertex as u32 + 1);
         }
-        let mut draft = Draft { scale, positions, fees: crate::sites::fees(&sites), ..Draft::default() };
+        let mut draft = Draft { scale, positions, ..Draft::default() };
+        let others = points::split(&mut sites, &vertices, &mut draft);
+        draft.fees = crate::sites::fees(&sites);
         let lets_through = |site: &Point, access: &Access| {
             rules.transit && !site.is_building && !(access.is_in_reach && access.drops.is_empty())
         };
         for (vertex, (site, access)) in served.iter().enumerate() {
-            draft.demands.extend(site.demand.clone().map(|demand| (vertex, demand)));
             // The edges to a rim are no cable, so none can pass through a site that may get them.
-            let has_fee = draft.fees.contains_key(&(vertex as u32 + 1));
+            let has_fee = draft.fees.contains_key(&(vertex as u32 + 1)) || others.contains_key(&vertex);
             if !site.is_source() && (rules.reach.is_some() || has_fee || !lets_through(site, access)) {
                 draft.groups.insert(vertex);
+                draft.groups.extend(others.get(&vertex).into_iter().flatten());
             }
         }
         report_drop_price(&ground, &mut report);
-        let mut graph = Graph::new(draft, &streets, &ground, rules.reach, budget);
+        let mut graph = Graph::new(draft, others, &streets, &ground, rules.reach, budget);
         let pieces = graph.add_streets()?;
         let mut crossings = Vec::new();
         for (vertex, (site, access)) in served.iter().enumerate() {
@@ -118,7 +121,7 @@ impl Survey {
         }
         // What follows adds costs up.
         check_size(&draft)?;
-        rules.reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
+        insides::complete(&mut draft, rules.reach, budget)?;
         check_size(&draft)?;
 
         let kept = || sites.iter().zip(&vertices).filter(|(_, vertex)| vertex.is_some());
@@ -223,6 +226,7 @@ fn terms(rules: Rules, scale: Scale, has_revenues: bool) -> Vec<String> {
 impl<'a> Graph<'a> {
     fn new(
         draft: Draft,
+        others: HashMap<usize, Vec<usize>>,
         streets: &'a Streets,
         ground: &'a Ground,
         reach: Option<f64>,
@@ -233,6 +237,7 @@ impl<'a> Graph<'a> {
         let vertex_of_node = vec![None; streets.nodes.len()];
         Self {
             draft,
+            others,
             streets,
             ground,
             vertex_of_node,
@@ -249,13 +254,18 @@ impl<'a> Graph<'a> {
             .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])))
     }
 
+    /// All at the point of this one, which is the first.
+    fn parties(&self, site: usize) -> Vec<usize> {
+        [site].iter().chain(self.others.get(&site).into_iter().flatten()).copied().collect()
+    }
+
     /// Where cable passes through a site. For one that other cable may serve too, that is a vertex of its own.
     fn passage(&mut self, site: usize) -> usize {
         if !self.draft.groups.contains(&site) {
             return site;
         }
         let passage = self.draft.add_vertex(self.draft.positions[site]);
-        self.rims.push([site, passage]);
+        self.rims.extend(self.parties(site).into_iter().map(|party| [party, passage]));
         self.passages.insert(passage, site);
         passage
     }
@@ -317,7 +327,7 @@ impl<'a> Graph<'a> {
     }
 
     /// It is cut where it comes within reach of a site, as a road is. A drop that leads only to its own site is laid whole or
-    /// not at all, so it gets a [tip](super::tips) instead.
+    /// not at all, so it gets a [tip](super::tips) instead. So does one that several parties share.
     fn add_straight(
         &mut self,
         mut ends: [usize; 2],
@@ -325,14 +335,15 @@ impl<'a> Graph<'a> {
         price: f64,
     ) -> Result<(), ImportError> {
         let (mut passed, mut cuts) = (self.passed(leg)?, Vec::new());
-        passed.retain(|&(site, _)| site != *self.passages.get(&ends[0]).unwrap_or(&ends[0]));
+        let own = self.parties(*self.passages.get(&ends[0]).unwrap_or(&ends[0]));
+        passed.retain(|(site, _)| own.binary_search(site).is_err());
         if !self.draft.groups.contains(&ends[0]) {
             cuts.extend(passed.iter().flat_map(|(site, shares)| shares.iter().map(|&share| (share, *site))));
-        } else if !passed.is_empty() {
+        } else if !passed.is_empty() || own.len() > 1 {
             passed.sort_by_key(|&(site, _)| site);
-            let (own, tip) = (ends[0], self.draft.add_vertex(Some(leg[0])));
+            let tip = self.draft.add_vertex(Some(leg[0]));
             self.rims
-                .extend([own].into_iter().chain(passed.iter().map(|pass| pass.0)).map(|site| [site, tip]));
+                .extend(own.iter().copied().chain(passed.iter().map(|pass| pass.0)).map(|site| [site, tip]));
             self.tips.push(tip + 1);
             ends[0] = tip;
         }
@@ -344,6 +355,12 @@ impl<'a> Graph<'a> {
             let due = self.units(whole * share);
             self.draft.add_edge([last, next], due - paid);
             self.rims.push([site, next]);
+            let [middle, end] = self.leg([own[0], next]);
+            if self.passages.contains_key(&ends[0])
+                && self.circles.as_ref().is_some_and(|(reach, _)| Plane::at(middle).metres(end) <= *reach)
+            {
+                self.rims.extend(own.iter().map(|&party| [party, next]));
+            }
             (last, paid) = (next, due);
         }
         self.draft.add_edge([last, ends[1]], self.units(whole) - paid);
@@ -390,10 +407,22 @@ impl<'a> Graph<'a> {
         point: &Point,
         access: &Access,
     ) -> Result<Option<String>, ImportError> {
-        let [drops, rim] =
-            [(start, &access.drops), (if access.is_in_reach { vertex } else { start }, &access.rim)]
-                .map(|(vertex, nodes)| Vec::from_iter(nodes.iter().map(|&node| [vertex, self.vertex(node)])));
-        self.rims.extend(rim);
+        let parties = self.parties(vertex);
+        self.budget.spend(BYTES_PER_RIM * (parties.len() - 1) * (access.drops.len() + access.rim.len()))?;
+        let drops = Vec::from_iter(access.drops.iter().map(|&node| [start, self.vertex(node)]));
+        let mut tapping = &parties[..];
+        if point.is_source() {
+            // They become groups only now, so that no cable within reach serves them in their exchange's stead.
+            self.draft.groups.extend(&parties[1..]);
+            self.rims.extend(parties[1..].iter().map(|&party| [party, vertex]));
+        }
+        if point.is_source() || (start != vertex && !access.is_in_reach) {
+            tapping = std::slice::from_ref(&start);
+        }
+        for &node in &access.rim {
+            let end = self.vertex(node);
+            self.rims.extend(tapping.iter().map(|&own| [own, end]));
+        }
         let crossed = self.add_straights(drops, point.place.as_ref(), Role::Drop, DROP)?;
         Ok(crossed.last().copied().flatten().map(|what| {
             let share = if crossed[0].is_some() { "every one" } else { "one" };

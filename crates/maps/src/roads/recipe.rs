@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 
 /// A release that finds other drops or links counts this up.
-pub(super) const EDITION: u32 = 1;
+pub(super) const EDITION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recipe {

@@ -1,8 +1,9 @@
-//! With a reach, some vertices of drops have free edges to sites: a [tip](super::tips), a site that cable may pass through, and
+//! With a reach or with fees, some vertices of drops have free edges to sites: a [tip](super::tips), a site that cable may pass through, and
 //! the cuts of its drops. Those of one site are a *spur*. With no exchange, a spur alone would pass for a plan that meets no road.
 
 use super::tips;
 use crate::draft::{Demand, Draft};
+use crate::earth;
 use crate::legend::{Entry, Role, Stretch};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -95,14 +96,9 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
     let had = next_to(known);
     spots.retain(|spot| !had.contains(spot) && !draft.groups.contains(spot) && !spurs.has(*spot));
     let anchor = known.unwrap_or_else(|| {
-        // A site that cable may pass through is still a plan by itself, on a vertex that leads nowhere else.
-        let tips = tips::all(draft);
-        let passed = spurs.all.iter().filter(|(first, _)| !tips.contains_key(first));
-        for site in
-            passed.filter_map(|(_, spur)| spur.own).filter(|own| required.iter().all(|site| site == own))
-        {
-            let alone = draft.add_vertex(draft.positions[site]);
-            draft.add_edge([site, alone], 0);
+        for parties in lone_points(draft, &spurs, &required) {
+            let alone = draft.add_vertex(draft.positions[parties[0]]);
+            parties.into_iter().for_each(|site| draft.add_edge([site, alone], 0));
             spots.insert(alone);
         }
         let anchor = draft.add_vertex(None);
@@ -112,4 +108,15 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
         anchor
     });
     spots.into_iter().for_each(|spot| draft.add_edge([anchor, spot], 0));
+}
+
+/// A point that cable may pass through is still a plan by itself, on a vertex that leads nowhere else. These are the parties of each.
+fn lone_points(draft: &Draft, spurs: &Spurs, required: &[usize]) -> Vec<Vec<usize>> {
+    let (tips, place) = (tips::all(draft), |site: usize| draft.positions[site].map(earth::key));
+    let mut points = HashMap::<_, Vec<_>>::new();
+    draft.groups.iter().for_each(|&site| points.entry(place(site)).or_default().push(site));
+    let passed = spurs.all.iter().filter(|(first, _)| !tips.contains_key(first));
+    let sites = passed.filter_map(|(_, spur)| spur.own);
+    let has_all = |parties: &Vec<usize>| required.iter().all(|site| parties.binary_search(site).is_ok());
+    sites.filter_map(|site| points.remove(&place(site))).filter(has_all).collect()
 }

@@ -1,5 +1,5 @@
-//! With a reach, a site's drop serves the other sites that it passes. No cable passes through a site, so such a drop ends at
-//! a vertex of its own, its *tip*. That has a free edge to each of those sites, and the first is to its own.
+//! A drop serves all [parties](super::points) at its point, and with a reach the sites that it passes. No cable passes through a site,
+//! so such a drop ends at a vertex of its own, its *tip*. That has a free edge to each of those sites, and the first is to its own.
 
 use crate::draft::Draft;
 use crate::legend::Entry;

@@ -107,7 +107,7 @@ impl Change {
             return Err(ImportError("name a change".into()));
         }
         let reach = recipe(&draft).and_then(|recipe| recipe.rules.reach);
-        reach.iter().try_for_each(|&reach| insides::complete(&mut draft, reach, budget))?;
+        insides::complete(&mut draft, reach, budget)?;
         imported.obstacle = draft.obstacle();
         let cut_off = notes::cut_off(&draft).filter(|now| Some(now) != was_cut_off.as_ref());
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));

@@ -126,6 +126,15 @@ impl<'a> Routes<'a> {
             .map(|end| *self.tips.get(&end).and_then(|sites| sites.first()).unwrap_or(&end))
     }
 
+    /// The one at a site's point that their tips stand for.
+    fn first_party(&self, site: usize) -> usize {
+        let firsts = self.tips.values().filter(|sites| sites.contains(&site)).map(|sites| sites[0]);
+        firsts
+            .filter(|&first| self.draft.positions[first] == self.draft.positions[site])
+            .min()
+            .unwrap_or(site)
+    }
+
     fn is_drop(&self, edge: usize) -> bool {
         self.stretches[edge].is_some_and(|stretch| stretch.1 == Role::Drop)
     }
@@ -216,9 +225,10 @@ impl<'a> Routes<'a> {
                 to + 1
             ));
         }
+        let firsts = [from, to].map(|site| self.first_party(site));
         let joins = |&edge: &usize| {
-            let is_it = |ends| [[from, to], [to, from]].contains(&ends);
-            from != to && (is_it(self.draft.edges[edge].ends) || is_it(self.ends(edge)))
+            let is_it = |[from, to]: [usize; 2], ends| [[from, to], [to, from]].contains(&ends);
+            from != to && (is_it([from, to], self.draft.edges[edge].ends) || is_it(firsts, self.ends(edge)))
         };
         let (edges, words) = (Vec::from_iter(self.all().filter(joins)), self.between([from, to]));
         if edges.is_empty() {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use steiner::{Instance, Settings};
 
 /// Its points, and the plan for each target.
-fn trace(file: &str, targets: Vec<Target>) -> (Vec<Value>, Vec<(Value, Value)>) {
+pub fn trace(file: &str, targets: Vec<Target>) -> (Vec<Value>, Vec<(Value, Value)>) {
     let (instance, budget) =
         (Arc::new(Instance::parse(file.as_bytes(), Settings::default()).unwrap()), &Budget::unlimited());
     let mut curve = Curve::new(file.as_bytes(), instance, "town", 4, targets, budget).unwrap();

@@ -5,6 +5,7 @@ mod bills;
 mod chains;
 mod curves;
 mod drops;
+mod fees;
 mod files;
 mod formats;
 mod generate;

@@ -229,15 +229,6 @@ fn what_the_last_release_wrote_opens_whole_and_its_instance_gets_rates_and_share
 }
 
 #[test]
-fn a_customer_at_an_exchanges_own_point_pays_for_its_connection() {
-    let sites = [(0.0, json!({"source": 1})), (0.0, json!({})), (100.0, json!({}))];
-    let plan = Town { tariffs: Some("class,price\nconnection,400\n*,1"), ..street(&sites) }.plan();
-    known::fails("no-fee-at-an-exchanges-own-point", "a fee is missing", || {
-        assert_eq!(plan.billed("connection", "cost"), 800.0, "a fee is missing");
-    });
-}
-
-#[test]
 fn a_second_phase_of_0_3_is_rented_unless_the_first_is_given_too() {
     let town = |east: &[f64], plans: [Option<&Vec<u8>>; 2]| Town {
         roads: crate::town::lines(&[&[[0.0, 0.0], [900.0, 0.0]]]),
