@@ -84,6 +84,20 @@ fn a_systems_parameters_beat_its_name_and_its_code() {
     assert_lands(&web.replace("easting\",0", "easting\",1e6"), [3771855.321, 8444400.93], [24.9, 60.2]);
 }
 
+/// The texts and the numbers are GDAL's.
+#[test]
+fn an_urban_grid_of_colombia_is_read_by_its_parameters() {
+    let iso = r#"PROJCRS["MAGNA-SIRGAS / Bogota urban grid",BASEGEOGCRS["MAGNA-SIRGAS",DATUM["Marco Geocentrico Nacional de Referencia",ELLIPSOID["GRS 1980",6378137,298.257222101,LENGTHUNIT["metre",1]]],PRIMEM["Greenwich",0,ANGLEUNIT["degree",0.0174532925199433]],ID["EPSG",4686]],CONVERSION["Bogota urban grid",METHOD["Colombia Urban",ID["EPSG",1052]],PARAMETER["Latitude of natural origin",4.68048611111111,ANGLEUNIT["degree",0.0174532925199433],ID["EPSG",8801]],PARAMETER["Longitude of natural origin",-74.1465916666667,ANGLEUNIT["degree",0.0174532925199433],ID["EPSG",8802]],PARAMETER["False easting",92334.879,LENGTHUNIT["metre",1],ID["EPSG",8806]],PARAMETER["False northing",109320.965,LENGTHUNIT["metre",1],ID["EPSG",8807]],PARAMETER["Projection plane origin height",2550,LENGTHUNIT["metre",1],ID["EPSG",1039]]],CS[Cartesian,2],AXIS["northing (N)",north,ORDER[1],LENGTHUNIT["metre",1]],AXIS["easting (E)",east,ORDER[2],LENGTHUNIT["metre",1]],USAGE[SCOPE["Cadastre, engineering survey, topographic mapping (large scale)."],AREA["Colombia - Bogota DC city."],BBOX[4.45,-74.27,4.85,-73.98]],ID["EPSG",6247]]"#;
+    let esri = r#"PROJCS["MAGNA_Bogota_DC_2005",GEOGCS["GCS_MAGNA",DATUM["D_MAGNA",SPHEROID["GRS_1980",6378137.0,298.257222101]],PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]],PROJECTION["IGAC_Plano_Cartesiano"],PARAMETER["False_Easting",92334.879],PARAMETER["False_Northing",109320.965],PARAMETER["Longitude_Of_Center",-74.1465916666667],PARAMETER["Latitude_Of_Center",4.68048611111111],PARAMETER["Height",2550.0],UNIT["Meter",1.0]]"#;
+    for (text, east) in
+        [(iso, 78640.515), (esri, 78640.515), (&iso.replace("92334.879", "82334.879"), 68640.515)]
+    {
+        let [longitude, latitude] = text.parse::<Crs>().unwrap().degrees([east, 128074.841]).unwrap();
+        // To 2 cm, since the height of its plane moves this point by only 9 m.
+        assert!((longitude + 74.27).hypot(latitude - 4.85) < 2e-7, "{text}: {longitude}, {latitude}");
+    }
+}
+
 #[test]
 fn a_compound_system_is_its_horizontal_part_and_a_code_is_its_authoritys() {
     let heights = r#"VERT_CS["NGF-IGN69",VERT_DATUM["NGF",2005],UNIT["metre",1],AUTHORITY["EPSG","5720"]]"#;

@@ -68,8 +68,7 @@ impl Definition {
 
     /// Its parameters count, since people edit them and leave the name. A name or a code adds only what they leave unsaid.
     fn of_text(text: &Text) -> Option<Self> {
-        let Some(string) = proj4wkt::wkt_to_projstring(text.as_str()).ok().filter(|string| is_usable(string))
-        else {
+        let Some(string) = text.proj_string().filter(|string| is_usable(string)) else {
             return text.namesakes().find(|&code| text.has_numbers_of(code)).and_then(Self::of_code);
         };
         let (mut string, unit) = (with_sphere(string, &text.name()), unit_of(text.as_str()));

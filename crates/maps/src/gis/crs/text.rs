@@ -8,6 +8,8 @@ const PROJECTED: &[&str] = &["PROJCS", "PROJCRS", "PROJECTEDCRS"];
 const GEOGRAPHIC: &[&str] = &["GEOGCS", "GEOGCRS", "GEODCRS", "GEOGRAPHICCRS"];
 const DATUM: &[&str] = &["DATUM", "ENSEMBLE", "GEODETICDATUM"];
 const ELLIPSOID: &[&str] = &["SPHEROID", "ELLIPSOID"];
+/// The method of Colombia's cities, as EPSG and Esri call it.
+const URBAN_GRIDS: &[&str] = &["colombiaurban", "igacplanocartesiano"];
 
 /// `KEYWORD["name", 1.5, MEMBER[...]]`.
 #[derive(Clone, Default)]
@@ -69,6 +71,27 @@ impl Text {
         &self.whole
     }
 
+    /// Its projection, parameters and units.
+    pub fn proj_string(&self) -> Option<String> {
+        let is_urban = |method: &&Self| URBAN_GRIDS.contains(&&*method.name());
+        let Some(method) = self.find(&["METHOD", "PROJECTION"]).filter(is_urban) else {
+            return proj4wkt::wkt_to_projstring(&self.whole).ok();
+        };
+        // The parser lacks this method. But for a height, it has the parameters of one that the parser knows.
+        let is_height = |member: &&Self| member.keyword == "PARAMETER" && member.name().ends_with("height");
+        let height = self.find(&["CONVERSION"]).unwrap_or(self).members.iter().find(is_height)?;
+        let known =
+            (self.whole.replace(&method.whole, &format!("{}[\"Transverse_Mercator\"]", method.keyword)))
+                .replace("Longitude_Of_Center", "Central_Meridian")
+                .replace("Latitude_Of_Center", "Latitude_Of_Origin");
+        let own = format!("+proj=col_urban +h_0={}", height.number(1)? * height.metres_per_unit());
+        Some(proj4wkt::wkt_to_projstring(&known).ok()?.replace("+proj=tmerc", &own))
+    }
+
+    fn metres_per_unit(&self) -> f64 {
+        self.find(&["LENGTHUNIT"]).and_then(|unit| unit.number(1)).unwrap_or(1.0)
+    }
+
     fn number(&self, place: usize) -> Option<f64> {
         self.values.get(place)?.parse().ok()
     }
@@ -122,7 +145,7 @@ impl Text {
 
     pub fn has_ellipsoid_of(&self, datum: u32) -> bool {
         let Some(ellipsoid) = self.find(ELLIPSOID) else { return false };
-        let unit = ellipsoid.find(&["LENGTHUNIT"]).and_then(|unit| unit.number(1)).unwrap_or(1.0);
+        let unit = ellipsoid.metres_per_unit();
         let both = proj_core::lookup_datum_epsg(datum).zip(ellipsoid.number(1));
         both.is_none_or(|(datum, radius)| (datum.ellipsoid().semi_major_axis() - radius * unit).abs() < 1.0)
     }
