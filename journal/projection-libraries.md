@@ -30,4 +30,7 @@ so our choice of shift might mend most of the second number, but not the first. 
 The first run of the one library showed 1,293 of GDAL's texts far off. That was the test's fault, since the library obeys a text's order of axes.
 
 **Left.** The one "further" in each EPSG row is 9311, which EPSG draws on a sphere and PROJ 9.1 on the ellipsoid. Esri's 102034 and 102036, polar gnomonic, were 2.3 km off, and [are now refused](bugs/a-gnomonic-system-had-two-meanings.md).
-32 urban grids of Colombia are refused as WKT 2, since their numbers cannot be compared. Their codes work.
+
+**Colombia's urban grids.** The table's last column refused these 32 as WKT 2, which 0.3 had read by their codes: the parser lacks the method, and the list has no text to compare numbers with.
+Trusting the code again would have misplaced an edited text. proj4rs has the projection, so the text is parsed as a transverse Mercator, whose parameters are the same but for a height, and the method is put back.
+At a corner of its region, each is within 1 mm of GDAL, in WKT 2 of 2015 and 2019 and in Esri's text.

@@ -10,7 +10,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Cannot be fixed |
 | [A site's drops depend on where ways are cut](drops-depend-on-where-ways-are-cut.md) | Open |
 | [Two bridges that fork just where two roads meet are taken to pass over them](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
-| [A customer at an exchange's own point pays no fee](no-fee-at-an-exchanges-own-point.md) | Open |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
@@ -76,6 +75,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
 | [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
+| [A customer at an exchange's own point paid no fee](no-fee-at-an-exchanges-own-point.md) | Fixed |
 | [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
 | [`--crs` in degrees moved a GeoJSON that it was not meant for, or nothing](old-degrees-taken-for-the-wrong-file.md) | Fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Fixed |

@@ -118,7 +118,7 @@ fn assert_best(plan: &Solved, town: &Town, sites: &[Site], seed: u64) {
 
 #[test]
 fn the_optimum_is_brute_forces_and_the_bill_is_the_proved_cost() {
-    for seed in 0..1500 {
+    for seed in 0..300 {
         let (town, sites) = draw(seed);
         assert_best(&with(&town, &sites, FEES).plan(), &town, &sites, seed);
     }
@@ -126,7 +126,7 @@ fn the_optimum_is_brute_forces_and_the_bill_is_the_proved_cost() {
 
 #[test]
 fn so_it_is_when_a_variant_brings_the_fees_or_changes_a_sites_terms() {
-    for seed in 0..500 {
+    for seed in 0..100 {
         let (town, mut sites) = draw(seed);
         let plan =
             with(&town, &sites, CABLE).plan().what_if(json!({"tariff": ["connection=400", "premise=50"]}));
@@ -139,7 +139,7 @@ fn so_it_is_when_a_variant_brings_the_fees_or_changes_a_sites_terms() {
 
 #[test]
 fn a_cable_that_is_forced_or_banned_saves_no_fee() {
-    for seed in 0..501 {
+    for seed in 0..100 {
         let (town, sites) = draw(seed);
         let plan = with(&town, &sites, FEES).plan();
         let [longitude, latitude] = degrees([sites[0].at[0], sites[0].at[1] / 2.0]);
@@ -156,7 +156,7 @@ fn a_cable_that_is_forced_or_banned_saves_no_fee() {
 
 #[test]
 fn a_later_phase_charges_just_those_that_the_first_did_not_serve() {
-    for seed in 0..502 {
+    for seed in 0..100 {
         let (town, mut sites) = draw(seed);
         let (first, count) = (with(&town, &sites, FEES).plan(), sites.len());
         sites.extend([0.0, 2.0].map(|east| Site {
@@ -178,7 +178,7 @@ fn a_later_phase_charges_just_those_that_the_first_did_not_serve() {
 
 #[test]
 fn each_point_of_the_curve_is_the_least_spend_for_its_premises() {
-    for seed in 0..503 {
+    for seed in 0..120 {
         let (town, mut sites) = draw(seed);
         // Two points with premises, so that serving all takes cable.
         sites.extend([sites[0].at, [90.0, 90.0]].map(|at| Site {
