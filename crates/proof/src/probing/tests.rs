@@ -154,3 +154,36 @@ fn a_kernel_may_cost_no_more_than_its_model() {
         assert!(verdict(change).is_err(), "{place}");
     }
 }
+
+/// A refuted probe rules out anything, so lists that repeat a vertex would take the product of their lengths.
+#[test]
+fn a_shortening_names_no_vertex_twice() {
+    let edges = [([0, 1], 5), ([1, 2], 1), ([1, 3], TOLL + 3), ([2, 3], TOLL)];
+    let graph = Graph::simplified(4, edges.into_iter(), [0, 3].into_iter()).with_leaves([3]);
+    let verdict = |kept: &[Vertex], gone: &[Vertex]| {
+        let (kept, gone, probe) = (kept.to_vec(), gone.to_vec(), Probe(vec![Deduction::Assume(0)]));
+        let edit = Edit::Shorten { kept, gone, probe };
+        Model::new(&graph).unwrap().edit(&edit, &mut Findings::default()).map_err(|why| why.0)
+    };
+    assert_eq!(verdict(&[0], &[1, 2]), Ok(()));
+    for (kept, gone) in [(&[0, 0][..], &[1, 2]), (&[0], &[1, 1]), (&[0], &[2, 1])] {
+        assert_eq!(verdict(kept, gone), Err("a list is out of order".into()));
+    }
+}
+
+/// A site beside a terminal takes nothing from the model, but each later step would have to pass over it.
+#[test]
+fn a_kernel_is_no_larger_than_its_graph() {
+    let streets = vec![([1, 2], 1), ([0, 1], 5)];
+    let edges = streets.iter().copied().chain([([1, 3], TOLL + 3), ([2, 3], TOLL)]);
+    let graph = Graph::simplified(4, edges, [0, 3].into_iter()).with_leaves([3]);
+    let size = |sites| {
+        let streets = streets.clone();
+        let probing = Probing { edits: Vec::new(), fixed: 0, streets, terminals: vec![0], sites, toll: 7 };
+        assert_eq!(super::check(graph.clone(), &probing, NEVER), Ok(()));
+        super::kernel(&graph, &probing).map(|it| (it.vertex_count(), it.edges().count())).map_err(|why| why.0)
+    };
+    assert_eq!(size(vec![vec![(0, 0), (1, 0)]]), Ok((4, 4)));
+    assert_eq!(size(vec![vec![(0, 0)]; 2]), Err("there are more sites than leaves".into()));
+    assert_eq!(size(vec![vec![(0, 0), (1, 0), (2, 0)]]), Err("there are more edges than before".into()));
+}
