@@ -3,6 +3,7 @@
 use super::attack::decode;
 use super::{PROGRAMS, certify_file, certifying, random_settings};
 use gridwise_steiner::format::{Amount, start};
+use gridwise_steiner::graph::TOO_DEAR;
 use gridwise_steiner::{Instance, Settings, Technique};
 use local::{Options, Outcome};
 use oracle::{Case, Request};
@@ -59,6 +60,47 @@ fn every_request_is_solved_and_certified() {
         assert_eq!(ends.map(|ends| file.cost_of_plan(&ends).unwrap()), truth, "seed {seed}\n{text}");
     }
     assert!(empty > 40 && infeasible > 8 && probed > 100, "{empty} {infeasible} {probed}");
+}
+
+/// The tolls add up to the number of sites times all the costs. Dear edges bring a few sites to where millions would.
+#[test]
+fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refused() {
+    let mut at_the_limit = 0;
+    for seed in 0..400 {
+        let times = |factor: u64| {
+            let mut request = Request::small(seed);
+            request.case.decimals = 0;
+            let prizes = request.prizes.iter_mut().map(|prize| &mut prize.1);
+            for (odd, cost) in (0..).zip(request.case.edges.iter_mut().map(|edge| &mut edge.2).chain(prizes))
+            {
+                *cost = cost.saturating_mul(factor).saturating_add(odd % 3);
+            }
+            request
+        };
+        let refusal = |factor| Instance::parse(times(factor).stp().as_bytes(), Settings::default()).err();
+        let fits = |factor| refusal(factor).is_none();
+        let most = (0..60).rev().fold(0, |most, bit| most | u64::from(fits(most | 1 << bit)) << bit);
+        let (request, text) = (times(most), times(most).stp());
+        let offset =
+            search::Instance::offset(&Instance::parse(text.as_bytes(), Settings::default()).unwrap());
+        if times(1).optimum().is_none() {
+            assert_eq!(solve(&request, Settings::default(), 1), None, "seed {seed}");
+        } else if offset > TOO_DEAR / 2 {
+            at_the_limit += 1;
+            let (optimum, plan) = (request.optimum().unwrap(), solve(&request, Settings::default(), 1));
+            assert_eq!(request.check_plan(&plan.unwrap()), Ok(optimum), "seed {seed}");
+            let file = proof::Instance::parse(text.as_bytes()).unwrap();
+            let proved = proof::check(&file, &mut &certify_file(&text, random_settings(seed), 1)[..], 1);
+            assert_eq!(proved, Ok(Proved::Optimum(optimum + offset)), "seed {seed}");
+            for factor in [most + most / 2, 4 * most, 15 * most, u64::MAX] {
+                assert!(
+                    refusal(factor).is_some_and(|why| why.to_string().contains("overflow")),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+    assert!(at_the_limit > 250, "{at_the_limit}");
 }
 
 /// Most sets of edges are no plan, and all three readers must see that.
