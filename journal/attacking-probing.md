@@ -6,7 +6,7 @@ That leaves out the step from leaves to clauses and back, and sees a false deduc
 **By reading.** A reviewer who wrote none of it went through each rule for ties, free edges, repeated and unknown vertices, a graph of leaves alone, streets that fall apart, and overflow. No rule was unsound.
 Ties are safe because a deduction needs a strictly cheaper tree, while an edit that breaks a tie keeps only optima that were optima before.
 
-Two faults were of time. Both were found by reading, neither was timed, and 82558a04 mends them.
+Two faults were of time. Both were found by reading, neither was timed, and 82558a04 mends them. `proof/src/probing/tests.rs` holds each to its refusal.
 
 | At 34f13798 | Why |
 |---|---|

@@ -45,6 +45,15 @@ against brute force. `extremes.rs` does the same to larger shapes, against the c
 with overflow checks on, they found no wrong answer and no overflow. They did find [one rejected proof](bugs-found.md),
 from duals that ran away. One file, with a tree at 0.8 of the cap, was refused because the quick tree was dearer.
 
+## Tolls
+
+Each group and each prize carries a toll of 2 to 20 times all the costs, so a tree's cost grows as the square of the map. A real request of a million revenues uses a quarter of the cap.
+Past it the file is refused, or rounded if that was asked for. `proofs/sites.rs` scales 400 small requests to the last factor that is accepted, holds their plans and certificates against brute force,
+and sees that dearer ones are refused. So this limits the size, and never changes an answer.
+
+**Not mended.** Five million sites need about three more bits. The least change would be a toll for each site, of its own way round. But the checker builds the same graph from the file, so that is a new
+format of certificates, with the old tolls kept for stored ones. And probing's kernel rests on a toll that is more than all the streets.
+
 ## Rounding
 
 **Down, not to the nearest.** Then every bound and every certificate for the rounded costs holds for the true ones as it
