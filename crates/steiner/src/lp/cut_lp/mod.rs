@@ -1,0 +1,154 @@
+//! The LP of one node, and the decisions that narrow it.
+
+mod evaluation;
+mod invariants;
+mod round;
+mod separation;
+mod start;
+
+use crate::effort::Effort;
+use crate::graph::Vertex;
+use crate::lp::chains::Chains;
+use crate::lp::digraph::{Arc, Digraph};
+use crate::lp::focus::Spell;
+use crate::lp::gradient::Steps;
+use crate::lp::inequalities::Inequalities;
+use crate::lp::row::{Kind, Row};
+use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL};
+use rand_pcg::Pcg64Mcg;
+use round::Round;
+
+/// How many of these threads a round has work for.
+pub fn threads_for(edges: usize, threads: usize) -> usize {
+    threads.min(edges / LP_EDGES_PER_THREAD).max(1)
+}
+
+/// It holds every tree that obeys the decisions, beats the cutoffs that it was shown, and has no needless leaf.
+#[derive(Clone)]
+pub struct CutLp {
+    pub digraph: Digraph,
+    /// If most sinks are sites, which pass little or nothing on.
+    chains: Option<std::sync::Arc<Chains>>,
+    pub rows: Vec<Row>,
+    /// One for each arc.
+    pub values: Vec<f64>,
+    pub rounds: u32,
+    /// By how much the last cuts were violated, for each sink.
+    pub shortfall: f64,
+    /// A guess at the LP's optimum. Errors in the values and in the duals multiply in it, so it settles long
+    /// before the bound does.
+    pub saddle_value: f64,
+    /// Whether the next search for violated rows is to include zero-half cuts.
+    pub wants_zero_half: bool,
+    /// Whether the searches between focused runs do. There they cost little.
+    pub allows_zero_half: bool,
+    /// After about so much work, [`CutLp::go_on`] and [`CutLp::evaluate`] pause the search for cuts, or the steps.
+    pub quota: u64,
+    round: Round,
+    pub(super) steps: Steps,
+    /// Those of the focused runs, once there have been any, and how far this round has come with them.
+    focused_steps: Option<Steps>,
+    spell: Option<Spell>,
+    inequalities: Inequalities,
+    feeds: bool,
+    /// The gap when it last looked for arcs to rule out.
+    last_gap: f64,
+    creep: f64,
+    random: Pcg64Mcg,
+}
+
+impl CutLp {
+    /// A copy that is good only for its values.
+    pub fn without_rows(&self) -> Self {
+        let (digraph, values) = (self.digraph.clone(), self.values.clone());
+        Self {
+            digraph,
+            chains: self.chains.clone(),
+            rows: vec![],
+            values,
+            round: Round::Due,
+            steps: self.steps.clone(),
+            focused_steps: None,
+            inequalities: Inequalities::default(),
+            random: self.random.clone(),
+            ..*self
+        }
+    }
+
+    /// Keeps only the trees with, or without, a vertex.
+    pub fn decide(&mut self, vertex: Vertex, included: bool) {
+        if vertex as usize >= self.digraph.required.len() {
+            // This bound does without decisions on the number of edges.
+            return;
+        } else if !included {
+            let arcs = self.digraph.links(vertex).iter().flat_map(|link| [link.1, link.1 ^ 1]).collect();
+            self.kill(arcs, &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        } else if !std::mem::replace(&mut self.digraph.required[vertex as usize], true) {
+            self.digraph.sinks.push(vertex);
+            self.rows.push(Row::new(Kind::Cut(vertex), self.digraph.incoming(vertex).map(|link| link.1), []));
+        }
+        (self.wants_zero_half, self.round) = (false, Round::Due);
+        self.focused_steps.iter_mut().for_each(Steps::loosen);
+        self.spell = self.focused_steps.as_ref().map(|_| Spell::after_decision());
+        self.last_gap = f64::INFINITY;
+        self.steps.loosen();
+    }
+
+    fn kill(&mut self, arcs: Vec<Arc>, effort: &mut Effort) {
+        if arcs.is_empty() {
+            return;
+        }
+        if !matches!(self.round, Round::Separated(_)) {
+            self.round = Round::Due;
+        }
+        let after = |arc: Arc| self.chains.as_ref().map_or(&[][..], |chains| chains.around(arc).1);
+        for arc in arcs.iter().flat_map(|&arc| [arc].into_iter().chain(after(arc).iter().copied())) {
+            if !self.digraph.alive[arc as usize] {
+                continue;
+            }
+            (self.digraph.alive[arc as usize], self.values[arc as usize]) = (false, 0.0);
+        }
+        let (alive, digraph, rows) = (&self.digraph.alive.clone(), &mut self.digraph, &mut self.rows);
+        let stretch = effort.stretch(rows.len());
+        let drop_dead =
+            |rows: &mut [Row], _: &mut Effort| rows.iter_mut().for_each(|row| row.drop_dead_arcs(alive));
+        effort.beside(|effort| effort.share(rows.chunks_mut(stretch), drop_dead), |_| digraph.compact());
+    }
+
+    pub fn threads(&self, effort: &Effort) -> usize {
+        threads_for(self.digraph.edge_count(), effort.threads())
+    }
+
+    /// For each edge, the duals of the zero-half cuts that hold it.
+    pub fn zero_half_duals(&self) -> Vec<f64> {
+        let mut duals = vec![0.0; self.digraph.costs.len()];
+        for row in self.rows.iter().filter(|row| matches!(row.kind, Kind::Rounded(_))) {
+            row.arcs().iter().for_each(|&arc| duals[arc as usize / 2] += row.dual);
+        }
+        duals
+    }
+
+    /// Whether the values say much about the optimum.
+    pub fn is_nearly_feasible(&self) -> bool {
+        self.shortfall < LP_SMALL_SHORTFALL
+    }
+
+    /// Whether further cuts are unlikely to raise the bound much.
+    pub fn has_its_cuts(&self) -> bool {
+        self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
+    }
+
+    pub fn has_long_chains(&self) -> bool {
+        self.chains.as_ref().is_some_and(|chains| chains.are_long())
+    }
+
+    /// The number of nonzeros.
+    pub fn size(&self) -> usize {
+        self.rows.iter().map(|row| row.arcs().len()).sum()
+    }
+
+    /// How much of a tree enters the vertex.
+    pub fn inflow(&self, vertex: Vertex) -> f64 {
+        self.digraph.incoming(vertex).map(|link| self.values[link.1 as usize]).sum()
+    }
+}

@@ -1,0 +1,189 @@
+//! A round: a search for rows, a run of gradient steps, and perhaps focused runs.
+
+use super::CutLp;
+use super::separation::Violated;
+use crate::effort::Effort;
+use crate::lp::focus::{Focus, Spell};
+use crate::lp::gradient::Run;
+use crate::tuning::{
+    FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_RUNS, LP_LATE_STEPS,
+    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS,
+};
+use rustc_hash::FxHashMap;
+use std::collections::hash_map::Entry;
+
+/// How far a round has come. Whatever is dropped of it costs only work.
+#[derive(Default)]
+pub(super) enum Round {
+    #[default]
+    Due,
+    Seeking(Violated),
+    /// The rows that the values violate have been added, and the cuts among them took this work.
+    Separated(u64),
+    Stepping(Run),
+}
+
+/// A copy does not take over a pause.
+impl Clone for Round {
+    fn clone(&self) -> Self {
+        if let &Self::Separated(work) = self { Self::Separated(work) } else { Self::Due }
+    }
+}
+
+impl CutLp {
+    /// A whole round, or the rest of one.
+    pub fn improve(&mut self, effort: &mut Effort) {
+        self.quota = u64::MAX;
+        self.go_on(effort);
+    }
+
+    /// Adds violated rows and takes a run of gradient steps, and perhaps does so again where there is still doubt.
+    /// Returns false if it has paused.
+    pub fn go_on(&mut self, effort: &mut Effort) -> bool {
+        effort.on_at_most(self.threads(effort), |effort| {
+            let until = effort.spent().saturating_add(self.quota);
+            loop {
+                let Some(has_stepped) = self.seek_and_step(effort) else { return false };
+                if !has_stepped || effort.interrupted() || !self.renew_spell() {
+                    break;
+                } else if effort.spent() > until {
+                    return false;
+                }
+            }
+            (self.rounds, self.saddle_value, self.spell) = (self.rounds + 1, self.lagrangian(effort), None);
+            self.assert_invariants();
+            true
+        })
+    }
+
+    /// `None` if either has paused, or else whether there were steps to take.
+    fn seek_and_step(&mut self, effort: &mut Effort) -> Option<bool> {
+        if let Some(violated) = self.take_violated() {
+            let violated = self.seek(violated, effort);
+            self.add(violated);
+        }
+        let run = match std::mem::take(&mut self.round) {
+            Round::Separated(work) => self.begin_run(work, effort),
+            Round::Stepping(run) => Some(run),
+            paused => {
+                self.round = paused;
+                return None;
+            }
+        };
+        let (Some(mut run), before) = (run, effort.spent()) else { return Some(false) };
+        let is_over = run.go_on(self.quota, effort);
+        self.spell.iter_mut().for_each(|spell| spell.work_of_steps += effort.spent() - before);
+        if !is_over {
+            self.round = Round::Stepping(run);
+            return None;
+        }
+        let is_focused = self.is_focused();
+        self.spell.iter_mut().for_each(|spell| spell.has_stepped = true);
+        let steps = self.focused_steps.as_mut().filter(|_| is_focused).unwrap_or(&mut self.steps);
+        steps.end(run, (&self.digraph, self.chains.as_deref()), &mut self.rows, &mut self.values);
+        Some(true)
+    }
+
+    /// Says whether the run that has just ended is followed by a focused one.
+    fn renew_spell(&mut self) -> bool {
+        let is_due = self.creep < FOCUS_CREEP
+            && (self.rows.len() >= FOCUS_FEWEST_ROWS || self.has_focused())
+            && !self.digraph.allows_overlaps;
+        let Some(spell) = self.spell.as_mut().filter(|spell| is_due && spell.runs < FOCUS_RUNS) else {
+            return false;
+        };
+        // The search for rows still passes over the whole map, so it waits until the steps have done as much.
+        if spell.runs > 0 && spell.work_of_steps < spell.work_of_cuts {
+            self.round = Round::Separated(0);
+        }
+        spell.runs += 1;
+        true
+    }
+
+    /// Whether little enough has been in doubt for runs on that alone.
+    pub fn has_focused(&self) -> bool {
+        self.focused_steps.is_some()
+    }
+
+    pub(super) fn is_focused(&self) -> bool {
+        self.spell.is_some_and(|spell| spell.runs > 0)
+    }
+
+    fn begin_run(&mut self, work_of_cuts: u64, effort: &mut Effort) -> Option<Run> {
+        let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
+        if work_of_cuts > 0 || !self.is_focused() {
+            if !self.is_focused() {
+                self.purge(effort);
+            }
+            effort.spend(passes);
+            self.spell = Some(Spell {
+                work_of_cuts: work_of_cuts + passes,
+                work_of_steps: 0,
+                ..self.spell.unwrap_or_default()
+            });
+        }
+        let graph = (&self.digraph, self.chains.as_deref());
+        if self.is_focused() {
+            let tolerance = (FOCUS_CREEPS * self.creep).max(FOCUS_LEAST_TOLERANCE);
+            if let Some(focus) = Focus::new(&self.rows, &self.values, tolerance, effort) {
+                let steps = self.focused_steps.get_or_insert_with(|| self.steps.clone());
+                effort.spend(passes / 2);
+                return steps.begin(
+                    graph,
+                    (&self.rows, Some(&focus)),
+                    &self.values,
+                    self.creep,
+                    passes,
+                    effort,
+                );
+            }
+            // Doubt is nowhere or everywhere. That ends the round, once it has had a run.
+            self.focused_steps = None;
+            self.spell.take().filter(|spell| !spell.has_stepped)?;
+        }
+        // While the LP waits for cuts in a few places, steps on all the others are of no use.
+        let is_late = self.has_its_cuts() && !(self.has_focused() && self.wants_zero_half);
+        let other_work = (work_of_cuts + passes) * if is_late { LP_LATE_STEPS } else { 1 };
+        self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)
+    }
+
+    /// Drops idle rows and merges equal ones.
+    fn purge(&mut self, effort: &mut Effort) {
+        let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
+        effort.share(self.rows.chunks_mut(stretch), |rows, _| {
+            for row in rows {
+                row.idle = if row.dual == 0.0 && row.slack(values) > 1e-3 { row.idle + 1 } else { 0 };
+            }
+        });
+        let mut places =
+            FxHashMap::<u64, usize>::with_capacity_and_hasher(self.rows.len(), Default::default());
+        let room = Vec::with_capacity(self.rows.len());
+        for row in std::mem::replace(&mut self.rows, room) {
+            let always_holds = row.minus().len() as i32 + row.least() <= 0;
+            match places.entry(row.fingerprint) {
+                _ if row.idle >= ROW_MOST_IDLE_ROUNDS || always_holds => {}
+                Entry::Occupied(place) => self.rows[*place.get()].dual += row.dual,
+                Entry::Vacant(place) => {
+                    place.insert(self.rows.len());
+                    self.rows.push(row);
+                }
+            }
+        }
+    }
+
+    pub(super) fn lagrangian(&self, effort: &mut Effort) -> f64 {
+        let cost = self
+            .digraph
+            .costs
+            .iter()
+            .zip(self.values.chunks(2))
+            .map(|(&cost, arcs)| cost as f64 * (arcs[0] + arcs[1]));
+        let paid = effort.share(self.rows.chunks(effort.stretch(self.rows.len())), |rows, _| {
+            rows.iter()
+                .filter(|row| row.dual > 0.0)
+                .map(|row| row.dual * row.slack(&self.values))
+                .sum::<f64>()
+        });
+        self.digraph.tolls() + cost.sum::<f64>() - paid.iter().sum::<f64>()
+    }
+}
