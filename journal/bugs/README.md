@@ -288,6 +288,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Open |
 | [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Open |
+| [After a restart of every peer, answers wait for files that one site holds](a-restart-makes-answers-wait-for-files.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [A stream of easy jobs now and then finishes a little less than its share](a-stream-falls-just-short-of-its-share.md) | Open |
 | [On slow disks, a wiped site can refuse for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Open |

@@ -19,6 +19,9 @@ Elsewhere each drop ends at a tip, with an edge to each party. An earlier plan's
 | A prize of revenue less fee, and a constant | A file has no constant, and each price of a curve would need another |
 | A vertex for each site | 24 like flats are all served or none, and would have 24 times the edges |
 
+**Cost.** An invented grid with 300 houses of 12 flats, each flat with its own revenue, grew from 2,244 edges to 12,939, and its proof from 0.3 s to 1.0 s, in one run each.
+Its optimum fell by 2.1%, as 461 more flats are left out. Without fees no point is split.
+
 **Test.** `crates/maps/tests/imports/fees.rs` tries every set of sites, with the cable for each from an import with no fees. It passed on 1,500 seeds for plans,
 and 500 each for variants, forced and banned cable, later phases and curves. It keeps the first 100 to 300.
 

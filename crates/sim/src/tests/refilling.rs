@@ -157,6 +157,20 @@ fn answers_do_not_wait_for_files() {
 }
 
 #[test]
+fn nor_do_they_after_every_peer_has_restarted() {
+    let mut history = with_one_whole_site();
+    history.fleet.blackout();
+    let began = history.fleet.world.now();
+    for job in history.jobs.clone() {
+        history.wait_until(|history| history.fleet.status_at(2, job).is_some());
+    }
+    let waited = history.fleet.world.now() - began;
+    known::fails("a-restart-makes-answers-wait-for-files", "answers waited", || {
+        assert!(waited < Duration::from_secs(15), "answers waited {waited:?}");
+    });
+}
+
+#[test]
 fn files_in_one_site_are_named_until_they_are_copied() {
     let mut history = with_one_whole_site();
     history.fleet.wait(15.0);
