@@ -1,4 +1,9 @@
-//! For tests: reads a crate's source as text, and finds the imports that go against its layers.
+//! For tests: reads a crate's source, and finds the imports that go in a circle or against its layers.
+
+mod circles;
+mod modules;
+
+pub use circles::assert_no_circles;
 
 use std::fs;
 use std::path::Path;
