@@ -1,81 +1,14 @@
-//! Instance files, and the flags that say how to solve them.
+//! Instance files, and the values of flags.
 
-use crate::layers::{self, Opened};
 use anyhow::{Context, Result, ensure};
-use api::{Assurance, MAX_FILE_BYTES, Upload};
-use peer::loader::{JobSettings, Loaded};
-use search::synthetic::Synthetic;
+use api::{MAX_FILE_BYTES, Upload};
+use peer::loader::Loaded;
 use serde::de::DeserializeOwned;
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 use steiner::Settings;
 use steiner::format::{Rounding, start};
-
-/// What `solve` and `submit` share.
-#[derive(clap::Args)]
-pub struct Solving {
-    /// Stop unproved after this long
-    #[arg(long, value_name = "SECONDS", env = "GRIDWISE_TIME_LIMIT", value_parser = seconds)]
-    pub time_limit: Option<Duration>,
-
-    /// Stop unproved once the bounds are this close, such as 0.01 or 1%
-    #[arg(long, env = "GRIDWISE_GAP", value_parser = share)]
-    pub gap: Option<f64>,
-
-    /// Switch techniques off, such as `heuristics`. That costs time, never the optimum
-    #[arg(long, value_name = "TECHNIQUES", value_delimiter = ',')]
-    pub without: Vec<String>,
-
-    /// Search with costs rounded down to this many decimals. `auto` rounds only a file that does not fit as it is
-    ///
-    /// The answer says so. Its cost and its lower bound are still for the file's own costs. With prizes it keeps a few
-    /// decimals more, so that their errors together stay below one of the last.
-    #[arg(long, value_name = "DECIMALS")]
-    pub round: Option<String>,
-
-    /// Start from the tree of an earlier answer, or from a plan's --gpkg or --geojson. The new answer is no worse
-    ///
-    /// A plan is matched by place, and an answer by its edges' ends, so either may be from an older version of the file.
-    /// Edges that are gone are replaced.
-    #[arg(long, value_name = "ANSWER.json|PLAN")]
-    pub start: Option<PathBuf>,
-
-    #[command(flatten)]
-    verifying: Verifying,
-}
-
-#[derive(clap::Args)]
-pub struct Verifying {
-    /// Check every step of the search as it goes. This is the default
-    #[arg(long)]
-    verify: bool,
-
-    /// Take the solver's word, which is somewhat faster
-    #[arg(long, env = "GRIDWISE_NO_VERIFY", value_parser = clap::builder::BoolishValueParser::new())]
-    no_verify: bool,
-}
-
-impl Verifying {
-    pub fn assurance(&self) -> Assurance {
-        if self.no_verify && !self.verify { Assurance::Plain } else { Assurance::Verify }
-    }
-}
-
-impl Solving {
-    pub fn open_start(&self) -> Result<Option<Opened>> {
-        self.start.as_deref().map(Opened::new).transpose()
-    }
-
-    pub fn settings(&self) -> JobSettings {
-        JobSettings {
-            without: self.without.clone(),
-            assurance: self.verifying.assurance(),
-            round: self.round.clone(),
-            ..JobSettings::default()
-        }
-    }
-}
 
 #[derive(clap::Args)]
 pub struct Threads {
@@ -101,35 +34,24 @@ pub struct Input {
 impl Input {
     /// An error names the file, the line and the fault.
     pub fn read(path: &Path, settings: Settings) -> Result<Self> {
-        Self::read_with_start(path, settings, None)
+        Self::parse(path, Self::text(path)?, settings)
     }
 
     pub fn name_of(path: &Path) -> String {
         api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy())
     }
 
-    /// The tree of `answer` takes the place of any that the file has in front.
-    pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Opened>) -> Result<Self> {
-        let parse = |mut bytes: Vec<u8>, settings| {
-            let loaded = Loaded::parse(&bytes, settings)?;
-            let start = bytes.drain(..start::split(&bytes).0.len()).collect();
-            anyhow::Ok(Self { name: Self::name_of(path), bytes, start, loaded })
-        };
-        let file = || path.display().to_string();
+    pub fn text(path: &Path) -> Result<Vec<u8>> {
         // Asking the system takes longer than a small file does.
         let is_small = std::fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() < 1 << 20);
         let memory = if is_small { peer::LEAST_BUDGET } else { peer::available() };
-        let mut bytes = read_text(path, memory).with_context(file)?;
-        if let Some(answer) = answer {
-            ensure!(!Synthetic::is_synthetic(&bytes), "{}: a synthetic tree cannot be given a start", file());
-            bytes.drain(..start::split(&bytes).0.len());
-            let bare =
-                parse(bytes, any_rounding().with_assurance(steiner::Assurance::Plain)).with_context(file)?;
-            let given = read_start(answer, &bare)?;
-            bytes = bare.bytes;
-            bytes.splice(..0, given);
-        }
-        parse(bytes, settings).with_context(file)
+        read_text(path, memory).with_context(|| path.display().to_string())
+    }
+
+    pub fn parse(path: &Path, mut bytes: Vec<u8>, settings: Settings) -> Result<Self> {
+        let loaded = Loaded::parse(&bytes, settings).with_context(|| path.display().to_string())?;
+        let start = bytes.drain(..start::split(&bytes).0.len()).collect();
+        Ok(Self { name: Self::name_of(path), bytes, start, loaded })
     }
 }
 
@@ -151,36 +73,6 @@ fn read_text(path: &Path, memory: u64) -> Result<Vec<u8>> {
     text.try_reserve_exact(length as usize)?;
     file.take(memory.min(MAX_FILE_BYTES as u64) + 1).read_to_end(&mut text)?;
     fits(text.len() as u64, steiner::Instance::least_bytes_to_parse(&text)).map(|()| text)
-}
-
-/// By place, unless it is about this very file, or is an answer that has no places.
-fn read_start(given: &Opened, input: &Input) -> Result<Vec<u8>> {
-    if let Some(edges) = given.own_answer(input).and_then(|answer| answer.edges) {
-        return Ok(start::write(edges.into_iter().map(|(from, to, _)| [from, to])));
-    }
-    let by_numbers =
-        || start_of_answer(given.bytes(), &input.name).with_context(|| given.path.display().to_string());
-    let Some(plan) = given.plan()? else { return by_numbers() };
-    let atlas = input.loaded.atlas(&input.bytes)?;
-    // The tree of an answer that names no instance may still be one of this file's, and is then best left as it is.
-    let fits = given.answers().iter().any(|answer| layers::fits(answer, input));
-    if given.is_answer() && (fits || !atlas.is_geographic()) {
-        return by_numbers();
-    }
-    Ok(start::write(atlas.edges_along(&plan)?.into_iter()))
-}
-
-fn start_of_answer(text: &[u8], name: &str) -> Result<Vec<u8>> {
-    #[derive(serde::Deserialize)]
-    struct Tree {
-        name: Option<String>,
-        edges: Option<Vec<Ends>>,
-    }
-    #[derive(serde::Deserialize)]
-    struct Ends(u32, u32, #[serde(default)] serde::de::IgnoredAny);
-
-    let edges = read_answer(text, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
-    Ok(start::write(edges.iter().map(|&Ends(from, to, _)| [from, to])))
 }
 
 /// The one answer in a file, or of several the one with this name.

@@ -1,7 +1,7 @@
 //! Log lines on standard error. Libraries stay silent: they might log a secret, or a line for every packet from
 //! a stranger.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt;
@@ -50,4 +50,8 @@ pub fn show_remarks() {
 
 fn ours(level: LevelFilter) -> Targets {
     Targets::new().with_target("gridwise", level)
+}
+
+pub fn say(text: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{text}");
 }

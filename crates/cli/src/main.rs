@@ -20,6 +20,7 @@ mod remote;
 mod saves;
 mod seen;
 mod show;
+mod solving;
 mod stop;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
@@ -60,4 +61,9 @@ fn main() -> ExitCode {
 fn run() -> anyhow::Result<Exit> {
     let matches = flags::matches(Cli::command())?;
     Cli::from_arg_matches(&matches)?.command.run()
+}
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

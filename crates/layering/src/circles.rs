@@ -7,20 +7,34 @@ use std::fs;
 /// In every folder of the crate, imports go one way. A folder within it counts as one file, and so does
 /// what its `mod.rs` defines.
 pub fn assert_no_circles(manifest_folder: &str) {
+    assert_circles_only_in(manifest_folder, &[]);
+}
+
+/// The same, but for these folders. One that has lost its circles must leave the list.
+pub fn assert_circles_only_in(manifest_folder: &str, folders: &[&str]) {
     let modules = Modules::read(|module| {
         let files = match module.join("/").as_str() {
             "" => ["lib.rs".into(), "main.rs".into()],
             stem => [format!("{stem}.rs"), format!("{stem}/mod.rs")],
         };
-        files.iter().find_map(|file| fs::read_to_string(format!("{manifest_folder}/src/{file}")).ok()).unwrap()
+        files
+            .iter()
+            .find_map(|file| fs::read_to_string(format!("{manifest_folder}/src/{file}")).ok())
+            .unwrap()
     });
-    let faults = circular_imports(&modules);
+    let mut faults = circular_imports(&modules);
+    for folder in folders {
+        let count = faults.extract_if(.., |(place, _)| place == folder).count();
+        assert!(count > 0, "`{folder}` has no circle now: take it off the list");
+    }
+    let faults: Vec<_> = faults.into_iter().map(|(_, import)| import).collect();
     assert!(faults.is_empty(), "these imports lie on circles:\n{}", faults.join("\n"));
 }
 
 type Imports = BTreeMap<(Path, Path), BTreeSet<String>>;
 
-fn circular_imports(modules: &Modules) -> Vec<String> {
+/// Each with its folder.
+fn circular_imports(modules: &Modules) -> Vec<(String, String)> {
     let mut imports = Imports::new();
     for Use { mut user, mut home, name } in modules.uses() {
         let folder = user.iter().zip(&home).take_while(|(one, other)| one == other).count();
@@ -30,7 +44,12 @@ fn circular_imports(modules: &Modules) -> Vec<String> {
     }
     let show = |module: &Path| if module.is_empty() { "the root".into() } else { module.join("/") };
     let circular = imports.iter().filter(|((user, home), _)| reached(&imports, home).contains(user));
-    circular.map(|((user, home), names)| format!("{} uses {}: {names:?}", show(user), show(home))).collect()
+    circular
+        .map(|((user, home), names)| {
+            let folder = user[..user.len().max(home.len()) - 1].join("/");
+            (folder, format!("{} uses {}: {names:?}", show(user), show(home)))
+        })
+        .collect()
 }
 
 fn reached<'a>(imports: &'a Imports, start: &'a Path) -> BTreeSet<&'a Path> {
@@ -58,7 +77,10 @@ fn a_circle_is_seen_however_it_is_written() {
         ("use crate::Foreign; pub(in crate::folder) fn f() {}", 0),
     ] {
         let modules = Modules::read(|module| match module.join("/").as_str() {
-            "" => "mod folder; mod top; pub use {folder::High as Renamed, far::Foreign}; fn run(_: top::Top) {}".into(),
+            "" => {
+                "mod folder; mod top; pub use {folder::High as Renamed, far::Foreign}; fn run(_: top::Top) {}"
+                    .into()
+            }
             "top" => "pub struct Top(crate::folder::Whole);".into(),
             "folder" => "mod high; mod low; pub use high::{high, *}; pub struct Whole(High);".into(),
             "folder/high" => "pub struct High(super::low::Low); pub fn high() {}".into(),

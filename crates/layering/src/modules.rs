@@ -26,7 +26,7 @@ impl Module {
             if is_public && matches!(rest, [TokenTree::Group(_), ..]) {
                 rest.split_off_first();
             }
-            if take(rest, &["#", "[cfg (test)]"]) {
+            if take(rest, &["#", "[cfg (test)]"]) || take(rest, &["#", "[test]"]) {
                 while rest.split_off_first().is_some_and(|token| !ends_item(token)) {}
             } else if take(rest, &["use"]) {
                 self.import(rest, Path::new(), is_public);
@@ -34,7 +34,8 @@ impl Module {
                 if is_outermost {
                     self.define(&first.to_string(), after);
                 }
-                self.used.insert(take_path(rest));
+                let is_declared = take(rest, &["mod"]);
+                self.used.extend(Some(take_path(rest)).filter(|_| !is_declared));
             } else if take(rest, &["."]) {
                 // A field, a method or a range's second dot.
                 rest.split_off_first();
@@ -132,7 +133,12 @@ impl Modules {
 
     /// The module that `path` leads to, and the item there, unless it names the module itself.
     /// `asked` holds the questions that led here, as globs may import each other.
-    fn resolve(&self, from: &[String], path: &[String], asked: &mut Vec<Path>) -> Option<(Path, Option<String>)> {
+    fn resolve(
+        &self,
+        from: &[String],
+        path: &[String],
+        asked: &mut Vec<Path>,
+    ) -> Option<(Path, Option<String>)> {
         let module = &self.0[from];
         let Some((name, rest)) = path.split_first() else { return Some((from.into(), None)) };
         let inner = within(from, name);
@@ -140,7 +146,8 @@ impl Modules {
             return None;
         }
         // A function may have the name of its module.
-        let is_item = rest.is_empty() && (module.defined.contains(name) || module.imported.contains_key(name));
+        let is_item =
+            rest.is_empty() && (module.defined.contains(name) || module.imported.contains_key(name));
         match name.as_str() {
             "crate" => self.resolve(&[], rest, asked),
             "super" => self.resolve(from.split_last()?.1, rest, asked),

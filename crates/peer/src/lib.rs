@@ -15,6 +15,7 @@ mod child;
 mod chronicle;
 mod clock;
 mod contacts;
+mod gap_file;
 mod host;
 mod http;
 mod library;
@@ -24,8 +25,10 @@ mod machines;
 mod memory;
 mod meter;
 pub mod network;
+mod niceness;
 mod process;
 mod proofs;
+mod reading;
 mod scribe;
 mod sickness;
 mod signals;
@@ -49,4 +52,9 @@ fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
 
 fn since_1970() -> std::time::Duration {
     std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_circles_only_in(env!("CARGO_MANIFEST_DIR"), &["network"]);
 }

@@ -2,9 +2,8 @@
 //! there is the memory for it.
 
 use crate::loader::{JobSettings, Loaded};
-use crate::lock;
 use crate::memory::{MIB, Memory, Room};
-use crate::proofs::gap_file;
+use crate::{gap_file, lock};
 use api::{ErrorKind, Upload};
 use protocol::{Digest, Needs};
 use search::{Failure, Instance};

@@ -260,7 +260,7 @@ pub struct JobSettings {
     /// How many jobs of its line came before the one that was restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier: Option<usize>,
-    /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::proofs::gap_file`].
+    /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::gap_file`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gaps_of: Option<String>,
     /// Whether release 0.2 could not have read the file. If it could, the offset of the units is that of its `#toll` lines.

@@ -71,8 +71,8 @@ impl Machines {
     /// A damaged file costs nothing that other peers have.
     pub fn open(data: &Path) -> Self {
         let path = data.join(FILE);
-        let stored =
-            crate::store::read_at_start(&path).and_then(|text| serde_json::from_slice::<Vec<_>>(&text).ok());
+        let stored = crate::reading::read_at_start(&path)
+            .and_then(|text| serde_json::from_slice::<Vec<_>>(&text).ok());
         Self { path, entries: Mutex::new(stored.into_iter().flatten().collect()), saving: Mutex::default() }
     }
 

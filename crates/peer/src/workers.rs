@@ -3,6 +3,7 @@
 use crate::autopsy::Worklog;
 use crate::clock::Moment;
 use crate::meter::Meter;
+use crate::niceness::be_nice;
 use crate::proofs::Shelf;
 use crate::scribe::Scribe;
 use crate::sickness::Sickness;
@@ -12,12 +13,6 @@ use local::{Orders, Threads};
 use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
 use std::sync::Arc;
 use tokio::sync::mpsc;
-
-/// How far below the protocol's thread they run, so that votes and probes hardly wait for them. At 19, any other busy
-/// program on the machine would leave them a seventieth of a core (journal/short-waits.md).
-const NICENESS: i32 = 10;
-/// Parsing comes in between: a job's start waits for it, but a batch brings many files at once.
-const NICENESS_OF_LOADS: i32 = 5;
 
 pub struct Workers {
     pub threads: Threads,
@@ -75,22 +70,6 @@ impl Workers {
             let line = ThreadLine { id, orders, events, booted, shelf, scribe, meter, sickness };
             worklog.during(task.assignment(), || worker.run(task, &line, || line.sickness.strike()));
         });
-    }
-}
-
-/// Lowers the priority of this thread, and of those that it starts.
-pub fn be_nice() {
-    lower_priority(NICENESS);
-}
-
-pub fn be_nice_to_load() {
-    lower_priority(NICENESS_OF_LOADS);
-}
-
-fn lower_priority(steps: i32) {
-    // Only on Linux does a thread have a niceness of its own.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(steps);
     }
 }
 

@@ -1,6 +1,7 @@
 use crate::exit::Exit;
-use crate::input::{Input, Verifying, seconds};
+use crate::input::{Input, seconds};
 use crate::show;
+use crate::solving::Verifying;
 use crate::stop::Stop;
 use anyhow::{Context, Result};
 use api::Decimal;

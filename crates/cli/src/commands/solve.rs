@@ -1,10 +1,11 @@
 use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
-use crate::input::{Input, Solving, Threads};
+use crate::input::{Input, Threads};
 use crate::layers::Opened;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
+use crate::solving::{Solving, read_with_start};
 use crate::stop::Stop;
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
@@ -140,7 +141,7 @@ fn read_unless_stopped(
 ) -> Result<Option<(Input, JobSettings)>> {
     let file = file.to_owned();
     stop.wait_for(move || {
-        let input = Input::read_with_start(&file, settings.solver()?, start.as_ref())?;
+        let input = read_with_start(&file, settings.solver()?, start.as_ref())?;
         let again = |finer: &JobSettings| {
             anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
         };

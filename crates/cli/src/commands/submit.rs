@@ -1,7 +1,8 @@
 use crate::exit::Exit;
-use crate::input::{Input, Solving};
+use crate::input::Input;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
+use crate::solving::{Solving, read_with_start};
 use crate::{seen, show};
 use anyhow::{Context, Result};
 use api::{Answer, Assurance, Client, SubmitParameters, Upload};
@@ -131,8 +132,7 @@ fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
     let (settings, start) = (args.settings().solver()?, args.solving.open_start()?);
     let held = AtomicUsize::new(0);
     let read = |path: &PathBuf| {
-        let Input { name, bytes: mut text, start, .. } =
-            Input::read_with_start(path, settings, start.as_ref())?;
+        let Input { name, bytes: mut text, start, .. } = read_with_start(path, settings, start.as_ref())?;
         text.splice(..0, start);
         let may_wait = held.fetch_add(text.len(), Ordering::Relaxed) + text.len() <= TEXT_HELD;
         anyhow::Ok(Submission {

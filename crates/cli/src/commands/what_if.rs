@@ -3,6 +3,7 @@ use crate::exit::Exit;
 use crate::input::{self, Input};
 use crate::layers::Opened;
 use crate::saves::Spent;
+use crate::solving::read_with_start;
 use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Answer, Status};
@@ -129,7 +130,7 @@ fn old_answer(
         start.take_if(|given| matches!(&given.answers()[..], [Answer { edges: None, .. }]));
     }
     if !solves {
-        let mend = |start| Input::read_with_start(file, input::any_rounding(), Some(start));
+        let mend = |start| read_with_start(file, input::any_rounding(), Some(start));
         let edges = start.as_ref().map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
         return Ok((Answer { edges, ..Answer::default() }, None));
     }

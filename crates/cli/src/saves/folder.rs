@@ -9,6 +9,8 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+pub const EXTENSION: &str = "gridwise-partial";
+
 /// The state is this, a checksum of the rest, a [`Header`] and what the run has found.
 const MAGIC: &[u8; 16] = b"gridwise saved 1";
 
@@ -69,7 +71,7 @@ impl Folder {
 
     pub fn fragments(&self) -> Option<PathBuf> {
         // The target will be cut and deleted, so it had better be ours.
-        fs::read_link(self.0.join("fragments")).ok().filter(|path| super::fragments::is_ours(path))
+        fs::read_link(self.0.join("fragments")).ok().filter(|path| is_ours(path))
     }
 
     pub fn lock(self) -> Result<Locked> {
@@ -120,4 +122,8 @@ impl Locked {
             let _ = fs::remove_file(path);
         }
     }
+}
+
+pub fn is_ours(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == EXTENSION)
 }

@@ -1,16 +1,10 @@
 //! The fragments of a certificate in the making. They can be huge, so they lie beside the certificate,
 //! on the disk that the user chose for it. A saved state vouches for their first bytes, by a hash.
 
-use super::folder::Hash;
+use super::folder::{EXTENSION, Hash};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-
-const EXTENSION: &str = "gridwise-partial";
-
-pub fn is_ours(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == EXTENSION)
-}
 
 pub struct Fragments {
     pub path: PathBuf,

@@ -8,6 +8,7 @@ mod resume;
 
 pub use listing::{Place, SavedRun};
 
+use crate::logging::say;
 use anyhow::{Context, Result, ensure};
 use directory::Directory;
 use folder::{Header, Locked};
@@ -18,7 +19,6 @@ use protocol::Found;
 use resume::Resumed;
 use search::Instance;
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -203,8 +203,4 @@ impl Drop for Saves {
             let _ = fs::remove_file(fragments.path);
         }
     }
-}
-
-fn say(text: impl std::fmt::Display) {
-    let _ = writeln!(std::io::stderr(), "{text}");
 }

@@ -2,7 +2,7 @@
 
 use super::directory::{Directory, Usable};
 use super::folder::{Folder, Header, Locked};
-use super::say;
+use crate::logging::say;
 use anyhow::{Context, Result, ensure};
 use local::Checkpoint;
 use protocol::Found;

@@ -1,8 +1,8 @@
 //! A peer's `--fleet`: the `fleet.toml` that all share, or one machine's own. Neither can issue anything.
 
 use super::certificates::peer_name;
-use super::statement::{User, Verifier};
-use super::{SHARED, files};
+use super::files;
+use super::statement::{SHARED, User, Verifier};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Role, Serial, Subject};
 use rustls::RootCertStore;

@@ -23,7 +23,4 @@ pub use fleet_file::FleetFile;
 pub use rekey::{Rekeyed, rekey};
 pub use revocations::{Fingerprint, Revocations};
 pub use sites::Sites;
-pub use statement::{Statement, User, check_name};
-
-/// What the machine of `fleet.toml` and the user of `client.toml` are called.
-pub const SHARED: &str = "shared";
+pub use statement::{SHARED, Statement, User, check_name};

@@ -2,8 +2,8 @@
 
 use super::certificates::{Name, names_of};
 use super::key_folder::KeyFolder;
-use super::statement::Verifier;
-use super::{Authority, Issued, Kind, SHARED, files};
+use super::statement::{SHARED, Verifier};
+use super::{Authority, Issued, Kind, files};
 use anyhow::{Context, Result};
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -88,7 +88,7 @@ impl Revocations {
     /// Starts from the file's and the disk's. A damaged line is left out, and comes back from other peers.
     pub fn open(fleet: &FleetFile, data: Option<&Path>, has_jobs: bool) -> Arc<Self> {
         let path = data.map(|data| data.join(FILE));
-        let stored = path.as_deref().and_then(crate::store::read_at_start).unwrap_or_default();
+        let stored = path.as_deref().and_then(crate::reading::read_at_start).unwrap_or_default();
         let stored = String::from_utf8_lossy(&stored);
         let held = watch::Sender::new(Held { lateness: Lateness::read(&stored), ..Held::default() });
         let (verifier, first_sites) = (fleet.verifier.clone(), fleet.sites.clone());

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
 
+/// What the machine of `fleet.toml` and the user of `client.toml` are called.
+pub const SHARED: &str = "shared";
+
 const MOST_NAME_BYTES: usize = 48;
 /// Between a token's role and its end. A peer of 0.2 knows no such role, and so refuses the token.
 const UNTIL: &str = "-until-";

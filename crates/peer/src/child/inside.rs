@@ -8,7 +8,7 @@ use std::io::{self, BufWriter, Read, Write};
 
 /// `work` is given the inputs, and a place for its reply.
 pub fn serve(work: fn(Vec<Vec<u8>>, &mut dyn Write) -> Verdict) -> ! {
-    crate::workers::be_nice();
+    crate::niceness::be_nice();
     crate::memory::keep_little_freed_memory(crate::LEAST_BUDGET);
     std::panic::set_hook(Box::new(|_| {}));
     let begin = || {

@@ -1,6 +1,9 @@
 //! Asks the protocol about a job, and makes the JSON that a client sees.
 
-use super::{Outcome, State, bad_input, edges};
+use super::edges;
+use super::refusal::Outcome;
+use super::settings::settings;
+use super::state::State;
 use crate::answer::{outline, status};
 use crate::loader::{JobSettings, fall_back_on_start};
 use crate::turns::Turn;
@@ -20,10 +23,6 @@ pub async fn packed_file(state: &State, job: JobId) -> Outcome<Bytes> {
         Reply::File(_, file) => Ok(file),
         other => Err(other.into()),
     }
-}
-
-pub fn settings(options: &JobOptions) -> Outcome<JobSettings> {
-    JobSettings::decode(&options.settings).map_err(bad_input)
 }
 
 /// All of the answer that needs no file.

@@ -1,12 +1,12 @@
 //! The audit log: every change that a client asks for and every refusal, with who asked and from where.
 
-use super::gate::Caller;
-use super::{Outcome, Shared};
+use super::caller::Caller;
+use super::refusal::Outcome;
 use crate::access::{Statement, User};
 use crate::lock;
 use crate::trace::Trace;
 use api::ErrorKind;
-use axum::extract::{MatchedPath, RawPathParams, Request};
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, RequestExt};
@@ -111,14 +111,14 @@ fn change(method: &str, route: &str) -> Option<&'static str> {
 }
 
 pub async fn record(
-    state: Shared,
+    State(audit): State<Arc<Audit>>,
     Extension(caller): Extension<Arc<Caller>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let (method, path) = (request.method().as_str(), request.uri().path());
-    let entry = Arc::new(Entry::new(&state.audit, caller.address, change(method, route), method, path));
+    let entry = Arc::new(Entry::new(&audit, caller.address, change(method, route), method, path));
     // As the handler reads them: a path can spell one in many ways.
     for (key, value) in request.extract_parts::<RawPathParams>().await.iter().flatten() {
         let _ = match key {

@@ -1,8 +1,12 @@
 //! Collecting a job's certificate, and downloading it.
 
-use super::answer::{packed_file, settings, view};
+use super::answer::{packed_file, view};
+use super::caller;
+use super::extract::{JobPath, Parameters};
 use super::gap_jobs::GapJobs;
-use super::{JobPath, Outcome, Parameters, Shared, State, gate};
+use super::refusal::Outcome;
+use super::settings::settings;
+use super::state::{Shared, State};
 use crate::host::Question;
 use crate::proofs::{Certificate, Commission, Order, Searcher};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
@@ -23,13 +27,13 @@ pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Colle
     if let Some(progress) = state.desk.progress(job) {
         return Ok(Json(progress?));
     }
-    let (order, user) = (order(&state, job).await?, gate::credential());
+    let (order, user) = (order(&state, job).await?, caller::credential());
     if let Some(commission) = state.desk.accept(job) {
         match state.desk.turns.at_once(user) {
             Some(turn) => state.desk.start(&commission, order, turn),
             // It holds neither the file nor a thread while it waits.
             None => {
-                drop(tokio::spawn(gate::on_behalf_of(user, start_later(state.0.clone(), job, commission))))
+                drop(tokio::spawn(caller::on_behalf_of(user, start_later(state.0.clone(), job, commission))))
             }
         }
     }
@@ -40,7 +44,7 @@ pub async fn collect(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Colle
 }
 
 async fn start_later(state: Arc<State>, job: JobId, commission: Arc<Commission>) {
-    let turn = state.desk.turns.wait(gate::credential()).await;
+    let turn = state.desk.turns.wait(caller::credential()).await;
     if commission.is_wanted() {
         match order(&state, job).await {
             Ok(order) => state.desk.start(&commission, order, turn),
@@ -68,7 +72,7 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     let loaded = state.offload(move || library.open(&file, &settings)).await?;
     let (instance, bytes_to_start) = (loaded.instance(), loaded.bytes_to_start());
     let is_idle = state.question(Question::FreeIfIdle).await?.is_some();
-    let searcher = Searcher::new(state.library.clone(), gate::credential(), state.desk.threads, is_idle);
+    let searcher = Searcher::new(state.library.clone(), caller::credential(), state.desk.threads, is_idle);
     Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, bytes_to_start, fleet, searcher })
 }
 

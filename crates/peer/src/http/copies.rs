@@ -1,6 +1,9 @@
 //! Where the jobs' files are: for an operator who would wipe some machines, for `status`, and for the log and the alerts.
 
-use super::{Outcome, Parameters, Shared, State, bad_input, jobs, peers};
+use super::extract::Parameters;
+use super::refusal::{Outcome, bad_input};
+use super::state::{Shared, State};
+use super::{jobs, peers};
 use crate::lock;
 use api::{Copies, Machine, Wipe, WipeParameters};
 use axum::Json;

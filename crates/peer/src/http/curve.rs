@@ -1,9 +1,11 @@
 //! `gridwise curve`, for a client that has only HTTP. The client holds the ids of the curve's jobs, so any peer can carry on.
 
 use super::answer::view;
-use super::map_work::{self, Done, Inputs, Job, Task, unavailable, write_json};
-use super::watch::plan::Format;
-use super::{JobPath, Outcome, Parameters, Shared, bad_input};
+use super::extract::{JobPath, Parameters};
+use super::map_task::{CurveParameters, Done, Format, Inputs, Task, unavailable, write_json};
+use super::map_work::{self, Job};
+use super::refusal::{Outcome, bad_input};
+use super::state::Shared;
 use crate::loader::Loaded;
 use api::ErrorKind;
 use axum::http::header::CONTENT_TYPE;
@@ -14,27 +16,10 @@ use maps::curve::{Curve, Point, Target, USUAL_POINTS};
 use maps::gis::write;
 use maps::plan::Detail;
 use protocol::{JobId, Request};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::collections::BTreeSet;
 use std::io::Write;
-use utoipa::{IntoParams, ToSchema};
-
-#[derive(Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct CurveParameters {
-    /// The ids of its variants at a price for each premise, with commas between.
-    jobs: Option<String>,
-    /// Such as `0.9` or `80%,90%`.
-    coverage: Option<String>,
-    budget: Option<String>,
-    points: Option<usize>,
-    /// For the plan of the last target, in place of the curve.
-    #[param(inline)]
-    format: Option<Format>,
-    phases: Option<String>,
-    optical_reach: Option<f64>,
-    all_attributes: Option<bool>,
-}
+use utoipa::ToSchema;
 
 #[derive(Serialize, ToSchema)]
 pub struct CurveReply {

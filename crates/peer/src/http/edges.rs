@@ -3,8 +3,9 @@
 //!
 //! It sends the answer and its trees along. So what a client is told does not depend on how much the other has heard.
 
-use super::answer::settings;
-use super::{Outcome, State};
+use super::refusal::Outcome;
+use super::settings::settings;
+use super::state::State;
 use crate::answer::{Trees, with_trees};
 use crate::network::{Limits, Topic};
 use crate::turns::Turns;

@@ -3,11 +3,15 @@
 //! A tree can be verified by anyone, but a bound rests on a search. So a job that was proved is proved again,
 //! unless an admin vouches for its export.
 
-use super::answer::{describe, describe_in_turn, packed_file, settings, view};
+use super::answer::{describe, describe_in_turn, packed_file, view};
 use super::audit::Entry;
+use super::extract::{JobPath, Parameters};
 use super::listing::place_in_line;
+use super::refusal::{Outcome, bad_input};
+use super::settings::settings;
+use super::state::Shared;
 use super::submit::{Draft, receive};
-use super::{JobPath, Outcome, Parameters, Shared, bad_input, ticket};
+use super::ticket;
 use crate::access::{User, check_name};
 use crate::library::Library;
 use crate::loader::{JobSettings, Loaded};

@@ -1,10 +1,14 @@
 //! Has the fleet search the gaps of a proof, as a job like any other. So it is shared, stolen and rescued like one.
 
-use super::answer::{settings, view};
-use super::{Outcome, State, ticket};
+use super::answer::view;
+use super::refusal::Outcome;
+use super::settings::settings;
+use super::state::State;
+use super::ticket;
+use crate::gap_file;
 use crate::host::Question;
 use crate::loader::JobSettings;
-use crate::proofs::{Fleet, gap_file};
+use crate::proofs::Fleet;
 use api::{ErrorKind, job_name};
 use protocol::{Bytes, JobId, JobOptions, JobView, PeerId, Request, Status};
 use search::Gaps;

@@ -1,7 +1,10 @@
 //! `gridwise import`, for planners who have only the page.
 
-use super::map_work::{self, Done, Task, write_json};
-use super::{Outcome, Shared, bad_input, json, submit};
+use super::extract::json;
+use super::map_task::{Done, Task, write_json};
+use super::refusal::{Outcome, bad_input};
+use super::state::Shared;
+use super::{map_work, submit};
 use api::ErrorKind;
 use axum::body::Body;
 use axum::response::Response;

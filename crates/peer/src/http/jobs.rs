@@ -1,9 +1,12 @@
 //! Reading, waiting for, cancelling and forgetting jobs, and changing their priority.
 
-use super::answer::{describe, packed_file, settings, view};
+use super::answer::{describe, packed_file, view};
 use super::audit::Entry;
+use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
-use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, bad_input};
+use super::refusal::{Outcome, Refusal, bad_input};
+use super::settings::settings;
+use super::state::{Shared, State};
 use crate::access::User;
 use crate::loader::JobSettings;
 use api::{

@@ -6,8 +6,8 @@
 //!
 //! If the fleet has no quorum without the late peers, they may hold the last copies, and keep all.
 
-use super::State;
 use super::news::hears_quorum;
+use super::state::State;
 use crate::access::Revocations;
 use crate::network::Topic;
 use crate::store::Note;
@@ -17,8 +17,7 @@ use rand::seq::SliceRandom;
 use std::future::ready;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -1,6 +1,6 @@
 //! The list of jobs: oldest first, and each with the nearest listed job that it carries on from.
 
-use super::answer::settings;
+use super::settings::settings;
 use crate::answer::resumes;
 use crate::loader::JobSettings;
 use api::JobEntry;

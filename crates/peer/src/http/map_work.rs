@@ -1,8 +1,11 @@
 //! All that a request makes of maps. No size of a file says what that will take, so it is done in a [`child`].
 
-use super::answer::{outlined, packed_file, settings};
-use super::watch::plan::{self, Format};
-use super::{Outcome, State, bad_input, curve, gate, import, what_if};
+use super::answer::{outlined, packed_file};
+use super::caller;
+use super::map_task::{Inputs, Task, from_json, unavailable};
+use super::refusal::{Outcome, bad_input};
+use super::settings::settings;
+use super::state::State;
 use crate::answer::{Trees, with_trees};
 use crate::child::{self, Stopped};
 use crate::host::Question;
@@ -11,36 +14,12 @@ use crate::lodgers::Outgrown;
 use crate::memory::mebibytes;
 use api::{Answer, ErrorKind, Upload};
 use bytes::Bytes;
-use maps::Budget;
-use maps::plan::Detail;
 use protocol::{JobView, Mib};
-use serde::{Deserialize, Serialize};
-use std::cell::Cell;
-use std::io::Write;
-
-/// It is the first input, with the MiB that the peer has for jobs. The others are named here.
-#[derive(Serialize, Deserialize)]
-pub enum Task {
-    /// The request's body.
-    Import,
-    /// The request's body, and a [`Job`].
-    WhatIf(what_if::Inherited),
-    /// A [`Job`].
-    Plan(Format, Detail),
-    /// A [`Job`], and one for each of its variants.
-    Curve(curve::CurveParameters),
-    /// Two plans.
-    Compare,
-    /// The figures of each plan.
-    Variants,
-}
-
-pub type Inputs = std::vec::IntoIter<Vec<u8>>;
-pub type Done = Result<(), api::Error>;
+use serde::Serialize;
 
 pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Bytes>) -> Outcome<Bytes> {
     let inputs = [to_json(&(task, state.memory.for_jobs()))?].into_iter().chain(inputs).collect();
-    let Outgrown { bytes, was_alone } = match child::run(&state.memory, gate::credential(), inputs).await {
+    let Outgrown { bytes, was_alone } = match child::run(&state.memory, caller::credential(), inputs).await {
         Ok(reply) => return Ok(reply),
         Err(Stopped::Failed(error)) => return Err(error.into()),
         Err(Stopped::Outgrown(outgrown)) => outgrown,
@@ -60,40 +39,10 @@ pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Byt
     Err(refusal.into())
 }
 
-fn too_large(least: Mib) -> api::Error {
+pub fn too_large(least: Mib) -> api::Error {
     let fault =
         format!("this takes over {least} MiB of memory, more than this peer has. Use the command `gridwise`");
     ErrorKind::TooLarge.because(fault)
-}
-
-/// If this process was started for a peer's request, it does that work and exits.
-pub fn serve_if_child() {
-    if std::env::args_os().skip(1).eq([child::ARGUMENT]) {
-        child::serve(work)
-    }
-}
-
-fn work(inputs: Vec<Vec<u8>>, reply: &mut dyn Write) -> Done {
-    let mut inputs = inputs.into_iter();
-    let (task, most): (Task, Mib) = from_json(&mut inputs)?;
-    // What says itself that it cannot fit, as a packed file does, need not fill the memory to find that out.
-    let is_hopeless = Cell::new(false);
-    let grant = |bytes| {
-        is_hopeless.set(is_hopeless.get() || mebibytes(bytes) > most);
-        !is_hopeless.get()
-    };
-    let budget = &Budget::new(&grant);
-    let done = match task {
-        Task::Import => import::convert(from_json(&mut inputs)?, budget, reply),
-        Task::WhatIf(inherited) => {
-            what_if::vary(&from_json(&mut inputs)?, Job::read(&mut inputs)?, inherited, budget, reply)
-        }
-        Task::Plan(format, detail) => plan::write_plan(Job::read(&mut inputs)?, format, detail, reply),
-        Task::Curve(asked) => curve::write_curve(asked, inputs, budget, reply),
-        Task::Compare => plan::write_changes(inputs, budget, reply),
-        Task::Variants => plan::write_variants(inputs, reply),
-    };
-    if is_hopeless.get() { Err(too_large(most)) } else { done }
 }
 
 /// A job's file and its answer, with the edges.
@@ -125,16 +74,4 @@ impl Job {
 
 fn to_json(value: &impl Serialize) -> Outcome<Bytes> {
     Ok(serde_json::to_vec(value).map_err(unavailable)?.into())
-}
-
-pub fn from_json<T: serde::de::DeserializeOwned>(inputs: &mut Inputs) -> Result<T, api::Error> {
-    serde_json::from_slice(&inputs.next().unwrap_or_default()).map_err(|error| bad_input(error).0)
-}
-
-pub fn write_json(value: &impl Serialize, reply: &mut dyn Write) -> Done {
-    serde_json::to_writer(reply, value).map_err(unavailable)
-}
-
-pub fn unavailable(why: impl ToString) -> api::Error {
-    ErrorKind::Unavailable.because(why)
 }

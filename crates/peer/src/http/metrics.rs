@@ -1,7 +1,10 @@
 //! `/metrics`, and the list of peers for Prometheus to scrape. `docs/operating/monitoring.md` describes them.
 
-use super::answer::settings;
-use super::{Outcome, Shared, State, news, operations, peers};
+use super::refusal::Outcome;
+use super::requests::{Labels, Requests};
+use super::settings::settings;
+use super::state::{Shared, State};
+use super::{news, operations, peers};
 use crate::answer::status;
 use crate::host::{Health, Question};
 use crate::memory::MIB;
@@ -13,10 +16,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use protocol::{Census, KeepersView, NotReady};
 use serde::Serialize;
@@ -24,24 +26,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use utoipa::ToSchema;
-
-const SECONDS: [f64; 6] = [0.005, 0.025, 0.1, 0.5, 2.5, 10.0];
-
-type Labels = Vec<(&'static str, String)>;
-
-/// Labelled by routes and not by paths, so that no client can add a series.
-pub struct Requests {
-    count: Family<Labels, Counter>,
-    seconds: Family<Labels, Histogram>,
-    pub connections: Gauge,
-}
-
-impl Default for Requests {
-    fn default() -> Self {
-        let seconds = Family::<_, _>::new_with_constructor(|| Histogram::new(SECONDS));
-        Self { count: Family::default(), seconds, connections: Gauge::default() }
-    }
-}
 
 pub async fn count(state: Shared, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();

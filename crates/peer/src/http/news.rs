@@ -6,16 +6,16 @@
 //! One that is cut off cannot be sure. It then serves no user, unless its operator allows reads for a while. Changes
 //! rest on none of this: each hears a quorum first.
 
-use super::{Outcome, State};
+use super::refusal::Outcome;
+use super::state::State;
 use crate::access::{SHARED, User};
 use api::{ErrorKind, Reason};
 use futures_util::future::{FutureExt, select_ok};
 use protocol::{Reply, Request};
 use rand::seq::SliceRandom;
 use search::flaws::{Flaw, is_planted};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,37 +29,6 @@ const ASKED_AT_ONCE: usize = 3;
 const WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
 /// In seconds. A restart makes the news seem older by up to this much.
 const BETWEEN_SAVES: u64 = 60;
-
-pub struct News {
-    pauses_made_good: AtomicU64,
-    /// When this peer was last sure, in seconds since 1970. It is 0 on an empty disk.
-    last: AtomicU64,
-    path: PathBuf,
-    /// How stale its revocations may be, for a read.
-    allowance: Duration,
-    /// Drawn at the start.
-    challenge: u32,
-}
-
-impl News {
-    pub fn open(data: &Path, allowance: Duration) -> Self {
-        let path = data.join("in-touch");
-        let last = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
-        Self {
-            pauses_made_good: 0.into(),
-            last: last.unwrap_or(0).into(),
-            path,
-            allowance,
-            challenge: rand::random(),
-        }
-    }
-
-    fn is_recent(&self) -> bool {
-        let last = Some(self.last.load(Ordering::Relaxed)).filter(|&last| last > 0);
-        let age = last.and_then(|last| crate::since_1970().checked_sub(Duration::from_secs(last)));
-        age.is_some_and(|age| age < self.allowance)
-    }
-}
 
 fn is_sure(state: &State) -> bool {
     let touch = *state.touch.borrow();

@@ -1,7 +1,8 @@
 //! For operators: the fleet, health and readiness.
 
 use super::audit::Entry;
-use super::{Outcome, Shared};
+use super::refusal::Outcome;
+use super::state::Shared;
 use api::{ErrorKind, Fleet, Keepers, Member, Recovery, Site};
 use axum::{Extension, Json};
 use protocol::{KeepersView, Reply, Request};

@@ -1,7 +1,8 @@
 //! The list of machines: showing it, removing from it, and keeping it like the neighbours'.
 
 use super::audit::Entry as AuditEntry;
-use super::{Outcome, Shared, State, bad_input};
+use super::refusal::{Outcome, bad_input};
+use super::state::{Shared, State};
 use crate::access::{Holder, Kind, SHARED};
 use crate::host::Question;
 use crate::machines::{Entries, Entry, Machines, OwnWord};

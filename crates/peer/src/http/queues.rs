@@ -1,6 +1,6 @@
 //! Each credential's own queues. A user who asks for much at once waits for nobody else, and nobody else for them.
 
-use super::gate::credential;
+use super::caller::credential;
 use crate::memory::{MIB, Memory};
 use crate::turns::{Turn, Turns};
 use api::{Serial, Upload};

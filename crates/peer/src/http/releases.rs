@@ -1,6 +1,7 @@
 //! In mid-upgrade the peers of the other release look dead, and the usual advice for that is `recover`, which may lose their jobs.
 
-use super::{Refusal, Shared};
+use super::refusal::Refusal;
+use super::state::Shared;
 use api::{ErrorKind, Reason};
 use axum::response::{IntoResponse, Response};
 

@@ -3,8 +3,9 @@
 //! A job's id covers what its peer made of the file and the parameters, and releases differ in that. Those
 //! before 0.4 stored the file under zstd.
 
-use super::ticket::Dated;
-use super::{Outcome, State};
+use super::dated::Dated;
+use super::refusal::Outcome;
+use super::state::State;
 use crate::loader::{JobSettings, Loaded};
 use api::Upload;
 use protocol::{BlobId, Bytes, JobId, JobOptions, Reply, Request, Spec};

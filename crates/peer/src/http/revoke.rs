@@ -1,8 +1,9 @@
 //! Taking a revocation from the operator, and telling clients which machines are revoked.
 
 use super::audit::Entry;
-use super::gate::Caller;
-use super::{Outcome, Shared, State, bad_input};
+use super::caller::Caller;
+use super::refusal::{Outcome, bad_input};
+use super::state::{Shared, State};
 use crate::access::Statement;
 use api::{ErrorKind, REVOKED_MACHINES, Revoked, RevokedMachines};
 use axum::body::{Body, to_bytes};

@@ -2,29 +2,23 @@
 //!
 //! Anyone can replay an old one. So a round answers all who waited for it, and none of them can break it off.
 
-use super::{Outcome, Refusal, State};
+use super::refusal::Outcome;
 use crate::lock;
 use api::{ErrorKind, Revoked};
-use futures_util::{StreamExt, stream};
-use protocol::{MemberView, Reply, Request};
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use tokio::sync::{Notify, oneshot};
-
-const PEERS_AT_ONCE: usize = 256;
-/// They fit in one of the network's questions.
-const LINES_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub struct Rounds {
-    next: Mutex<Round>,
-    wanted: Notify,
+    pub next: Mutex<Round>,
+    pub wanted: Notify,
 }
 
 #[derive(Default)]
-struct Round {
-    lines: BTreeSet<String>,
-    callers: Vec<oneshot::Sender<Result<Revoked, api::Error>>>,
+pub struct Round {
+    pub lines: BTreeSet<String>,
+    pub callers: Vec<oneshot::Sender<Result<Revoked, api::Error>>>,
 }
 
 impl Rounds {
@@ -40,62 +34,4 @@ impl Rounds {
         self.wanted.notify_one();
         Ok(reply.await.map_err(|_| ErrorKind::Unavailable.because("the peer is stopping"))??)
     }
-}
-
-pub async fn serve(state: Arc<State>) {
-    loop {
-        state.rounds.wanted.notified().await;
-        let Round { lines, callers } = std::mem::take(&mut *lock(&state.rounds.next));
-        if !callers.is_empty() {
-            let outcome = round(&state, Vec::from_iter(lines)).await.map_err(|Refusal(error)| error);
-            callers.into_iter().for_each(|caller| drop(caller.send(outcome.clone())));
-        }
-    }
-}
-
-async fn round(state: &State, lines: Vec<String>) -> Outcome<Revoked> {
-    let revocations = state.revocations.clone();
-    let is_saved = matches!(tokio::task::spawn_blocking(move || revocations.save()).await, Ok(Ok(())));
-    if state.fleet.serial().is_ok_and(|own| state.revocations.holder(own).is_some()) {
-        return Err(ErrorKind::Unavailable.because("this machine is revoked: ask another").into());
-    }
-    if state.revocations.have_sites_changed() {
-        return Err(ErrorKind::Unavailable
-            .because("the peers are starting again, with the new sites")
-            .into());
-    }
-    let texts = Vec::from_iter(lines.chunks(LINES_AT_ONCE).map(|lines| lines.join("\n")));
-    let asks = stream::iter(state.members().await?.0).map(|member| ask(state, member, &texts, is_saved));
-    let mut revoked = Revoked::default();
-    let mut stored = Vec::new();
-    for (MemberView { peer, .. }, has_stored) in
-        asks.buffer_unordered(PEERS_AT_ONCE).collect::<Vec<_>>().await
-    {
-        match has_stored {
-            true => stored.push(peer),
-            false => revoked.missing.push(peer.address.to_string()),
-        }
-    }
-    revoked.peers = stored.len();
-    // Every change asks a quorum too, and so meets it.
-    let reply = state.ask(Request::AreQuorum(stored)).await?;
-    if !matches!(reply, Reply::Quorum) {
-        let Refusal(error) = reply.into();
-        let message =
-            format!("the revocation holds here, but no quorum has stored it: repeat it ({})", error.message);
-        return Err(api::Error { message, ..error }.into());
-    }
-    Ok(revoked)
-}
-
-/// Whether it has stored them.
-async fn ask(state: &State, member: MemberView, texts: &[String], is_saved: bool) -> (MemberView, bool) {
-    if member.peer == state.me {
-        return (member, is_saved);
-    }
-    let (address, mut has_stored) = (member.peer.address, member.alive);
-    for text in texts {
-        has_stored = has_stored && state.network.hand_over(address, text).await;
-    }
-    (member, has_stored)
 }

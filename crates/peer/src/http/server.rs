@@ -1,11 +1,12 @@
 //! The API's port: TLS or plain HTTP, with limits that a stranger cannot use up.
 
 use super::audit::{Audit, record_malformed};
-use super::gate::Caller;
-use super::tls::acceptor;
-use super::{State, places, rounds, router};
+use super::caller::Caller;
+use super::state::State;
+use super::tls::{CompanyCertificate, acceptor};
+use super::{places, revoking, router};
 use crate::access::Revocations;
-use crate::{Options, lock};
+use crate::lock;
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
 use futures_util::future::join_all;
@@ -59,13 +60,13 @@ impl Drop for Counted {
 }
 
 impl Server {
-    pub async fn bind(options: &Options, state: Arc<State>) -> Result<Self> {
-        let address = crate::address::resolve(&options.api)?;
+    pub async fn bind(api: &str, company: Option<CompanyCertificate>, state: Arc<State>) -> Result<Self> {
+        let address = crate::address::resolve(api)?;
         let listener = inherited(address).map_or_else(|| listen(address), Ok);
-        let listener = listener.with_context(|| format!("cannot serve the API on {}", options.api))?;
-        let tls = acceptor(&options.fleet, options.company_certificate.clone())?;
+        let listener = listener.with_context(|| format!("cannot serve the API on {api}"))?;
+        let tls = acceptor(&state.fleet, company)?;
         tokio::spawn(state.audit.clone().keep_counting());
-        tokio::spawn(rounds::serve(state.clone()));
+        tokio::spawn(revoking::serve(state.clone()));
         let affordable = state.memory.limit() / MEMORY_FRACTION / CONNECTION_BYTES;
         let most_connections = affordable.clamp(1, MOST_CONNECTIONS) as usize;
         let (connections, revocations) = (state.requests.connections.clone(), state.revocations.clone());
@@ -203,7 +204,7 @@ mod tests {
         .unwrap();
         let desk = Desk::new(me, Arc::new(Shelf::open(data.path(), 0)), network.clone(), 1);
         let library = Arc::new(crate::library::Library::new(crate::memory::Memory::new(u64::MAX)));
-        let state = State::new(crate::http::Wiring {
+        let state = State::new(crate::http::state::Wiring {
             fleet: fleet.clone(),
             me,
             questions: mpsc::channel(1).0,

@@ -1,10 +1,13 @@
 //! From an upload, or a stopped job, to an acknowledged job. A file that does not load never becomes one.
 
 use super::audit::Entry;
+use super::dated::Dated;
+use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
+use super::refusal::{Outcome, Refusal, bad_input};
 use super::retries::{Attempt, default_name, hear_of_earlier};
-use super::ticket::Dated;
-use super::{JobPath, Outcome, Parameters, Refusal, Shared, State, answer, bad_input, ticket};
+use super::state::{Shared, State};
+use super::{answer, ticket};
 use crate::access::User;
 use crate::host::Question;
 use crate::library::bytes_to_read;
@@ -16,7 +19,8 @@ use api::{
     Upload, job_name,
 };
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderMap, header::CONTENT_ENCODING};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_ENCODING;
 use axum::{Extension, Json};
 use http_body_util::BodyExt;
 use protocol::{BlobId, Bytes, JobOptions, MAX_PACKED_BYTES, Needs, Request, Spec, Status, Ticket};

@@ -1,21 +1,11 @@
 //! Tickets pass through the client's hands, so they carry a MAC that any peer of the fleet can check.
 
-use super::{Outcome, Shared, State, bad_input};
+use super::dated::Dated;
+use super::refusal::{Outcome, bad_input};
+use super::state::{Shared, State};
 use axum::Json;
-use protocol::{Reply, Request, Ticket};
-use serde::{Deserialize, Serialize};
+use protocol::{Reply, Request};
 use std::time::SystemTime;
-
-/// The time is part of the ticket, so that a retry at another peer makes the same job. It only orders lists.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Dated {
-    pub ticket: Ticket,
-    /// Since 1970.
-    pub milliseconds: u64,
-    /// No peer of an earlier release can have made a job with it. A byte behind the rest has its issuer's version.
-    #[serde(skip)]
-    pub is_since_the_upgrade: bool,
-}
 
 /// Start a submission that can be retried
 #[utoipa::path(post, path = "/v1/tickets", responses((status = 200, body = api::Ticket), (status = "default", body = api::Error)))]

@@ -3,7 +3,7 @@
 //! Such a submission may still have become a job. If each retry made another, a fleet that is too busy to answer in time
 //! would be given more work for it, and stay so. So a retry at the same peer gets the ticket of the attempt before.
 
-use super::ticket::Dated;
+use super::dated::Dated;
 use crate::lock;
 use protocol::JobId;
 use std::sync::Mutex;

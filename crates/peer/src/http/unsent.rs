@@ -1,7 +1,8 @@
 //! Replies that wait in memory for their clients to read them.
 
-use super::gate::Caller;
-use super::{Outcome, State};
+use super::caller::Caller;
+use super::refusal::Outcome;
+use super::state::State;
 use crate::access::User;
 use crate::lodgers::{Kind, Lodger};
 use api::ErrorKind;

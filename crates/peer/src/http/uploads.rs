@@ -3,7 +3,7 @@
 //! A user may go over the share, so that a large file or a batch can use an idle peer. But once another user finds no
 //! room, what is over it gives way.
 
-use super::gate::credential;
+use super::caller::credential;
 use crate::lock;
 use crate::memory::Memory;
 use api::{ErrorKind, Serial};

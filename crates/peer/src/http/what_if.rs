@@ -1,9 +1,14 @@
 //! `gridwise what-if`, for planners who have only the page.
 
-use super::answer::{settings, view};
+use super::answer::view;
+use super::extract::{JobPath, json};
 use super::import::ImportReply;
-use super::map_work::{self, Done, Job, Task, write_json};
-use super::{JobPath, Outcome, Shared, bad_input, json, submit};
+use super::map_task::{Done, Inherited, Task, write_json};
+use super::map_work::{self, Job};
+use super::refusal::{Outcome, bad_input};
+use super::settings::settings;
+use super::state::Shared;
+use super::submit;
 use crate::loader::Loaded;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
@@ -11,7 +16,7 @@ use axum::response::Response;
 use maps::variant::Change;
 use maps::{Atlas, Budget};
 use protocol::Request;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::io::Write;
 use utoipa::ToSchema;
 
@@ -20,14 +25,6 @@ pub struct VariantReply {
     #[serde(flatten)]
     variant: ImportReply,
     parameters: Inherited,
-}
-
-/// The job's own, for the submission of its variant.
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct Inherited {
-    time_limit: Option<f64>,
-    gap: Option<f64>,
-    round: Option<String>,
 }
 
 /// Make an instance file of a job's, with one thing changed and its best tree as the start. Nothing is stored

@@ -9,7 +9,8 @@ use api::{ErrorKind, Serial};
 use protocol::{JobId, PeerId, Site};
 use search::{Archive, ArchiveError, NO_THREAD, WORKER_STACK_BYTES, catching};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::ops::Range;
@@ -96,7 +97,7 @@ impl Desk {
         let (desk, shared) = (self.clone(), commission.clone());
         let thread = std::thread::Builder::new().name("certify".into()).stack_size(WORKER_STACK_BYTES);
         let spawned = thread.spawn(move || {
-            crate::workers::be_nice();
+            crate::niceness::be_nice();
             let made = catching(|| desk.make(&order, &shared.tally));
             shared.settle(made.unwrap_or_else(|panic| Err(ErrorKind::Refused.because(panic))));
             drop((order, turn));

@@ -6,7 +6,6 @@
 mod collect;
 mod desk;
 mod entry;
-pub mod gap_file;
 mod reserve;
 mod searcher;
 mod shelf;

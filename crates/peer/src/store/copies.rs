@@ -4,13 +4,15 @@
 //! inodes and times of itself and of the directory, which no copy can keep. A snapshot of a whole file system does.
 //! A restore in place may leave the anchor alone. So each record is stamped too, as changed just before its own birth.
 
-use super::OWNER;
 use protocol::{Bytes, Key};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
+
+/// An empty file with this prefix names the fleet that owns the directory. A name cannot be torn.
+pub const OWNER: &str = "fleet-";
 
 const ANCHOR: &str = "anchor-";
 const STAMP: Duration = Duration::from_micros(1);

@@ -4,17 +4,16 @@
 
 mod copies;
 mod queue;
-mod reading;
 mod spare_room;
 mod vanished;
 mod vouched;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
-pub(crate) use reading::read_at_start;
 pub(crate) use vouched::Note;
 
+use crate::reading::{self, read_at_start};
 use anyhow::{Context, Result, bail};
-use copies::Provenance;
+use copies::{OWNER, Provenance};
 use protocol::{Bytes, DISK_FORMAT, Key, ONLY_SPARE_ROOM, check_format};
 use rustix::fs::{FlockOperation, flock};
 use spare_room::SpareRoom;
@@ -23,9 +22,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// An empty file with this prefix names the fleet that owns the directory. A name cannot be torn.
-const OWNER: &str = "fleet-";
-/// And one with this names its site. What it has vouched for counts for that site, so it cannot serve in another.
+/// An empty file with this prefix names the directory's site. What it has vouched for counts for that site, so it cannot serve in another.
 const SITE: &str = "site-";
 /// The names of the fleet's sites. Records know a site only by its place in this list.
 const SITES: &str = "sites";

@@ -1,7 +1,8 @@
 //! Carries what a quorum holds over a restart, at which nothing else writes to the disk. `http/late.rs` says why.
 
-use super::{Store, read_at_start};
+use super::Store;
 use crate::access::Revocations;
+use crate::reading::read_at_start;
 use protocol::{Bytes, Key};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};

@@ -1,9 +1,10 @@
 mod solvers;
 
 use crate::exit::Exit;
-use crate::input::{self, Input, Threads, Verifying};
+use crate::input::{self, Input, Threads};
 use crate::plan_files::{PlanFiles, show_bill};
 use crate::remote::{self, Remote};
+use crate::solving::Verifying;
 use crate::stop::Stop;
 use crate::{output, show};
 use anyhow::{Result, bail, ensure};

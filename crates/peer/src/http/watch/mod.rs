@@ -7,22 +7,19 @@ mod timeline;
 
 pub use timeline::keep_timelines;
 
-use super::answer::{describe, settings};
-use super::{JobPath, Outcome, Shared, listing, operations};
+use super::answer::describe;
+use super::extract::JobPath;
+use super::refusal::Outcome;
+use super::settings::settings;
+use super::state::Shared;
+use super::watched::timeline::up_to;
+use super::{listing, operations};
 use crate::lock;
 use api::{Answer, Decimal, Edges, Fleet, JobEntry, TimeLeft};
 use axum::Json;
 use protocol::{JobId, Request};
 use serde::Serialize;
-use std::sync::Mutex;
 use utoipa::ToSchema;
-
-#[derive(Default)]
-pub struct Watch {
-    readings: Mutex<readings::Readings>,
-    timelines: Mutex<timeline::Timelines>,
-    plans: plan::Plans,
-}
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
@@ -96,7 +93,7 @@ async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
 pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<Moment>>> {
     let view = readings::require(&state, job).await?;
     let units = settings(&view.options)?.units;
-    let moments = timeline::up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
+    let moments = up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
     let moments = moments.map(|sample| Moment {
         seconds: sample.elapsed.as_secs_f64(),
         cost: sample.cost.map(|cost| units.format(cost)),
@@ -104,25 +101,4 @@ pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<M
         share_done: sample.share_done,
     });
     Ok(Json(moments.collect()))
-}
-
-#[cfg(test)]
-fn running_job() -> protocol::JobView {
-    protocol::JobView {
-        job: protocol::Digest([0; 16]),
-        options: protocol::JobOptions::default(),
-        status: protocol::Status::Running,
-        best: None,
-        cheapest: None,
-        acknowledged: protocol::Acknowledged::ByQuorum,
-        lower_bound: 5,
-        is_bound_checked: true,
-        nodes: 0,
-        share_done: 0.0,
-        seconds_left: None,
-        elapsed: std::time::Duration::from_secs(3),
-        ended_by: None,
-        last_plan: None,
-        failure: None,
-    }
 }

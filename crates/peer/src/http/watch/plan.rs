@@ -1,88 +1,31 @@
 //! A watched job's best tree as a map. Each is written once, however many watchers ask for it.
 
 use super::readings;
-use crate::http::map_work::{self, Done, Inputs, Job, Task, from_json, unavailable, write_json};
-use crate::http::{JobPath, Outcome, Parameters, Shared, State, bad_input, gate, json};
+use crate::http::caller;
+use crate::http::extract::{JobPath, Parameters, json};
+use crate::http::map_task::{Done, Format, GEOJSON, Inputs, Task, from_json, unavailable, write_json};
+use crate::http::map_work::{self, Job};
+use crate::http::refusal::{Outcome, bad_input};
+use crate::http::state::{Shared, State};
+use crate::http::watched::plans::{Key, Plans, Version};
 use crate::lock;
-use crate::turns::{Turn, Turns};
-use api::{ErrorKind, Serial};
+use crate::turns::Turn;
+use api::ErrorKind;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
-use maps::plan::{Comparison, Detail, Drawing, Figures, Plan};
-use protocol::{JobId, JobView, Status};
-use search::Cost;
+use maps::plan::{Comparison, Detail, Drawing, Figures};
+use protocol::{JobId, JobView};
 use serde::{Deserialize, Serialize};
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::io::Write;
-use std::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
 /// The newest is kept even if it is larger. But all of them stay within this fraction of the peer's limit.
 const KEPT_BYTES: usize = 32 << 20;
 const KEPT_FRACTION: u64 = 16;
-
-type Key = (JobId, Format, Detail);
-type Version = (Status, Option<Cost>, Option<blake3::Hash>);
-
-pub struct Plans {
-    /// Newest first.
-    recent: Mutex<VecDeque<(Key, Version, Bytes)>>,
-    /// A page asks for several at once, which should not compete for memory.
-    users: Turns<Option<Serial>>,
-    writers: Turns<(JobId, Format)>,
-}
-
-impl Default for Plans {
-    fn default() -> Self {
-        Self { recent: Mutex::default(), users: Turns::new(1), writers: Turns::new(1) }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Format {
-    Geojson,
-    Gpkg,
-    /// One row a cable.
-    Csv,
-    /// The bill of materials, as CSV.
-    Bill,
-    /// What its import skipped, joined or could not reach, as GeoJSON.
-    Report,
-    /// All its roads or routes, as one GeoJSON MultiLineString.
-    Roads,
-    /// Its row in a table of variants, and the hashes of its instance and of those that it was made of, as JSON.
-    Figures,
-}
-
-const GEOJSON: &str = "application/geo+json";
-
-impl Format {
-    pub fn write(self, plan: &Plan, reply: &mut dyn Write) -> Done {
-        let written = match self {
-            Self::Geojson => plan.write_geojson(reply),
-            Self::Gpkg => plan.write_geopackage(reply),
-            Self::Csv => plan.write_csv(reply),
-            Self::Bill => write::csv(&plan.bill.layer(), reply),
-            Self::Report => plan.write_layer(&plan.report, reply),
-            Self::Figures => return write_json(&plan.figures(), reply),
-            Self::Roads => return Err(bad_input("the roads are those of a job, and no part of a plan").0),
-        };
-        written.map_err(unavailable)
-    }
-
-    pub fn content_type(self) -> &'static str {
-        match self {
-            Self::Geojson | Self::Report | Self::Roads => GEOJSON,
-            Self::Figures => "application/json",
-            Self::Gpkg => "application/geopackage+sqlite3",
-            Self::Csv | Self::Bill => "text/csv; charset=utf-8",
-        }
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -198,7 +141,7 @@ pub fn write_variants(mut inputs: Inputs, reply: &mut dyn Write) -> Done {
 }
 
 async fn turn(state: &State) -> Turn {
-    state.watch.plans.users.wait(gate::credential()).await
+    state.watch.plans.users.wait(caller::credential()).await
 }
 
 /// Where costs were rounded, the tree that is shown may get better while the best cost stays.
@@ -250,6 +193,8 @@ pub fn write_plan(
 #[test]
 fn a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers() {
     let tree = |edge| Some(search::Solution { cost: 7, bytes: vec![edge] }.into());
-    let showing = |edge| version(&JobView { best: tree(1), cheapest: tree(edge), ..super::running_job() });
+    let showing = |edge| {
+        version(&JobView { best: tree(1), cheapest: tree(edge), ..crate::http::watched::running_job() })
+    };
     assert!(showing(1) == showing(1) && showing(1) != showing(2));
 }

@@ -1,0 +1,110 @@
+//! What a peer tells a child to make of maps.
+
+use super::refusal::bad_input;
+use api::ErrorKind;
+use maps::gis::write;
+use maps::plan::{Detail, Plan};
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use utoipa::{IntoParams, ToSchema};
+
+/// It is the first input, with the MiB that the peer has for jobs. The others are named here.
+#[derive(Serialize, Deserialize)]
+pub enum Task {
+    /// The request's body.
+    Import,
+    /// The request's body, and a [`Job`].
+    WhatIf(Inherited),
+    /// A [`Job`].
+    Plan(Format, Detail),
+    /// A [`Job`], and one for each of its variants.
+    Curve(CurveParameters),
+    /// Two plans.
+    Compare,
+    /// The figures of each plan.
+    Variants,
+}
+
+pub type Inputs = std::vec::IntoIter<Vec<u8>>;
+
+pub type Done = Result<(), api::Error>;
+
+pub fn from_json<T: serde::de::DeserializeOwned>(inputs: &mut Inputs) -> Result<T, api::Error> {
+    serde_json::from_slice(&inputs.next().unwrap_or_default()).map_err(|error| bad_input(error).0)
+}
+
+pub fn write_json(value: &impl Serialize, reply: &mut dyn Write) -> Done {
+    serde_json::to_writer(reply, value).map_err(unavailable)
+}
+
+pub fn unavailable(why: impl ToString) -> api::Error {
+    ErrorKind::Unavailable.because(why)
+}
+
+/// The job's own, for the submission of its variant.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Inherited {
+    pub time_limit: Option<f64>,
+    pub gap: Option<f64>,
+    pub round: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CurveParameters {
+    /// The ids of its variants at a price for each premise, with commas between.
+    pub jobs: Option<String>,
+    /// Such as `0.9` or `80%,90%`.
+    pub coverage: Option<String>,
+    pub budget: Option<String>,
+    pub points: Option<usize>,
+    /// For the plan of the last target, in place of the curve.
+    #[param(inline)]
+    pub format: Option<Format>,
+    pub phases: Option<String>,
+    pub optical_reach: Option<f64>,
+    pub all_attributes: Option<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Geojson,
+    Gpkg,
+    /// One row a cable.
+    Csv,
+    /// The bill of materials, as CSV.
+    Bill,
+    /// What its import skipped, joined or could not reach, as GeoJSON.
+    Report,
+    /// All its roads or routes, as one GeoJSON MultiLineString.
+    Roads,
+    /// Its row in a table of variants, and the hashes of its instance and of those that it was made of, as JSON.
+    Figures,
+}
+
+pub const GEOJSON: &str = "application/geo+json";
+
+impl Format {
+    pub fn write(self, plan: &Plan, reply: &mut dyn Write) -> Done {
+        let written = match self {
+            Self::Geojson => plan.write_geojson(reply),
+            Self::Gpkg => plan.write_geopackage(reply),
+            Self::Csv => plan.write_csv(reply),
+            Self::Bill => write::csv(&plan.bill.layer(), reply),
+            Self::Report => plan.write_layer(&plan.report, reply),
+            Self::Figures => return write_json(&plan.figures(), reply),
+            Self::Roads => return Err(bad_input("the roads are those of a job, and no part of a plan").0),
+        };
+        written.map_err(unavailable)
+    }
+
+    pub fn content_type(self) -> &'static str {
+        match self {
+            Self::Geojson | Self::Report | Self::Roads => GEOJSON,
+            Self::Figures => "application/json",
+            Self::Gpkg => "application/geopackage+sqlite3",
+            Self::Csv | Self::Bill => "text/csv; charset=utf-8",
+        }
+    }
+}

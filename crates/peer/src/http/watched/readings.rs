@@ -1,0 +1,112 @@
+//! The latest acknowledged view of each job. A read asks the job's keepers, so reads happen on a clock of
+//! their own, and only while somebody watches.
+
+use crate::http::settings::settings;
+use protocol::{JobId, JobView, Status};
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const BETWEEN_READS: Duration = Duration::from_secs(1);
+/// Many running jobs are each read less often.
+const MOST_READS_PER_SECOND: u32 = 10;
+/// A job that was stopped may yet turn out to have been proved.
+const BETWEEN_READS_OF_STOPPED: Duration = Duration::from_secs(30);
+const LONGEST_KEPT_TREE: usize = 1 << 10;
+const MOST_READS_AT_ONCE: usize = 64;
+/// A view that is overdue by more than this dates from an earlier visit, and is not shown.
+const GRACE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Readings(HashMap<JobId, Reading>);
+
+struct Reading {
+    view: Option<Arc<JobView>>,
+    doubt: Option<String>,
+    due: Option<Instant>,
+    is_under_way: bool,
+}
+
+pub fn has_ended(view: &JobView) -> bool {
+    !matches!(view.status, Status::Queued | Status::Running)
+}
+
+/// There is a reading of every job. Only a rounded one needs its tree to be described.
+fn without_long_tree(mut view: JobView) -> JobView {
+    let is_idle = has_ended(&view) && settings(&view.options).is_ok_and(|it| it.rounded_to.is_none());
+    if let Some(best) = view.best.as_mut().filter(|best| is_idle && best.bytes.len() > LONGEST_KEPT_TREE) {
+        *best = Arc::new(search::Solution { cost: best.cost, bytes: Vec::new() });
+    }
+    view
+}
+
+impl Readings {
+    pub fn latest(&self, job: JobId) -> (Option<Arc<JobView>>, Option<String>) {
+        self.0.get(&job).map_or((None, None), |reading| (reading.view.clone(), reading.doubt.clone()))
+    }
+
+    pub fn take_due(&mut self, jobs: &[JobId], now: Instant) -> Vec<JobId> {
+        let existing: HashSet<_> = jobs.iter().collect();
+        self.0.retain(|job, reading| existing.contains(job) && !reading.is_outdated(now));
+        let room =
+            MOST_READS_AT_ONCE.saturating_sub(self.0.values().filter(|reading| reading.is_under_way).count());
+        let mut due = Vec::new();
+        for &job in jobs.iter().rev() {
+            let unread = Reading { view: None, doubt: None, due: Some(now), is_under_way: false };
+            let reading = self.0.entry(job).or_insert(unread);
+            due.extend(reading.due.filter(|&due| due <= now && !reading.is_under_way).map(|due| (due, job)));
+        }
+        due.sort_by_key(|&(due, _)| due);
+        let due: Vec<_> = due.into_iter().map(|(_, job)| job).take(room).collect();
+        for &job in &due {
+            self.0.entry(job).and_modify(|reading| reading.is_under_way = true);
+        }
+        due
+    }
+
+    pub fn record(&mut self, job: JobId, outcome: Result<JobView, String>) {
+        let running = self.0.values().filter(|reading| reading.is_running()).count() as u32;
+        let Some(reading) = self.0.get_mut(&job) else { return };
+        reading.is_under_way = false;
+        reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(without_long_tree(view)))).err();
+        let pause = match reading.view.as_ref().map(|view| view.status) {
+            Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
+            // A doubt sounds the page's alarm, so it is not left standing.
+            Some(Status::TimeLimit | Status::Cancelled | Status::Failed) if reading.doubt.is_none() => {
+                Some(BETWEEN_READS_OF_STOPPED)
+            }
+            _ => Some(BETWEEN_READS.max(Duration::from_secs(1) * running / MOST_READS_PER_SECOND)),
+        };
+        reading.due = pause.map(|pause| Instant::now() + pause);
+    }
+}
+
+impl Reading {
+    fn is_running(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| !has_ended(view))
+    }
+
+    fn is_outdated(&self, now: Instant) -> bool {
+        self.is_running() && !self.is_under_way && self.due.is_some_and(|due| now > due + GRACE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::watched::running_job;
+
+    #[test]
+    fn a_failed_read_of_a_stopped_job_is_soon_repeated() {
+        let view = JobView { status: Status::Cancelled, ..running_job() };
+        let (job, mut readings) = (view.job, Readings::default());
+        let is_due_soon =
+            |readings: &mut Readings| readings.take_due(&[job], Instant::now() + BETWEEN_READS) == [job];
+        assert!(is_due_soon(&mut readings));
+        readings.record(job, Ok(view));
+        assert!(!is_due_soon(&mut readings));
+        readings.record(job, Err("cut off".into()));
+        assert!(is_due_soon(&mut readings));
+    }
+}
