@@ -15,9 +15,10 @@ mod export;
 mod fleet;
 mod request;
 mod revocation;
+mod serial;
 mod upload;
 
-pub use access::{REVOKED_MACHINES, Revoked, RevokedMachines, Role, Serial};
+pub use access::{REVOKED_MACHINES, Revoked, RevokedMachines, Role};
 pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded, Start, Status, TimeLeft};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
@@ -33,4 +34,10 @@ pub use request::{
     RestoreParameters, ResumeParameters, SubmitParameters, Ticket, job_name,
 };
 pub use revocation::{Ended, Holder, Kind, Subject, Verifier};
+pub use serial::Serial;
 pub use upload::{MAX_FILE_BYTES, Upload};
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

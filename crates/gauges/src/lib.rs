@@ -32,3 +32,8 @@ pub fn percentile(mut values: Vec<f64>, share: f64) -> Option<f64> {
     values.sort_by(f64::total_cmp);
     values.get(((values.len() as f64 * share).ceil() as usize).saturating_sub(1)).copied()
 }
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

@@ -18,3 +18,8 @@ pub use cost::Cost;
 pub use record::{Call, Event, History, Job, Optimum, PeerIndex, Record, Reply, Request, Seconds};
 pub use recorder::{Moment, Recorder};
 pub use recovery::seconds_to_recover;
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

@@ -29,3 +29,8 @@ use std::io::Write;
 fn print(line: impl std::fmt::Display) -> std::io::Result<()> {
     writeln!(std::io::stdout(), "{line}")
 }
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

@@ -66,7 +66,7 @@ impl Up {
         let layout = Layout { sites, peers_per_site, threads, ..Layout::default() };
         let mut fleet = Fleet::new(layout, self.shaped.then(Shape::default), &self.binary, dir)?;
         fleet.traces = self.trace.then(|| dir.join(crate::evidence::TRACES));
-        let links = fleet.network.measure()?;
+        let links = crate::network::measure(&fleet.network)?;
         fleet.boot()?;
         write_environment(&fleet, dir)?;
         let description =

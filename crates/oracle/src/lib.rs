@@ -47,3 +47,8 @@ impl Components {
         vertices.windows(2).all(|pair| self.of(pair[0]) == self.of(pair[1]))
     }
 }
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

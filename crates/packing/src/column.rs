@@ -1,9 +1,9 @@
 //! A block of a column of numbers. Each is stored as its difference from a guess, and those byte by byte: first all the
 //! lowest bytes, and so on. Each block takes whichever way of guessing packs a sample of it best.
 
+use crate::error::{Error, Result};
 use crate::number::{Levelled, MOST_PLACES};
 use crate::stream::{Sink, Source};
-use crate::{Error, Result};
 use std::ops::Range;
 
 /// Enough to pay for a plane's Huffman table, and few enough to stay in the processor's cache.

@@ -1,7 +1,7 @@
 //! The `E` lines, a block at a time.
 
-use crate::Result;
 use crate::column::{BLOCK, Guess, Plain};
+use crate::error::Result;
 use crate::line::Line;
 use crate::number::{Decimal, Levelled};
 use crate::places::Places;

@@ -18,6 +18,8 @@
 mod census;
 mod column;
 mod edges;
+mod error;
+mod format;
 mod line;
 mod number;
 mod places;
@@ -26,29 +28,17 @@ mod stream;
 mod text;
 
 pub use census::{Census, Size};
+pub use error::Error;
+pub use format::FORMAT;
 
 use edges::{EdgeReader, EdgeWriter};
+use error::Result;
+use format::MAGIC;
 use line::{Kind, Line};
 use places::Places;
 use sites::{SiteReader, SiteWriter};
 use stream::{ByteReader, ByteWriter, Sink, Source};
 use text::{TextReader, TextWriter};
-
-const MAGIC: &[u8] = b"GWPK";
-/// Raised when an earlier release could not read what this one writes. Every later release reads this one.
-const FORMAT: u64 = 1;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("the packed file is damaged")]
-    Damaged,
-    #[error("the file is packed in format {0}, and this release reads only format {FORMAT}")]
-    Format(u64),
-    #[error("there is not the memory to pack or unpack the file")]
-    NoMemory,
-}
-
-type Result<T> = std::result::Result<T, Error>;
 
 pub fn is_packed(bytes: &[u8]) -> bool {
     bytes.starts_with(MAGIC)
@@ -142,4 +132,9 @@ fn header(packed: &[u8]) -> Result<(Size, &[u8], Source<'_>)> {
     }
     let size = Size { bytes: source.number()?, lines: source.number()?, prizes: source.number()? };
     Ok((size, source.take(blake3::OUT_LEN)?, source))
+}
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

@@ -1,7 +1,7 @@
 //! The kinds of line. One that is not spelt exactly as it would be written again is just text.
 
+use crate::error::{Error, Result};
 use crate::number::{Decimal, take_whole, write_whole};
-use crate::{Error, Result};
 
 /// More than a line of numbers takes while it is written, whatever they are.
 pub const SLACK: usize = 128;

@@ -1,10 +1,10 @@
 //! The `DD` lines, and what they say of the edges: those join vertices that are near, and cost by their length.
 
 use crate::column::{BLOCK, Plain};
+use crate::error::{Error, Result};
 use crate::line::{self, Line};
 use crate::number::Levelled;
 use crate::stream::{Sink, Source};
-use crate::{Error, Result};
 use std::cell::OnceCell;
 
 pub const SHORTEST_LINE: u64 = "DD 1 0 0\n".len() as u64;

@@ -1,7 +1,7 @@
 //! Lines with one vertex and perhaps a prize, a block at a time.
 
-use crate::Result;
 use crate::column::{BLOCK, Plain};
+use crate::error::Result;
 use crate::number::{Decimal, Levelled};
 use crate::stream::{Sink, Source};
 

@@ -1,6 +1,6 @@
 //! What sections are made of: numbers of any length, and runs of bytes under zstd.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 use std::cell::RefCell;
 use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
 

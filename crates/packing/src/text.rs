@@ -3,9 +3,9 @@
 //! In place of a number stand a mark and its column, so a reader knows nothing of how columns are chosen.
 
 use crate::column::{BLOCK, Plain};
+use crate::error::{Error, Result};
 use crate::number::Decimal;
 use crate::stream::{ByteReader, ByteWriter, Sink, Source};
-use crate::{Error, Result};
 
 const MARK: u8 = 1;
 /// Odd columns count in this decimal place, as a map's degrees do, and even ones are whole.

@@ -1,6 +1,6 @@
 //! Turns a scenario's `[[jobs]]` into files to submit.
 
-use super::Delay;
+use crate::delay::Delay;
 use anyhow::{Context, Result, bail, ensure};
 use local::Outcome;
 use rand::seq::SliceRandom;

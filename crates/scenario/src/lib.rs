@@ -1,12 +1,15 @@
 //! A scenario file: a fleet, its links, jobs, clients and faults. The lab plays it on real processes, and the
 //! simulator on virtual ones. `docs/internals/lab.md` describes the format.
 
+mod delay;
 mod expected_failure;
 mod fleet;
 mod jobs;
 mod simulator;
 mod step;
+mod sweep;
 
+pub use delay::{Delay, parse_seconds};
 pub use expected_failure::ExpectedFailure;
 pub use fleet::{Layout, Memory, Shape, site_name};
 pub use jobs::{Options, Submission};
@@ -97,32 +100,6 @@ pub struct Play<'a> {
     pub fault: &'a Fault,
     /// For its victims.
     pub random: Pcg64,
-}
-
-/// Written as a number of seconds.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(try_from = "f64")]
-pub struct Delay(pub Duration);
-
-impl Delay {
-    fn two_seconds() -> Self {
-        Self(Duration::from_secs(2))
-    }
-}
-
-impl TryFrom<f64> for Delay {
-    type Error = anyhow::Error;
-
-    fn try_from(seconds: f64) -> Result<Self> {
-        parse_seconds(&seconds.to_string()).map(Self)
-    }
-}
-
-/// Up to a year, so that adding it to the clock cannot overflow.
-pub fn parse_seconds(text: &str) -> Result<Duration> {
-    let time = Duration::try_from_secs_f64(text.parse()?)?;
-    ensure!(time.as_secs() < 366 * 24 * 3600, "{text} seconds is too long");
-    Ok(time)
 }
 
 impl Scenario {
@@ -245,4 +222,9 @@ mod tests {
             assert!(error.contains(complaint), "{error}");
         }
     }
+}
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

@@ -117,7 +117,7 @@ impl Step {
     fn parse(words: &[&str]) -> Result<Self> {
         let job = |rest: &[&str]| (!rest.is_empty()).then(|| rest.join(" "));
         Ok(match *words {
-            ["wait", seconds] => Self::Wait(crate::parse_seconds(seconds)?),
+            ["wait", seconds] => Self::Wait(crate::delay::parse_seconds(seconds)?),
             ["until", "ready"] => Self::UntilReady,
             ["until", name, ref rest @ ..] => Self::Until(name.into(), job(rest)),
             ["expect", "running", ref rest @ ..] => Self::ExpectRunning(job(rest)),

@@ -4,13 +4,10 @@
 
 use crate::clients::Job;
 use crate::dice::Dice;
-use crate::world::{Damage, World};
+use crate::world::{Damage, REVOKING, World};
 use protocol::{Event, Founding, PeerId, Reply, Request, RequestId, Status, Time, inspect};
 use std::collections::BTreeSet;
 use std::time::Duration;
-
-/// The operator's, and the least of the revoked user's. Clients never count so far.
-pub(crate) const REVOKING: RequestId = 1 << 62;
 
 /// The longest between two tries.
 const REST: Duration = Duration::from_millis(500);

@@ -24,3 +24,8 @@ mod world;
 pub use campaign::{Tally, campaign, play};
 pub use checks::{Promise, Violation};
 pub use scale::{Report, measure, plot};
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_circles_only_in(env!("CARGO_MANIFEST_DIR"), &["workload", "world"]);
+}

@@ -1,7 +1,8 @@
 //! Promise 4: the lower bound that clients see never falls. A job that resumes another starts from that one's.
 
+use super::Evidence;
 use super::evidence::Told;
-use super::{Evidence, Findings};
+use super::findings::Findings;
 use crate::Status;
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -1,7 +1,8 @@
 //! Promise 2: no subtree is lost, so once the faults are over every job ends.
 
+use super::Evidence;
 use super::evidence::Story;
-use super::{Evidence, Findings, require};
+use super::findings::{Findings, require};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     let Some(end) = evidence.end else { return };

@@ -1,6 +1,7 @@
 //! A list has every job that a client had been told of, and none that had been forgotten. So a name means the latest job.
 
-use super::{Evidence, Findings, require};
+use super::Evidence;
+use super::findings::{Findings, require};
 use crate::{Call, Event, Request, Seconds};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};

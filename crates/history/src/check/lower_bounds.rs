@@ -1,7 +1,8 @@
 //! Promise 1: a lower bound never exceeds the optimum, and meets it in a final answer.
 
+use super::Evidence;
 use super::evidence::Told;
-use super::{Evidence, Findings, require};
+use super::findings::{Findings, require};
 use crate::{Cost, Status};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -2,8 +2,9 @@
 //!
 //! On a graph an early end shows only if it costs the optimum. The synthetic tree shows every missing node.
 
+use super::Evidence;
 use super::evidence::{File, Story, Told};
-use super::{Evidence, Findings, require};
+use super::findings::{Findings, require};
 use crate::{Request, Seconds, Status};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -1,7 +1,8 @@
 //! Promise 4: the best solution that clients see never gets worse.
 
+use super::Evidence;
 use super::evidence::{Story, Told};
-use super::{Evidence, Findings};
+use super::findings::Findings;
 use crate::Cost;
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -1,6 +1,7 @@
 //! A submission is one job however often it is retried, and a new ticket makes a new job.
 
-use super::{Evidence, Findings, require};
+use super::Evidence;
+use super::findings::{Findings, require};
 use crate::{Event, Request};
 use serde::Deserialize;
 use std::collections::HashMap;

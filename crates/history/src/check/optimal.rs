@@ -1,7 +1,8 @@
 //! Promise 1: every solution shown is feasible, and a final answer is the optimum.
 
+use super::Evidence;
 use super::evidence::{File, Story, Told};
-use super::{Evidence, Findings, require};
+use super::findings::{Findings, require};
 use crate::{Cost, Optimum, Request, Status};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

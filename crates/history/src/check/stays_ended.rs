@@ -1,7 +1,8 @@
 //! A job that has ended stays ended, and a proof beats a cancellation.
 
+use super::Evidence;
 use super::evidence::Told;
-use super::{Evidence, Findings};
+use super::findings::Findings;
 use crate::Status;
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

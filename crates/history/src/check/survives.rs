@@ -1,7 +1,8 @@
 //! Promise 4: what was acknowledged outlives any crash and the loss of a site, and every peer can serve it.
 
+use super::Evidence;
 use super::evidence::Story;
-use super::{Evidence, Findings, require};
+use super::findings::{Findings, require};
 use crate::{Call, Seconds, Status};
 use std::collections::BTreeMap;
 

@@ -3,8 +3,9 @@
 //! Throughput is the work that the solver counts for the nodes, since one node of a graph may cost ten times another.
 //! But a crash must not make nodes dearer, so each counts for no more than nodes cost a control at that stage.
 
+use super::Evidence;
 use super::evidence::{Effort, File, SPREAD, Story, Timeline};
-use super::{Evidence, Findings, quantile, require};
+use super::findings::{Findings, quantile, require};
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
 const LIMIT: Seconds = 60.0;

@@ -3,9 +3,10 @@
 //! A history does not show the disks. So news is let spread as fast as the faults allow, and an acknowledgement
 //! is wrong if even then its peer could not have heard that two sites had stored it.
 
+use super::Evidence;
 use super::evidence::{SPREAD, Story, Timeline, Told};
+use super::findings::{Findings, require};
 use super::never_early::earliest_proof;
-use super::{Evidence, Findings, require};
 use crate::fleet::Fleet;
 use crate::{Acknowledged, Event, PeerIndex, Seconds};
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -1,6 +1,7 @@
 //! The history can be judged, and every reply is one that `docs/reference/api.md` allows for a valid request.
 
-use super::{Evidence, Findings, require};
+use super::Evidence;
+use super::findings::{Findings, require};
 use crate::{Call, Event, Reply, Status};
 
 /// Busy, cut off, or tired of a stalled upload.

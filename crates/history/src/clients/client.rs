@@ -1,6 +1,6 @@
 //! One client: it makes one call at a time, and records each.
 
-use super::{Receipt, Shared, Tracked};
+use super::shared::{Receipt, Shared, Tracked, lock};
 use crate::{Answer, Call, Cost, Event, Job, PeerIndex, Reply, Request};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -9,6 +9,7 @@ use serde::Deserialize;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread;
 
 pub struct Client {
     pub shared: Arc<Shared>,
@@ -30,7 +31,15 @@ struct Ticket {
 }
 
 impl Client {
-    pub fn new(shared: Arc<Shared>, number: usize) -> Self {
+    pub fn spawn(shared: &Arc<Shared>, act: impl FnOnce(Self) + Send + 'static) {
+        let client = Self::new(shared);
+        let mut threads = lock(&shared.threads);
+        threads.retain(|thread| !thread.is_finished());
+        threads.push(thread::spawn(move || act(client)));
+    }
+
+    pub fn new(shared: &Arc<Shared>) -> Self {
+        let (shared, number) = (shared.clone(), shared.clients_made.fetch_add(1, Ordering::Relaxed));
         let random = Pcg64::seed_from_u64(shared.workload.seed.rotate_left(32) ^ number as u64);
         Self { shared, random, number, best: HashMap::new() }
     }

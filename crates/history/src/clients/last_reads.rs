@@ -1,7 +1,7 @@
 //! Reads by new clients, above all the closing ones, which show whether everything acknowledged is still there.
 
 use super::client::Client;
-use super::{Shared, Tracked};
+use super::shared::{Shared, Tracked};
 use crate::{PeerIndex, Request};
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,9 +16,9 @@ pub fn read_everything(shared: &Arc<Shared>, deadline: Instant) {
     std::thread::scope(|scope| {
         for peer in latest_started(shared) {
             for share in jobs.chunks(jobs.len().div_ceil(CLIENTS_A_PEER).max(1)) {
-                scope.spawn(move || read_until_ended(shared.client(), peer, share.to_vec(), deadline));
+                scope.spawn(move || read_until_ended(Client::new(shared), peer, share.to_vec(), deadline));
             }
-            scope.spawn(move || shared.client().call(peer, None, Request::List));
+            scope.spawn(move || Client::new(shared).call(peer, None, Request::List));
         }
     });
 }
@@ -26,7 +26,7 @@ pub fn read_everything(shared: &Arc<Shared>, deadline: Instant) {
 pub fn read_anywhere(shared: &Arc<Shared>, tracked: &Tracked, edges: bool, deadline: Instant) -> bool {
     let Some(receipt) = tracked.receipt.get() else { return false };
     let is_shown_at = |peer| {
-        let mut client = shared.client();
+        let mut client = Client::new(shared);
         let request = Request::Read { id: receipt.id.clone(), seen: None, edges };
         while Instant::now() < deadline && client.ask(peer, &tracked.job, request.clone()).is_none() {
             client.pause();

@@ -1,7 +1,7 @@
 //! A stream of small side jobs, whose optima the brute force knows.
 
 use super::client::Client;
-use super::lock;
+use super::shared::lock;
 use crate::{Job, Optimum};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
@@ -36,7 +36,7 @@ pub fn generate(mut source: Client) {
         if !cancelled {
             seed = source.random.random();
         }
-        shared.spawn(move |mut client| {
+        Client::spawn(&shared, move |mut client| {
             client.submit(&tracked, None);
             if cancelled {
                 client.cancel(&tracked);

@@ -1,7 +1,7 @@
 //! A mixed load: uneven users who submit at random moments, and clients who only read.
 
 use super::Bench;
-use super::attempt::{self, GRACE, Reply};
+use super::client::{self, GRACE, Reply};
 use crate::fleet::Fleet;
 use crate::process;
 use anyhow::{Context, Result};
@@ -82,10 +82,10 @@ impl<'a> Crowd<'a> {
         let peers = self.some_peers(&mut random).join(",");
         let ask = |mut command: std::process::Command| {
             command.args(["--peer", &peers, "--client"]).arg(&self.credentials[user]);
-            attempt::time(command, self.dir, self.bench.time_limit + GRACE, |_| ())
+            client::time(command, self.dir, self.bench.time_limit + GRACE, |_| ())
         };
         thread::sleep(self.bench.over.mul_f64(random.random()));
-        let mut submit = attempt::command(self.bench, "submit");
+        let mut submit = client::command(self.bench, "submit");
         submit.arg(file);
         let first = ask(submit)?;
         let Some(job) = first.field("job").as_str().map(str::to_owned) else {

@@ -40,7 +40,8 @@ impl fmt::Display for Measured {
     }
 }
 
-pub fn all(network: &Network) -> Result<Vec<Measured>> {
+/// Times and floods every link. It takes two seconds, and should not compete with peers.
+pub fn measure(network: &Network) -> Result<Vec<Measured>> {
     let round_trips = on_every_link(network, |_, near, far| round_trip_ms(near, far))?;
     let rates = on_every_link(network, mbit)?;
     let measured = network.links().iter().zip(round_trips).zip(rates);

@@ -7,17 +7,15 @@ mod relay;
 mod site;
 
 pub use link::{Link, Traffic};
-pub use measure::Measured;
+pub use measure::{Measured, measure};
 pub use namespace::gain_rights;
 pub use site::Site;
 
 use anyhow::{Context, Result};
+use namespace::NO_NAMESPACES;
 use relay::Relay;
 use scenario::Shape;
 use std::sync::Arc;
-
-const NO_NAMESPACES: &str = "cannot shape links, since this machine does not allow the network namespaces that \
-    it takes (allow unprivileged user namespaces and install iproute2, or run unshaped)";
 
 pub struct Network {
     pub sites: Vec<Site>,
@@ -45,10 +43,5 @@ impl Network {
     /// One for each direction between each two sites, or none if the network is not shaped.
     pub fn links(&self) -> &[Arc<Link>] {
         self.relay.as_ref().map_or(&[], |relay| &relay.links)
-    }
-
-    /// Times and floods every link. It takes two seconds, and should not compete with peers.
-    pub fn measure(&self) -> Result<Vec<Measured>> {
-        measure::all(self)
     }
 }

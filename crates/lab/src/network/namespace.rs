@@ -100,3 +100,6 @@ fn keep_offload_headers(wire: &OwnedFd) -> nix::Result<()> {
     };
     nix::errno::Errno::result(result).map(drop)
 }
+
+pub const NO_NAMESPACES: &str = "cannot shape links, since this machine does not allow the network namespaces that \
+    it takes (allow unprivileged user namespaces and install iproute2, or run unshaped)";

@@ -94,7 +94,7 @@ impl Run {
             fleet.network.sites.iter().try_for_each(|site| fleet.disks.watch(site))?;
         }
         fleet.traces = Some(session.dir.join(evidence::TRACES));
-        session.manifest.links = fleet.network.measure()?;
+        session.manifest.links = crate::network::measure(&fleet.network)?;
         (0..fleet.layout.peers()).for_each(|peer| session.recorder.record(faults::started(&fleet, peer)));
         let booting = session.recorder.now();
         fleet.boot()?;

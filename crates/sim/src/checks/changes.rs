@@ -1,8 +1,9 @@
 //! Rule 15: lists, cancels and deletions go by all that any client was told before they were asked for.
 
+use super::Promise::NeverWorse;
 use super::durability::held;
 use super::lost_disks::LostDisks;
-use super::{Checked, Promise::NeverWorse, require};
+use super::promise::{Checked, require};
 use crate::clients::{Ask, Call, Job, has_ended};
 use crate::world::World;
 use protocol::inspect::Stored;

@@ -1,6 +1,7 @@
 //! Promise 3: no peer believes that a job is over, let alone says so, without a reason.
 
-use super::{Checked, Promise::NoEarlyEnd, require};
+use super::Promise::NoEarlyEnd;
+use super::promise::{Checked, require};
 use crate::clients::Job;
 use crate::world::World;
 use protocol::{Note, Status};

@@ -1,6 +1,7 @@
 //! Promise 2, and rules 1 to 6 with it: no ledger, on any peer, ever shuts out what is still needed.
 
-use super::{Checked, Promise::NoSubtreeLost, require};
+use super::Promise::NoSubtreeLost;
+use super::promise::{Checked, require};
 use crate::clients::Job;
 use crate::workload::WatchedPart;
 use crate::world::World;

@@ -1,6 +1,7 @@
 //! Promise 4 and rule 8: whatever is acknowledged was first synced at two sites, and so was its file.
 
-use super::{Breach, Checked, Promise::Durable, require};
+use super::Promise::Durable;
+use super::promise::{Breach, Checked, require};
 use crate::clients::{Job, has_ended};
 use crate::world::World;
 use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};

@@ -3,7 +3,8 @@
 //! All that happens between two calms is one **blow**. It is judged by what befell the machines, and never by the
 //! keepers that the protocol chose, so a poor choice excuses nothing.
 
-use super::{Checked, Promise::QuorumKept, require};
+use super::Promise::QuorumKept;
+use super::promise::{Checked, require};
 use crate::world::{Sighting, World};
 use protocol::{Founding, Peer, Reply, Time};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,6 +1,7 @@
 //! Promise 1: every solution shown is real, and a final answer equals brute force.
 
-use super::{Checked, Promise::Optimum, require};
+use super::Promise::Optimum;
+use super::promise::{Checked, require};
 use crate::workload::Subject;
 use protocol::{JobView, Status};
 

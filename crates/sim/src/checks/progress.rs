@@ -1,6 +1,7 @@
 //! Rule 11: a stopped job's progress ends up whole and alike on every disk, and a proved or forgotten job's on none.
 
-use super::{Checked, Promise::ProgressKept, require};
+use super::Promise::ProgressKept;
+use super::promise::{Checked, require};
 use crate::clients::Job;
 use crate::world::{Sighting, World};
 use protocol::{BlobId, JobId, Key, Note, Status, inspect};

@@ -1,8 +1,9 @@
 //! Promise 4 and rule 9: no answer is worse than one that any client had before the question was asked.
 
+use super::Promise::NeverWorse;
 use super::durability::strength;
 use super::lost_disks::LostDisks;
-use super::{Checked, Promise::NeverWorse, require};
+use super::promise::{Checked, require};
 use crate::clients::{Ask, Call, Job};
 use crate::workload::unrounded;
 use crate::world::World;

@@ -1,6 +1,6 @@
 //! Promise 5: within 60 seconds of the last fault, live workers spend 90% of their time on new nodes or tasks.
 
-use super::{Checked, Promise, require};
+use super::promise::{Checked, Promise, require};
 use crate::world::World;
 use protocol::Time;
 use search::tasks::Name;
@@ -39,7 +39,7 @@ impl Recovery {
     }
 
     /// Whether throughput is back, for a fleet that has more work than it can finish.
-    pub fn has_recovered(&mut self, calm_since: Time, world: &World) -> Result<bool, super::Breach> {
+    pub fn has_recovered(&mut self, calm_since: Time, world: &World) -> Result<bool, super::promise::Breach> {
         let window = world.now() - self.window_start;
         if window < WINDOW {
             return Ok(false);

@@ -2,7 +2,8 @@
 //!
 //! It is judged after each one. A peer that did not take up what it had synced is caught at its next checkpoint.
 
-use super::{Checked, Promise::ProgressKept, require};
+use super::Promise::ProgressKept;
+use super::promise::{Checked, require};
 use crate::clients::Job;
 use crate::world::{Sighting, World};
 use protocol::{BlobId, Bytes, JobId, Key, Note, Status, inspect};

@@ -19,9 +19,7 @@ use crate::run::Run;
 use anyhow::Result;
 use scenario::Scenario;
 use std::sync::atomic::Ordering::Relaxed;
-use watcher::Watcher;
-
-type Progress<'a> = &'a (dyn Fn(&str) + Sync);
+use watcher::{Progress, Watcher};
 
 /// Plays each run of the scenario's sweep. `progress` hears a line every few beats, and `watch` sees each report
 /// as its run ends.

@@ -2,7 +2,7 @@
 
 use super::report::{Report, Sample};
 use super::series::SERIES;
-use super::{Progress, scripts, setup};
+use super::{scripts, setup};
 use crate::checks::Checked;
 use crate::run::Onlooker;
 use crate::setup::Setup;
@@ -239,3 +239,5 @@ fn resident_bytes() -> Option<usize> {
     let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.trim().strip_suffix("kB")?;
     kib.trim().parse().ok().map(|kib: usize| kib << 10)
 }
+
+pub type Progress<'a> = &'a (dyn Fn(&str) + Sync);

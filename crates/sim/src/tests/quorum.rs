@@ -1,9 +1,8 @@
 //! No peer speaks or acts for the fleet from its own copy (rule 15).
 
 use super::stage::{Stage, job};
-use crate::intruders::REVOKING;
 use crate::setup::options;
-use crate::world::{Damage, Sighting};
+use crate::world::{Damage, REVOKING, Sighting};
 use protocol::{
     Acknowledged, BlobId, Event, JobId, JobOptions, Key, Reply, Request, Site, Spec, Status, inspect,
 };

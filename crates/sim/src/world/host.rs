@@ -3,7 +3,6 @@
 use super::disk::Operation;
 use super::thread::Thread;
 use super::{Clock, Damage, Happening, Input, Process, Sighting, World};
-use crate::intruders::REVOKING;
 use protocol::{
     Bytes, Config, Effect, Ending, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, RequestId, Task,
     WorkerId,
@@ -11,6 +10,9 @@ use protocol::{
 use search::tasks::Notice;
 use std::net::SocketAddr;
 use std::time::Duration;
+
+/// The operator's, and the least of the revoked user's. Clients never count so far.
+pub(crate) const REVOKING: RequestId = 1 << 62;
 
 /// About how long a thread or a load takes to react.
 const REACTION: Duration = Duration::from_millis(5);

@@ -14,6 +14,7 @@ mod thread;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Damage;
+pub(crate) use host::REVOKING;
 pub(crate) use memory::AMPLE_MEMORY;
 #[cfg(test)]
 pub(crate) use memory::SCANT_MEMORY;
