@@ -20,6 +20,7 @@ Read these five first:
 
 | The protocol | |
 |---|---|
+| [circles](circles.md) | Finding files that import each other, and what made them |
 | [layers](layers.md) | How the protocol was put in layers without changing a message |
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
 | [claims](claims.md) | A claim is one code |
