@@ -4,9 +4,10 @@ use super::Rules;
 use super::drops::{Drops, SPARE_METRES};
 use super::ground::Ground;
 use super::islands::{self, Net};
+use super::pieces::{Piece, Spot};
 use super::points::Point;
 use super::report::{Kind, Report};
-use super::streets::{Foot, Piece, Spot, Streets};
+use super::streets::{Foot, Streets};
 use crate::earth::Plane;
 use crate::join::{Crowded, Index, TOUCH_METRES};
 use crate::legend::Role;
@@ -144,7 +145,7 @@ impl Taps {
         if let Some(reach) = drops.rules.reach {
             let plane = Plane::at(at.at);
             for segment in streets.segments(at.at, reach + TOUCH_METRES)? {
-                let (piece, ends) = (&streets.pieces[segment.0], streets.ends(segment));
+                let (piece, ends) = (streets.piece_of(segment), streets.ends(segment));
                 if !is_wanted(piece) {
                     continue;
                 }
@@ -155,7 +156,7 @@ impl Taps {
                     let is_near = |end: &usize| plane.metres(ends[*end]) <= reach + TOUCH_METRES;
                     let near = (0..2).filter(is_near).map(|end| end as f64);
                     shares
-                        .extend(near.filter(|&share| streets.end_at(streets.spot(segment, share)).is_some()));
+                        .extend(near.filter(|&share| streets.is_end_of_whole(streets.spot(segment, share))));
                 }
                 self.is_in_reach |= span.is_some() || !shares.is_empty();
                 has_road |= is_road && span.is_some();

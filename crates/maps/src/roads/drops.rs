@@ -1,9 +1,11 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
 use super::Rules;
+use super::chains::Tracing;
 use super::ground::Ground;
+use super::pieces::Piece;
 use super::points::Point;
-use super::streets::{Foot, Piece, Streets};
+use super::streets::{Foot, Streets};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::legend::Role;
 use crate::place::Place;
@@ -16,6 +18,8 @@ const FIRST_SEARCH_METRES: f64 = 50.0;
 const OWN_METRES: f64 = 1.0;
 /// A wall that runs beside a road for this long has a drop at each end, since the cable may come from either side.
 const FRONT_METRES: f64 = 25.0;
+/// A further drop to a road ends this many times its length from the others. So a street corner gets none, and a hairpin does.
+const APART: f64 = 1.5;
 
 #[derive(Clone, Copy)]
 pub struct Drops<'a> {
@@ -96,7 +100,7 @@ impl Drops<'_> {
                 front.extend(self.allows(at, other)?.then_some(other));
             }
         }
-        front.sort_by_key(|other| (other.spot.piece, other.spot.along.to_bits()));
+        front.sort_by_key(|other| (other.segment, other.share.abs().to_bits()));
         let ends = front.first().into_iter().chain(front.last()).copied();
         Ok(ends
             .filter(|end| !crate::earth::is_within(end.spot.at, foot.spot.at, FRONT_METRES / 2.0))
@@ -175,7 +179,7 @@ impl Drops<'_> {
         }
     }
 
-    /// So `few` on each cluster, lest scraps of road crowd out the street. Nearest first.
+    /// So `few` on each cluster, lest scraps of road crowd out the street. The nearest is first.
     fn nearest(
         self,
         at: &Place,
@@ -187,7 +191,8 @@ impl Drops<'_> {
         let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
         let is_open =
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
-        let mut feet = Vec::from_iter(streets.feet_of(at, most, is_open)?.into_iter().rev());
+        let all = streets.feet_of(at, most, is_open)?;
+        let mut feet = Vec::from_iter(all.iter().rev().copied());
         let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::new());
         let (mut done, mut passed) = (HashSet::new(), HashSet::new());
         while let Some(foot) = feet.pop() {
@@ -222,7 +227,34 @@ impl Drops<'_> {
             done.insert(piece.whole.0);
             passed.extend(piece.whole.1.map(|end| (end, price)));
         }
+        // A road that bends round the site gets the drops that are left over, and so crowds out no other.
+        for (rank, &foot) in all.iter().enumerate().filter(|_| streets.tracing == Tracing::ByShape && few > 1)
+        {
+            let piece = &streets.pieces[foot.spot.piece];
+            if let Some(count) = counts.get_mut(&piece.cluster).filter(|count| **count < few)
+                && (role == Role::Road || way(piece).price > 0.0)
+                && self.comes_back(foot, &all[..rank], &chosen)
+                && self.allows(at, foot)?
+            {
+                *count += 1;
+                chosen.push(foot);
+            }
+        }
         Ok(chosen)
+    }
+
+    /// Whether a line is nearer at a foot than just before and after it, and on another side of the site than its drops.
+    fn comes_back(self, foot: Foot, nearer: &[Foot], chosen: &[Foot]) -> bool {
+        let streets = self.streets;
+        let price = |foot: &Foot| streets.way_of(foot.spot.piece).price;
+        let leads_here = |other: &Foot| {
+            streets.ends(other.segment).contains(&foot.spot.at)
+                && other.spot.at != foot.spot.at
+                && price(other) == price(&foot)
+        };
+        let is_beside =
+            |other: &Foot| crate::earth::is_within(other.spot.at, foot.spot.at, APART * foot.metres);
+        !nearer.iter().rev().any(leads_here) && !chosen.iter().any(is_beside)
     }
 
     /// The nearest spot of a segment that is allowed, if its foot is not.

@@ -4,7 +4,7 @@ use super::access::{self, Access};
 use super::drops::SPARE_METRES;
 use super::ground::{Ground, Rate};
 use super::points::{self, Point};
-use super::recipe::EDITION;
+use super::recipe::edition;
 use super::report::{Kind, Report};
 use super::spare::Spare;
 use super::streets::Streets;
@@ -113,7 +113,7 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let spare = Some(Spare::of(&streets));
+        let (spare, tracing) = (Some(Spare::of(&streets)), streets.tracing);
         drop(streets);
         if draft.positions.is_empty() {
             // A file has a vertex, even with nothing to serve.
@@ -146,7 +146,7 @@ impl Survey {
             areas: areas.all,
             barriers: barriers.all,
             forbidden: barriers.roads,
-            edition: EDITION,
+            edition: edition(tracing),
             notes: own_notes,
         };
         let head = [Entry::Geographic]

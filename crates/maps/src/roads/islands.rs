@@ -2,8 +2,9 @@
 //! merely lies nearest.
 
 use super::drops::{Drops, Wanted};
+use super::pieces::Piece;
 use super::points::Point;
-use super::streets::{Foot, Piece};
+use super::streets::Foot;
 use crate::join::{Crowded, TOUCH_METRES};
 use crate::legend::Role;
 use crate::place::Place;

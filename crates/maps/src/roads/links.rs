@@ -2,9 +2,11 @@
 //!
 //! They are found from the streets alone, so a variant has the links that a new import would have.
 
+use super::chains::{self, Tracing};
 use super::ground::Ground;
+use super::pieces::{Piece, Spot};
 use super::report::{Kind, Report};
-use super::streets::{Foot, Piece, Spot, Streets};
+use super::streets::{Foot, Segment, Streets};
 use super::ways::Way;
 use crate::earth::{self, Position};
 use crate::join::{Crowded, NEAR_METRES, TOUCH_METRES};
@@ -21,7 +23,7 @@ struct Links<'a> {
     ground: &'a Ground,
     budget: &'a Budget<'a>,
     found: Vec<[Spot; 2]>,
-    /// The pieces of existing cable that are on a bridge or in a tunnel, though they do not say so.
+    /// The wholes of existing cable that are on a bridge or in a tunnel, though they do not say so.
     carried: HashSet<usize>,
 }
 
@@ -40,10 +42,11 @@ pub fn add(
         for piece in streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Existing) {
             cables.join(piece.ends[0], piece.ends[1]);
         }
+        let spans = chains::spans(&streets.pieces, &streets.ways, streets.tracing);
         links.find_carried()?;
-        links.tie_in_existing(&cables)?;
+        links.tie_in_existing(&cables, &spans)?;
         links.tie_in_crossings()?;
-        links.tie_in_neighbours(&cables)?;
+        links.tie_in_neighbours(&cables, &spans)?;
         let role = |piece: &Piece| streets.ways[piece.way].role;
         // Free cable is a way round a gap, however far it leads.
         let is_apart = |own: &Piece, other: &Piece| {
@@ -79,15 +82,30 @@ impl Links<'_> {
         self.budget.spend(BYTES_PER_LINK)
     }
 
-    /// Of each way's feet, the nearest that a link may lead to.
+    /// The same for all segments that share one link.
+    fn line(&self, segment: Segment) -> usize {
+        let piece = self.streets.piece_of(segment);
+        if self.streets.tracing == Tracing::ByShape { piece.whole.0 } else { piece.way }
+    }
+
+    /// The corners that a foot's segment leads on to.
+    fn onward(&self, foot: &Foot) -> impl Iterator<Item = Position> {
+        self.streets.ends(foot.segment).into_iter().filter(|_| self.streets.tracing == Tracing::ByShape)
+    }
+
+    /// Of each line's feet, the nearest that a link may lead to, unless the line only leads on from a nearer one at its price.
     fn allowed(&self, from: Position, feet: &[Foot]) -> Result<Vec<Foot>, Crowded> {
-        let (mut ways, mut allowed) = (HashSet::new(), Vec::new());
-        for foot in feet.iter().filter(|foot| !self.carried.contains(&foot.spot.piece)) {
-            let way = self.streets.pieces[foot.spot.piece].way;
-            if !ways.contains(&way) && self.ground.allows([from, foot.spot.at])? {
-                ways.insert(way);
+        let (mut lines, mut passed, mut allowed) = (HashSet::new(), HashSet::new(), Vec::new());
+        for foot in feet.iter().filter(|foot| !self.is_carried(foot.spot.piece)) {
+            let key = |at| (earth::key(at), self.streets.way_of(foot.spot.piece).price.to_bits());
+            if !lines.contains(&self.line(foot.segment)) && !passed.contains(&key(foot.spot.at)) {
+                if !self.ground.allows([from, foot.spot.at])? {
+                    continue;
+                }
+                lines.insert(self.line(foot.segment));
                 allowed.push(*foot);
             }
+            passed.extend(self.onward(foot).map(key));
         }
         Ok(allowed)
     }
@@ -110,24 +128,30 @@ impl Links<'_> {
     ) -> Result<(), ImportError> {
         let (streets, degrees) = (self.streets, self.degrees(|way| way.role == role));
         let noun = if role == Role::Road { "a road" } else { "an existing cable" };
-        for (number, piece) in streets.pieces.iter().enumerate() {
+        for segment in 0..streets.legs.all.len() {
+            let piece = streets.piece_of(segment);
             let own = &streets.ways[piece.way];
-            for side in (0..2).filter(|&side| own.role == role && degrees[piece.ends[side]] == 1) {
+            for side in (0..2).filter(|_| own.role == role) {
+                let is_loose =
+                    |&end: &usize| degrees[end] == 1 && streets.nodes[end] == streets.ends(segment)[side];
+                if !piece.whole.1.iter().any(is_loose) {
+                    continue;
+                }
                 self.budget.go_on()?;
-                let (end, behind) =
-                    (streets.vertex(number, side * (piece.polyline.len() - 1)), self.behind(number, side));
+                let (end, mut behind) = (streets.spot(segment, side as f64), self.behind(segment, side));
                 let is_level = |way: &Way| way.level.is_on_ground || way.level == own.level;
                 let is_open = |other: &Piece| is_level(&streets.ways[other.way]) && is_apart(piece, other);
                 let mut feet = streets.feet(end.at, NEAR_METRES, is_open)?;
                 // What the end leads to anyway is no gap, or a short road would be bypassed.
-                let way = |foot: &Foot| streets.pieces[foot.spot.piece].way;
                 let (mut seen, mut met) = (HashSet::new(), HashSet::new());
                 feet.retain(|foot| {
+                    let line = self.line(foot.segment);
                     let is_behind = behind.iter().any(|&at| earth::is_within(at, foot.spot.at, TOUCH_METRES));
                     met.extend(
-                        (seen.insert(way(foot)) && is_behind && way(foot) != piece.way).then(|| way(foot)),
+                        (seen.insert(line) && is_behind && line != self.line(segment)).then_some(line),
                     );
-                    !is_behind && !met.contains(&way(foot))
+                    behind.extend(self.onward(foot).filter(|_| is_behind));
+                    !is_behind && !met.contains(&line)
                 });
                 let links = self.allowed(
                     end.at,
@@ -144,65 +168,77 @@ impl Links<'_> {
         Ok(())
     }
 
-    /// The first few positions of a way, from one end of one of its pieces.
-    fn behind(&self, mut number: usize, side: usize) -> Vec<Position> {
-        let (pieces, mut positions, mut walked) = (&self.streets.pieces, Vec::new(), 0.0);
-        loop {
-            let piece = &pieces[number];
-            let from_end = |along: f64| walked + if side == 0 { along } else { piece.metres() - along };
-            let near = piece.polyline.iter().filter(|(_, along)| from_end(*along) <= 2.0 * NEAR_METRES);
-            positions.extend(near.map(|&(at, _)| at));
-            walked += piece.metres();
-            number = if side == 0 { number + 1 } else { number.wrapping_sub(1) };
-            let leads_on = |next: &Piece| next.way == piece.way && next.ends[side] == piece.ends[1 - side];
-            if walked > 2.0 * NEAR_METRES || !pieces.get(number).is_some_and(leads_on) {
-                return positions;
-            }
+    /// The first few corners of a line, from one end of one of its segments.
+    fn behind(&self, mut segment: Segment, side: usize) -> Vec<Position> {
+        let (legs, line) = (&self.streets.legs.all, self.line(segment));
+        let (mut corners, mut walked) = (vec![legs[segment].ends[side]], 0.0);
+        while let Some(leg) = legs.get(segment)
+            && self.line(segment) == line
+            && corners.last() == Some(&leg.ends[side])
+            && walked + leg.metres <= 2.0 * NEAR_METRES
+        {
+            corners.push(leg.ends[1 - side]);
+            walked += leg.metres;
+            segment = if side == 0 { segment + 1 } else { segment.wrapping_sub(1) };
         }
+        corners
     }
 
     /// Those that are joined to a bridge or a tunnel at both ends, and lie on it all the way.
     fn find_carried(&mut self) -> Result<(), ImportError> {
         let (streets, aloft) = (self.streets, self.degrees(Way::is_road_aloft));
         let is_aloft = |piece: &Piece| streets.ways[piece.way].is_road_aloft();
-        'pieces: for (number, piece) in streets.pieces.iter().enumerate() {
-            if streets.way_of(number).role != Role::Existing || piece.ends.iter().any(|&end| aloft[end] == 0)
-            {
+        let mut strays = HashSet::new();
+        for (segment, leg) in streets.legs.all.iter().enumerate() {
+            let (whole, ends) = streets.pieces[leg.piece].whole;
+            if streets.way_of(leg.piece).role != Role::Existing || ends.iter().any(|&end| aloft[end] == 0) {
                 continue;
             }
-            for start in 0..piece.polyline.len() - 1 {
-                self.budget.go_on()?;
-                for share in [0.0, 0.5] {
-                    let at = streets.spot((number, start), share).at;
-                    if streets.feet(at, TOUCH_METRES, is_aloft)?.is_empty() {
-                        continue 'pieces;
-                    }
-                }
+            self.budget.go_on()?;
+            self.carried.insert(whole);
+            for share in [0.0, 0.5] {
+                let at = streets.spot(segment, share).at;
+                strays.extend(streets.feet(at, TOUCH_METRES, is_aloft)?.is_empty().then_some(whole));
             }
-            self.carried.insert(number);
         }
+        self.carried.retain(|whole| !strays.contains(whole));
         Ok(())
     }
 
+    fn is_carried(&self, piece: usize) -> bool {
+        self.carried.contains(&self.streets.pieces[piece].whole.0)
+    }
+
     fn is_on_ground(&self, piece: usize) -> bool {
-        self.streets.way_of(piece).level.is_on_ground && !self.carried.contains(&piece)
+        self.streets.way_of(piece).level.is_on_ground && !self.is_carried(piece)
     }
 
     /// A cable may have been surveyed apart from the roads, or drawn along older ones. Two lines that do not cross come
-    /// nearest at a vertex of one of them, so each vertex is linked to what is near it.
-    fn tie_in_existing(&mut self, cables: &DisjointSet) -> Result<(), ImportError> {
+    /// nearest at a corner of one of them, so each corner and each junction is linked to what is near it.
+    fn tie_in_existing(&mut self, cables: &DisjointSet, spans: &[[usize; 2]]) -> Result<(), ImportError> {
         let streets = self.streets;
-        let aloft = self.degrees(Way::is_road_aloft);
+        let (aloft, arms) = (self.degrees(Way::is_road_aloft), self.degrees(|_| true));
+        let pairs: HashSet<_> = spans.iter().flat_map(|&[one, other]| [[one, other], [other, one]]).collect();
+        // Whether a line leads from a spot to a node, and meets nothing on the way.
+        let leads = |from: Spot, node| {
+            spans[from.piece].contains(&node)
+                || streets.end_at(from).is_some_and(|own| pairs.contains(&[own, node]))
+        };
         for (role, other) in [(Role::Road, Role::Existing), (Role::Existing, Role::Road)] {
             let (degrees, mut done) = (self.degrees(|way| way.role == role), HashSet::new());
             let is_other = |piece: &Piece| {
                 streets.ways[piece.way].role == other && streets.ways[piece.way].level.is_on_ground
             };
+            let legs = streets.legs.all.iter().filter(|leg| streets.way_of(leg.piece).role == role);
+            let corners: HashSet<_> = legs.flat_map(|leg| leg.ends.map(earth::key)).collect();
             for number in (0..streets.pieces.len()).filter(|&piece| streets.way_of(piece).role == role) {
                 self.budget.go_on()?;
                 let piece = &streets.pieces[number];
                 for from in (0..piece.polyline.len()).map(|index| streets.vertex(number, index)) {
                     let node = streets.end_at(from);
+                    if node.is_none_or(|node| arms[node] == 2) && !corners.contains(&earth::key(from.at)) {
+                        continue;
+                    }
                     // A loose end comes down to the ground, unless the bridge that it lies on goes on.
                     let is_open = self.is_on_ground(number)
                         || node.is_some_and(|node| degrees[node] == 1 && aloft[node] < 2);
@@ -221,7 +257,7 @@ impl Links<'_> {
                             {
                                 true
                             }
-                            (Role::Road, Some(end)) => self.leads(from, end)?,
+                            (Role::Road, Some(end)) => leads(from, end),
                             (_, end) => end.is_some_and(|end| cables.is_joined(end, piece.ends[0])),
                         };
                         if !is_joined {
@@ -234,28 +270,16 @@ impl Links<'_> {
         Ok(())
     }
 
-    /// Whether a piece of road leads from a spot to a node.
-    fn leads(&self, from: Spot, node: usize) -> Result<bool, Crowded> {
-        let streets = self.streets;
-        let has = |piece: &Piece, node| piece.ends.contains(&node);
-        let is_it =
-            |piece: &Piece| has(piece, node) && streets.end_at(from).is_some_and(|own| has(piece, own));
-        Ok(has(&streets.pieces[from.piece], node) || !streets.feet(from.at, TOUCH_METRES, is_it)?.is_empty())
-    }
-
     fn tie_in_crossings(&mut self) -> Result<(), ImportError> {
         let streets = self.streets;
         let is_road = |way: &Way| way.role == Role::Road && way.level.is_on_ground;
-        for piece in 0..streets.pieces.len() {
-            self.budget.go_on()?;
-            if streets.way_of(piece).role != Role::Existing || !self.is_on_ground(piece) {
-                continue;
-            }
-            for cable in (1..streets.pieces[piece].polyline.len()).map(|end| (piece, end - 1)) {
+        for (cable, piece) in streets.legs.all.iter().map(|leg| leg.piece).enumerate() {
+            if streets.way_of(piece).role == Role::Existing && self.is_on_ground(piece) {
+                self.budget.go_on()?;
                 for road in streets
                     .segments_along(streets.ends(cable))?
                     .into_iter()
-                    .filter(|road| is_road(streets.way_of(road.0)))
+                    .filter(|&road| is_road(&streets.ways[streets.piece_of(road).way]))
                 {
                     let legs = [cable, road].map(|segment| streets.ends(segment));
                     let at =
@@ -272,11 +296,12 @@ impl Links<'_> {
     }
 
     /// Where one cable crosses a road, or ends beside it, another that runs along that road may have no vertex.
-    fn tie_in_neighbours(&mut self, cables: &DisjointSet) -> Result<(), ImportError> {
+    fn tie_in_neighbours(&mut self, cables: &DisjointSet, spans: &[[usize; 2]]) -> Result<(), ImportError> {
         let streets = self.streets;
         let arrives = |&[cable, road]: &[Spot; 2]| {
             streets.way_of(cable.piece).role == Role::Existing
-                && (streets.end_at(cable).is_some() || earth::is_within(cable.at, road.at, TOUCH_METRES))
+                && (streets.end_at(cable).is_some_and(|end| spans[cable.piece].contains(&end))
+                    || earth::is_within(cable.at, road.at, TOUCH_METRES))
         };
         for [cable, road] in Vec::from_iter(self.found.iter().copied().filter(arrives)) {
             self.budget.go_on()?;

@@ -5,15 +5,18 @@
 
 mod access;
 mod barriers;
+mod chains;
 mod connected;
 mod drops;
 mod ground;
 pub(crate) mod insides;
 mod instance;
 mod islands;
+mod legs;
 mod level;
 mod lines;
 mod links;
+mod pieces;
 mod points;
 mod recipe;
 mod report;

@@ -2,11 +2,13 @@
 //! files that it came from.
 
 use super::barriers::{Barrier, Barriers};
+use super::chains::Tracing;
 use super::ground::Ground;
 use super::level::Level;
+use super::pieces::Piece;
 use super::report::{Kind, Report};
 use super::spare::{Road, Spare};
-use super::streets::{Piece, Streets};
+use super::streets::Streets;
 use super::tariffs::{Quote, Tariffs};
 use super::ways::Way;
 use super::{Rules, Survey};
@@ -19,7 +21,12 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 
 /// A release that finds other drops or links counts this up.
-pub(super) const EDITION: u32 = 2;
+pub(super) fn edition(tracing: Tracing) -> u32 {
+    match tracing {
+        Tracing::ByFeature => 2,
+        Tracing::ByShape => 3,
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recipe {
@@ -51,7 +58,11 @@ impl Recipe {
     }
 
     pub fn has_todays_rules(&self) -> bool {
-        self.edition == EDITION
+        self.edition == edition(self.tracing())
+    }
+
+    fn tracing(&self) -> Tracing {
+        if self.edition < edition(Tracing::ByShape) { Tracing::ByFeature } else { Tracing::ByShape }
     }
 
     /// Returns the change in words. One that is for none of the draft's roads is refused, since it is likely to be misspelt.
@@ -137,7 +148,7 @@ impl Recipe {
             );
             ways.push(Way { name, role, class, price, level: Level::of(&fields), attributes });
         }
-        Some(Streets::new(ways, nodes, all))
+        Some(Streets::new(ways, nodes, all, self.tracing()))
     }
 
     /// Those that the draft has edges for.

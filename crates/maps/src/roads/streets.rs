@@ -1,8 +1,11 @@
 //! The joined lines as a graph that can be searched by place, and cut anywhere.
 
+use super::chains::{self, Tracing};
+use super::legs::Legs;
+use super::pieces::{Piece, SAME_METRES, Spot};
 use super::report::{Kind, Report};
 use super::ways::{Way, Ways};
-use crate::earth::{self, Position};
+use crate::earth::Position;
 use crate::join::{self, Crowded, Index, Joined};
 use crate::legend::Role;
 use crate::place::Place;
@@ -12,35 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::{Deref, RangeInclusive};
 
 const BYTES_PER_FINDING: usize = 600;
-/// A cut this near an end is that end.
-const SAME_METRES: f64 = 0.02;
-
-/// The part of a way between two nodes.
-pub struct Piece {
-    pub way: usize,
-    pub ends: [usize; 2],
-    /// Each position, and how many metres from the start it is.
-    pub polyline: Vec<(Position, f64)>,
-    /// The first piece, and the two ends, of as much of its way as meets no other line. That is more than the piece
-    /// where a road meets only existing cable, or a variant has forbidden a side road.
-    pub whole: (usize, [usize; 2]),
-    /// The same for all pieces that are joined, or linked.
-    pub part: usize,
-    /// The same for roads that are joined without existing cable, and for free cables that are joined without roads.
-    pub cluster: usize,
-    /// False on an island.
-    pub is_used: bool,
-}
-
-/// A piece, and the first position of one of its segments.
-pub type Segment = (usize, usize);
-
-#[derive(Clone, Copy)]
-pub struct Spot {
-    pub piece: usize,
-    pub along: f64,
-    pub at: Position,
-}
+/// One of the [legs](super::legs), by its number.
+pub type Segment = usize;
 
 /// Where a segment comes nearest to some place.
 #[derive(Clone, Copy)]
@@ -57,6 +33,8 @@ pub struct Streets {
     pub ways: Vec<Way>,
     pub nodes: Vec<Position>,
     pub pieces: Vec<Piece>,
+    pub legs: Legs,
+    pub tracing: Tracing,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
     /// By piece, and by centimetres along it.
@@ -65,48 +43,19 @@ pub struct Streets {
     roles: Vec<Role>,
 }
 
-impl Piece {
-    pub fn new(
-        way: usize,
-        ends: [usize; 2],
-        bends: impl Iterator<Item = Position>,
-        nodes: &[Position],
-    ) -> Self {
-        let positions = [nodes[ends[0]]].into_iter().chain(bends).chain([nodes[ends[1]]]);
-        let measure = |last: &mut (Position, f64), at| {
-            *last = (at, last.1 + if last.0 == at { 0.0 } else { earth::metres(last.0, at) });
-            Some(*last)
-        };
-        Self {
-            way,
-            ends,
-            polyline: positions.scan((nodes[ends[0]], 0.0), measure).collect(),
-            whole: (0, ends),
-            part: 0,
-            cluster: 0,
-            is_used: true,
-        }
-    }
-
-    pub fn metres(&self) -> f64 {
-        self.polyline.last().map_or(0.0, |&(_, along)| along)
-    }
-}
-
 impl Streets {
-    pub fn new(ways: Vec<Way>, nodes: Vec<Position>, mut pieces: Vec<Piece>) -> Self {
-        find_wholes(&mut pieces, &ways, nodes.len());
-        let segments = pieces.iter().enumerate().flat_map(|(number, piece)| {
-            piece
-                .polyline
-                .windows(2)
-                .enumerate()
-                .map(move |(start, leg)| ([leg[0].0, leg[1].0], (number, start)))
-        });
+    pub fn new(ways: Vec<Way>, nodes: Vec<Position>, mut pieces: Vec<Piece>, tracing: Tracing) -> Self {
+        let wholes = chains::wholes(&pieces, &ways, tracing);
+        for whole in &wholes {
+            whole.steps.iter().for_each(|&(piece, _)| pieces[piece].whole = (whole.steps[0].0, whole.ends));
+        }
+        let legs = Legs::new(&wholes, &pieces, &ways, tracing);
+        drop(wholes);
+        let segments = legs.all.iter().map(|leg| leg.ends).zip(0..);
         let index = Index::new(segments).for_wide_searches();
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
-        Self { ways, nodes, pieces, links: Vec::new(), cuts: BTreeMap::new(), index, roles }
+        Self { ways, nodes, pieces, legs, tracing, links: Vec::new(), cuts: BTreeMap::new(), index, roles }
     }
 
     pub fn has(&self, role: Role) -> bool {
@@ -135,8 +84,17 @@ impl Streets {
         let piece = |join::Piece { line, ends, bends, .. }| {
             Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes)
         };
+        // A street that is drawn twice, and cut in other places each time, has a node at each position.
+        let mut drawn = HashSet::new();
+        joined.pieces.retain(|&join::Piece { line, ends: [one, other], ref bends, .. }| {
+            let Way { role, class, level, price, .. } = &ways[way_of_line[line]];
+            *role != Role::Road
+                || !bends.is_empty()
+                || drawn.insert((one.min(other), one.max(other), class, *level, price.to_bits()))
+        });
+        drop(drawn);
         let pieces = std::mem::take(&mut joined.pieces).into_iter().map(piece).collect();
-        let streets = Self::new(ways, nodes, pieces);
+        let streets = Self::new(ways, nodes, pieces, Tracing::ByShape);
         streets.report_meetings(&joined, &way_of_line, report);
         Ok(streets)
     }
@@ -170,7 +128,7 @@ impl Streets {
     /// At least those within so many metres.
     pub fn segments(&self, centre: Position, metres: f64) -> Result<Vec<Segment>, Crowded> {
         let mut segments = self.index.around(centre, metres)?;
-        segments.retain(|&(piece, _)| self.pieces[piece].is_used);
+        segments.retain(|&segment| self.piece_of(segment).is_used);
         segments.sort_unstable();
         Ok(segments)
     }
@@ -187,14 +145,17 @@ impl Streets {
         Spot { piece, along, at }
     }
 
-    pub fn ends(&self, (piece, start): Segment) -> [Position; 2] {
-        [start, start + 1].map(|index| self.pieces[piece].polyline[index].0)
+    /// It stands for all that the segment runs along.
+    pub fn piece_of(&self, segment: Segment) -> &Piece {
+        &self.pieces[self.legs.all[segment].piece]
     }
 
-    pub fn spot(&self, segment @ (piece, start): Segment, share: f64) -> Spot {
-        let [from, to] = [start, start + 1].map(|index| self.pieces[piece].polyline[index].1);
-        let at = earth::to_centimetres(earth::between(self.ends(segment), share));
-        Spot { piece, along: from + share * (to - from), at }
+    pub fn ends(&self, segment: Segment) -> [Position; 2] {
+        self.legs.all[segment].ends
+    }
+
+    pub fn spot(&self, segment: Segment, share: f64) -> Spot {
+        self.legs.spot(segment, share, &self.pieces)
     }
 
     /// Of each segment of the wanted pieces that is within so many metres, nearest first.
@@ -227,7 +188,7 @@ impl Streets {
         place: impl Deref<Target = Place>,
     ) -> Result<Vec<Foot>, Crowded> {
         let mut segments = self.segments(centre, most + radius)?;
-        segments.retain(|&(piece, _)| is_wanted(&self.pieces[piece]));
+        segments.retain(|&segment| is_wanted(self.piece_of(segment)));
         let foot = |segment| Some(self.foot(segment, place.foot(self.ends(segment), most)?));
         let mut feet: Vec<_> = segments.into_iter().filter_map(foot).collect();
         feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
@@ -245,6 +206,10 @@ impl Streets {
             .iter()
             .position(|&metres| metres <= SAME_METRES)
             .map(|end| piece.ends[end])
+    }
+
+    pub fn is_end_of_whole(&self, spot: Spot) -> bool {
+        self.end_at(spot).is_some_and(|node| self.pieces[spot.piece].whole.1.contains(&node))
     }
 
     /// The node at a spot, which is made if need be.
@@ -273,12 +238,12 @@ impl Streets {
         let all = self.joined(|_| true, &self.links);
         let roads = self.joined(|way| way.role == Role::Road, &self.links[..gaps]);
         let free = self.joined(is_free, &[]);
-        for (number, piece) in self.pieces.iter_mut().enumerate() {
+        for piece in &mut self.pieces {
             piece.part = all.root_of(piece.ends[0]);
             piece.cluster = match &self.ways[piece.way] {
                 way if way.role == Role::Road => roads.root_of(piece.ends[0]),
                 way if is_free(way) => free.root_of(piece.ends[0]),
-                _ => self.nodes.len() + number,
+                _ => self.nodes.len() + piece.whole.0,
             };
         }
     }
@@ -334,23 +299,6 @@ impl Streets {
         let cuts = self.cuts.iter().filter(|((piece, _), _)| !self.pieces[*piece].is_used);
         let lost: HashSet<_> = ends.chain(cuts.map(|(_, &node)| node)).collect();
         self.links.retain(|link| !lost.contains(&link[0]));
-    }
-}
-
-fn find_wholes(pieces: &mut [Piece], ways: &[Way], nodes: usize) {
-    // At each node: of all pieces, and of the roads alone.
-    let (mut degrees, mut first) = (vec![[0u8; 2]; nodes], 0);
-    let kind = |piece: &Piece| usize::from(ways[piece.way].role == Role::Road);
-    for (end, kind) in pieces.iter().flat_map(|piece| piece.ends.map(|end| (end, kind(piece)))) {
-        degrees[end][..=kind].iter_mut().for_each(|degree| *degree = degree.saturating_add(1));
-    }
-    let leads_on = |one: &Piece, next: &Piece| {
-        one.way == next.way && one.ends[1] == next.ends[0] && degrees[one.ends[1]][kind(one)] == 2
-    };
-    for own in pieces.chunk_by_mut(leads_on) {
-        let whole = (first, [own[0].ends[0], own[own.len() - 1].ends[1]]);
-        own.iter_mut().for_each(|piece| piece.whole = whole);
-        first += own.len();
     }
 }
 

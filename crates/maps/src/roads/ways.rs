@@ -30,6 +30,12 @@ pub struct Way {
 }
 
 impl Way {
+    /// Whether it makes no difference where this one ends and the other begins. The end of a built drop says whose it is.
+    pub fn leads_on_as(&self, other: &Self) -> bool {
+        let terms = |way: &Self| (way.role, way.price, (!way.level.is_on_ground).then_some(way.level.layer));
+        self.role != Role::ExistingDrop && terms(self) == terms(other)
+    }
+
     /// A bridge or a tunnel.
     pub fn is_road_aloft(&self) -> bool {
         self.role == Role::Road && !self.level.is_on_ground

@@ -16,6 +16,7 @@ mod places;
 mod plans;
 mod properties;
 mod readers;
+mod redrawn;
 mod round_trip;
 mod saved;
 mod schemas;

@@ -113,7 +113,6 @@ fn a_road_that_is_cut_in_two_takes_no_drop_away() {
         rules: Rules { drops: 2, ..Rules::default() },
         ..town(roads, &[[500.0, 79.0]], &[])
     };
-    known::fails("drops-depend-on-where-ways-are-cut", "the optimum rose", || {
-        assert_no_dearer(town(&[("dear", bent)]), town(&[("dear", &bent[..3]), ("dear", &bent[2..])]));
-    });
+    town(&[("dear", bent)]).plan().assert_costs(579.0);
+    town(&[("dear", &bent[..3]), ("dear", &bent[2..])]).plan().assert_costs(579.0);
 }

@@ -1,0 +1,142 @@
+//! The straight parts of the [chains](super::chains). Drops and links are found from these *legs* alone, whose ends, direction
+//! and order follow from the shape of the lines. So not even a tie falls by how they were drawn.
+
+use super::chains::{Chain, Tracing};
+use super::pieces::{Piece, SAME_METRES, Spot};
+use super::ways::Way;
+use crate::earth::{self, Position};
+use geo::{Distance, Euclidean, Simplify};
+use std::ops::Range;
+
+pub struct Leg {
+    pub ends: [Position; 2],
+    /// The first that it runs along. Any others are of the same whole.
+    pub piece: usize,
+    pub metres: f64,
+    strides: Range<usize>,
+}
+
+/// From one position of a piece to the next, or to the one before.
+#[derive(Clone, Copy)]
+struct Stride {
+    piece: usize,
+    indices: [u32; 2],
+}
+
+#[derive(Default)]
+pub struct Legs {
+    /// Chain by chain, and along each.
+    pub all: Vec<Leg>,
+    /// Each with how far along its leg it begins.
+    strides: Vec<(Stride, f64)>,
+}
+
+impl Stride {
+    fn ends(self, pieces: &[Piece]) -> [(Position, f64); 2] {
+        self.indices.map(|index| pieces[self.piece].polyline[index as usize])
+    }
+}
+
+impl Legs {
+    pub fn new(chains: &[Chain], pieces: &[Piece], ways: &[Way], tracing: Tracing) -> Self {
+        let (mut legs, mut of_chains) = (Self::default(), Vec::new());
+        for chain in chains {
+            let mut course = course(chain, pieces);
+            let corners = match tracing {
+                Tracing::ByShape => {
+                    orient(&mut course, chain.is_ring, pieces);
+                    corners(positions(&course, pieces))
+                }
+                Tracing::ByFeature => Vec::from_iter(0..=course.len()),
+            };
+            let own = corners.windows(2).map(|pair| legs.leg(&course[pair[0]..pair[1]], pieces));
+            of_chains.push(Vec::from_iter(own));
+        }
+        let key = |leg: &Leg| (leg.ends.map(earth::key), ways[pieces[leg.piece].way].price.to_bits());
+        of_chains.sort_by(|one, other| match tracing {
+            Tracing::ByShape => one.iter().map(key).cmp(other.iter().map(key)),
+            Tracing::ByFeature => one[0].piece.cmp(&other[0].piece),
+        });
+        legs.all = of_chains.into_iter().flatten().collect();
+        legs
+    }
+
+    fn leg(&mut self, course: &[Stride], pieces: &[Piece]) -> Leg {
+        let (first, mut metres) = (self.strides.len(), 0.0);
+        for &stride in course {
+            self.strides.push((stride, metres));
+            let [from, to] = stride.ends(pieces);
+            metres += (to.1 - from.1).abs();
+        }
+        let ends = [course[0].ends(pieces)[0].0, course[course.len() - 1].ends(pieces)[1].0];
+        Leg { ends, piece: course[0].piece, metres, strides: first..self.strides.len() }
+    }
+
+    pub fn spot(&self, leg: usize, share: f64, pieces: &[Piece]) -> Spot {
+        let leg = &self.all[leg];
+        let (strides, metres) = (&self.strides[leg.strides.clone()], share * leg.metres);
+        let (stride, start) = strides[strides[1..].partition_point(|&(_, start)| start <= metres)];
+        let [(_, from), (_, to)] = stride.ends(pieces);
+        let along = (from + (metres - start).copysign(to - from)).max(0.0);
+        Spot { piece: stride.piece, along, at: earth::to_centimetres(earth::between(leg.ends, share)) }
+    }
+}
+
+fn course(chain: &Chain, pieces: &[Piece]) -> Vec<Stride> {
+    let mut course = Vec::new();
+    for &(piece, side) in &chain.steps {
+        let (first, count) = (course.len(), pieces[piece].polyline.len() as u32);
+        course.extend((1..count).map(|end| Stride { piece, indices: [end - 1, end] }));
+        if side == 1 {
+            reverse(&mut course[first..]);
+        }
+    }
+    course
+}
+
+fn reverse(course: &mut [Stride]) {
+    course.reverse();
+    course.iter_mut().for_each(|stride| stride.indices.reverse());
+}
+
+fn positions(course: &[Stride], pieces: &[Piece]) -> impl DoubleEndedIterator<Item = Position> {
+    [course[0].ends(pieces)[0].0].into_iter().chain(course.iter().map(|stride| stride.ends(pieces)[1].0))
+}
+
+fn orient(course: &mut [Stride], is_ring: bool, pieces: &[Piece]) {
+    if is_ring {
+        // It begins at a corner: the farthest in a direction that no grid of streets is likely to face.
+        let some = course[0].ends(pieces)[0].0;
+        let height = |stride: usize| {
+            let [east, north] = earth::beside(some, course[stride].ends(pieces)[0].0);
+            east + std::f64::consts::E * north
+        };
+        let first = (0..course.len()).min_by(|&one, &other| height(one).total_cmp(&height(other)));
+        course.rotate_left(first.unwrap_or(0));
+    }
+    let all = earth::unbroken(&Vec::from_iter(positions(course, pieces)));
+    let (first, last) = (all[0], all[all.len() - 1]);
+    let area =
+        || all.windows(2).map(|leg| (leg[1][0] - leg[0][0]) * (leg[0][1] + leg[1][1] - 2.0 * first[1]));
+    if first > last || (first == last && area().sum::<f64>() < 0.0) {
+        reverse(course);
+    }
+}
+
+/// The numbers of a line's ends, and of the positions where it bends by more than rounding explains.
+fn corners(positions: impl Iterator<Item = Position>) -> Vec<usize> {
+    let all = earth::unbroken(&Vec::from_iter(positions));
+    let scale = earth::metres_per_degree(all[0]);
+    let flat = all.iter().map(|at| [0, 1].map(|axis| (at[axis] - all[0][axis]) * scale[axis]));
+    let (line, mut corners) = (geo::LineString::from_iter(flat), Vec::new());
+    for next in line.simplify_idx(SAME_METRES) {
+        // Of a side that is parallel to a chord, any point may have been kept as the farthest.
+        if let [.., before, last] = corners[..]
+            && Euclidean.distance(line[last], &geo::Line::new(line[before], line[next])) <= SAME_METRES
+        {
+            corners.pop();
+        }
+        corners.push(next);
+    }
+    corners
+}
