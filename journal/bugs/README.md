@@ -8,7 +8,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Cannot be fixed |
-| [A site's drops depend on where ways are cut](drops-depend-on-where-ways-are-cut.md) | Open |
 | [Two bridges that fork just where two roads meet are taken to pass over them](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
@@ -58,6 +57,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Roads across a river hid the one that a site could reach](dense-far-bank-hides-the-road.md) | Fixed |
 | [A drop crossed a forbidden motorway at the plain price](drop-crosses-a-forbidden-road.md) | Fixed |
 | [A drop ran to the middle of its building](drop-runs-to-the-middle.md) | Fixed |
+| [A site's drops depend on where ways are cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
 | [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
 | [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |

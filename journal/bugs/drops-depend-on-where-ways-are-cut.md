@@ -1,6 +1,6 @@
 # A site's drops depend on where ways are cut
 
-Class 1. Open.
+Class 1. Fixed.
 
 **Seen.** With Overture's ways merged end to end, the optimum of two real towns [moved by -0.10% and +0.02%](../what-a-line-is.md). A map that is built for it shows far more:
 a dear road that bends round a site is one road, but cut at the bend it is two, and with `--drops 2` the cheap street behind it gets no drop.
