@@ -56,7 +56,28 @@ Other roads end on a forbidden one, and ducts run along it, so a meeting within 
 The code for roads now runs for ducts too. A gap within one free network is passed over, since it costs nothing, and an earlier plan has many
 ends near its own cable. A built drop is always loose at its house, so it counts only if it meets nothing.
 
+## What one road is
+
+A road was a feature, so [the optimum moved with the cuts](bugs/drops-depend-on-where-ways-are-cut.md). Now pieces are chained through nodes where just two meet at one price and level.
+Each chain is simplified to 2 cm, and turned and sorted by its coordinates. Every search runs over these *legs*, so ties, slanting drops and links need no rule of their own.
+Turned down on paper: a tolerance for ties, which leaves each added point a candidate behind a barrier, and a drop at every local minimum, by which one winding road crowds out the others.
+
+One drop for each chain was the first guess. It failed two tests, in which a site lies in a hairpin. So drops that are left over go to further local minima,
+if these are k times their length from the other drops. With every building required:
+
+| | Edges: Aachen | Lauf | Andorra | Andorra's optimum |
+|---|---|---|---|---|
+| By feature | 58,501 | 36,627 | 35,158 | 21,985,302.45 |
+| One for each chain | 58,457 | 36,624 | 35,097 | 21,983,917.78 |
+| k = 1.42 | 58,457 | 36,632 | 35,396 | 21,969,936.84 |
+| k = 1 | 58,457 | 36,635 | 35,577 | 21,955,769.89 |
+| k = 0 | 58,457 | 36,643 | 35,898 | |
+
+k is 1.5, which is clear of a right angle's 1.41. With a reach and existing cable, Aachen then has 0.6% fewer edges, and Andorra 0.2%. The import's time is the same, within the noise of single runs.
+
 ## Older instances
+
+A variant of an instance that was traced by feature is traced so too, or no difference from it could be proved. Variants of four files of 0.3 are the same to the byte as before the legs.
 
 The stamp vouched for the rules, and was to be renamed when they change. That would have hidden edits by hand to files of 0.3, so the recipe has an
 `edition` instead. An older one is imported again unchanged, and the variant warns only if the graph then differs. Aachen of 0.3 does not.

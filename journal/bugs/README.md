@@ -57,7 +57,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Roads across a river hid the one that a site could reach](dense-far-bank-hides-the-road.md) | Fixed |
 | [A drop crossed a forbidden motorway at the plain price](drop-crosses-a-forbidden-road.md) | Fixed |
 | [A drop ran to the middle of its building](drop-runs-to-the-middle.md) | Fixed |
-| [A site's drops depend on where ways are cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
+| [A site's drops depended on where ways were cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
 | [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
 | [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |

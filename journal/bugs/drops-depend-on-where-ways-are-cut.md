@@ -1,14 +1,24 @@
-# A site's drops depend on where ways are cut
+# A site's drops depended on where ways were cut
 
 Class 1. Fixed.
 
-**Seen.** With Overture's ways merged end to end, the optimum of two real towns [moved by -0.10% and +0.02%](../what-a-line-is.md). A map that is built for it shows far more:
-a dear road that bends round a site is one road, but cut at the bend it is two, and with `--drops 2` the cheap street behind it gets no drop.
+**Seen.** A dear road that bends round a site was one road, but cut at the bend it was two, and with `--drops 2` the cheap street behind it got no drop.
+Links, ties and drops round a barrier also moved with the order of the lines, their direction, and points on straight stretches.
 
-**Cause.** `roads/drops.rs` gives each piece of a way one drop, at its nearest spot, and keeps the nearest few. A piece that only leads on from a nearer one is not counted,
-but one that turns back towards the site is.
+**Cause.** Each feature counted as a road, and each of its points as a corner.
 
-**Why it is open.** The choice would have to go by shape alone, such as each spot where the distance to the site is least along the network. That changes the drops of most maps.
-A larger `--drops` keeps a road from being crowded out.
+**Fix.** Drops and links are found from [the shape of the lines](../drops-that-are-dug.md#what-one-road-is). The optimum changes by this much when ways are cut at every point, turned and shuffled:
 
-**Test.** `a_road_that_is_cut_in_two_takes_no_drop_away` in `crates/maps/tests/imports/more.rs`, an expected failure.
+| Map | Before | Now |
+|---|---|---|
+| Lauf | +0.99% | -0.0001% |
+| Andorra | not run | -0.007% |
+| Andorra, with existing cable and `--snap 5` | +1.9% | -0.056% |
+
+**What an end still means.** By the documented rules, a line's end is joined to a line within 0.2 m, a route's end to a town within 50 m, and a built drop is the site's at its end.
+A cut in such a place makes another network. Cutting Andorra adds 13 such junctions, which are the likely cause of what is left there.
+To join at every bend within 0.2 m would mend most of that, and would join roads that only cross. It was not tried.
+
+**Test.** `crates/maps/tests/imports/redrawn.rs`: 300 random maps cost the same, within 0.15, when merged, cut, turned, shuffled, drawn twice or given more points.
+
+**Cost.** About 0.7% more edges among Andorra's hairpins, and next to none in the two towns.
