@@ -204,10 +204,12 @@ impl Graph {
         (0..self.vertex_count() as Vertex).filter(|&vertex| !self.is_terminal(vertex))
     }
 
+    #[inline]
     pub fn is_terminal(&self, vertex: Vertex) -> bool {
         self.role(vertex) != Role::Junction
     }
 
+    #[inline]
     pub fn role(&self, vertex: Vertex) -> Role {
         self.roles[vertex as usize]
     }
@@ -225,6 +227,7 @@ impl Graph {
         self.neighbours(vertex).iter().map(|link| link.cost).min().unwrap_or(0)
     }
 
+    #[inline]
     pub fn neighbours(&self, vertex: Vertex) -> &[Neighbour] {
         &self.neighbours[self.first[vertex as usize] as usize..self.first[vertex as usize + 1] as usize]
     }

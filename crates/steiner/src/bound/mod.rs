@@ -7,7 +7,7 @@
 pub(crate) mod cover;
 pub mod dual_ascent;
 pub(crate) mod flow;
-mod lanes;
+pub(crate) mod lanes;
 pub(crate) mod parents;
 mod prices;
 pub mod reduced_cost;

@@ -138,6 +138,7 @@ impl Chains {
         }
     }
 
+    #[inline]
     pub fn junction(&self, vertex: Vertex) -> Option<Vertex> {
         Some(self.numbers[vertex as usize]).filter(|&number| number != NOWHERE)
     }
@@ -156,6 +157,7 @@ impl Chains {
         (0..self.count() as Chain).map(|chain| self.arcs_of(chain)).filter(|arcs| arcs.len() > 1)
     }
 
+    #[inline]
     pub fn arcs_of(&self, chain: Chain) -> &[Arc] {
         &self.arcs[span(&self.starts, chain)]
     }
@@ -166,15 +168,18 @@ impl Chains {
     }
 
     /// `None` for an arc of a leaf.
+    #[inline]
     pub fn chain_of(&self, arc: Arc) -> Option<Chain> {
         Some(self.homes[arc as usize].0).filter(|&chain| chain != NOWHERE)
     }
 
+    #[inline]
     pub fn last(&self, chain: Chain) -> Arc {
         self.arcs[span(&self.starts, chain).end - 1]
     }
 
     /// The arcs of its chain up to this one, and those after it.
+    #[inline]
     pub fn around(&self, arc: Arc) -> (&[Arc], &[Arc]) {
         match self.homes[arc as usize] {
             (NOWHERE, _) => (&[], &[]),
@@ -185,6 +190,7 @@ impl Chains {
     }
 }
 
+#[inline]
 fn span(starts: &[u32], index: u32) -> Range<usize> {
     starts[index as usize] as usize..starts[index as usize + 1] as usize
 }

@@ -112,10 +112,12 @@ impl Digraph {
         if self.allows_overlaps { 2.0 } else { 1.0 }
     }
 
+    #[inline]
     pub fn is_leaf(&self, vertex: Vertex) -> bool {
         self.toll(vertex) > 0
     }
 
+    #[inline]
     pub fn toll(&self, vertex: Vertex) -> Cost {
         self.tolls[vertex as usize]
     }
@@ -156,6 +158,7 @@ impl Digraph {
             .filter(|link| self.alive[link.1 as usize])
     }
 
+    #[inline]
     pub fn edge_alive(&self, edge: usize) -> bool {
         self.alive[2 * edge] || self.alive[2 * edge + 1]
     }

@@ -12,6 +12,8 @@ use super::side::single;
 
 type Wide = [f64; LANES];
 
+const ZEROS: Wide = [0.0; LANES];
+
 /// Those of one shard. Its lines run through the bundles, a block for each place along their chains.
 #[derive(Default)]
 pub(super) struct Falling {
@@ -171,8 +173,9 @@ impl Falling {
 
 #[inline(always)]
 fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut [Sums]) {
-    let mut sum = Sums::default();
-    for (((members, current), products), out) in members.iter().zip(current).zip(products).zip(sums) {
+    let mut sum = Sums { own: ZEROS, pull: ZEROS, weight: ZEROS, discount: ZEROS };
+    for block in 0..members.len() {
+        let (members, current, products) = (&members[block], current[block], products[block]);
         for lane in 0..LANES {
             let (weight, leads) = (members.weight(lane), members.weight[lane] < 0.0);
             let own = members.pull[lane] + weight * f64::from(current[lane]) - f64::from(products[lane]);
@@ -181,7 +184,7 @@ fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut
             sum.weight[lane] = weight + pick(leads, 0.0, sum.weight[lane]);
             sum.discount[lane] = f64::from(members.discount[lane]) + pick(leads, 0.0, sum.discount[lane]);
         }
-        *out = sum;
+        sums[block] = sum;
     }
 }
 
@@ -189,9 +192,10 @@ fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut
 /// of one is pushed down harder than the limit of 0 holds it up. Returns more than 0 for the lanes where either is so.
 #[inline(always)]
 fn move_pools(members: &[Members], sums: &[Sums], thin: f64, projected: &mut [Block]) -> Wide {
-    let [mut value, mut held, mut force, mut faults] = [[0.0; LANES]; 4];
+    let [mut value, mut held, mut force, mut faults] = [ZEROS; 4];
     let (mut ends, over_thin) = ([-1.0; LANES], 1.0 / thin);
-    for ((members, sums), projected) in members.iter().zip(sums).zip(projected).rev() {
+    for block in (0..members.len()).rev() {
+        let (members, sums, projected) = (&members[block], &sums[block], &mut projected[block]);
         let mut changes = [0.0; LANES];
         for lane in 0..LANES {
             let (pull, weight, discount) = (sums.pull[lane], sums.weight[lane], sums.discount[lane]);

@@ -94,18 +94,22 @@ impl Row {
         self.parts.as_deref().unwrap_or_default()
     }
 
+    #[inline]
     pub fn arcs(&self) -> &[Arc] {
         &self.arcs
     }
 
+    #[inline]
     pub fn plus(&self) -> &[Arc] {
         &self.arcs[..self.plus_count as usize]
     }
 
+    #[inline]
     pub fn minus(&self) -> &[Arc] {
         &self.arcs[self.plus_count as usize..]
     }
 
+    #[inline]
     pub fn least(&self) -> i32 {
         match self.kind {
             Kind::Cut(_) => 1,

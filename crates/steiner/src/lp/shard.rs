@@ -10,6 +10,7 @@ use super::matrix::{LANES, Matrix, SignedVector};
 use super::row::Row;
 use super::side::Side;
 use super::variables::Variables;
+use crate::bound::lanes::once;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 const NOWHERE: u32 = u32::MAX;
@@ -147,7 +148,7 @@ impl Shard {
         for &(line, post) in &self.read {
             products[line as usize] += f32::from_bits(old[post as usize].load(Relaxed));
         }
-        pulp::Arch::new().dispatch(
+        pulp::Arch::new().dispatch(once(
             #[inline(always)]
             || {
                 let (free, along_chains) = self.arc_moves.values().split_at_mut(self.primal.len());
@@ -161,7 +162,7 @@ impl Shard {
                 self.links.iter().rev().for_each(|&(line, base)| rows[base as usize] += rows[line as usize]);
                 self.row_moves.negate();
             },
-        );
+        ));
         let products = self.arc_moves.values();
         self.by_arc.multiply(&self.row_moves, products);
         for (post, &line) in new[self.first_post..].iter().zip(&self.posted) {
