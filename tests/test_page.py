@@ -1,5 +1,6 @@
 """The page, in headless Chromium, against a running fleet. Screenshots go to each test's temporary folder."""
 
+import base64
 import json
 import re
 import signal
@@ -7,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from conftest import PATIENCE_SECONDS, ROOT, gridwise
+from conftest import PATIENCE_SECONDS, ROOT, eventually, gridwise
 from playwright.sync_api import expect
 
 expect.set_options(timeout=PATIENCE_SECONDS * 1000)
@@ -16,11 +17,27 @@ HOSTILE = "<img src=x onerror=alert(1)>"
 # It sleeps instead of computing, for hours.
 ENDLESS = b"SYNTHETIC nodes=10000001 seed=1 pace_us=20000"
 
-COUNT_CABLE_PIXELS = """() => {
-    const canvas = document.querySelector(".leaflet-overlay-pane canvas");
-    const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-    return data.filter((green, at) => at % 4 === 1 && green > 90 && data[at - 1] < 30).length;
+COUNT_PIXELS = """async ([png, colour]) => {
+    const image = await createImageBitmap(new Blob([Uint8Array.from(atob(png), (byte) => byte.charCodeAt())]));
+    const pen = new OffscreenCanvas(image.width, image.height).getContext("2d");
+    pen.drawImage(image, 0, 0);
+    const { data } = pen.getImageData(0, 0, image.width, image.height);
+    let count = 0;
+    for (let at = 0; at < data.length; at += 4) count += colour.every((own, part) => Math.abs(data[at + part] - own) < 8);
+    return count;
 }"""
+NEW = (11, 110, 117)
+
+
+def expect_drawn(page, colour, least=200):
+    """Counts the pixels of that colour that the screen shows of the map, below its tools."""
+
+    def count():
+        box = page.locator("#map").bounding_box()
+        png = page.screenshot(clip=box | {"y": box["y"] + 50, "height": box["height"] - 50})
+        return page.evaluate(COUNT_PIXELS, [base64.b64encode(png).decode(), list(colour)])
+
+    eventually(lambda: count() > least)
 
 
 def upload(page, **files):
@@ -76,7 +93,7 @@ def test_a_spreadsheet_becomes_a_map_and_names_stay_text(page):
     for shown in ["#job-name", "#jobs b", ".town-label >> nth=0"]:
         expect(page.locator(shown)).to_have_text(HOSTILE)
     page.mouse.move(*map(page.locator(".town-label").first.bounding_box().get, "xy"))
-    expect(page.locator(".leaflet-tooltip")).to_have_text(HOSTILE)
+    expect(page.locator("#tooltip")).to_have_text(HOSTILE)
     assert page.locator("img[src=x]").count() == 0
 
     assert len(json.loads(download(page, "geojson").read_text())["features"]) == 3 + 4
@@ -150,7 +167,7 @@ def test_6000_towns_and_900_peers_are_drawn(page, lab, tmp_path):
     )
     expect(page.locator(".town-label").first).to_have_text("Berlin")
     expect(page.locator("#sites .quiet")).to_have_text(["293 live, 147 busy, 7 dead"] * 3)
-    assert page.evaluate(COUNT_CABLE_PIXELS) > 5000
+    expect_drawn(page, NEW, least=5000)
     assert json.loads(download(page, "geojson").read_text()) == json.loads(plan.read_text())
     page.unroute_all(behavior="ignoreErrors")
 

@@ -5,16 +5,9 @@ import signal
 import sqlite3
 
 from playwright.sync_api import expect
-from test_page import ENDLESS, HOSTILE, download, upload
+from test_page import ENDLESS, HOSTILE, NEW, download, expect_drawn, upload
 
-COUNT_PIXELS = """([pane, red, green, blue]) => {
-    const canvas = document.querySelector(`.leaflet-${pane}-pane canvas`);
-    if (!canvas) return 0;
-    const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-    const isNear = (at, wanted) => Math.abs(data[at] - wanted) < 8;
-    return data.filter((_, at) => at % 4 === 0 && isNear(at, red) && isNear(at + 1, green) && isNear(at + 2, blue)).length;
-}"""
-ROAD, NEW, EXISTING, ADDED = (211, 209, 199), (11, 110, 117), (122, 91, 181), (22, 104, 216)
+ROAD, EXISTING, ADDED = (211, 209, 199), (122, 91, 181), (22, 104, 216)
 
 
 def road(kind, *course):
@@ -39,10 +32,6 @@ FILES = {
 SITES = b"id,name,lat,lon\na,West,48,9\nb,Middle,48,9.01\n"
 
 
-def expect_drawn(page, pane, colour):
-    page.wait_for_function(f"(wanted) => ({COUNT_PIXELS})(wanted) > 200", arg=[pane, *colour], polling=200)
-
-
 def test_the_bill_tells_a_bridge_from_the_street_of_its_class(page):
     west, bridge, east = (road("primary", [a, 48], [b, 48]) for a, b in [(9, 9.004), (9.004, 9.006), (9.006, 9.01)])
     bridge["properties"]["bridge"] = "yes"
@@ -56,11 +45,11 @@ def test_a_plan_along_roads_is_drawn_extended_and_compared(page):
     upload(page, **FILES, sites=("q1.csv", SITES))
     expect(page.locator("#map-caption")).to_contain_text("2 of 2 sites served, 1 cable")
     expect(page.locator("#bill tr.total")).to_have_text("total74674,625.35")
-    expect_drawn(page, "roads", ROAD)
-    expect_drawn(page, "overlay", NEW)
+    expect_drawn(page, ROAD)
+    expect_drawn(page, NEW)
     west = page.locator(".town-label", has_text="West").bounding_box()
     page.mouse.move(west["x"] + 100, west["y"])
-    expect(page.locator(".leaflet-tooltip")).to_have_text(
+    expect(page.locator("#tooltip")).to_have_text(
         f"{HOSTILE}, primary: new, 746.25 m, cost 74,625.35"
     )
     page.check("#findings")
@@ -76,11 +65,11 @@ def test_a_plan_along_roads_is_drawn_extended_and_compared(page):
     upload(page, **FILES, sites=more, existing=("q1.gpkg", plan.read_bytes()))
     expect(page.locator("#map-caption")).to_contain_text("3 of 3 sites served")
     expect(page.locator("#cost")).to_contain_text("7,000")
-    expect_drawn(page, "overlay", EXISTING)
+    expect_drawn(page, EXISTING)
     page.select_option("#compare-with", first)
     expect(page.locator("#bill")).to_contain_text("1 site added, 0 dropped")
     expect(page.locator("#bill tr", has_text="track")).to_contain_text("+7,000")
-    expect_drawn(page, "overlay", ADDED)
+    expect_drawn(page, ADDED)
     assert page.locator("img[src=x]").count() == 0
 
 

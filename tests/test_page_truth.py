@@ -169,7 +169,7 @@ def test_all_of_the_cable_that_is_named_is_banned_and_forced(page):
     page.click("text=Force it")
     expect(page.locator(".question .error")).to_contain_text("it is banned")
 
-    page.click(".leaflet-popup-close-button")
+    page.click(".maplibregl-popup-close-button")
     upload(
         page,
         roads=("roads.geojson", json.dumps({"type": "FeatureCollection", "features": roads}).encode()),

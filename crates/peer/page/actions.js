@@ -3,8 +3,9 @@
 import * as api from "./api.js";
 import { find, save, write } from "./dom.js";
 import * as format from "./format.js";
+import { planPath, target } from "./reading.js";
 
-export const planAs = (format) => (job) => `watch/${job}/plan?format=${format}`;
+const planAs = (format) => (job) => planPath(job, format);
 
 /** By how the file's name ends. */
 const DOWNLOADS = {
@@ -68,7 +69,8 @@ for (const button of document.querySelectorAll("[data-download]")) {
   const kind = button.dataset.download;
   onClick(button, async ({ job, name }) => {
     if (kind === "proof") await collectCertificate(job);
-    save(await api.request(DOWNLOADS[kind](job), { seconds: 3600 }), `${name}.${kind}`);
+    const file = `${name}${target ? `, ${target.words}` : ""}.${kind}`;
+    save(await api.request(DOWNLOADS[kind](job), { seconds: 3600 }), file);
   });
 }
 

@@ -1,9 +1,11 @@
 // How a plan's cables, sites and findings are coloured, and told in words.
 
-import { amount, count, number } from "./format.js";
+import { amount, count, number, roughly } from "./format.js";
 
 /** Each look's words in the key, in the order of drawing. Its colour is the style sheet's of the same name. */
 export const LOOKS = {
+  road: null,
+  cable: null,
   junction: null,
   finding: "Finding",
   unserved: "Not served",
@@ -30,10 +32,17 @@ export function look({ kind, change, status, serve, served, source }) {
   return served ? "served" : "unserved";
 }
 
-export function describe(properties) {
-  // An attribute may be any JSON, and an object may have no way to become text.
+/** An attribute may be any JSON, and an object may have no way to become text. */
+function asTexts(properties) {
   const asText = ([name, value]) => [name, value && typeof value === "object" ? JSON.stringify(value) : value];
-  const facts = Object.fromEntries(Object.entries(properties).map(asText));
+  return Object.fromEntries(Object.entries(properties).map(asText));
+}
+
+export const costPerPremise = ({ cost_share, premises, source }) =>
+  cost_share != null && premises > 0 && source !== true ? cost_share / premises : null;
+
+export function describe(properties) {
+  const facts = asTexts(properties);
   const join = (...parts) => parts.filter(Boolean).join(", ");
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
   if (facts.kind !== "cable") {
@@ -45,17 +54,44 @@ export function describe(properties) {
   return `${where}: ${join(facts.change, (facts.class || facts.status === "existing") && facts.status, length, `cost ${amount(facts.cost)}`)}`;
 }
 
-export function summarise(plan) {
-  // An exchange is no customer.
-  const those = (test) => plan.features.filter(({ properties }) => properties.source !== true && test(properties)).length;
-  const [cables, sites] = ["cable", "site"].map((wanted) => those(({ kind }) => kind === wanted));
-  const wanted = count(
-    those(({ serve }) => serve),
-    plan.geographic ? "town" : "terminal",
-  );
-  if (plan.cost == null) return `${sites ? count(sites, "site") : wanted}, and no tree.`;
-  const served = `${number(those(({ served }) => served))} of ${count(sites, "site")} served`;
-  const paying = those(({ status }) => status === "served");
-  const towns = plan.bill.some((row) => row.revenue != null) ? `${number(paying)} of ${wanted} served` : `${wanted} to serve`;
-  return `${sites ? served : towns}, ${count(cables, "cable")}.`;
+/** All that the plan says of a site or a cable: a title, and rows of a name and a value. */
+export function figures(properties) {
+  const facts = asTexts(properties);
+  const metres = (value) => `${number(value)} m`;
+  const row = (name, value, write = String) => (value == null || value === false ? [] : [[name, write(value)]]);
+  if (!facts.kind) return { title: describe(facts), rows: [] };
+  const shared = [row("Exchange", facts.source !== true && facts.exchange), row("Phase", facts.phase), row("Change", facts.change)];
+  if (facts.kind === "cable") {
+    const rows = [
+      row("Status", facts.status),
+      row("Length", facts.metres, metres),
+      row("Length", !facts.class && facts.km, (km) => `${number(km)} km`),
+      row("Rate a metre", facts.rate, amount),
+      row("Cost", facts.cost, amount),
+      row("Premises beyond", facts.premises_beyond, number),
+      row("Runs from", facts.class && facts.from != null ? `${facts.from} to ${facts.to}` : null),
+      row("Crosses", facts.crosses),
+    ];
+    const title = facts.class ? [facts.name, facts.class].filter(Boolean).join(", ") : `${facts.from_name} to ${facts.to_name}`;
+    return { title, rows: [...rows, ...shared].flat() };
+  }
+  const id = facts.kind === "site" ? facts.site : facts.town;
+  const rows = [
+    row("Id", !!facts.name && facts.name !== id && id),
+    row("Status", facts.source === true ? "exchange" : (SITE_STATUSES[facts.status] ?? facts.status)),
+    row("Premises", facts.premises, number),
+    row("Cost per premise", costPerPremise(facts), roughly),
+    row("Share of the cost", facts.cost_share, amount),
+    row("Of that, to connect", facts.connection_cost, amount),
+    row("Revenue", facts.revenue, amount),
+    row("Route", facts.route_metres, metres),
+  ];
+  return { title: facts.name || id, rows: [...rows, ...shared].flat() };
+}
+
+export function summarise({ tally: { cables, sites, towns, served }, geographic, cost, bill }) {
+  const wanted = sites ? count(sites, "site") : count(towns, geographic ? "town" : "terminal");
+  if (cost == null) return `${wanted}, and no tree.`;
+  const mayLeave = sites || served < towns || bill.some((row) => row.revenue != null);
+  return `${mayLeave ? `${number(served)} of ${wanted} served` : `${wanted} to serve`}, ${count(cables, "cable")}.`;
 }

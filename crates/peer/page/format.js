@@ -54,6 +54,9 @@ export function money(amounts, most = Infinity) {
 
 export const amount = (value) => money([value])(value);
 
+/** A quotient, to hundredths, or to three digits if it is below 1. */
+export const roughly = (value) => amount(value > 0 && value < 1 ? Number(value.toPrecision(3)) : value?.toFixed(2));
+
 export const signed = (change, write) => (`${change}`.startsWith("-") ? `−${write(`${change}`.slice(1))}` : `+${write(change)}`);
 
 /** When it was submitted, and by whom. A job of an old release may have neither. */

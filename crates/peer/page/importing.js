@@ -1,10 +1,11 @@
 // A planner's files and options, sent to the peer to be made an instance.
 
 import * as api from "./api.js";
+import { element, find } from "./dom.js";
 import { forPage } from "./wording.js";
 
 const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
-const SHARED_FILES = ["existing", "avoid"];
+const COLUMNS = "id name premises revenue lat lon x y serve required source from to cost price".split(" ");
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
@@ -21,27 +22,50 @@ const inBase64 = (file) =>
     reader.readAsDataURL(file);
   });
 
-/** Several files are the parts of one Shapefile. */
-async function layer(fields, name) {
-  const files = [...fields[name].files];
-  const main = files.length === 1 ? files : files.filter((file) => extension(file) === "shp");
-  if (files.length === 0) return undefined;
-  const isPart = (file) =>
-    file === main[0] || (file.name.startsWith(stem(main[0])) && [...COMPANIONS, ...INDEXES].includes(extension(file)));
-  if (main.length !== 1 || !files.every(isPart)) {
-    throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
-  }
-  const sent = { name: main[0].name, base64: await inBase64(main[0]) };
-  for (const file of files.filter((file) => file !== main[0] && COMPANIONS.includes(extension(file)))) {
-    sent[extension(file)] = await inBase64(file);
-  }
-  return { ...sent, layer: fields[`${name}_layer`]?.value || undefined };
+/** Each file is a layer, but for those that go with a Shapefile. */
+async function datasets([...files], layer) {
+  const isPartOf = (main, file) =>
+    extension(main) === "shp" &&
+    [stem(main), main.name].includes(stem(file)) &&
+    [...COMPANIONS, ...INDEXES].includes(extension(file));
+  const dataset = async (main) => {
+    const sent = { name: main.name, base64: await inBase64(main), layer: layer || undefined };
+    for (const file of files.filter((file) => isPartOf(main, file) && COMPANIONS.includes(extension(file)))) {
+      sent[extension(file)] = await inBase64(file);
+    }
+    return sent;
+  };
+  return Promise.all(files.filter((file) => !files.some((main) => isPartOf(main, file))).map(dataset));
 }
+
+async function layer(fields, name) {
+  const [only, other] = await datasets(fields[name].files, fields[`${name}_layer`]?.value);
+  if (other) throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
+  return only;
+}
+
+const existingRows = () => [...document.querySelectorAll(".existing-layer")];
+const inputs = (row) => [...row.querySelectorAll("input")];
+
+find("#add-existing").onclick = () => {
+  const row = existingRows()[0].cloneNode(true);
+  for (const input of inputs(row)) Object.assign(input, { name: "", value: "" });
+  existingRows().at(-1).after(row);
+};
+find("#upload form").onreset = () => {
+  for (const row of existingRows().slice(1)) row.remove();
+};
+
+const heading = (column) => element("label", {}, column, element("input", { name: `column_${column}`, type: "text" }));
+find("#headings").append(...COLUMNS.map(heading));
 
 async function imported(fields, name, layers, options, signal) {
   const shared = ["crs", "attribution", "decimal_mark"].map((key) => [key, fields[key].value || undefined]);
   const request = { name, ...Object.fromEntries(shared), ...options };
-  for (const each of [...layers, ...SHARED_FILES]) request[each] = await layer(fields, each);
+  for (const each of [...layers, "avoid"]) request[each] = await layer(fields, each);
+  const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
+  request.existing = (await Promise.all(existing)).flat();
+  request.columns = Object.fromEntries(COLUMNS.map((column) => [column, fields[`column_${column}`].value.trim() || undefined]));
   const body = JSON.stringify(request);
   const { file, remarks, warnings, obstacle } = await api.json("import", { method: "POST", body, seconds: 600, signal });
   if (obstacle) throw new Error(forPage(obstacle));
@@ -65,6 +89,7 @@ export async function importAll(fields, signal) {
   }
   const unused = ROAD_NUMBERS.find((name) => fields[name].value && !chosen("roads"));
   if (unused) throw new Error(`The ${unused.replace("_", " ")} is only for a plan along roads.`);
-  if (SHARED_FILES.some(chosen) && instances.length === 0) throw new Error("Choose roads and sites, or towns.");
+  const hasExisting = existingRows().some((row) => inputs(row)[0].files.length > 0);
+  if ((hasExisting || chosen("avoid")) && instances.length === 0) throw new Error("Choose roads and sites, or towns.");
   return instances;
 }

@@ -1,13 +1,18 @@
 // The chosen job: its figures, its chart and its map.
 
-import { complain, offerActions, planAs } from "./actions.js";
+import { complain, offerActions } from "./actions.js";
 import * as api from "./api.js";
+import { loadLayer } from "./background.js";
 import { showTimeline } from "./chart.js";
+import { offerCurve } from "./curve.js";
 import { element, find, mirror, write } from "./dom.js";
 import { follower, leaveJob } from "./follow.js";
 import * as format from "./format.js";
 import { findParent, relatives } from "./lineage.js";
-import { clearPlan, explainNoPlan, isOfRoads, showLayer, showPlan, showRoads } from "./map.js";
+import { closeSearch } from "./map/search.js";
+import { clearPlan, explainNoPlan, showLayer, showPlan } from "./map/view.js";
+import { clearOutliers, showOutliers } from "./outliers.js";
+import { acceptDetail, onReadingChange, planPath, rejectDetail, resetReading, target } from "./reading.js";
 import { showBill, showChanges } from "./tables.js";
 import { remarks } from "./upload.js";
 import { showVariants } from "./variants.js";
@@ -21,6 +26,8 @@ const ACKNOWLEDGEMENTS = {
 let shown = null;
 /** The shown job's, once it has come. */
 let plan = null;
+/** Where that came from, and the target that it is for. */
+let [planSource, planTarget] = [null, null];
 /** Why a newer one could not be had. */
 let planFault = null;
 let changes = null;
@@ -42,35 +49,44 @@ const followTimeline = follower(
   () => {},
 );
 const followPlan = follower(
-  (job) => api.json(planAs("geojson")(job)),
+  async (_, path) => [await loadLayer("plan", path), path],
   (newer) => {
-    planFault = null;
-    showPlan((plan = newer));
+    [plan, planSource, planFault] = [...newer, null];
+    acceptDetail();
+    showPlan(plan);
     showTable();
+    followLayers();
   },
   (error) => {
+    if (rejectDetail(error)) return showTable();
     planFault = error.message;
     explainNoPlan(`No map: ${error.message}.`);
     showTable();
   },
 );
 const followRoads = follower(
-  async (job) => JSON.parse(await (await api.request(planAs("roads")(job))).text()),
-  (roads) => plan && showRoads(roads),
+  (job) => loadLayer("roads", `watch/${job}/plan?format=roads`),
+  (roads) => showLayer("roads", roads),
   () => {},
 );
 const followFindings = follower(
-  async (job, areWanted) => (areWanted ? api.json(planAs("report")(job)) : null),
-  (findings) => showLayer("findings", findings),
+  async (_, areWanted) => (areWanted ? loadLayer("findings", planSource.replace("format=geojson", "format=report")) : null),
+  (findings) => {
+    showLayer("findings", findings);
+    if (findings) showOutliers();
+  },
   complain,
-  () => showLayer("findings", null),
+  () => {
+    showLayer("findings", null);
+    clearOutliers();
+  },
 );
 function setChanges(newer) {
   showLayer("changes", (changes = newer && !isOvertaken() ? newer : null));
   showTable();
 }
 const followChanges = follower(
-  async (job, earlier) => (earlier ? api.json(`watch/${job}/compare?with=${earlier}`) : null),
+  async (job, earlier) => (earlier ? loadLayer("changes", `watch/${job}/compare?with=${earlier}`) : null),
   (newer, states) => {
     write(find("#compare-error"), "");
     compared = states;
@@ -102,14 +118,15 @@ function lag() {
     const isBehind = pair().some((job, side) => state(job) !== compared[side]);
     return isBehind ? "The map and the changes are a step behind the search." : "";
   }
-  if (!plan || plan.cost === shown.answer?.cost) return "";
+  if (plan && planSource !== planPath(shown.job, "geojson")) return planFault ? `That failed: ${planFault}.` : "Working that out…";
+  if (!plan || target || plan.cost === shown.answer?.cost) return "";
   const tree = plan.cost == null ? "has no tree" : `is of a tree that costs ${format.amount(plan.cost)}`;
   return `The map ${tree}. ${planFault ? `The latest cannot be drawn: ${planFault}.` : "The latest is on its way."}`;
 }
 
 /** What is minimised is not what is spent, where a site may be left unserved. */
 function explainCost() {
-  const row = (name) => plan?.bill.find((item) => item.class === name);
+  const row = (name) => (target ? null : plan)?.bill.find((item) => item.class === name);
   const [spent, forgone] = [row("total")?.cost, row("revenue forgone")?.revenue];
   if (forgone == null && !format.countsForgone(shown?.answer)) return "";
   if (forgone == null || plan.cost !== shown.answer?.cost) return "The cost is what is spent, plus the revenue forgone.";
@@ -125,15 +142,17 @@ function showTable() {
   const sources = [plan, changes, isWithheld];
   if (sources.every((source, at) => source === tabled?.[at])) return;
   tabled = sources;
-  const hasBill = plan?.cost != null && (plan.geographic || plan.bill.some((row) => row.revenue != null));
+  const hasBill = plan?.cost != null && (plan.geographic || !!target || plan.bill.some((row) => row.revenue != null));
   if (changes) showChanges(changes);
   else showBill(hasBill && !isWithheld ? plan.bill : []);
-  find("[data-download='bill.csv']").hidden = !hasBill;
+  find("[data-download='bill.csv']").hidden = find("#detail").hidden = !hasBill;
+  find("#outliers").hidden = plan?.cost == null || !plan.box;
   const news = plan && remarks.get(shown.job)?.filter((remark) => !plan.notes.includes(remark));
   write(find("#import-remarks"), (news ?? []).join(" "));
-  offerChanges(shown, plan, !!plan && isOfRoads(plan));
-  for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan || !isOfRoads(plan);
-  find("#compare").hidden = !plan?.geographic;
+  offerChanges(shown, plan, !!plan?.isOfRoads);
+  offerCurve(shown, plan);
+  for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan?.isOfRoads;
+  find("#compare").hidden = find("[data-download='report.geojson']").hidden = !plan?.geographic;
 }
 
 /** The choice stays with its job as the list changes. */
@@ -157,15 +176,30 @@ function offerComparisons(own) {
   return kept;
 }
 
+function forgetPlan() {
+  leaveJob();
+  clearPlan();
+  closeSearch();
+  clearOutliers();
+  write(find("#job-error"), "");
+  write(find("#compare-error"), "");
+  [plan, planFault, planTarget, changes] = [null, null, target, null];
+}
+
+onReadingChange(() => {
+  if (planTarget !== target) forgetPlan();
+  explainNoPlan("Drawing the map…");
+  showTable();
+  followLayers();
+});
+
 /** With no job, `absence` says why. */
 export function showJob(job, jobs, absence) {
   if (job?.job !== shown?.job || !job) {
-    leaveJob();
-    write(find("#job-error"), "");
+    resetReading();
+    forgetPlan();
     showTimeline([]);
-    clearPlan();
-    write(find("#compare-error"), "");
-    [plan, planFault, changes, compareWith.value, awaitsParent, parent] = [null, null, null, "", true, null];
+    [compareWith.value, awaitsParent, parent] = ["", true, null];
   }
   [shown, others] = [job, jobs.filter((other) => other !== job)];
   if (changes && isOvertaken()) setChanges(null);
@@ -179,17 +213,27 @@ export function showJob(job, jobs, absence) {
   offerActions(job, jobs);
   if (!job.answer) return;
   followTimeline(job.job, "", `${job.answer.seconds} ${job.answer.status}`);
-  followPlan(job.job, "", state(job));
-  compare();
-  if (!plan?.geographic) return;
-  if (awaitsParent && plan.variant_of) followParent(job.job, "", relatives(job, others).map((other) => other.job));
-  followRoads(job.job, "", "");
-  if (isOfRoads(plan)) followFindings(job.job, wantsFindings.checked && `of the tree at ${plan.cost}`, "");
+  followLayers();
 }
+
+function followLayers() {
+  if (!shown?.answer) return;
+  const { job } = shown;
+  followPlan(job, planPath(job, "geojson"), target ? "" : state(shown));
+  compare();
+  if (!plan?.box) return;
+  const wantsReport = find("#outliers").open || (plan.isOfRoads && wantsFindings.checked);
+  followFindings(job, wantsReport && `${planSource} at ${plan.cost}`, "");
+  if (!plan.geographic) return;
+  if (awaitsParent && plan.variant_of && !target) followParent(job, "", relatives(shown, others).map((other) => other.job));
+  followRoads(job, "", "");
+}
+
+find("#outliers").ontoggle = followLayers;
 
 function compare() {
   const earlier = offerComparisons(shown);
-  const canCompare = plan?.geographic && shown.answer?.cost != null;
+  const canCompare = plan?.geographic && !target && shown.answer?.cost != null;
   followChanges(shown.job, canCompare ? earlier.job : "", [shown, earlier].map(state));
 }
 

@@ -3,18 +3,56 @@
 import { element, find, write } from "./dom.js";
 import { count, money, number, signed } from "./format.js";
 
+/** Beside the map there is room for so many. A region may have thousands of exchanges or phases. */
+const MOST_ROWS = 60;
+const LEDGER = {
+  class: "Class",
+  status: "Status",
+  structure: "Structure",
+  tariff_row: "Tariff row",
+  metres: "Metres",
+  rate: "× Rate",
+  rounding: "+ Rounding",
+  cost: "= Spent",
+  sites: "Sites",
+  premises: "Premises",
+  revenue: "Revenue",
+};
+
 const metres = (value) => (value == null ? "" : number(Math.round(value)));
 
 /** Each row's first cell is its class. What follows the total is no part of it. */
 function showTable(headings, rows, remark) {
   const line = (tag, cells) =>
     element("tr", { className: cells[0] === "total" ? "total" : "" }, ...cells.map((cell) => element(tag, {}, cell)));
-  find("#bill table").replaceChildren(line("th", headings), ...rows.map((cells) => line("td", cells)));
+  const most = Math.max(MOST_ROWS, rows.findLastIndex(([name]) => name === "total") + 3);
+  const listed = rows.length > most ? [...rows.slice(0, most), [`and ${number(rows.length - most)} more`]] : rows;
+  find("#bill table").replaceChildren(line("th", headings), ...listed.map((cells) => line("td", cells)));
   write(find("#bill p"), remark);
   find("#bill").hidden = rows.length === 0;
 }
 
+/** Every column that the bill has, so that each row can be worked out by hand. */
+function showLedger(bill) {
+  const keys = Object.keys(LEDGER).filter((key) => bill.some((item) => item[key] != null));
+  const writer = (key) => {
+    if (["class", "status", "structure"].includes(key)) return String;
+    const amount = money(bill.map((item) => item[key]));
+    return key === "rounding" ? (value) => signed(value, amount) : amount;
+  };
+  const writers = keys.map(writer);
+  const cells = (item) => keys.map((key, at) => element("td", {}, item[key] == null ? "" : writers[at](item[key])));
+  const rows = bill.map((item) => element("tr", { className: item.class === "total" ? "total" : "" }, ...cells(item)));
+  find("#ledger table").replaceChildren(element("tr", {}, ...keys.map((key) => element("th", {}, LEDGER[key]))), ...rows);
+}
+
 export function showBill(bill) {
+  find("#show-ledger").hidden = false;
+  find("#show-ledger").onclick = () => {
+    showLedger(bill);
+    find("#ledger").showModal();
+  };
+  if (find("#ledger").open) showLedger(bill);
   const hasTwin = (item) =>
     bill.some(
       (other) => other !== item && ["class", "status", "structure"].every((key) => other[key] === item[key]),
@@ -34,6 +72,8 @@ export function showBill(bill) {
 }
 
 export function showChanges({ table, added_sites, dropped_sites, difference }) {
+  find("#show-ledger").hidden = true;
+  find("#ledger").close();
   const amount = money(table.map((row) => row.cost_change));
   const rows = table.map((row) => [
     row.class,

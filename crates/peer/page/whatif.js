@@ -1,9 +1,11 @@
 // The chosen job again, with one change: a route that was clicked, or something from the form.
 
 import * as api from "./api.js";
+import { ask } from "./background.js";
 import { element, find, write } from "./dom.js";
-import { describe } from "./features.js";
-import { closePopup, keepView, onRouteClick } from "./map.js";
+import { closePopup, onRouteClick } from "./map/pointer.js";
+import { keepView } from "./map/view.js";
+import { target } from "./reading.js";
 import { remarks, submit } from "./upload.js";
 import { forPage } from "./wording.js";
 
@@ -18,16 +20,21 @@ let chosen = null;
 /** Ends what the form has under way. */
 let sending = new AbortController();
 
-async function solve(change, signal) {
-  const { job } = chosen;
+/** Returns the id of the new job. */
+export async function submitVariant(job, change, signal) {
   const body = JSON.stringify(change);
-  const reply = await api.json(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600, signal });
-  const { name, file, obstacle, parameters, warnings } = reply;
+  const reply = await api.request(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600, signal });
+  const { name, file, obstacle, parameters, warnings } = await ask("unwrap", reply);
   if (obstacle) throw new Error(forPage(obstacle));
   const query = Object.entries({ name, ...parameters }).filter(([, value]) => value != null);
   const variant = await submit(new File([file], name), new URLSearchParams(query), signal);
   remarks.set(variant, warnings.map(forPage));
   parents.set(variant, job);
+  return variant;
+}
+
+async function solve(change, signal) {
+  const variant = await submitVariant(chosen.job, change, signal);
   keepView();
   location.hash = `job=${variant}`;
 }
@@ -78,7 +85,9 @@ async function attempt(button, complaint, change, signal) {
   }
 }
 
-onRouteClick(({ facts, route, spot, isLaid }) => {
+onRouteClick(({ name, spot, isLaid }) => {
+  // A variant is of the job's own plan.
+  if (target) return "";
   const complaint = element("p", { className: "error", role: "alert" });
   const offer = (className, words, named) => {
     const button = element("button", { className }, words);
@@ -87,10 +96,10 @@ onRouteClick(({ facts, route, spot, isLaid }) => {
     };
     return button;
   };
-  const buttons = [offer("primary", isLaid ? "Ban it, and compare" : "Force it, and compare", route)];
+  const buttons = [offer("primary", isLaid ? "Ban it, and compare" : "Force it, and compare", name)];
   if (isLaid && spot) buttons.push(offer("", "Ban only this spot", spot));
   const question = element("b", {}, isLaid ? "Why this route?" : "Why not this route?");
-  return element("div", { className: "question" }, question, facts ? describe(facts) : "From junction to junction.", ...buttons, complaint);
+  return element("div", { className: "question" }, question, ...buttons, complaint);
 });
 
 const showRevenue = () => (fields.revenue.disabled = fields.terms.value !== "");

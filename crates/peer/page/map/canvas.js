@@ -1,0 +1,59 @@
+// The MapLibre map. It moves the tiles that the worker paints, over the land.
+
+import { ask } from "../background.js";
+import { colour, find } from "../dom.js";
+import { LOOKS } from "../features.js";
+import { MapLibreMap, NavigationControl, ScaleControl, addProtocol } from "../vendor/maplibre-gl.mjs";
+
+const TILE_SIZE = 256;
+export const NOTHING = { type: "FeatureCollection", features: [] };
+
+const shades = ["cost", "phase"].flatMap((kind) => [0, 1, 2, 3, 4, 5].map((rank) => `${kind}-${rank}`));
+const colours = Object.fromEntries([...Object.keys(LOOKS), ...shades].map((look) => [look, colour(look)]));
+/** Counts the changes of what the tiles show. */
+let edition = 0;
+
+addProtocol("plan", async ({ url }, { signal }) => {
+  // Between two levels of zoom a tile is stretched, by up to a half.
+  const style = { size: TILE_SIZE, sharpness: devicePixelRatio > 1 ? 2.5 : 1.5, colours };
+  for (;;) {
+    const asked = edition;
+    const data = await ask("paint", url.split("/").slice(-3).map(Number), style);
+    if (asked === edition || signal.aborted) return { data };
+  }
+});
+
+/** Null in a browser with no WebGL. */
+export async function createMap() {
+  const layers = [
+    { id: "land", source: "land", type: "fill", paint: { "fill-color": colour("land"), "fill-outline-color": colour("border") } },
+    { id: "picked", source: "picked", type: "line", layout: { "line-cap": "round" }, paint: { "line-color": colour("picked"), "line-width": 10 } },
+  ];
+  const sources = { land: { type: "geojson", data: NOTHING }, picked: { type: "geojson", data: NOTHING } };
+  const flat = { dragRotate: false, touchPitch: false, maxPitch: 0 };
+  let map;
+  try {
+    map = new MapLibreMap({ container: find("#map"), style: { version: 8, sources, layers }, attributionControl: false, maxZoom: 20, ...flat });
+  } catch {
+    return null;
+  }
+  map.touchZoomRotate.disableRotation();
+  map.keyboard.disableRotation();
+  map.addControl(new NavigationControl({ showCompass: false }), "bottom-right");
+  map.addControl(new ScaleControl(), "bottom-left");
+  await map.once("style.load");
+  return map;
+}
+
+/** The old tiles stay until the new ones have come. */
+export function repaint(map) {
+  edition++;
+  if (map.getSource("plan")) return map.refreshTiles("plan");
+  map.addSource("plan", { type: "raster", tiles: ["plan://{z}/{x}/{y}"], tileSize: TILE_SIZE });
+  map.addLayer({ id: "plan", source: "plan", type: "raster", paint: { "raster-fade-duration": 0 } });
+}
+
+export function wipe(map) {
+  if (map.getSource("plan")) map.removeLayer("plan").removeSource("plan");
+  map.getSource("land").setData(NOTHING);
+}

@@ -1,0 +1,55 @@
+// The solves that trace a job's curve. Each is a job of its own, at one price for each premise. This tab keeps their ids.
+
+import * as api from "./api.js";
+import { hasEnded } from "./format.js";
+import { submitVariant } from "./whatif.js";
+
+const key = (job) => `gridwise-trials-${job}`;
+export const trialsOf = (job) => JSON.parse(sessionStorage.getItem(key(job))) ?? [];
+const keep = (job, trials) => sessionStorage.setItem(key(job), JSON.stringify(trials));
+const drop = (job, trial) => keep(job, trialsOf(job).filter((other) => other !== trial));
+
+/** Null if it has been deleted. A peer that is away for a while costs only time. */
+async function awaitEnd(trial, signal) {
+  for (;;) {
+    signal.throwIfAborted();
+    try {
+      const answer = await api.json(`jobs/${trial}?wait=30&edges=false`, { signal });
+      if (hasEnded(answer)) return answer;
+    } catch (error) {
+      if (error.kind === "not_found") return null;
+      if (!["silent", "unavailable"].includes(error.kind)) throw error;
+      await new Promise((resume) => setTimeout(resume, 1000));
+    }
+  }
+}
+
+/** Solves round after round, until the peer asks for no more. Returns the curve, and the query that gave it. */
+export async function trace(job, aim, signal, report) {
+  for (;;) {
+    for (const [done, trial] of trialsOf(job).entries()) {
+      report(`Solving: ${done} of ${trialsOf(job).length} have ended…`);
+      const answer = await awaitEnd(trial, signal);
+      if (!answer || ["forgotten", "cancelled", "failed"].includes(answer.status)) drop(job, trial);
+      if (answer?.status === "failed") throw new Error(`${answer.name} failed: ${answer.failure}`);
+    }
+    report("Working out the curve…");
+    const query = { ...aim, jobs: trialsOf(job).join() };
+    const curve = await api.json(`jobs/${job}/curve?${new URLSearchParams(query)}`, { seconds: 3600, signal });
+    if (curve.next.length === 0) return { curve, query };
+    for (const [sent, price] of curve.next.entries()) {
+      report(`Submitting solve ${sent + 1} of ${curve.next.length}…`);
+      const trial = await submitVariant(job, { per_premise: price }, signal);
+      keep(job, [...trialsOf(job), trial]);
+    }
+  }
+}
+
+/** Those that have ended stay as they are. */
+export async function cancelTrials(job) {
+  for (const trial of trialsOf(job)) {
+    await api.request(`jobs/${trial}/cancel?edges=false`, { method: "POST" }).catch((error) => {
+      if (!["refused", "not_found"].includes(error.kind)) throw error;
+    });
+  }
+}
