@@ -69,7 +69,7 @@ def test_phases_and_the_optical_reach_go_to_the_map_the_lists_and_the_files(page
     page.fill("[name=phases]", "140")
     page.fill("[name=optical_reach]", "12000")
     page.click("text=Apply")
-    expect(page.locator("#bill tr", has_text="phase")).to_have_text([re.compile("140$"), re.compile("60$")])
+    expect(page.locator("#bill tr", has_text="phase")).to_have_text([re.compile("140.00$"), re.compile("60.00$")])
     expect(page.locator("#map-key span")).to_have_text(["Exchange", "Phase 1", "Phase 2"])
     expect_drawn(page, SECOND_PHASE)
     assert "phase 2" in download(page, "bill.csv").read_text()

@@ -6,21 +6,34 @@ import { LOOKS } from "../features.js";
 import { MapLibreMap, NavigationControl, ScaleControl, addProtocol } from "../vendor/maplibre-gl.mjs";
 
 const TILE_SIZE = 256;
+/** Pixels painted for each of the screen's. From 1.41 on, MapLibre would show a copy at half the size. */
+const SHARPNESS = 1.25;
 export const NOTHING = { type: "FeatureCollection", features: [] };
 
 const shades = ["cost", "phase"].flatMap((kind) => [0, 1, 2, 3, 4, 5].map((rank) => `${kind}-${rank}`));
 const colours = Object.fromEntries([...Object.keys(LOOKS), ...shades].map((look) => [look, colour(look)]));
 /** Counts the changes of what the tiles show. */
 let edition = 0;
+/** Between two levels of zoom, tiles are stretched or shrunk to about this. */
+let shownSize = TILE_SIZE;
 
-addProtocol("plan", async ({ url }, { signal }) => {
-  // Between two levels of zoom a tile is stretched, by up to a half.
-  const style = { size: TILE_SIZE, sharpness: devicePixelRatio > 1 ? 2.5 : 1.5, colours };
+/** Tiles wait here and not at the worker, so that none is painted once it is out of view, and a click need not wait for all. */
+let queue = Promise.resolve();
+
+async function paint(tile, signal) {
   for (;;) {
+    signal.throwIfAborted();
     const asked = edition;
-    const data = await ask("paint", url.split("/").slice(-3).map(Number), style);
-    if (asked === edition || signal.aborted) return { data };
+    const style = { size: shownSize, sharpness: Math.min(2, SHARPNESS * devicePixelRatio), colours };
+    const data = await ask("paint", tile, style);
+    if (asked === edition) return { data };
   }
+}
+
+addProtocol("plan", ({ url }, { signal }) => {
+  const next = () => paint(url.split("/").slice(-3).map(Number), signal);
+  queue = queue.then(next, next);
+  return queue;
 });
 
 /** Null in a browser with no WebGL. */
@@ -41,6 +54,13 @@ export async function createMap() {
   map.keyboard.disableRotation();
   map.addControl(new NavigationControl({ showCompass: false }), "bottom-right");
   map.addControl(new ScaleControl(), "bottom-left");
+  map.on("moveend", () => {
+    const zoom = map.getZoom();
+    const size = 4 * Math.round((TILE_SIZE / 4) * 2 ** (Math.round(4 * (zoom - Math.round(zoom))) / 4));
+    if (size === shownSize) return;
+    shownSize = size;
+    if (map.getSource("plan")) repaint(map);
+  });
   await map.once("style.load");
   return map;
 }

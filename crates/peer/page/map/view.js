@@ -97,7 +97,7 @@ async function open() {
 
 function showWhole() {
   const [left, top, right, bottom] = plan.box;
-  const padding = { top: 60, right: 40, bottom: 40, left: 30 };
+  const padding = { top: 60, right: 60, bottom: 40, left: 30 };
   const corners = [unflatten([left, bottom]), unflatten([right, top])];
   map.resize().fitBounds(corners, { padding, maxZoom: plan.isOfRoads ? 17 : 13, animate: false });
 }

@@ -23,11 +23,12 @@ export function paint(scene, [zoom, column, row], { size, sharpness, colours }) 
   const frame = { left: column * side + turns, top: row * side, scale, size };
   // Dots and lines grow as the sites move apart.
   const room = plan.spacing * scale;
-  const [radius, width] = [clamp(0.5, 0.45 * Math.sqrt(room), 4), clamp(0.35, Math.min(0.3 * room, 0.6 * Math.sqrt(room)), 3)];
+  const radius = clamp(0.5, 0.45 * Math.sqrt(room), 4);
+  const width = clamp(0.35, Math.min(0.3 * room, (plan.head.isOfRoads ? 0.6 : 0.8) * Math.sqrt(room)), 3.5);
   const [lines, points] = ["lines", "points"].map((kind) => gather(scene, kind, frame));
   const stroke = (look) => {
     pen.strokeStyle = colours[look];
-    pen.lineWidth = look === "road" ? clamp(0.6, width, 2.6) : BOLD.includes(look) ? width + 2 : width;
+    pen.lineWidth = look === "road" ? clamp(0.7, 0.3 * Math.sqrt(room), 3) : BOLD.includes(look) ? width + 2 : width;
     trace(pen, lines.get(look), frame);
   };
   const fill = (look) => {

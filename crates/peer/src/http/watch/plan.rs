@@ -23,7 +23,7 @@ use std::collections::HashSet;
 use std::io::Write;
 use utoipa::{IntoParams, ToSchema};
 
-/// The newest is kept even if it is larger. But all of them stay within this fraction of the peer's limit.
+/// Beside the largest, so that a region's roads do not push out its plan. But all of them stay within this fraction of the peer's limit.
 const KEPT_BYTES: usize = 32 << 20;
 const KEPT_FRACTION: u64 = 16;
 
@@ -169,7 +169,8 @@ async fn in_detail(state: &State, _: &Turn, key: Key) -> Outcome<Bytes> {
     recent.push_front((key, version, plan.clone()));
     // Small ones stay when large ones go: a table of variants needs one for each job.
     let most = usize::try_from(state.memory.limit() / KEPT_FRACTION).unwrap_or(usize::MAX);
-    let mut left = KEPT_BYTES.max(plan.len() + KEPT_BYTES / 32).min(most);
+    let largest = recent.iter().map(|(.., plan)| plan.len()).max().unwrap_or(0);
+    let mut left = (largest + KEPT_BYTES).min(most);
     recent.retain(|(.., plan)| left.checked_sub(plan.len()).map(|rest| left = rest).is_some());
     Ok(plan)
 }
