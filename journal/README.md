@@ -130,6 +130,7 @@ Read these five first:
 | [shares-and-phases](shares-and-phases.md) | A plan is oriented once, and its shares add up to the cent |
 | [the-curve](the-curve.md) | Coverage by a price for each premise, in wide rounds |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
+| [drawing-a-region](drawing-a-region.md) | A worker paints the map's tiles, and MapLibre only moves them |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
 | [tiles](tiles.md) | A root was divided by place, and shared by the code that shares subtrees |
 | [tasks](tasks.md) | A planner leases tasks to helpers, who need only their blocks. They replace rounds of tiles |

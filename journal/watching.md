@@ -24,7 +24,7 @@ often as the job ages, and no cost is shown that is better than the acknowledged
 
 ## Drawing
 
-Leaflet on a canvas, with all cables as one polyline, was the first thing tried and was enough. Frame times in headless
+Leaflet on a canvas, with all cables as one polyline, was the first thing tried and was enough for towns. [A region took more](drawing-a-region.md). Frame times in headless
 Chromium with no GPU on a loaded machine, with 6,000 real towns and 900 peers patched into the overview:
 
 | | 95th percentile | Worst |

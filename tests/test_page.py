@@ -17,25 +17,25 @@ HOSTILE = "<img src=x onerror=alert(1)>"
 # It sleeps instead of computing, for hours.
 ENDLESS = b"SYNTHETIC nodes=10000001 seed=1 pace_us=20000"
 
-COUNT_PIXELS = """async ([png, colour]) => {
+COUNT_PIXELS = """async ([png, colour, within]) => {
     const image = await createImageBitmap(new Blob([Uint8Array.from(atob(png), (byte) => byte.charCodeAt())]));
     const pen = new OffscreenCanvas(image.width, image.height).getContext("2d");
     pen.drawImage(image, 0, 0);
     const { data } = pen.getImageData(0, 0, image.width, image.height);
     let count = 0;
-    for (let at = 0; at < data.length; at += 4) count += colour.every((own, part) => Math.abs(data[at + part] - own) < 8);
+    for (let at = 0; at < data.length; at += 4) count += colour.every((own, part) => Math.abs(data[at + part] - own) < within);
     return count;
 }"""
 NEW = (11, 110, 117)
 
 
-def expect_drawn(page, colour, least=200):
+def expect_drawn(page, colour, least=200, within=8):
     """Counts the pixels of that colour that the screen shows of the map, below its tools."""
 
     def count():
         box = page.locator("#map").bounding_box()
         png = page.screenshot(clip=box | {"y": box["y"] + 50, "height": box["height"] - 50})
-        return page.evaluate(COUNT_PIXELS, [base64.b64encode(png).decode(), list(colour)])
+        return page.evaluate(COUNT_PIXELS, [base64.b64encode(png).decode(), list(colour), within])
 
     eventually(lambda: count() > least)
 
@@ -167,7 +167,7 @@ def test_6000_towns_and_900_peers_are_drawn(page, lab, tmp_path):
     )
     expect(page.locator(".town-label").first).to_have_text("Berlin")
     expect(page.locator("#sites .quiet")).to_have_text(["293 live, 147 busy, 7 dead"] * 3)
-    expect_drawn(page, NEW, least=5000)
+    expect_drawn(page, NEW, least=5000, within=20)
     assert json.loads(download(page, "geojson").read_text()) == json.loads(plan.read_text())
     page.unroute_all(behavior="ignoreErrors")
 

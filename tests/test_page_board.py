@@ -88,6 +88,7 @@ def test_a_curve_gives_the_plans_for_a_coverage_and_a_budget(page, lab):
     expect(verdict).to_have_text("For 90% coverage, this plan serves 9 premises and spends 140. That is proved optimal.")
     expect(page.locator("#curve td:nth-child(3)")).to_have_text(["0", "40", "140", "200", "140"])
     page.wait_for_function("() => document.querySelector('#curve img').naturalWidth > 0")
+    expect(page.locator("#jobs")).to_contain_text("with premises forgone")
     page.click("#show-target")
     expect(page.locator("#bill tr.total")).to_have_text(re.compile(r"140(\.00)?$"))
     expect(page.locator("#map-notes")).to_contain_text("2 of 3 towns served")

@@ -6,7 +6,7 @@ import { showTarget } from "./reading.js";
 import { cancelTrials, trace } from "./trials.js";
 
 const STATUSES = { optimal: "Optimal", feasible: "Meets the target", infeasible: "No plan", unknown: "None found" };
-const AMOUNTS = { spend: "Spend", per_premise: "Per premise", revenue: "Revenue", price: "One more costs at least" };
+const AMOUNTS = { spend: "Spend", per_premise: "Per premise", revenue: "Revenue", price: "Best if a premise is worth" };
 
 const dialog = find("#curve");
 const form = dialog.querySelector("form");

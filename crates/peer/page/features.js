@@ -9,6 +9,7 @@ export const LOOKS = {
   junction: null,
   finding: "Finding",
   unserved: "Not served",
+  unpriced: "Not served",
   served: null,
   exchange: "Exchange",
   existing: "Existing cable",

@@ -126,6 +126,8 @@ function lag() {
 
 /** What is minimised is not what is spent, where a site may be left unserved. */
 function explainCost() {
+  const pricing = format.pricingNote(shown?.answer);
+  if (pricing) return pricing;
   const row = (name) => (target ? null : plan)?.bill.find((item) => item.class === name);
   const [spent, forgone] = [row("total")?.cost, row("revenue forgone")?.revenue];
   if (forgone == null && !format.countsForgone(shown?.answer)) return "";
@@ -146,7 +148,7 @@ function showTable() {
   if (changes) showChanges(changes);
   else showBill(hasBill && !isWithheld ? plan.bill : []);
   find("[data-download='bill.csv']").hidden = find("#detail").hidden = !hasBill;
-  find("#outliers").hidden = plan?.cost == null || !plan.box;
+  find("#outliers").hidden = plan?.cost == null || !plan.box || isWithheld;
   const news = plan && remarks.get(shown.job)?.filter((remark) => !plan.notes.includes(remark));
   write(find("#import-remarks"), (news ?? []).join(" "));
   offerChanges(shown, plan, !!plan?.isOfRoads);

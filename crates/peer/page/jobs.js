@@ -16,7 +16,8 @@ function summary(answer, amount) {
   if (!answer) return "Not read yet";
   if (answer.cost == null) return "No tree";
   const gap = answer.status === "optimal" ? "" : `, gap ${format.gap(answer.gap)}`;
-  return `${amount(answer.cost)}${format.countsForgone(answer) ? " with revenue forgone" : ""}${gap}`;
+  const unspent = format.pricingNote(answer) ? " with premises forgone" : format.countsForgone(answer) ? " with revenue forgone" : "";
+  return `${amount(answer.cost)}${unspent}${gap}`;
 }
 
 /** With an `obstacle`, this peer may not have heard of every job. */

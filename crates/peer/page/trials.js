@@ -26,12 +26,14 @@ async function awaitEnd(trial, signal) {
 
 /** Solves round after round, until the peer asks for no more. Returns the curve, and the query that gave it. */
 export async function trace(job, aim, signal, report) {
-  for (;;) {
+  for (let round = 0; ; round++) {
     for (const [done, trial] of trialsOf(job).entries()) {
       report(`Solving: ${done} of ${trialsOf(job).length} have ended…`);
       const answer = await awaitEnd(trial, signal);
-      if (!answer || ["forgotten", "cancelled", "failed"].includes(answer.status)) drop(job, trial);
-      if (answer?.status === "failed") throw new Error(`${answer.name} failed: ${answer.failure}`);
+      if (answer && !["forgotten", "cancelled", "failed"].includes(answer.status)) continue;
+      drop(job, trial);
+      // One of an earlier curve is made again. One that somebody has just stopped is not.
+      if (round > 0) throw new Error(answer?.failure ?? "one of its solves was cancelled or deleted");
     }
     report("Working out the curve…");
     const query = { ...aim, jobs: trialsOf(job).join() };

@@ -75,7 +75,7 @@ async function draw() {
   if (!isPlaced) return;
   const visit = visits;
   colouring.disabled = shown.has("changes");
-  const arranged = ask("arrange", { colouring: colouring.value, showsFindings: wantsFindings.checked });
+  const arranged = ask("arrange", { colouring: colouring.value, showsFindings: plan.isOfRoads && wantsFindings.checked });
   repaint(map);
   const entries = (await arranged).map(([look, words]) => {
     const entry = element("span", { className: "look" }, words);

@@ -25,6 +25,7 @@ const CALLS = {
   },
   hide(names) {
     for (const name of names) delete scene.layers[name];
+    scene.parts = scene.parts.filter(({ layer }) => Object.values(scene.layers).includes(layer));
   },
   arrange: (options) => scene.arrange(options),
   paint: (tile, style) => paint(scene, tile, style),

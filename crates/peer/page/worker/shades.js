@@ -19,6 +19,8 @@ function byCost({ points }) {
     words: Object.fromEntries(names.map((own, rank) => [own, range(limits[rank - 1], limits[rank])])),
     look(mark) {
       if (mark.cost != null) return names[limits.findLastIndex((limit) => limit <= mark.cost) + 1];
+      // Its usual colour would pass for a dear site's.
+      if (mark.look === "unserved") return "unpriced";
       return isCable(mark) ? "cable" : mark.look;
     },
   };
