@@ -33,6 +33,7 @@ and comparisons, reports and plans for a target are all read by the same code.
 
 | | Worst stall on opening | Worst while moving | Over 100 ms while moving | Frames a second |
 |---|---|---|---|---|
+| Leaflet | 11,187 ms | Not measured: the run was cut short | | |
 | The first version | 107 ms | 112 ms | 1 in 58 s | 21 |
 | With the changes below | 112 ms | 82 ms | None in 50 s | 29 |
 
