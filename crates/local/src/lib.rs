@@ -1,6 +1,6 @@
 //! Solves an instance on this machine, as a fleet of one peer.
 //!
-//! Plans, challengers, tasks and the sharing of subtrees are all the protocol's ([`protocol::Lone`]). A [`Run`] gives it
+//! Plans, tasks and the sharing of subtrees are all the protocol's ([`protocol::Lone`]). A [`Run`] gives it
 //! [`Threads`] and a clock.
 
 mod checkpoint;

@@ -130,7 +130,6 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
         }
         Body::NothingToGive => "nothing to give".into(),
         Body::RollCall(_) => "roll call".into(),
-        Body::Racing(..) => "racing".into(),
         _ => return None,
     })
 }

@@ -472,7 +472,6 @@ impl Peer {
             | Body::NothingToGive
             | Body::Taken(_)
             | Body::RollCall(_)
-            | Body::Racing(..)
             | Body::Tasks(..)
             | Body::Setbacks(_)
             | Body::SetAside(_)

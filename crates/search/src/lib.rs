@@ -4,7 +4,6 @@
 //! A [`Ledger`] merges those reports with the best solution.
 
 mod archive;
-mod challenger;
 mod code;
 pub mod estimate;
 mod excerpt;
@@ -26,12 +25,11 @@ mod vetting;
 mod walk;
 
 pub use archive::{Archive, ArchiveError, Contents, Fragment};
-pub use challenger::{Challenge, Challenger, Rival, Turns};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use gaps::Gaps;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;
-pub use presolver::{Presolved, Presolver, Racer, Slice};
+pub use presolver::{Presolved, Presolver, Slice};
 pub use problem::{
     Cheapest, Context, Cost, Cursor, Expansion, Failure, Instance, Plan, Problem, Solution, Unheeded,
     Unrounded, sum_of_bounds,

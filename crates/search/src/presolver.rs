@@ -16,24 +16,15 @@ pub enum Slice {
     Paused,
     /// It has done so much that it should not be lost. The bytes are never those of a plan that is done.
     Draft(Vec<u8>),
-    /// A draft that only says where it stands between two batches of [tasks](crate::tasks). Nobody races it.
+    /// A draft that only says where it stands between two batches of [tasks](crate::tasks).
     Bookmark(Vec<u8>),
     /// If it was interrupted the plan is only a draft, and the presolver must not be run again.
     Done(Presolved),
 }
 
-/// Which of those who presolve one instance at the same time this is. The others race the first with seeds of their own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Racer(pub u32);
-
-impl Racer {
-    /// It counts on nobody else.
-    pub const FIRST: Self = Self(0);
-}
-
 /// Simplifies an instance and splits it into parts. Two runs need not agree.
 pub trait Presolver: Send {
-    fn run(&mut self, racer: Racer, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure>;
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure>;
 
     /// Tells it of the draft that all others go by now, which may be its own. It keeps whatever it has that is better.
     fn follow(&mut self, _draft: &[u8]) -> Result<(), Failure> {
@@ -47,7 +38,7 @@ pub(crate) fn run_to_end(
     context: &mut dyn Context,
 ) -> Result<Presolved, Failure> {
     loop {
-        match presolver.run(Racer::FIRST, threads, context)? {
+        match presolver.run(threads, context)? {
             Slice::Paused if context.interrupted() => {
                 return Err(Failure("presolve was stopped before it had a plan".into()));
             }
@@ -59,7 +50,7 @@ pub(crate) fn run_to_end(
 
 /// For a problem whose presolve takes no time.
 impl Presolver for Presolved {
-    fn run(&mut self, _: Racer, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _: usize, _: &mut dyn Context) -> Result<Slice, Failure> {
         Ok(Slice::Done(self.clone()))
     }
 }

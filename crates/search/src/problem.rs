@@ -4,7 +4,7 @@
 //! the search tree of each. Solutions and plans are bytes, so that they can be hashed, stored and sent.
 
 use crate::tasks::{Board, Runner, no_tasks};
-use crate::{Challenger, Decision, Fragment, Place, Presolved, Presolver, Receipt};
+use crate::{Decision, Fragment, Place, Presolved, Presolver, Receipt};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -156,11 +156,6 @@ pub trait Instance: Send + Sync {
         no_tasks
     }
 
-    /// What goes on beside the search of this plan, if anything. It does no work until it is run.
-    fn challenger(&self, _plan: &[u8], _seed: u64) -> Option<Box<dyn Challenger>> {
-        None
-    }
-
     /// Decodes the output of [`Instance::presolve`], from this process or another.
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn Plan>, Failure>;
 
@@ -258,7 +253,7 @@ pub trait Problem: Send + Sync {
         0
     }
 
-    /// One round of heuristics, run by threads that have no node to search yet.
+    /// One round of heuristics, for an estimate that has no search to find it solutions.
     fn improve(&self, _seed: u64, _context: &mut dyn Context) {}
 }
 

@@ -7,8 +7,8 @@ use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Si
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
-use crate::{Assurance, Settings, Start, Technique, plan, presolve, tiles};
-use search::{Challenger, Cost, Failure, Presolver, Solution, Unrounded};
+use crate::{Assurance, Settings, Start, plan, presolve, tiles};
+use search::{Cost, Failure, Presolver, Solution, Unrounded};
 use std::sync::Arc;
 
 /// An edge in the file's own vertex numbers: from, to and cost.
@@ -389,12 +389,6 @@ impl search::Instance for Instance {
 
     fn runner(&self) -> search::tasks::Runner {
         crate::kinds::run_task
-    }
-
-    fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
-        let new = || presolve::Challenger::new(presolve::Presolver::new(self.source(), seed), plan);
-        let is_on = self.settings.uses(Technique::Presolve) && self.settings.uses(Technique::Challenger);
-        is_on.then(|| Box::new(new()) as _)
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {

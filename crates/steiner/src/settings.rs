@@ -97,7 +97,7 @@ techniques! {
     DualAscent = "dual-ascent",
     /// Dropping what a node's reduced costs rule out.
     ReducedCosts = "reduced-costs",
-    /// Going on with presolve and the other methods beside a long search, whose plan they may replace.
+    /// Trying other bounds on a long search's subtrees. One that wins takes over.
     Challenger = "challenger",
 
     /// Rounding the LP's values a little at a time, in all places at once.

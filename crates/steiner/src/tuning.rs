@@ -59,8 +59,6 @@ pub(crate) const DRAFT_SHRINKING: usize = 16;
 pub(crate) const WORK_BETWEEN_SAVED_ROOTS: f64 = 2e9;
 /// An LP that has taken less is not saved.
 pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
-/// A new plan must be smaller, or have a stronger bound's gap, by this factor at least, so that a job changes plans only a few times.
-pub(crate) const CHALLENGER_SHRINKING: f64 = 0.75;
 /// Each part costs every peer a ledger.
 pub(crate) const MOST_PARTS: usize = 256;
 

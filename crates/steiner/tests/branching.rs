@@ -239,7 +239,7 @@ fn the_bound_by_parents_agrees_with_the_flow_bound_on_dense_graphs_and_is_verifi
     let mut differences = 0;
     for seed in 0..60 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let (case, off) = (dense(&mut random), [Technique::Heuristics, Technique::Challenger]);
+        let (case, off) = (dense(&mut random), [Technique::Heuristics]);
         verifies(&case, parents.without(off));
         let graph = graph_of(&case);
         let [first, second] =

@@ -7,7 +7,7 @@ use local::Outcome;
 use peak_alloc::PeakAlloc;
 use rand::SeedableRng;
 use search::tasks::Notice;
-use search::{Cheapest, Instance as _, Racer, Slice};
+use search::{Cheapest, Instance as _, Slice};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -113,9 +113,9 @@ fn a_tile_that_is_refused_room_has_no_result() {
             let context = &mut Cheapest { helpers: 5, ..Cheapest::default() };
             context.board.attend();
             let mut presolver = instance.presolver(seed);
-            let Slice::Bookmark(_) = presolver.run(Racer::FIRST, 1, context).unwrap() else { continue };
+            let Slice::Bookmark(_) = presolver.run(1, context).unwrap() else { continue };
             let notices = std::iter::repeat_with(|| {
-                presolver.run(Racer::FIRST, 1, context).unwrap();
+                presolver.run(1, context).unwrap();
                 context.board.take_notices()
             });
             let Some(Notice::Posted(tiles)) = notices.flatten().next() else { panic!("seed {seed}") };

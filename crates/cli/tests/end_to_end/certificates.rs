@@ -21,7 +21,7 @@ pub fn uneven_hypercube() -> String {
 
 pub const UNEVEN_OPTIMUM: u64 = 4013;
 pub const BY_LONG_SEARCH: &str =
-    "--without presolve,cut-lp,flow-bound,cover-bound,parent-bound,star-bound,reduced-costs,challenger";
+    "--without presolve,cut-lp,flow-bound,cover-bound,parent-bound,star-bound,reduced-costs";
 
 pub fn hypercube_costing(dimension: u32, cost: fn(u32, u32) -> u64) -> String {
     let corners = 0..1u32 << dimension;

@@ -5,7 +5,7 @@ use protocol::Status;
 use search::synthetic::{Parts, Synthetic};
 use search::{
     Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
-    Racer, Slice, Solution,
+    Slice, Solution,
 };
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock};
@@ -54,7 +54,7 @@ impl Instance for Counted {
 }
 
 impl Presolver for Counted {
-    fn run(&mut self, _: Racer, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         if self.has_endless_presolve && self.draft.is_empty() {
             self.draft = b"first".into();
             return Ok(Slice::Draft(self.draft.clone()));

@@ -1,4 +1,3 @@
-mod challenge;
 mod checkpoint;
 mod knapsack;
 mod tasks;

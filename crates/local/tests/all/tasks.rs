@@ -3,7 +3,7 @@
 use crate::{assert_proved, begin, finish};
 use search::synthetic::Synthetic;
 use search::tasks::{Batch, Block, Output, Runner, Task};
-use search::{Context, Cost, Failure, Instance, Plan, Presolver, Racer, Slice};
+use search::{Context, Cost, Failure, Instance, Plan, Presolver, Slice};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -77,9 +77,9 @@ struct Planner {
 }
 
 impl Presolver for Planner {
-    fn run(&mut self, racer: Racer, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         if self.done == 3 {
-            return Batched::tree().presolver(0).run(racer, threads, context);
+            return Batched::tree().presolver(0).run(threads, context);
         }
         let inputs = (0..100).map(|task| vec![self.test, self.done, task]);
         let tasks = inputs.clone().map(|input| Task::new("echo", vec![Block::new(input)]));

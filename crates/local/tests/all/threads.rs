@@ -37,12 +37,7 @@ impl Instance for Buggy {
 }
 
 impl Presolver for Buggy {
-    fn run(
-        &mut self,
-        _: search::Racer,
-        _: usize,
-        _: &mut dyn search::Context,
-    ) -> Result<search::Slice, Failure> {
+    fn run(&mut self, _: usize, _: &mut dyn search::Context) -> Result<search::Slice, Failure> {
         panic!("a planted bug")
     }
 }

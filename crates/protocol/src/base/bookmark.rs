@@ -1,4 +1,4 @@
-//! A **bookmark** is a draft that only says where a planner stands between two batches of tasks. Nobody races it.
+//! A **bookmark** is a draft that only says where a planner stands between two batches of tasks.
 
 use crate::{BlobId, Bytes};
 
@@ -10,10 +10,6 @@ const ROUND_FORMAT: &[u8] = b"gridwise round\0";
 pub fn pack(place: &[u8]) -> (BlobId, Bytes) {
     let bytes = [BOOKMARK_FORMAT, place].concat();
     (BlobId::of(&bytes), bytes.into())
-}
-
-pub fn is_bookmark(draft: &[u8]) -> bool {
-    draft.starts_with(BOOKMARK_FORMAT) || draft.starts_with(ROUND_FORMAT)
 }
 
 /// Any draft, as its presolver made it. `None` at the beginning.

@@ -1,7 +1,7 @@
 //! A peer's settings.
 
 use crate::base::claims::Holder;
-use crate::base::tuning::{EXPRESS_WORKERS, LINGERING_WORKERS};
+use crate::base::tuning::MOST_LINGERING_WORKERS;
 use crate::{Incarnation, JobOptions, Mib, PeerId, Site, Timing};
 use std::net::SocketAddr;
 
@@ -40,6 +40,6 @@ impl Config {
     }
 
     pub fn most_workers(&self) -> usize {
-        self.threads + LINGERING_WORKERS + EXPRESS_WORKERS
+        self.threads + MOST_LINGERING_WORKERS
     }
 }

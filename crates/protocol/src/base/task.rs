@@ -5,8 +5,7 @@ use crate::{Assignment, BlobId, Bytes, Digest, JobId, Time};
 use search::outlook::{Allowance, Findings, Outlook};
 use search::tasks::{self, Board, Name, Notice, Output, Runner};
 use search::{
-    Challenger, Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Racer, Rival,
-    Solution, Tolerance, Trie, Turns,
+    Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Solution, Tolerance, Trie,
 };
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -25,13 +24,11 @@ pub struct Task {
 impl Task {
     pub fn assignment(&self) -> Assignment {
         let activity = match &self.work {
-            Work::Presolve { racer: Racer::FIRST, .. } => Activity::Presolve,
+            Work::Presolve { .. } => Activity::Presolve,
             Work::Search { plan: (plan, _), part, code, .. } => {
                 Activity::Subtree { plan: *plan, part: *part, code: code.clone() }
             }
-            Work::Presolve { .. } | Work::Task(..) | Work::Challenge { .. } | Work::Improve { .. } => {
-                Activity::Search
-            }
+            Work::Task(..) => Activity::Search,
         };
         Assignment { job: self.job, activity, nodes: self.nodes }
     }
@@ -50,28 +47,16 @@ pub(crate) enum Work {
     Presolve {
         instance: Arc<dyn Instance>,
         warm: Option<Warm>,
-        racer: Racer,
         means: Means,
         draft: Option<(BlobId, Bytes)>,
     },
     Task(tasks::Task, Runner),
-    /// The `challenger` is `None` once it has been handed back.
-    Challenge {
-        instance: Arc<dyn Instance>,
-        challenger: Option<Box<dyn Challenger>>,
-        rival: Rival,
-        turns: Turns,
-    },
     Search {
         problem: Arc<dyn Problem>,
         code: Code,
         plan: (Digest, Bytes),
         part: u32,
         tolerance: Tolerance,
-    },
-    Improve {
-        problem: Arc<dyn Problem>,
-        seed: u64,
     },
 }
 
@@ -110,8 +95,6 @@ pub enum Order {
     Output(Name, Output),
     /// For the presolve's next step, since other work has ended or come.
     Means(Means),
-    /// How the search that is challenged stands now.
-    Rival(Rival),
     /// Say that you are [alive](Report::Alive).
     Ping,
     /// Stop after the current node, or step of presolve.
@@ -169,8 +152,6 @@ pub enum Ending {
     Searched(Progress),
     Planned(BlobId, Bytes, Arc<dyn Plan>),
     Paused(Warm),
-    /// With whether it had nothing to do.
-    Challenged(Box<dyn Challenger>, bool),
     Infeasible,
     Ran(Name, Output),
     Nothing,

@@ -200,22 +200,18 @@ in_beats! {
     gift_on_its_way = 1 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
     reserve_wait = 3 / 10;
-    /// A peer races a presolve once it has been idle for this long, since a racer takes a moment to pause.
-    race_wait = 1 / 5;
     /// A helper keeps a block for this long after its last use, which outlasts a planner's work between two batches.
     block_kept = 30;
-    /// A new presolve that finds every thread here busy waits this long for an idle peer to fetch its file and steal it.
+    /// A presolve whose file is on its way here is kept this long from thieves that are at work.
     wait_for_thief = 8;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
-    /// The same where either is in a line for new jobs, so that those go round within a slice.
+    /// The same where either is new, so that a new job hardly waits.
     short_slice = 1 / 5;
-    /// How far a fresh job may take its line ahead of the others. The latest has that for each of [`NEWEST_SHARES`].
-    loan = 1 / 2;
-    /// What a line owes beyond this is forgiven. It is above any loan, or a stream of fresh jobs would never pay.
-    most_debt = 2;
     /// A job is new until it has had a thread for this long. Most easy ones need less, even on a busy machine.
     head_start = 6;
+    /// A presolve that has run for this long is worth a machine of its own. Moving one takes about a beat.
+    long_presolve = 3;
     /// How long a job holds memory that another is waiting for. Its work may take half of that to be rescued.
     room_turn = 30;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
@@ -248,10 +244,10 @@ pub const MAX_BLOB_BYTES: usize = 256 << 20;
 pub const MAX_PACKED_BYTES: usize = 2 << 30;
 /// Workers that were told to yield and have not yet, because they are in a long node or a long step of presolve.
 pub const LINGERING_WORKERS: usize = 2;
-/// Beyond those, for a fresh job with a small file. A large presolve can take seconds to yield, and that job milliseconds to prove.
-pub const EXPRESS_WORKERS: usize = 1;
-/// Of such a file. Packed, that is a few thousand vertices.
-pub const MOST_EXPRESS_BYTES: u32 = 16 << 10;
+/// With those that a job does not count, since their files are far larger than its own.
+pub const MOST_LINGERING_WORKERS: usize = 6;
+/// That is so many times. A large presolve can take seconds to yield, and a small job milliseconds to prove.
+pub const FAR_LARGER_FILE: u32 = 8;
 /// Fewer running jobs than this are walked after every event, so that no worker waits.
 pub const JOBS_PER_REST: usize = 64;
 /// A rest is cut to this fraction while a thread waits. Each easy job of a batch takes a few sweeps.
@@ -431,6 +427,8 @@ pub const MOST_QUEUED: usize = 50_000;
 pub const MOST_WAITING_THIEVES: usize = 64;
 /// A presolve that has changed hands so often waits for the beat before it is pushed on. The fleet is then likely full.
 pub const MOST_PLACEMENTS: u32 = 5;
+/// A peer with less than this share of another's memory is smaller. Machines of one kind differ a little.
+pub const SMALLER_PEER: f64 = 0.9;
 /// Gifts that wait for their job or their plan. Any more are dropped, and so become orphans.
 pub const MOST_EARLY_GIFTS: usize = 16;
 /// Subtrees in one gift. A thief gets half of what is queued, up to this.
@@ -455,20 +453,22 @@ pub const MOST_HOLDERS_CALLED: usize = 32;
 pub const LEAST_SHARE_GAP: f64 = 0.6;
 /// A job may be too small for its share, so the whole fleet must not ask for it at once.
 pub const THIEVES_PER_HOLDER: f64 = 8.0;
-/// A heavy job has at most so many slices for each of a light one's, so that all get on.
+/// Where some job must run alone, a heavy one has at most so many slices for each of a light one's, so that all get on.
 pub const MOST_SLICES: f64 = 64.0;
-/// The newest job has three times the smallest one's time. It is the likeliest to have a user waiting for it.
-pub const NEWEST_SHARES: f64 = 3.0;
-/// This line has a whole batch to try, where each other serves one job.
-pub const LEAST_SERVED_SHARES: f64 = 2.0;
-/// So the jobs that are not new keep a sixth of the time, whatever comes.
-pub const ROUND_SHARES: f64 = 1.5;
-/// Of the heaviest job's. So a light job that is easy still passes, and a stream of them leaves that one half of the time.
-pub const LEAST_FRESH_WEIGHT: f64 = 1.0 / 8.0;
+/// A job that cannot use its share saves up no more turns than these, or it would later shut the others out.
+pub const MOST_TURNS_SAVED: f64 = 2.0;
+/// Of a user's share, for the last job while it is new, whatever its priority. It is the likeliest to be waited for.
+pub const NEWEST_SHARE: f64 = 1.0 / 3.0;
+/// For the new job with the smallest file, which is the likeliest to be easy.
+pub const SMALLEST_SHARE: f64 = 1.0 / 8.0;
+/// For all new jobs alike, so that the lightest begins too. The three leave about half to go by priority.
+pub const ALL_NEW_SHARE: f64 = 1.0 / 32.0;
+/// A user's new jobs count as no more than so many for each older one. So those keep an eighth, whatever comes.
+pub const MOST_NEW_PER_OLD: f64 = 3.0;
+/// Presolves that are parsed while every thread is busy, so that a thread which comes free need not wait for that.
+pub const PARSED_AHEAD: usize = 2;
 /// A presolve that has given way does not again until it has run so many times as long. That bounds what it loses.
 pub const TURN_PER_LOSS: u32 = 8;
-/// Idle peers that race one job's presolve. The best of many more would hardly be faster.
-pub const RACERS: usize = 9;
 /// Searches keep this many peers for each that helps with a root. With fewer, late counts would have peers go to and fro.
 pub const SEARCHERS_PER_HELPER: f64 = 2.0;
 /// A planner offers its tasks to so many peers for each, since it does not know just who is idle.
@@ -483,8 +483,6 @@ pub const ABROAD_BYTES_PER_SECOND: f64 = 1e6;
 pub const MEMORY_PER_TASK_BYTE: u64 = 16;
 /// One more thread of a presolve takes up to a ninth of the job's needs at once, and the host's margin is a third of the memory.
 pub const PRESOLVE_THREADS_PER_FIT: usize = 3;
-/// Heuristic rounds for each thread and plan, while there is no node to search.
-pub const HEURISTIC_ROUNDS: usize = 2;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.
 pub const HINDSIGHT_NODES: usize = 1 << 16;
 /// It tells of none older than this. A solution that was lost comes with the ledgers by then.

@@ -124,9 +124,6 @@ impl Schedule {
             Body::Taken(taken) => placement.on_taken(taken, jobs, out),
             Body::NothingToGive => thief.on_refusal(from, out),
             Body::RollCall(about) => roll_call.on_call(from, &about, pool, jobs, overlay, out),
-            Body::Racing(job, cost) => {
-                jobs.get(job).into_iter().for_each(|job| pool::on_racing(from, cost, job, out))
-            }
             Body::Tasks(job, message) => pool.on_tasks(from, job, message, jobs, overlay, out),
             Body::Setbacks(report) => setbacks.on_report(from, report, jobs, overlay, out),
             Body::SetAside(proposal) => set_aside.on_proposal(from, proposal, setbacks, jobs, overlay, out),
@@ -144,7 +141,7 @@ impl Schedule {
         // What it now holds is shared out: among its threads, among the jobs, and to peers with the memory for it.
         pool.even_out(jobs, out);
         sharing::share_fleet(pool, jobs, overlay, out);
-        pool.beat(jobs, overlay, out);
+        pool.beat(jobs, out);
         fitting::place_by_memory(pool, jobs, overlay, out);
         pool.look_ahead(jobs, overlay, out);
         self.set_aside.propose(&mut self.setbacks, jobs, answers, overlay, out);
@@ -153,7 +150,7 @@ impl Schedule {
     pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         let Self { pool, placement, thief, victim, roll_call, setbacks, .. } = self;
         // What may run here: how many threads, which work, and which jobs.
-        pool.throttle(jobs, out);
+        pool.take_stock(jobs, out);
         roll_call.advance(thief.idle_since(), pool, jobs, overlay, out);
         pool.release_reserve_if_idle(thief.idle_since(), jobs, out);
         setbacks.advance(on_beat, pool, jobs, overlay, out);
@@ -162,14 +159,14 @@ impl Schedule {
         thief.take_early_gifts(pool, jobs, out);
         placement.advance(on_beat, pool, jobs, overlay, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
-        pool.schedule(jobs, overlay, out);
+        pool.schedule(on_beat, jobs, overlay, out);
         pool.exchange_tasks(on_beat, jobs, overlay, out);
         out.stats.busy = pool.busy().min(out.threads());
-        victim.serve(pool, jobs, out);
-        sharing::make_way_for_challenger(pool, jobs, overlay, out);
-        // Threads that are still free look for work elsewhere, and do spare work while they wait.
+        victim.serve(pool, jobs, overlay, out);
+        // Threads that are still free look for work elsewhere.
         thief.advance(pool, jobs, overlay, out);
-        pool.fill_spare_time(thief.idle_since(), jobs, overlay, out);
+        // All that has decided which jobs are worth their memory.
+        pool.admit(jobs, overlay, out);
         out.stats.busy = pool.busy().min(out.threads());
         if pool.is_leaving() {
             Victim::hand_over(pool, jobs, overlay, out);

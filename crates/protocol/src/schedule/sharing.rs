@@ -3,7 +3,7 @@
 //! Once a beat a busy peer compares its job with one other, and with some chance steals from the one that has too
 //! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
 //! that job anyway.
-//! A presolve's helpers and its racers are taken from the searches at once, since they cannot wait for the luck of the draw.
+//! A presolve's machine and its helpers are taken from the searches at once, since they cannot wait for the luck of the draw.
 
 use super::Pool;
 use super::thief::{ask, claimant, readiness};
@@ -15,7 +15,6 @@ use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use search::Racer;
 use std::time::Duration;
 
 pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
@@ -23,15 +22,6 @@ pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mu
     if pool.free_threads(out) == 0 && !pool.is_leaving() {
         join_poorer_job(pool, jobs, overlay, out);
         shed_richest_job(pool, jobs, overlay, out);
-    }
-}
-
-/// Or the peer would have to switch between the challenger and the search at every turn.
-pub fn make_way_for_challenger(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    if let Some(job) = pool.take_displaced().and_then(|job| jobs.wake(job))
-        && let Some(receiver) = other_holder(job, overlay, out)
-    {
-        give(receiver, job, LARGEST_GIFT, pool, out);
     }
 }
 
@@ -51,8 +41,8 @@ fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, 
     });
 }
 
-/// The root that this peer would help with if it were idle, and about how many of the fleet would have to go for it to be
-/// among them. A race lasts long, so only leaves go to one: the others have duties in the searches.
+/// The root that this peer holds or is asked to help with, and about how many of the fleet would have to go for it to be
+/// among them.
 fn place_among_helpers<'a>(
     pool: &Pool,
     jobs: &'a Jobs,
@@ -66,8 +56,9 @@ fn place_among_helpers<'a>(
         let from_last = overlay.usable(out.me().site).len().saturating_sub(overlay.place()).max(1);
         return Some((root, from_last * usize::from(out.config().sites)));
     }
-    let (root, Racer(number)) = overlay.is_leaf().then(|| pool.drawn_race(jobs, overlay, out))??;
-    Some((jobs.get(root)?, number as usize * jobs.running().filter(|job| job.search().is_none()).count()))
+    let roots = || jobs.running().filter(|job| job.search().is_none());
+    let own = roots().find(|job| pool.holds(job.id) && job.hints.service.is_long(out) && job.is_ready())?;
+    Some((own, roots().count()))
 }
 
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {

@@ -4,7 +4,7 @@ use super::Pool;
 use super::queue::End;
 use crate::base::message::{Body, Gift, Steal};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{CLOCK_OFFSET, MOST_WAITING_THIEVES, SMALL_GIFT};
+use crate::base::tuning::{CLOCK_OFFSET, MOST_WAITING_THIEVES, SMALL_GIFT, SMALLER_PEER};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
@@ -13,6 +13,8 @@ use rand::seq::IndexedRandom;
 #[derive(Default)]
 pub struct Victim {
     waiting: Vec<Waiting>,
+    /// When a smaller peer was last given work.
+    tried_smaller: Time,
 }
 
 struct Waiting {
@@ -79,16 +81,27 @@ impl Victim {
         self.waiting.retain(|waiting| waiting.thief != thief);
     }
 
-    pub fn serve(&mut self, pool: &mut Pool, jobs: &mut Jobs, out: &mut Outbox) {
+    pub fn serve(&mut self, pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.waiting.retain(|waiting| waiting.until > out.now());
         let mut served = Vec::new();
         let mut shares_due = if self.waiting.is_empty() { 0 } else { pool.shares_due(out) };
         for Waiting { thief, steal, .. } in &self.waiting {
             let queued: Vec<JobId> =
                 pool.queue.jobs().filter(|&job| suits(steal, job, pool, jobs, out)).collect();
-            if served.contains(thief) {
+            let is_smaller = overlay.roster.get(*thief).is_some_and(|member| {
+                f64::from(member.capacity().0) < SMALLER_PEER * f64::from(out.config().memory)
+            });
+            // A new plan may outgrow such peers, so each has time to say so before the next tries.
+            let is_untried = |job: &Job| out.since(job.hints.watched_since()) < out.timing.lease();
+            let must_wait = is_smaller
+                && queued.iter().filter_map(|&job| jobs.get(job)).any(is_untried)
+                && !out.is_due(self.tried_smaller + out.timing.retry());
+            if served.contains(thief) || must_wait {
                 continue;
             } else if !queued.is_empty() {
+                if is_smaller {
+                    self.tried_smaller = out.now();
+                }
                 // Every other job, so that a batch submitted to one peer spreads by halves.
                 for &job in queued.iter().step_by(2) {
                     let given = jobs

@@ -8,8 +8,7 @@ use crate::{
 };
 use search::tasks::Board;
 use search::{
-    Challenge, Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Racer, Rival, Slice, Solution,
-    Step, Tolerance, Walk,
+    Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Slice, Solution, Step, Tolerance, Walk,
 };
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -51,7 +50,6 @@ struct Inbox {
     new_means: Cell<Option<Means>>,
     draft: RefCell<Option<(BlobId, Bytes)>>,
     board: Arc<Board>,
-    rival: Cell<Option<Rival>>,
     share: Cell<Option<Duration>>,
     /// With when it began, if it has.
     outlook_turn: Cell<Option<(OutlookTurn, Option<Time>)>>,
@@ -65,10 +63,9 @@ impl Worker {
         let tolerance =
             if let Work::Search { tolerance, .. } = work { tolerance } else { Tolerance::default() };
         let mut inbox = Inbox { best: RefCell::new(best), tolerance, report_every, ..Inbox::default() };
-        if let Work::Presolve { means, racer, warm: Some(warm), .. } = &work {
+        if let Work::Presolve { means, warm: Some(warm), .. } = &work {
             (inbox.means, inbox.board) = (*means, warm.board.clone());
-            // A racer runs its tasks alone.
-            if *racer == Racer::FIRST { warm.board.attend() } else { warm.board.leave() }
+            warm.board.attend();
         }
         self.task = Some(Running {
             job,
@@ -100,12 +97,12 @@ impl Worker {
     pub fn step(&mut self, line: &dyn Line) -> bool {
         let Some(task) = &mut self.task else { return false };
         let ending = match &mut task.work {
-            Work::Presolve { instance, warm, racer, draft, .. } => {
+            Work::Presolve { instance, warm, draft, .. } => {
                 task.inbox.means = task.inbox.new_means.take().unwrap_or(task.inbox.means);
                 let inbox = &task.inbox;
                 let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
                 let draft = inbox.draft.take().or(draft.take());
-                let slice = warm.as_mut().map(|warm| presolve(&**instance, warm, draft, *racer, &mut window));
+                let slice = warm.as_mut().map(|warm| presolve(&**instance, warm, draft, &mut window));
                 inbox.collect(line);
                 match slice.unwrap_or(Ok(None)) {
                     Ok(None) if inbox.aborted.get() => Ok(Ending::Nothing),
@@ -121,28 +118,6 @@ impl Worker {
                 let window = Window { line, inbox: &task.inbox, cost_of: &|_| None };
                 let output = run(own, &|| window.interrupted());
                 output.map(|output| output.map_or(Ending::Nothing, |output| Ending::Ran(own.name(), output)))
-            }
-            Work::Challenge { instance, challenger, rival, turns } => {
-                let (started, inbox) = (*task.started.get_or_insert_with(|| line.now()), &task.inbox);
-                let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
-                let rival = inbox.rival.get().unwrap_or(*rival);
-                let turn = challenger.as_mut().map_or(Ok(Challenge::Idle), |it| it.run(rival, &mut window));
-                let was_idle = matches!(turn, Ok(Challenge::Idle));
-                let is_over =
-                    inbox.yielding.get() || turns.is_over(line.now().saturating_sub(started), rival);
-                match turn {
-                    Err(failure) => Err(failure),
-                    _ if window.interrupted() => Ok(Ending::Nothing),
-                    Ok(Challenge::Won(plan)) => open(task.job, &**instance, Presolved::Plan(plan), line),
-                    _ if !was_idle && !is_over => return true,
-                    _ => Ok(challenger.take().map_or(Ending::Nothing, |it| Ending::Challenged(it, was_idle))),
-                }
-            }
-            Work::Improve { problem, seed } => {
-                let mut context =
-                    Window { line, inbox: &task.inbox, cost_of: &|bytes| problem.cost_of(bytes) };
-                problem.improve(*seed, &mut context);
-                Ok(Ending::Nothing)
             }
             Work::Search { problem, code, .. } => {
                 self.cursor.take_if(|(last, _)| !Arc::ptr_eq(last, problem));
@@ -244,11 +219,10 @@ fn presolve(
     instance: &dyn Instance,
     warm: &mut Warm,
     draft: Option<(BlobId, Bytes)>,
-    racer: Racer,
     window: &mut Window,
 ) -> Result<Option<Presolved>, Failure> {
     draft.into_iter().try_for_each(|draft| follow(warm, draft))?;
-    let slice = warm.presolver.run(racer, window.inbox.means.threads, window)?;
+    let slice = warm.presolver.run(window.inbox.means.threads, window)?;
     // The outputs that came before a draft are not kept with it.
     window.inbox.pass_on_notices(window.line);
     match slice {
@@ -260,7 +234,7 @@ fn presolve(
         }
         Slice::Bookmark(place) => {
             let (id, bytes) = bookmark::pack(&place);
-            if racer == Racer::FIRST && bytes.len() <= MAX_BLOB_BYTES {
+            if bytes.len() <= MAX_BLOB_BYTES {
                 warm.draft = Some(id);
                 window.line.report(Report::Draft(id, bytes));
             }
@@ -321,7 +295,6 @@ impl Inbox {
                 Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
                 Order::Output(task, output) => self.board.deliver(task, output),
                 Order::Means(means) => self.new_means.set(Some(means)),
-                Order::Rival(rival) => self.rival.set(Some(rival)),
                 Order::Ping => line.report(Report::Alive),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),

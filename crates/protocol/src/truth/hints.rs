@@ -4,6 +4,7 @@
 use crate::base::claims::{Claims, Holder};
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
+use crate::base::tuning::TURN_PER_LOSS;
 use crate::base::verdict::Mark;
 use crate::{PeerId, Time};
 use search::outlook::{Forecast, Share};
@@ -20,8 +21,9 @@ pub struct Hints {
     is_urgent: bool,
     is_disturbed: bool,
     pub service: Service,
-    /// Rounds of heuristics that idle threads have run on this plan.
-    pub heuristic_rounds: usize,
+    /// A hash of its user's name, once it has been weighed.
+    pub owner: Option<u64>,
+    pub weight: f64,
     /// For each part, when its best solution is due at the leaves whose second parent this peer is.
     pub second_copies: BTreeMap<u32, Time>,
     /// When each of this peer's leaves last told of work on the job.
@@ -41,26 +43,36 @@ pub struct Hints {
     pub has_order: bool,
 }
 
-/// What a job has had of this peer's threads and memory.
+/// The time that a job has had of this peer's workers.
 #[derive(Clone, Copy, Default)]
 pub struct Service {
-    /// Of the threads' time.
     pub total: Duration,
-    /// When it last had a worker.
-    pub last: Option<Time>,
-    /// Since when it has held its memory, or waited for some.
-    pub room_since: Time,
-    /// When it first had to, since all jobs last fitted together.
-    pub first_waited: Option<Time>,
-    /// When its presolve last gave up its memory to a job that is not new.
-    pub gave_way: Time,
-    /// The `total` when it last did so for any.
-    pub at_last_loss: Duration,
+    /// What its presolve would lose by beginning again from its last draft.
+    pub undrafted: Duration,
+    /// What it has lost so, since that draft.
+    lost: Duration,
 }
 
 impl Service {
-    pub fn since_last_loss(&self) -> Duration {
-        self.total.saturating_sub(self.at_last_loss)
+    pub fn add(&mut self, time: Duration) {
+        (self.total, self.undrafted) = (self.total + time, self.undrafted + time);
+    }
+
+    pub fn on_draft(&mut self) {
+        (self.undrafted, self.lost) = Default::default();
+    }
+
+    pub fn on_loss(&mut self) {
+        self.lost += std::mem::take(&mut self.undrafted);
+    }
+
+    /// A presolve's turns at memory grow with what it has lost, so it does end.
+    pub fn can_afford_a_loss(&self) -> bool {
+        self.undrafted >= self.lost * TURN_PER_LOSS
+    }
+
+    pub fn is_long(&self, out: &Outbox) -> bool {
+        self.total >= out.timing.long_presolve()
     }
 }
 
@@ -86,7 +98,8 @@ impl Hints {
             is_urgent: false,
             is_disturbed: false,
             service: Service::default(),
-            heuristic_rounds: 0,
+            owner: None,
+            weight: 1.0,
             second_copies: BTreeMap::new(),
             leaves_at_work: BTreeMap::new(),
             has_rivals: false,
@@ -106,7 +119,7 @@ impl Hints {
 
     pub(super) fn on_plan(&mut self, parts: u32, out: &Outbox) {
         self.claims = (0..parts).map(|part| (Some(part), Claims::default())).collect();
-        (self.watched_since, self.heuristic_rounds) = (out.now(), 0);
+        self.watched_since = out.now();
         self.second_copies.clear();
         (self.is_plan_new, self.forecast, self.share) = (true, None, self.share.for_next_plan());
         self.hurry();

@@ -264,9 +264,9 @@ impl Job {
         self.search().map(|search| search.offer().id.digest)
     }
 
-    /// The job's share of the fleet, against other jobs'.
+    /// The job's share of the fleet. Those of one user add up to one.
     pub fn weight(&self) -> f64 {
-        2f64.powi(self.priority().into())
+        self.hints.weight
     }
 
     pub fn priority(&self) -> i8 {

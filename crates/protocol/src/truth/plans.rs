@@ -1,14 +1,13 @@
 //! Which plan to search.
 //!
-//! A job's plans are a chain: drafts, which only a presolve opens, then one that is searched, and perhaps others that
-//! a challenger has found far better. Rival chains may grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
+//! A job's plans are a chain: drafts, which only a presolve opens, and then one that is searched.
+//! Rival chains may grow, and the ledgers of two plans never merge (rule 3). Every peer moves to the greatest [`PlanOffer`] that it can
 //! get hold of, so all converge on the plan with the most work behind it.
 
 use super::checkpoints::Progress;
 use super::fit::Fit;
 use super::unopened::Unopened;
 use super::{Outputs, Search};
-use crate::base::bookmark::is_bookmark;
 use crate::base::load::Input;
 use crate::base::message::{PlanOffer, Reach};
 use crate::base::outbox::Outbox;
@@ -63,10 +62,6 @@ impl Plans {
         if let Some(draft) = self.latest.as_mut().filter(|latest| latest.offer().is_draft()) {
             draft.add_output(task, output, planner);
         }
-    }
-
-    pub fn is_at_bookmark(&self) -> bool {
-        self.draft().is_some_and(|(_, bytes)| is_bookmark(&bytes))
     }
 
     pub fn draft(&self) -> Option<(BlobId, Bytes)> {

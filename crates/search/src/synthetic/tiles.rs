@@ -3,7 +3,7 @@
 
 use super::{Synthetic, noise};
 use crate::tasks::{Batch, Block, Output, Task};
-use crate::{Context, Failure, Presolved, Presolver, Racer, Slice, mix};
+use crate::{Context, Failure, Presolved, Presolver, Slice, mix};
 use std::time::Duration;
 
 pub(super) struct Tiled {
@@ -39,7 +39,7 @@ impl Tiled {
 }
 
 impl Presolver for Tiled {
-    fn run(&mut self, _: Racer, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         if self.round >= self.tree.rounds.max(1) || context.interrupted() {
             return Ok(Slice::Done(Presolved::Plan(self.tree.plan())));
         }

@@ -96,9 +96,7 @@ fn it_troubles_few_small_peers_however_soon_it_reaches_the_large_one() {
         assert_eq!(fleet.status_of(job).status, Status::Optimal);
         fleet.troubled_machines().len()
     });
-    known::may_fail("many-small-peers-try-a-large-job", "they run short", || {
-        assert!(troubled.iter().all(|&count| count <= 4), "they run short: {troubled:?}")
-    });
+    assert!(troubled.iter().all(|&count| count <= 4), "they run short: {troubled:?}");
 }
 
 #[test]

@@ -113,23 +113,6 @@ fn a_batch_gets_machines_from_a_search_that_has_them_all() {
 }
 
 #[test]
-fn a_long_presolve_gets_racers_from_a_search_that_has_the_whole_fleet() {
-    let mut subjects = vec![job(1 << 30, 0), job(1, 0), job(1, 0)];
-    subjects[1..].iter_mut().for_each(|subject| subject.slow_presolve(1000, 20));
-    let mut fleet = Stage::new(3, 40, Duration::from_millis(100), subjects);
-    fleet.submit(fleet.ranked[0], 0..1);
-    fleet.wait(10.0);
-    fleet.submit(fleet.ranked[39], 1..3);
-    fleet.wait(15.0);
-    for _ in 0..15 {
-        fleet.wait(1.0);
-        let peers = fleet.world.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let racing = peers.filter(|process| process.is_racing()).count();
-        assert!((8..=24).contains(&racing), "two presolves have about ten each");
-    }
-}
-
-#[test]
 fn a_ticket_that_reaches_two_peers_at_once_is_searched_from_one_root() {
     for second in [4, 5, 7, 8] {
         let mut fleet = Stage::new(3, 3, Duration::from_millis(500), vec![job(41, 0)]);

@@ -116,9 +116,7 @@ fn the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch() {
         is_late
     };
     let late = (0..60).filter(is_late).count();
-    known::may_fail("the-smallest-job-pays-for-anothers-turn", "it is late", || {
-        assert_eq!(late, 0, "it is late")
-    });
+    assert_eq!(late, 0, "it is late");
 }
 
 #[test]
@@ -163,7 +161,8 @@ fn an_easy_job_passes_a_young_batch_that_fills_the_memory() {
             (0..8).for_each(|subject| _ = fleet.add(subject, needs));
             fleet.wait(delay);
             let job = fleet.add(8, needs);
-            // A guest that has only just come has its first slice.
+            // A job on trial has its first slice.
+            println!("{needs:?}, after {delay} s");
             fleet.assert_proved_within(3.0, &[job]);
         }
     }
@@ -172,7 +171,7 @@ fn an_easy_job_passes_a_young_batch_that_fills_the_memory() {
 #[test]
 fn an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms() {
     for delay in [0.0, 0.1, 0.3, 1.1] {
-        // It comes in a batch, and each of them needs the one room for a guest.
+        // It comes in a batch, and each of them needs the space for trials.
         let mut fleet = lone_peer(1, [vec![job(1 << 30, 0); 11], vec![job(13, 9000)]].concat());
         (0..8).for_each(|subject| _ = fleet.add(subject, LARGE_FILE));
         fleet.wait(delay);
@@ -192,12 +191,7 @@ fn an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms() {
     fleet.wait(40.0);
     let job = fleet.view_after(Request::Resume { job, time_limit: None, gap_ppm: None }).job;
     // It has about a second of work left, and those that hold the two rooms have had their turns by then.
-    fleet.wait(80.0);
-    let status = fleet.answer_for(job).status;
-    known::fails("rooms-go-in-the-order-of-waiting", "it waits", || {
-        assert_eq!(status, Status::Optimal, "it waits")
-    });
-    fleet.assert_proved_within(400.0, &[job]);
+    fleet.assert_proved_within(80.0, &[job]);
 }
 
 #[test]
@@ -313,9 +307,7 @@ fn a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows() {
 #[test]
 fn so_does_every_such_stream() {
     let proved = [1, 2, 3, 4].map(proved_of_a_stream);
-    known::may_fail("a-stream-falls-just-short-of-its-share", "too few", || {
-        assert!(proved.iter().all(|&count| count >= 140), "too few: {proved:?}")
-    });
+    assert!(proved.iter().all(|&count| count >= 140), "too few: {proved:?}");
 }
 
 #[test]
@@ -346,7 +338,10 @@ fn searches_that_do_not_fit_together_take_turns_and_let_an_easy_job_pass() {
         }
         for _ in 0..100 {
             fleet.wait(1.0);
-            assert!(jobs.iter().filter(|&&job| fleet.is_open_at(0, job)).count() <= 3, "two and a guest");
+            assert!(
+                jobs.iter().filter(|&&job| fleet.is_open_at(0, job)).count() <= 3,
+                "two, and one on trial"
+            );
         }
         fleet.assert_proved_within(600.0 / f64::from(sites), &jobs[3..]);
         jobs[..3].iter().for_each(|&job| assert!(fleet.answer_for(job).nodes > 1000));
@@ -391,19 +386,9 @@ fn a_search_that_has_given_way_keeps_its_progress_and_can_be_stopped_and_resumed
 }
 
 #[test]
-fn searches_that_take_turns_are_still_ended_by_their_challengers() {
-    for needs in [SMALL_FILE, LARGE_FILE] {
-        // Only a challenger can end one. It needs 15 s, and begins again whenever its search is closed.
-        let mut fleet = lone_peer(1, (0..3).map(|_| Subject::shrinking(1 << 40, 101, 300)).collect());
-        let jobs = [0, 1, 2].map(|subject| fleet.add(subject, needs));
-        fleet.assert_proved_within(1000.0, &jobs);
-    }
-}
-
-#[test]
-fn a_heavy_job_does_not_wait_out_the_grown_turns_of_light_ones() {
+fn a_heavy_job_does_not_wait_out_the_turns_of_light_ones() {
     let needs = Needs { to_read: AMPLE_MEMORY / 5 * 3, to_work: 0 };
-    let endless = Subject::shrinking(1 << 40, 101, 1 << 20);
+    let endless = job(1 << 40, 0);
     let mut fleet = lone_peer(1, vec![endless.clone(), endless, job(2001, 0)]);
     (0..2).for_each(|subject| _ = fleet.add(subject, needs));
     fleet.wait(2000.0);
@@ -490,4 +475,55 @@ fn one_users_batch_keeps_no_other_user_out() {
         (0..).take_while(|&number| matches!(submit(number), Reply::Job(_))).count()
     };
     assert_eq!([taken_of("ann"), taken_of("bob")], [1000, 40]);
+}
+
+/// Each search's percent of the nodes of a lone peer, in so many seconds. They are given by owner and priority.
+fn percents(threads: usize, needs: Needs, seconds: f64, jobs: &[(&str, i8)]) -> Vec<u64> {
+    let mut fleet = lone_peer(threads, jobs.iter().map(|_| job(1 << 30, 0)).collect());
+    let add = |(subject, &(owner, priority))| {
+        let name = format!("{owner}/{subject}");
+        fleet.add_with(subject, JobOptions { name, priority, needs, ..options(subject) })
+    };
+    let jobs = Vec::from_iter(jobs.iter().enumerate().map(add));
+    let [before, after] = [200.0, seconds].map(|seconds| {
+        fleet.wait(seconds);
+        Vec::from_iter(jobs.iter().map(|&job| fleet.answer_for(job).nodes))
+    });
+    let nodes = Vec::from_iter(after.into_iter().zip(before).map(|(after, before)| after - before));
+    nodes.iter().map(|own| 100 * own / nodes.iter().sum::<u64>()).collect()
+}
+
+#[test]
+fn users_share_a_peer_equally_and_their_jobs_by_priority_whether_or_not_all_fit() {
+    let jobs = [("ann", 8), ("ann", 6), ("ann", 6), ("ann", 6), ("ann", 6), ("bob", -8)];
+    for (threads, needs, seconds) in [(1, SMALL_FILE, 100.0), (4, SMALL_FILE, 100.0), (1, LARGE_FILE, 1500.0)]
+    {
+        let percents = percents(threads, needs, seconds, &jobs);
+        let is_fair =
+            percents.iter().zip([25, 6, 6, 6, 6, 50]).all(|(had, due)| had.abs_diff(due) <= 2 + due / 6);
+        assert!(is_fair, "{percents:?} of {threads} threads");
+    }
+}
+
+#[test]
+fn users_share_a_fleet_equally_however_many_jobs_each_has() {
+    let mut fleet = Stage::new(3, 8, STEP, (0..5).map(|_| job(1 << 30, 0)).collect());
+    let jobs = [("ann", 0), ("ann", 1), ("ann", 2), ("ann", 3), ("bob", 4)].map(|(owner, subject)| {
+        fleet.add_with(subject, JobOptions { name: format!("{owner}/{subject}"), ..options(subject) })
+    });
+    let [before, after] =
+        [20.0, 60.0].map(|seconds| (fleet.wait(seconds), jobs.map(|job| fleet.answer_for(job).nodes)).1);
+    let percent = 100 * (after[4] - before[4]) / (after.iter().sum::<u64>() - before.iter().sum::<u64>());
+    assert!(percent.abs_diff(50) <= 8, "one job beside another user's four had {percent}%");
+}
+
+#[test]
+fn an_easy_job_passes_another_users_batch_wherever_it_stands_in_it() {
+    let mut subjects: Vec<_> = (0..41).map(|_| presolving(10_000, 1000)).collect();
+    subjects[20] = easy(9000);
+    let mut fleet = lone_peer(1, subjects);
+    let name = |subject| format!("{}/{subject}", if subject == 20 { "bob" } else { "ann" });
+    let jobs =
+        Vec::from_iter((0..41).map(|it| fleet.add_with(it, JobOptions { name: name(it), ..options(it) })));
+    fleet.assert_proved_within(1.5, &[jobs[20]]);
 }

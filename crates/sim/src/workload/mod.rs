@@ -1,9 +1,9 @@
 //! What the fleet is asked to solve, and the truth about it.
 
 mod census;
-pub(crate) mod reference;
 #[cfg(test)]
-mod shrinking;
+mod plans;
+pub(crate) mod reference;
 mod slices;
 mod table;
 mod watched;
@@ -50,9 +50,6 @@ enum Kind {
     Steiner(Case, Arc<steiner::Instance>, Settings),
     /// The instance prices its own solutions.
     Plain,
-    /// It is not watched, since it has no one tree.
-    #[cfg(test)]
-    Shrinking,
     /// Subtrees of up to `grain` nodes are skipped through in one step.
     Synthetic {
         tree: Synthetic,
@@ -170,12 +167,11 @@ impl Subject {
         }
     }
 
-    /// A tree of so many nodes, which so many steps of a challenger replace by one of `fewer`.
+    /// A tree of so many nodes, of which no two presolves make the same plan.
     #[cfg(test)]
-    pub fn shrinking(nodes: u64, fewer: u64, steps: u32) -> Self {
-        let trees = [nodes, fewer].map(|nodes| Synthetic::new(nodes, 2));
-        let instance = Arc::new(shrinking::Shrinking { trees, steps });
-        Self { instance, kind: Kind::Shrinking, ..Self::synthetic(trees[0], 1, 0) }
+    pub fn with_rival_plans(nodes: u64) -> Self {
+        let tree = Synthetic::new(nodes, 2);
+        Self { instance: Arc::new(plans::Seeded(tree)), kind: Kind::Plain, ..Self::synthetic(tree, 1, 0) }
     }
 
     /// Has presolve take so many steps, with a draft after each `slice` of them. The real solver makes its own drafts.
@@ -201,7 +197,7 @@ impl Subject {
     #[cfg(test)]
     pub fn without_parts(self) -> Self {
         let Kind::Synthetic { tree, .. } = self.kind else { return self };
-        let instance = Arc::new(shrinking::SolvedByPresolve(tree));
+        let instance = Arc::new(plans::SolvedByPresolve(tree));
         Self { instance, kind: Kind::Plain, ..self }
     }
 
@@ -357,10 +353,6 @@ impl Loader for Library {
             |&subject: &usize| self.subjects.get(subject).is_some_and(|known| *known.file == *file);
         let subject = settings.parse().ok().filter(is_intact);
         let subject = subject.ok_or_else(|| Failure("a damaged file was loaded".into()))?;
-        #[cfg(test)]
-        if let Subject { kind: Kind::Shrinking, instance, .. } = &self.subjects[subject] {
-            return Ok(Some(instance.clone()));
-        }
         Ok(Some(self.instances[subject].clone()))
     }
 }

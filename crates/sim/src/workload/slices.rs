@@ -2,12 +2,8 @@
 
 use search::synthetic::Synthetic;
 use search::tasks::{Board, Output, Task};
-use search::{
-    Challenge, Challenger, Context, Cost, Failure, Instance, Presolved, Presolver, Racer, Rival, Slice,
-    Solution, Unheeded, mix,
-};
+use search::{Context, Cost, Failure, Instance, Presolver, Slice, Solution, Unheeded};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// How a subject's presolve goes.
 #[derive(Clone, Copy)]
@@ -42,7 +38,7 @@ impl Sliced {
 
 impl Presolver for Sliced {
     /// Always on one thread, since real threads would not replay.
-    fn run(&mut self, racer: Racer, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let (interrupted, best) = (context.interrupted(), context.best());
         match self.pacing {
             Pacing::Delayed { steps, slice, rise } if self.done < steps && !interrupted => {
@@ -50,9 +46,7 @@ impl Presolver for Sliced {
                 if rise > 0 {
                     context.raise_bound(rise * Cost::from(self.done));
                 }
-                // Now and then a racer has news too, so that rival drafts cross.
-                let speaks = racer == Racer::FIRST || mix(self.seed ^ u64::from(self.done)).is_multiple_of(8);
-                if self.done < self.drafted + slice || !speaks {
+                if self.done < self.drafted + slice {
                     return Ok(Slice::Paused);
                 }
                 self.drafted = self.done;
@@ -60,10 +54,10 @@ impl Presolver for Sliced {
             }
             Pacing::Stepwise { stride } => {
                 let context = &mut PolledOnce { interrupted, pauses: true, best, context };
-                let mut slices = (0..stride).map(|_| self.inner.run(racer, 1, context));
+                let mut slices = (0..stride).map(|_| self.inner.run(1, context));
                 slices.find(|slice| !matches!(slice, Ok(Slice::Paused))).unwrap_or(Ok(Slice::Paused))
             }
-            _ => self.inner.run(racer, 1, &mut PolledOnce { interrupted, pauses: false, best, context }),
+            _ => self.inner.run(1, &mut PolledOnce { interrupted, pauses: false, best, context }),
         }
     }
 
@@ -88,43 +82,8 @@ pub(crate) fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Op
 pub(super) fn count_steps(instance: &dyn Instance) -> u32 {
     let (mut presolver, context) = (instance.presolver(0), &mut Unheeded(|| false));
     let context = &mut PolledOnce { interrupted: false, pauses: true, best: None, context };
-    let is_last =
-        |_: &u32| !matches!(presolver.run(Racer::FIRST, 1, context), Ok(Slice::Paused | Slice::Draft(_)));
+    let is_last = |_: &u32| !matches!(presolver.run(1, context), Ok(Slice::Paused | Slice::Draft(_)));
     (1..=u32::MAX).find(is_last).unwrap_or(u32::MAX)
-}
-
-/// Challenges a plan for a few steps. Then it may win with whatever another presolve gives, better or not.
-pub(super) struct Fickle {
-    pub instance: Arc<dyn Instance>,
-    /// The solver's own, which goes first.
-    pub real: Option<Box<dyn Challenger>>,
-    pub mood: u64,
-    /// Shared by all the subject's challengers, so that its plans come to rest.
-    pub wins_left: Arc<AtomicU32>,
-}
-
-impl Challenger for Fickle {
-    fn run(&mut self, rival: Rival, context: &mut dyn Context) -> Result<Challenge, Failure> {
-        let (interrupted, best) = (context.interrupted(), context.best());
-        let context = &mut PolledOnce { interrupted, pauses: false, best, context };
-        if let Some(real) = &mut self.real {
-            return real.run(
-                Rival { share_done: 0.0, ..rival },
-                &mut PolledOnce { pauses: true, best: context.best(), interrupted, context },
-            );
-        }
-        self.mood = mix(self.mood);
-        let takes_a_win =
-            || self.wins_left.fetch_update(Relaxed, Relaxed, |wins| wins.checked_sub(1)).is_ok();
-        Ok(match self.mood % 8 {
-            0..4 => Challenge::Paused,
-            4..7 if takes_a_win() => match self.instance.presolve(1, self.mood, context)? {
-                Presolved::Plan(plan) => Challenge::Won(plan),
-                Presolved::Infeasible => Challenge::Idle,
-            },
-            _ => Challenge::Idle,
-        })
-    }
 }
 
 /// Presolve polls by the real clock, so an order that it heard of halfway would not replay.

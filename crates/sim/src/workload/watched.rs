@@ -2,19 +2,16 @@
 
 use super::census::Census;
 use super::reference;
-use super::slices::{Fickle, Pacing, Sliced};
+use super::slices::{Pacing, Sliced};
 use search::flaws::{Flaw, is_planted};
 use search::synthetic::Synthetic;
 use search::{
-    Challenger, Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Place, Plan, Presolver,
-    Problem, Receipt, Solution, Trie,
+    Code, Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Place, Plan, Presolver, Problem,
+    Receipt, Solution, Trie,
 };
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-
-/// Of made-up challengers, on one subject.
-const MOST_WINS: u32 = 3;
 
 /// A run is one thread. The locks and atomics are here only because the solver's traits ask for `Sync`.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -59,7 +56,6 @@ pub(super) struct WatchedInstance {
     synthetic: Option<(Synthetic, u64)>,
     is_rounded: bool,
     pacing: Pacing,
-    wins_left: Arc<AtomicU32>,
     meter: Arc<Meter>,
     plans: Mutex<Vec<(Vec<u8>, Arc<WatchedPlan>)>>,
 }
@@ -72,15 +68,7 @@ impl WatchedInstance {
         pacing: Pacing,
         meter: Arc<Meter>,
     ) -> Self {
-        Self {
-            inner,
-            synthetic,
-            is_rounded,
-            pacing,
-            wins_left: Arc::new(MOST_WINS.into()),
-            meter,
-            plans: Mutex::default(),
-        }
+        Self { inner, synthetic, is_rounded, pacing, meter, plans: Mutex::default() }
     }
 
     pub fn part(&self, problem: &Arc<dyn Problem>) -> Option<Arc<WatchedPart>> {
@@ -130,15 +118,6 @@ impl Instance for WatchedInstance {
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
         Box::new(Sliced::new(self.inner.presolver(seed), self.pacing, seed))
-    }
-
-    /// Only where presolve is slow, so that most runs search one plan to its end.
-    fn challenger(&self, plan: &[u8], seed: u64) -> Option<Box<dyn Challenger>> {
-        let is_challenged = !matches!(self.pacing, Pacing::AtOnce) && self.synthetic.is_none();
-        is_challenged.then(|| {
-            let (instance, wins_left) = (self.inner.clone(), self.wins_left.clone());
-            Box::new(Fickle { real: instance.challenger(plan, seed), instance, mood: seed, wins_left }) as _
-        })
     }
 
     fn open(&self, bytes: &[u8]) -> Result<Arc<dyn Plan>, Failure> {

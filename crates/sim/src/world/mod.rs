@@ -99,12 +99,6 @@ impl Process {
         at_work.any(|thread| thread.assignment.as_ref().is_some_and(protocol::Assignment::is_presolve))
     }
 
-    /// A racer's thread is at work, though its peer is not busy.
-    #[cfg(test)]
-    pub fn is_racing(&self) -> bool {
-        self.peer.stats(Time::ZERO).busy == 0 && self.workers() > 0
-    }
-
     #[cfg(test)]
     pub fn workers(&self) -> usize {
         self.threads.iter().filter(|thread| thread.task.is_some()).count()

@@ -4,6 +4,7 @@
 //! The trial proves nothing, so it needs no evidence.
 
 use super::{DepthFirst, Engine, Searcher};
+use crate::Technique;
 use crate::aside::Aside;
 use crate::evidence::Notes;
 use crate::part::Part;
@@ -59,7 +60,8 @@ impl Trial {
             |engine: &Engine| engine.guess(size) <= (UNPAID_RATIO / SWITCH_MARGIN * allowance) as f64;
         let challengers =
             Engine::ALL.into_iter().rev().filter(|&engine| engine != self.leader && engine.can_search(part));
-        self.waiting = challengers.filter(can_afford).collect();
+        self.waiting =
+            challengers.filter(|_| part.settings.uses(Technique::Challenger)).filter(can_afford).collect();
         (self.code, self.allowance) = (code, allowance);
     }
 

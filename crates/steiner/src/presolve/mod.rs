@@ -1,15 +1,12 @@
 //! Presolve in slices: when to make a draft, and what to take from another's.
 //!
-//! [`Workers`] advance all its pieces side by side, and the [`Challenger`] goes on with them beside the search.
+//! [`Workers`] advance all its pieces side by side.
 
-mod challenger;
 mod first_tree;
 mod progress;
 mod subproblem;
 mod tiled;
 mod workers;
-
-pub(crate) use challenger::Challenger;
 
 use crate::blueprint::{Blueprint, PartBlueprint};
 use crate::evidence::{Derivation, Evidence, Reading, blame, checked_bound};
@@ -19,9 +16,7 @@ use crate::lift::Settled;
 use crate::reduce::History;
 use crate::reduce::Network;
 use crate::reduce::Piece;
-use crate::schedule::Conditions;
 use crate::schedule::Scheduled;
-use crate::schedule::Sharing;
 use crate::tiles::{Round, Shelf, Tiling};
 use crate::tuning::{
     DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, NETWORK_BYTES_PER_ITEM, SLICE_WORK,
@@ -31,10 +26,9 @@ use crate::{Settings, Technique, bitmap};
 use progress::Progress;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Context, Failure, Presolved, Racer, Slice, Solution};
+use search::{Context, Failure, Presolved, Slice, Solution};
 use std::ops::ControlFlow;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use subproblem::Subproblem;
 use tiled::Tiled;
 use workers::{Trees, Workers};
@@ -143,8 +137,7 @@ impl Presolver {
     fn work(
         &mut self,
         subproblems: &mut [Subproblem],
-        (racer, threads): (Racer, usize),
-        sharing: Sharing,
+        threads: usize,
         context: &mut dyn Context,
     ) -> Result<bool, Failure> {
         let derivations: Vec<_> =
@@ -160,18 +153,13 @@ impl Presolver {
                 active.extend(progress.enter(scheduled));
             }
         }
-        let (due, before, slice) =
-            (self.draft_due(), self.undrafted, self.source.slice.unwrap_or(SLICE_WORK));
+        let (due, before) = (self.draft_due(), self.undrafted);
         let until_saving = self.saving_work(threads).saturating_sub(self.unsaved);
         let workers = Workers {
             graph: self.graph(),
             settings: self.settings(),
-            sharing,
             trees: &self.trees,
-            is_enough: &|work, edges| match sharing {
-                Sharing::UnderWay { .. } => work >= slice,
-                _ => racer == Racer::FIRST && (due(before + work, edges) || work >= until_saving),
-            },
+            is_enough: &|work, edges| due(before + work, edges) || work >= until_saving,
             has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
         };
         let (pieces, is_interrupted) = workers.run(active, (progress, news), threads, context)?;
@@ -232,10 +220,9 @@ impl Presolver {
         move |work, edges| work >= least_work && edges < last - last / DRAFT_SHRINKING
     }
 
-    /// The other racers would all repeat the first one's small gains, so they speak only of a subproblem that is finished.
-    fn has_news(&self, subproblems: &[Subproblem], racer: Racer) -> bool {
+    fn has_news(&self, subproblems: &[Subproblem]) -> bool {
         let edges = subproblems.iter().map(Subproblem::open_edges).sum();
-        if racer == Racer::FIRST && self.draft_due()(self.undrafted, edges) {
+        if self.draft_due()(self.undrafted, edges) {
             return true;
         }
         finished_work(subproblems).min(self.undrafted) >= self.least_work() && edges < self.last_draft.0
@@ -252,7 +239,6 @@ impl Presolver {
     fn slice(
         &mut self,
         subproblems: &mut [Subproblem],
-        racer: Racer,
         threads: usize,
         context: &mut dyn Context,
     ) -> Result<Slice, Failure> {
@@ -266,10 +252,7 @@ impl Presolver {
                 return Ok(Slice::Done(Presolved::Plan(
                     self.blueprint(subproblems)?.with_few_parts().encode()?,
                 )));
-            } else if !is_finished
-                && (self.has_news(subproblems, racer)
-                    || racer == Racer::FIRST && self.saves_root(subproblems, threads))
-            {
+            } else if !is_finished && (self.has_news(subproblems) || self.saves_root(subproblems, threads)) {
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
                 (self.undrafted, self.unsaved) = (0, 0);
@@ -278,45 +261,8 @@ impl Presolver {
             } else if has_worked && context.wants_pause() {
                 return Ok(Slice::Paused);
             }
-            (has_worked, is_interrupted) =
-                (true, self.work(subproblems, (racer, threads), Sharing::Offered, context)?);
+            (has_worked, is_interrupted) = (true, self.work(subproblems, threads, context)?);
         }
-    }
-}
-
-/// Beside the search of a plan that it has followed.
-impl Presolver {
-    fn subproblems(&self) -> &[Subproblem] {
-        self.subproblems.as_deref().unwrap_or_default()
-    }
-
-    /// Works for a slice on what has been handed over. Returns whether it was interrupted.
-    fn go_on(&mut self, horizon: f64, context: &mut dyn Context) -> Result<bool, Failure> {
-        let mut subproblems = self.subproblems.take().unwrap_or_default();
-        subproblems
-            .iter_mut()
-            .flat_map(|subproblem| &mut subproblem.pieces)
-            .for_each(|scheduled| scheduled.is_handed_over = false);
-        let is_interrupted =
-            self.work(&mut subproblems, (Racer::FIRST, 1), Sharing::UnderWay { horizon }, context);
-        self.subproblems = Some(subproblems);
-        is_interrupted
-    }
-
-    /// The plan of all that is left.
-    fn hand_over(&mut self) -> Result<Vec<u8>, Failure> {
-        let conditions = Conditions {
-            settings: self.settings(),
-            sharing: Sharing::Offered,
-            stop: &AtomicBool::new(false),
-            first_tree: &OnceLock::new(),
-        };
-        let mut subproblems = self.subproblems.take().unwrap_or_default();
-        subproblems
-            .iter_mut()
-            .flat_map(|subproblem| &mut subproblem.pieces)
-            .for_each(|scheduled| scheduled.hand_over(conditions));
-        self.blueprint(&mut subproblems)?.with_few_parts().encode()
     }
 }
 
@@ -354,10 +300,10 @@ fn reuses(parts: &[PartBlueprint], subproblems: &mut [Subproblem]) -> Vec<Reuse>
 }
 
 impl search::Presolver for Presolver {
-    fn run(&mut self, racer: Racer, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         self.threads = threads.max(1);
         self.source.start.take().into_iter().for_each(|start| context.offer(start));
-        if self.subproblems.is_none() && self.tiled.is_none() && racer == Racer::FIRST {
+        if self.subproblems.is_none() && self.tiled.is_none() {
             let homes = tiled::homes(&self.source, threads + context.helpers());
             self.tiled = homes.and_then(|homes| self.tile(Tiling::new(self.source.shelf.clone(), homes)));
         }
@@ -394,7 +340,7 @@ impl search::Presolver for Presolver {
                 }
             }
         };
-        let slice = self.slice(&mut subproblems, racer, threads, context);
+        let slice = self.slice(&mut subproblems, threads, context);
         self.subproblems = Some(subproblems);
         slice
     }
@@ -403,7 +349,7 @@ impl search::Presolver for Presolver {
         self.tiled = None;
         if let Some(round) = Round::decode(draft).transpose()? {
             // Whoever has a draft's parts is past all rounds.
-            if self.subproblems().iter().all(|subproblem| subproblem.part.is_none())
+            if self.subproblems.iter().flatten().all(|subproblem| subproblem.part.is_none())
                 && self.fixed.edges.is_empty()
             {
                 (self.subproblems, self.tiled) =

@@ -90,7 +90,6 @@ impl Trees {
 pub(super) struct Workers<'a> {
     pub graph: &'a Graph,
     pub settings: Settings,
-    pub sharing: Sharing,
     pub trees: &'a Trees,
     /// Asked after each step, with the work so far and the edges that are still open.
     pub is_enough: &'a (dyn Fn(u64, usize) -> bool + Sync),
@@ -123,7 +122,7 @@ impl Workers<'_> {
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
         let conditions = Conditions {
             settings: self.settings,
-            sharing: self.sharing,
+            sharing: Sharing::Offered,
             stop,
             first_tree: &self.trees.first,
         };

@@ -27,10 +27,6 @@ pub(crate) enum Sharing {
     /// It runs here, to its end.
     Refused,
     Offered,
-    /// All workers are at it already. Any other method goes on if its forecast is below the horizon.
-    UnderWay {
-        horizon: f64,
-    },
 }
 
 pub(super) fn next(
@@ -75,12 +71,7 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
     // It is chosen by time, but its forecast is in work, since the reductions use all the threads too.
     let favourite = least(Prover::ALL, |prover| race.pace(prover) * work(prover)).0;
     let (other, others_work) = runner_up(race, leader);
-    let patience = match sharing {
-        Sharing::UnderWay { horizon } if race.long_search().is_some() => {
-            work(favourite).max(others_work.min(horizon))
-        }
-        _ => work(favourite),
-    };
+    let patience = work(favourite);
     let Some(search) = race.estimate(favourite).filter(|own| own.is_long && Some(favourite) == leader) else {
         return (Task::Prove(favourite), patience);
     };
@@ -89,9 +80,7 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
         _ if others_work < (search.work * race.forecast(favourite)).sqrt() => Task::Prove(other),
         _ if others_work.is_finite() && search.is_diving => Task::Prove(favourite),
         Sharing::Refused => Task::Prove(favourite),
-        Sharing::UnderWay { .. } if search.is_outdated => Task::Prove(favourite),
-        Sharing::UnderWay { horizon } if others_work < horizon => Task::Prove(other),
-        _ => Task::HandOver,
+        Sharing::Offered => Task::HandOver,
     };
     (task, patience)
 }

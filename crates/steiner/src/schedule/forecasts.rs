@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Forecasts {
     pub yields: [Yield; Reduction::ALL.len()],
     pub last_race: LastRace,
-    /// While the piece is fit to be searched as it is.
-    pub long_search: Option<LongSearch>,
+    /// Stored plans have it, and nothing reads it.
+    pub unused: Option<(Engine, Cost, f64)>,
     pub has_begun: bool,
     pub knows_first_tree: bool,
     /// Until bounds are in use, mending the tree after every step would only cost time.
@@ -31,21 +31,12 @@ pub(super) struct LastRace {
     pub shortfalls: [Option<Cost>; Prover::ALL.len()],
 }
 
-/// What the leader's root has shown of its search.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LongSearch {
-    pub engine: Engine,
-    /// How far it is below the best bound.
-    pub shortfall: Cost,
-    pub node_work: f64,
-}
-
 impl Forecasts {
     pub fn guess() -> Self {
         Self {
             yields: Reduction::ALL.map(Yield::guess),
             last_race: LastRace::default(),
-            long_search: None,
+            unused: None,
             has_begun: false,
             knows_first_tree: false,
             keeps_a_tree: false,
@@ -74,7 +65,6 @@ impl Forecasts {
     }
 
     pub fn notice_change(&mut self, share: f64) {
-        self.long_search.take_if(|_| share > 0.0);
         self.yields.iter_mut().for_each(|known| known.notice_change(share));
     }
 }

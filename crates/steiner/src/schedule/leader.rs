@@ -24,8 +24,6 @@ pub(crate) struct Estimate {
     pub is_diving: bool,
     /// Whether starting it afresh would lose next to nothing.
     pub is_long: bool,
-    /// Whether a better tree has been found since its root was split.
-    pub is_outdated: bool,
 }
 
 /// `None` if a bound that is not racing, with a gap of `least_gap` and nodes of `least_work`, would beat them all.
@@ -69,7 +67,6 @@ fn a_weak_bound_does_not_lead_by_ending_its_dive_first() {
         earlier_growth: 0.0,
         is_diving: !has_dived,
         is_long: true,
-        is_outdated: false,
     };
     let parents = estimate(Engine::Parents, 518.0, 1.1e5, 1632.0, true);
     let flow = estimate(Engine::Flow, 295.0, 4.8e6, 490.0, false);

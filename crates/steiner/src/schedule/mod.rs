@@ -19,7 +19,7 @@ mod weighting;
 mod yields;
 
 pub(crate) use choice::Sharing;
-pub(crate) use forecasts::{LongSearch, saved_root};
+pub(crate) use forecasts::saved_root;
 #[cfg(test)]
 pub(crate) use held::Held;
 pub(crate) use solver::new_solver;
@@ -124,11 +124,6 @@ impl Scheduled {
         self.race.as_ref().is_some_and(|race| race.long_root().is_some_and(|search| search.is_at_root()))
     }
 
-    /// `None` if no search is known to suit the piece as it is now.
-    pub fn long_search(&self) -> Option<LongSearch> {
-        self.forecasts.long_search
-    }
-
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
     pub fn hear_of(&mut self, cost: Cost, instance: &Graph, inside: &[bool]) {
         if !self.is_finished()
@@ -195,8 +190,7 @@ impl Scheduled {
     }
 
     /// Ends the race, and leaves the piece to a search with the bound that led it.
-    pub fn hand_over(&mut self, conditions: Conditions) {
-        let long_search = self.forecasts.long_search;
+    fn hand_over(&mut self, conditions: Conditions) {
         // The workers gain more by starting from the root's LP than by losing edges that it soon rules out again.
         match self
             .race
@@ -207,7 +201,7 @@ impl Scheduled {
             Some(saved_root) => (self.saved_root, _) = (saved_root.into(), self.leave_race()),
             None => self.end_race(Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0))),
         }
-        (self.forecasts.long_search, self.is_handed_over) = (long_search, true);
+        self.is_handed_over = true;
     }
 
     /// Returns the blocks that it has split off.
@@ -239,10 +233,7 @@ impl Scheduled {
             Task::Prove(prover) => self.prove(prover, run),
             Task::HandOver => {
                 self.show_bound(u64::MAX, run);
-                self.is_handed_over = true;
-                if conditions.sharing == Sharing::Offered {
-                    self.hand_over(Conditions { settings: run.settings, ..conditions });
-                }
+                self.hand_over(Conditions { settings: run.settings, ..conditions });
             }
         }
         Vec::new()
@@ -276,7 +267,6 @@ impl Scheduled {
             piece.adopt(race.graph(), &race.tree());
         }
         piece.raise_bound(race.gap().bound);
-        self.forecasts.long_search = race.long_search();
         let Some(notes) = proof else {
             self.race = Some(race);
             return self.show_bound(work, run);
@@ -297,7 +287,7 @@ impl Scheduled {
 
     fn bar(&mut self, technique: Technique, failure: Failure, run: Run) {
         if !run.stopped() {
-            (self.engine, self.forecasts.long_search) = (None, None);
+            self.engine = None;
         }
         self.piece.bar(technique, failure, run);
     }
@@ -316,7 +306,6 @@ impl Scheduled {
     fn leave_race(&mut self) -> Option<Box<Race>> {
         let race = self.race.take()?;
         (self.forecasts.last_race, self.engine) = (race.summary(), race.leader());
-        self.forecasts.long_search = None;
         Some(race)
     }
 

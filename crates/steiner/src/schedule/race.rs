@@ -1,6 +1,6 @@
 //! The provers that are at work on one snapshot of a piece, and what each has measured. It makes no choice.
 
-use super::forecasts::{LastRace, LongSearch};
+use super::forecasts::LastRace;
 use super::held::Held;
 use super::leader::{self, Estimate};
 use super::pace::Pace;
@@ -151,13 +151,6 @@ impl Race {
             if Engine::ALL.into_iter().any(may_start) { gap.cutoff - gap.bound } else { Cost::MAX };
         let estimates: Vec<_> = self.estimates().collect();
         leader::best(&estimates, known_gap.max(1) as f64, ASCENT_WORK_PER_EDGE * edges as f64)
-    }
-
-    /// `None` unless the leader's search is long.
-    pub fn long_search(&self) -> Option<LongSearch> {
-        let leader = Prover::Search(self.leader()?);
-        let own = self.estimate(leader).filter(|own| own.is_long && own.nodes > 0)?;
-        Some(LongSearch { engine: own.engine, node_work: own.node_work, shortfall: self.shortfall(leader)? })
     }
 
     /// The search with the cut LP, if its root is worth keeping.

@@ -69,7 +69,6 @@ impl Search {
             work: self.work_left(gap.cutoff),
             has_dived,
             earlier_growth: self.earlier_growth,
-            is_outdated: self.tree.as_ref().is_some_and(|&(_, then)| gap.cutoff < then && self.is_long(then)),
             is_diving: !has_dived && self.work() < FIRST_DIVE_FACTOR * self.root_work(),
             // A weak bound must have ended a dive, for its estimate may yet grow beyond what a stronger one needs.
             is_long: (has_dived || self.bound >= gap.bound) && self.is_long(gap.cutoff),

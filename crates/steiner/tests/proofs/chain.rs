@@ -7,11 +7,8 @@ use oracle::Case;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{
-    Archive, Challenge, Context, Cost, Instance as _, Ledger, Presolved, Racer, Rival, Slice, Solution,
-};
+use search::{Archive, Context, Cost, Instance as _, Ledger, Presolved, Slice, Solution};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Shares the best tree, and pauses after every step.
 #[derive(Default)]
@@ -98,7 +95,7 @@ fn race(instance: &Instance, fleet: &mut Fleet, random: &mut Pcg64Mcg) -> (Vec<u
         {
             presolvers[index].follow(draft).unwrap();
         }
-        match presolvers[index].run(Racer(index as u32), 1, fleet).unwrap() {
+        match presolvers[index].run(1, fleet).unwrap() {
             Slice::Paused => {}
             Slice::Bookmark(_) => panic!("the blocks are too small for tiles"),
             Slice::Draft(draft) => drafts.push(draft),
@@ -121,44 +118,6 @@ fn assert_proves(case: &Case, instance: Instance, plan: &[u8], fleet: &Fleet, se
     let preamble = local::fill_gaps(&(Arc::new(instance) as _), &plan, &mut ledgers, &archive, 1, &|| true);
     let certificate = [preamble.unwrap().unwrap(), fragments.0.lock().unwrap().clone()].concat();
     assert_eq!(proves(case, Some(best.cost), &certificate, 1), Ok(true), "seed {seed}");
-}
-
-/// Challenges a search that looks endless. Returns the plan that wins, if any does.
-fn challenge(instance: &Instance, plan: &[u8], fleet: &mut Fleet) -> Option<Vec<u8>> {
-    let mut challenger = instance.challenger(plan, 0)?;
-    let rival = Rival { effort: Duration::from_secs(1), nodes: 1 << 20, share_done: 0.0 };
-    loop {
-        match challenger.run(rival, fleet).unwrap() {
-            Challenge::Paused => {}
-            Challenge::Idle => return None,
-            Challenge::Won(plan) => return Some(plan),
-        }
-    }
-}
-
-/// A draft is a plan too, and one that leaves a challenger much to win.
-#[test]
-fn a_challengers_plan_ends_in_a_certificate() {
-    let mut wins = 0;
-    for seed in 0..100 {
-        let (case, fleet) = (blocks(seed), &mut Fleet::default());
-        let instance = Instance::parse(case.stp().as_bytes(), settings(seed)).unwrap().with_slice(1);
-        let mut presolver = instance.presolver(seed);
-        let mut plan = loop {
-            if let Slice::Draft(plan) | Slice::Done(Presolved::Plan(plan)) =
-                presolver.run(Racer::FIRST, 1, fleet).unwrap()
-            {
-                break plan;
-            }
-        };
-        while !instance.open(&plan).unwrap().parts().is_empty()
-            && let Some(winner) = challenge(&instance, &plan, fleet)
-        {
-            (plan, wins) = (winner, wins + 1);
-        }
-        assert_proves(&case, instance, &plan, fleet, seed);
-    }
-    assert!(wins > 40, "{wins}");
 }
 
 #[test]

@@ -107,9 +107,7 @@ fn searching_the_gaps_completes_a_proof_and_repeats_nothing_that_is_covered() {
         (0, [Technique::Presolve, Technique::CutLp, Technique::FlowBound, Technique::StarBound]);
     for seed in 0..300 {
         let (case, mut random) = (Case::tied(seed), Pcg64Mcg::seed_from_u64(seed));
-        let settings = certifying(
-            weak.into_iter().chain([Technique::CoverBound, Technique::Challenger]).chain(PROGRAMS),
-        );
+        let settings = certifying(weak.into_iter().chain([Technique::CoverBound]).chain(PROGRAMS));
         let instance = Arc::new(Instance::parse(case.stp().as_bytes(), settings).unwrap());
         let (bytes, fragments) = (plan_of(&instance).unwrap(), Memory::default());
         let archive = Archive::new(fragments.clone(), u64::MAX);

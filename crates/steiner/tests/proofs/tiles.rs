@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::tasks::{Block, Board, Notice, Task};
-use search::{Context, Cost, Instance as _, Presolved, Racer, Slice, Solution};
+use search::{Context, Cost, Instance as _, Presolved, Slice, Solution};
 use std::sync::Arc;
 
 /// Asks for a pause after every step.
@@ -71,7 +71,7 @@ fn presolve(file: &str, assurance: Assurance, seed: u64) -> (Cost, Option<Vec<u8
             }
             rounds += 1;
         }
-        match presolver.run(Racer::FIRST, 1, context).unwrap() {
+        match presolver.run(1, context).unwrap() {
             Slice::Bookmark(place) if random.random_ratio(1, 3) => {
                 presolver = open().presolver(random.random());
                 presolver.follow(&place).unwrap();

@@ -19,7 +19,7 @@ pub use work::*;
 use crate::base::snapshot::Snapshot;
 use crate::base::verdict::Verdict;
 use crate::{BlobId, Identity, JobId, Lane, PeerId, Topic};
-use search::{Cost, Solution};
+use search::Solution;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::net::SocketAddr;
@@ -89,9 +89,6 @@ pub enum Body {
     IsDiskEmpty(SocketAddr),
     DiskIsEmpty(SocketAddr),
 
-    /// From a peer that races a job's presolve to its holder, with the cost of the sender's best solution.
-    Racing(JobId, Cost),
-
     /// From a gateway to the keepers.
     SetAside(Proposal),
     /// From a keeper that sees it so too.
@@ -136,7 +133,6 @@ impl Body {
                 | Self::NothingToGive
                 | Self::Placed(_)
                 | Self::Taken(_)
-                | Self::Racing(..)
                 | Self::Tasks(_, Tasks::Offer { .. })
                 | Self::Keep(_)
                 | Self::Vote(_)

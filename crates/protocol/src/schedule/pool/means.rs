@@ -11,28 +11,60 @@ use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 
 impl Pool {
-    /// Once a beat. The presolves divide the threads that no search has, and each keeps its job's even share.
-    pub(super) fn share_among_presolves(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    /// The presolves divide by weight the threads that no search has, and each has at least what its weight is due.
+    pub(super) fn means(
+        &self,
+        jobs: &Jobs,
+        overlay: &Overlay,
+        out: &Outbox,
+    ) -> impl Fn(&Job, &Outbox) -> Means + use<> {
+        let held = || jobs.running().filter(|job| job.is_ready() && self.holds(job.id));
+        let all: f64 = held().map(Job::weight).sum();
+        let unplanned: f64 = held().filter(|job| job.search().is_none()).map(Job::weight).sum();
+        let searches = held().filter(|job| job.search().is_some());
+        let taken: usize = searches.map(|job| self.workers_on(job.id) + self.queue.len_of(job.id)).sum();
+        // A peer knows only its own site, and takes all others to be like itself.
+        let fleet = overlay.usable(out.me().site).len() * usize::from(out.config().sites);
+        let helpers = fleet.saturating_sub(1) * out.threads() / jobs.running().count().max(1);
+        move |job, out| {
+            let due = out.threads() as f64 * job.weight() / all;
+            let left = out.threads().saturating_sub(taken) as f64 * job.weight() / unplanned;
+            within_memory(job, (due.max(left.round()) as usize).min(out.threads()), helpers, out)
+        }
+    }
+
+    /// A presolve gains threads at once. Any other change has its pieces wait for each other, so that comes with the beat.
+    pub(super) fn share_among_presolves(
+        &mut self,
+        on_beat: bool,
+        jobs: &Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
         let is_planner = |slot: &Slot| slot.is_active() && slot.task.is_planner();
-        let planners = self.workers.count(is_planner);
-        if planners == 0 {
+        if !self.workers.any(is_planner) {
             return;
         }
-        let taken = self.workers.count(|slot| slot.searching().is_some()) + self.queue.len();
-        let held = jobs.running().filter(|job| self.holds(job.id)).count().max(1);
-        let threads = (out.threads().saturating_sub(taken) / planners).max(out.threads() / held);
-        let helpers = helpers(jobs, overlay, out);
+        let means_of = self.means(jobs, overlay, out);
         for slot in self.workers.iter_mut().filter(|slot| is_planner(slot)) {
             let (Some(job), Task::Presolve { means, .. }) = (jobs.get(slot.job), &mut slot.task) else {
                 continue;
             };
-            let new = within_memory(job, threads, helpers, out);
-            // Its pieces wait for each other at a change, and the count of helpers is only a guess.
-            if new.threads != means.threads || new.helpers.checked_ilog2() != means.helpers.checked_ilog2() {
+            let mut new = means_of(job, out);
+            // Their count is only a guess.
+            if !on_beat || new.helpers.checked_ilog2() == means.helpers.checked_ilog2() {
+                new.helpers = means.helpers;
+            }
+            if new.threads > means.threads || (on_beat && new != *means) {
                 *means = new;
                 slot.order(Order::Means(new), out);
             }
         }
+        let is_claimed = |slot: &Slot| slot.is_active() && slot.task.errand().is_none();
+        while on_beat
+            && self.workers.count(is_claimed) + self.threads_in_pools() > out.threads()
+            && self.take_from_searches(jobs, out)
+        {}
     }
 
     /// What presolves use beyond their workers' own threads.
@@ -45,21 +77,11 @@ impl Pool {
     }
 }
 
-/// A job's share of the other peers' threads. A peer knows only its own site, and takes all others to be like itself.
-pub fn helpers(jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> usize {
-    let fleet = overlay.usable(out.me().site).len() * usize::from(out.config().sites);
-    fleet.saturating_sub(1) * out.threads() / jobs.running().count().max(1)
-}
-
-/// A presolve that is shared begins by making its graph twice.
-pub fn within_memory(job: &Job, threads: usize, helpers: usize, out: &Outbox) -> Means {
-    match times_it_fits(job, out) {
-        1 => Means { threads: 1, helpers: 0 },
+/// Threads that begin together each take a share of the job's needs before they can be stopped. And a presolve that is
+/// shared begins by making its graph twice.
+fn within_memory(job: &Job, threads: usize, helpers: usize, out: &Outbox) -> Means {
+    match (out.config().memory / job.spec.options.needs.to_work.max(1)) as usize {
+        0 | 1 => Means { threads: 1, helpers: 0 },
         times => Means { threads: threads.clamp(1, PRESOLVE_THREADS_PER_FIT.saturating_mul(times)), helpers },
     }
-}
-
-/// Threads that begin together each take a share of the job's needs before they can be stopped, so this limits them.
-pub fn times_it_fits(job: &Job, out: &Outbox) -> usize {
-    (out.config().memory / job.spec.options.needs.to_work.max(1)).max(1) as usize
 }

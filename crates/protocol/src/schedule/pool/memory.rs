@@ -5,11 +5,11 @@
 //! A job that is too much for one thread alone may be to [blame](super::blame).
 
 use super::blame::{Blame, CROWDED};
-use super::workers::{State, Workers};
+use super::workers::Workers;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
 use crate::truth::Jobs;
-use crate::{Digest, JobId, Mib, Note, Order, Time};
+use crate::{Digest, JobId, Mib, Note, Time};
 
 /// A job, and its plan if it has one.
 type Stage = (JobId, Option<Digest>);
@@ -46,11 +46,8 @@ impl Throttle {
         workers: &mut Workers,
         out: &mut Outbox,
     ) -> Option<JobId> {
-        let first = workers.iter().next()?;
-        let is_needless = first.task.is_spare() && !first.task.holds_a_presolver();
-        let is_alone =
-            workers.len() == 1 && paused.is_empty() && out.threads() == 1 && !is_needless && !had_more;
-        let job = first.job;
+        let job = workers.iter().next()?.job;
+        let is_alone = workers.len() == 1 && paused.is_empty() && out.threads() == 1 && !had_more;
         if is_alone {
         } else if loose > out.config().memory / HELD_FRACTION {
             out.note(Note::trouble(job, CROWDED));
@@ -64,10 +61,7 @@ impl Throttle {
                 format!("short of memory, so only {most} of the threads work for now"),
             ));
         }
-        for slot in workers.iter_mut() {
-            let is_wanted = !slot.task.is_spare() && !slot.is_dismissed();
-            slot.stop(Order::Abort, if is_wanted { State::Stopping } else { State::Dismissed }, out);
-        }
+        workers.iter_mut().for_each(|slot| slot.abort(out));
         self.pause = Some(out.timer(out.timing.memory_pause()));
         is_alone.then_some(job)
     }

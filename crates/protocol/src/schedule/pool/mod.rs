@@ -1,11 +1,10 @@
 //! This peer's workers, and the work that waits for them.
 //!
 //! The rest of `schedule` puts subtrees in and takes them out. Which [`Task`] runs on which thread is decided in
-//! `scheduler` alone. `turns`, `rooms`, `presolves`, `tasks`, `challenges`, `outlooks` and `memory` each keep what their own concern needs.
+//! `scheduler`, and which job holds memory in `rooms`. Both go by the `shares`, through a `fair_queue`.
 
 mod blame;
-mod challenges;
-mod lines;
+mod fair_queue;
 mod means;
 mod memory;
 mod outlooks;
@@ -13,12 +12,11 @@ mod presolves;
 mod reports;
 mod rooms;
 mod scheduler;
+mod shares;
+mod suspects;
 mod task;
 mod tasks;
-mod turns;
 mod workers;
-
-pub use presolves::on_racing;
 
 use super::queue::{Queue, is_contested};
 use crate::base::message::{Gift, Subtree};
@@ -27,15 +25,14 @@ use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Mib, Note, Order, Time};
 use blame::Blame;
-use challenges::Challenges;
+use fair_queue::FairQueue;
 use memory::Throttle;
 use outlooks::Outlooks;
 use presolves::Presolves;
-use std::collections::BTreeSet;
+use rooms::Rooms;
 use std::time::Duration;
 use task::Task;
 use tasks::Exchange;
-use turns::Turns;
 use workers::{Slot, State, Workers};
 
 #[derive(Default)]
@@ -49,15 +46,13 @@ pub struct Pool {
     pub steals_from: Time,
     /// The queued presolves that will begin once their files are parsed.
     next: Vec<JobId>,
-    /// Jobs that are parsed beyond what fits.
-    guests: Vec<JobId>,
-    /// Searches that were closed within their first slice. They have no queue, but keep their places in the lines.
-    sent_away: BTreeSet<JobId>,
-    turns: Turns,
+    /// For the threads.
+    turns: FairQueue,
+    charged: Time,
+    rooms: Rooms,
     workers: Workers,
     presolves: Presolves,
     exchange: Exchange,
-    challenges: Challenges,
     outlooks: Outlooks,
     throttle: Throttle,
     pub blame: Blame,
@@ -70,7 +65,7 @@ pub struct Pool {
 impl Pool {
     /// Workers that are searching or presolving.
     pub fn busy(&self) -> usize {
-        self.workers.count(|slot| !slot.task.only_fills_time() && !slot.is_dismissed())
+        self.workers.count(|slot| !slot.is_dismissed())
     }
 
     pub fn free_threads(&self, out: &Outbox) -> usize {
@@ -83,7 +78,7 @@ impl Pool {
 
     /// Whether it has a claim on any of the job's work. Tasks are only lent.
     pub fn holds(&self, job: JobId) -> bool {
-        let is_claimed = |slot: &Slot| slot.job == job && slot.is_working() && slot.task.errand().is_none();
+        let is_claimed = |slot: &Slot| slot.job == job && slot.is_active() && slot.task.errand().is_none();
         self.queue.len_of(job) > 0 || self.workers.any(is_claimed)
     }
 
@@ -129,7 +124,7 @@ impl Pool {
 
     /// What its workers leave is queued.
     pub fn yield_all(&mut self, job: JobId, out: &mut Outbox) {
-        for slot in self.workers.iter_mut().filter(|slot| slot.job == job && slot.is_working()) {
+        for slot in self.workers.iter_mut().filter(|slot| slot.job == job && slot.is_active()) {
             slot.stop(Order::Yield, State::Stopping, out);
         }
     }
@@ -148,7 +143,7 @@ impl Pool {
         // One that moved on while its file was being parsed would have every idle peer parse it in turn.
         let is_being_parsed =
             self.next.contains(&job.id) && job.file.instance().is_none() && !job.file.lacks_memory();
-        let is_warm = self.presolves.is_warm(job.id, &self.workers, out);
+        let is_warm = self.presolves.is_warm(job.id, out);
         job.is_ready() && job.search().is_none() && (is_being_parsed || is_warm)
     }
 
@@ -156,18 +151,11 @@ impl Pool {
     /// Two such peers would steal it from each other without end, and it would be at neither when its turn came.
     pub fn cannot_start(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
         let is_crowded = || {
-            self.workers.any(|slot| slot.is_active() && matches!(slot.task, Task::Presolve { .. }))
-                && !self.has_memory_for(job, jobs, out)
+            self.workers.any(|slot| slot.is_active() && slot.task.is_planner())
+                && self.is_crowded_out(job, jobs, out)
         };
-        self.workers.any(|slot| !slot.task.is_spare() && slot.bars(job))
+        self.workers.any(|slot| slot.bars(job))
             || (job.search().is_none() && (job.file.lacks_memory() || is_crowded()))
-    }
-
-    /// The job that a challenger has taken this peer's last worker from.
-    pub fn take_displaced(&mut self) -> Option<JobId> {
-        let job = self.workers.iter().find(|slot| slot.is_active() && slot.task.is_challenge())?.job;
-        (self.workers_on(job) == 0 && self.queue.len_of(job) > 0 && self.challenges.may_make_way())
-            .then_some(job)
     }
 }
 
@@ -183,7 +171,7 @@ impl Pool {
     pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
-            let had_more = self.challenges.drop_all() | self.outlooks.give_up(jobs);
+            let had_more = self.outlooks.give_up(jobs);
             let loose = requests.saturating_add(jobs.free_what_is_idle(out));
             if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {
                 self.blame.consider(job, loose, cursors, jobs, out);
@@ -191,9 +179,11 @@ impl Pool {
         }
     }
 
-    /// Sets the threads that the rest of the protocol may count on.
-    pub fn throttle(&mut self, jobs: &Jobs, out: &mut Outbox) {
+    /// Sets the threads that the rest of the protocol may count on, and what each job has had of them and is due.
+    pub fn take_stock(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.throttle.advance(&mut self.blame, &self.workers, jobs, out);
+        self.charge(jobs, out);
+        shares::weigh(jobs, out);
     }
 
     pub fn renew_claims(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
@@ -219,7 +209,7 @@ impl Pool {
         jobs.for_each_running(|job| self.reserve.renew(job, out));
     }
 
-    /// Stops workers whose work is finished, superseded or in other hands.
+    /// Stops workers whose work is finished, superseded or in other hands, and tells presolves of drafts and trees.
     pub fn review(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.queue.drop_all_stale(jobs);
         self.reserve.drop_all_stale(jobs);
@@ -229,29 +219,25 @@ impl Pool {
                 continue;
             };
             if slot.is_active() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
-                // A presolve that was taken for dead may go on as a racer.
-                let order = if job.plans.draft().is_some() && slot.task.holds_a_presolver() {
-                    Order::Yield
-                } else {
-                    Order::Abort
-                };
-                slot.stop(order, State::Stopping, out);
+                slot.abort(out);
                 out.note(Note::Yielded { job: job.id.to_string() });
+            } else if slot.is_active()
+                && let Some(told) = slot.task.told()
+            {
+                told.bring_up_to_date(job).into_iter().for_each(|order| slot.order(order, out));
             }
         }
-        let has_work = self.queue.len() > 0 || self.workers.any(Slot::is_working);
-        self.presolves.review(has_work, &mut self.workers, jobs, out);
+        self.presolves.retain(|job| {
+            self.queue.len_of(job) > 0 && jobs.get(job).is_some_and(|it| it.search().is_none())
+        });
         jobs.for_each_running(|job| job.hints.set_disturbed(false));
     }
 
     /// Once a beat: what goes on beside the claimed work.
-    pub fn beat(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn beat(&mut self, jobs: &Jobs, out: &mut Outbox) {
         let silent = self.workers.iter().filter(|slot| out.since(slot.heard) > out.timing.silence());
         silent.collect::<Vec<_>>().into_iter().for_each(|slot| slot.order(Order::Ping, out));
-        self.challenges.review(self.outlooks.is_crowded(), &mut self.workers, jobs, overlay, out);
-        self.share_among_presolves(jobs, overlay, out);
         self.review_tasks(jobs, out);
-        presolves::compare_trees(&self.workers, jobs, overlay, out);
     }
 
     pub fn look_ahead(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {

@@ -27,10 +27,6 @@ pub struct Outlooks {
 }
 
 impl Outlooks {
-    pub fn is_crowded(&self) -> bool {
-        !self.crowded_by.is_empty()
-    }
-
     /// Returns whether that frees anything.
     pub fn give_up(&mut self, jobs: &Jobs) -> bool {
         self.crowded_by = jobs.running().map(|job| job.id).collect();
@@ -50,11 +46,11 @@ impl Outlooks {
         self.crowded_by.retain(|&job| jobs.get(job).is_some_and(Job::is_running));
         // A death in an outlook's turn would be laid to the worker's own job.
         let has_suspects = jobs.running().any(|job| job.hints.restrictions.alone);
-        if overlay.is_leaf() || has_suspects || self.is_crowded() {
+        if overlay.is_leaf() || has_suspects || !self.crowded_by.is_empty() {
             return;
         }
         for job in jobs.running().filter(|job| job.is_ready()) {
-            let surveys = drawn(job, Duty::Survey, overlay, out) == Some(out.me());
+            let surveys = surveyor(job, overlay, out) == Some(out.me());
             let Some(plan) = job.plan().filter(|_| surveys || holds(job.id)) else { continue };
             let new = || (Arc::new(Mutex::new(Outlook::new(out.rng.random()))), Allowance::default());
             let (outlook, mut earned) = known
@@ -88,15 +84,9 @@ fn with_ledgers(site: Site, overlay: &Overlay) -> &[PeerId] {
     Some(overlay.backbone(site)).filter(|backbone| !backbone.is_empty()).unwrap_or(overlay.usable(site))
 }
 
-#[derive(Clone, Copy)]
-pub enum Duty {
-    Survey,
-    Challenge,
-}
-
-/// A peer with whole ledgers, for a duty. It is drawn by the job's hash, so that it seldom changes.
-pub fn drawn(job: &Job, duty: Duty, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
-    let draw = |number: u64| mix(number ^ (u128::from_le_bytes(job.id.0) as u64).wrapping_add(duty as u64));
+/// A peer with whole ledgers. It is drawn by the job's hash, so that it seldom changes.
+fn surveyor(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
+    let draw = |number: u64| mix(number ^ u128::from_le_bytes(job.id.0) as u64);
     let sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty());
     let site = sites.min_by_key(|&site| draw(site.into()))?;
     with_ledgers(site, overlay).iter().copied().min_by_key(|peer| draw(peer.rank()))

@@ -1,7 +1,6 @@
 //! What workers report, and where it goes.
 
 use super::Pool;
-use super::presolves::tell_holder;
 use super::task::Task;
 use super::workers::{Slot, State};
 use crate::base::activity::Activity;
@@ -39,14 +38,6 @@ impl Pool {
         }
     }
 
-    /// Hands the job's best whole solution to the search.
-    fn project_best(&self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
-        let Some((plan, search)) = job.plan().zip(job.search()) else { return };
-        for (part, solution) in search.project(job.verdict().best.as_deref()) {
-            self.spread_solution(None, PartId { job: job.id, plan, part }, &solution, job, overlay, out);
-        }
-    }
-
     pub fn on_report(
         &mut self,
         worker: WorkerId,
@@ -66,7 +57,7 @@ impl Pool {
             return;
         }
         if matches!(report, Report::Ended(_)) {
-            self.turns.count(&mut self.workers, jobs, out);
+            self.charge(jobs, out);
         }
         let Some(mut slot) = self.workers.take(worker) else { return };
         slot.heard = out.now();
@@ -95,17 +86,11 @@ impl Pool {
             (Report::Found(solution), None) => {
                 slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
                 job.found_whole(solution, out);
-                match slot.task {
-                    Task::Challenge { .. } => self.project_best(job, overlay, out),
-                    Task::Race { .. } => tell_holder(job, overlay, out),
-                    _ => {}
-                }
             }
             (Report::Draft(id, bytes), _) => {
-                if !slot.task.is_spare() || !job.plans.is_at_bookmark() {
-                    slot.task.told().into_iter().for_each(|told| told.knows(id));
-                    job.plans.add_draft(id, bytes);
-                }
+                slot.task.told().into_iter().for_each(|told| told.knows(id));
+                job.plans.add_draft(id, bytes);
+                job.hints.service.on_draft();
             }
             (Report::Notice(notice), _) => self.on_notice(slot, notice, job, out),
             (Report::Ended(ending), _) if slot.task.errand().is_some() => {
@@ -135,16 +120,12 @@ impl Pool {
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                let is_too_late = slot.task.is_spare() && job.plans.awaits_search() && parts > 0;
-                if !is_too_late && job.adopt(id, bytes, plan, out) {
+                if job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
                     });
                     job.hints.hurry();
                 }
-            }
-            (Report::Ended(Ok(Ending::Challenged(challenger, was_idle))), _) => {
-                self.challenges.end_turn(slot, challenger, was_idle, out)
             }
             (Report::Ended(Ok(Ending::Infeasible)), _)
                 if job.file.instance().is_some_and(|it| it.has_solution()) =>

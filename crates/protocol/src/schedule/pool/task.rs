@@ -8,29 +8,17 @@ use search::tasks::Name;
 use search::{Code, Cost};
 use std::time::Duration;
 
-/// The first ones are claimed, or leased from a planner. The others are **spare**: nobody waits for them, and they give way to claimed work.
+/// Each is claimed, or leased from a planner.
 pub enum Task {
     Presolve {
         generation: u32,
         means: Means,
         told: Told,
-        patience: Patience,
+        /// How long it could still be kept waiting when it went on.
+        patience: Duration,
     },
     Search(Searching),
     Errand(Errand),
-    /// Presolves beside the peer that holds the claim.
-    Race {
-        told: Told,
-        patience: Patience,
-    },
-    /// Presolves beside the search. It alone of the spare tasks may take a thread for its turn.
-    Challenge {
-        told: Told,
-    },
-    /// Runs heuristics on a part, while the search is too young to have nodes for every thread.
-    Improve {
-        part: u32,
-    },
 }
 
 /// One of a presolve's tasks, for the planner of that boot. That may be this peer.
@@ -39,9 +27,6 @@ pub struct Errand {
     pub planner: PeerId,
     pub boot: u32,
 }
-
-/// How long a presolve could be kept waiting when it went on. `None` in its first turn.
-pub type Patience = Option<Duration>;
 
 /// What a worker has been told of: the last draft and the cheapest whole solution.
 pub struct Told {
@@ -69,10 +54,9 @@ impl Told {
         self.draft = Some(draft);
     }
 
-    /// Only a worker that `presolves` needs more than solutions.
-    pub fn bring_up_to_date(&mut self, job: &Job, presolves: bool) -> Vec<Order> {
+    pub fn bring_up_to_date(&mut self, job: &Job) -> Vec<Order> {
         let mut orders = Vec::new();
-        if let Some((id, bytes)) = job.plans.draft().filter(|&(id, _)| presolves && self.draft != Some(id)) {
+        if let Some((id, bytes)) = job.plans.draft().filter(|&(id, _)| self.draft != Some(id)) {
             self.knows(id);
             orders.push(Order::Draft(id, bytes));
         }
@@ -92,21 +76,8 @@ impl Task {
             Self::Search(Searching { part, code, generation, .. }) => {
                 Some((Subtree { part: Some(*part), code: code.clone() }, *generation))
             }
-            Self::Errand(_) | Self::Race { .. } | Self::Challenge { .. } | Self::Improve { .. } => None,
+            Self::Errand(_) => None,
         }
-    }
-
-    pub fn is_spare(&self) -> bool {
-        matches!(self, Self::Race { .. } | Self::Challenge { .. } | Self::Improve { .. })
-    }
-
-    /// Whether its thread counts as free all the same.
-    pub fn only_fills_time(&self) -> bool {
-        matches!(self, Self::Race { .. } | Self::Improve { .. })
-    }
-
-    pub fn is_challenge(&self) -> bool {
-        matches!(self, Self::Challenge { .. })
     }
 
     pub fn is_planner(&self) -> bool {
@@ -117,22 +88,18 @@ impl Task {
         if let Self::Errand(errand) = self { Some(errand) } else { None }
     }
 
-    pub fn holds_a_presolver(&self) -> bool {
-        matches!(self, Self::Presolve { .. } | Self::Race { .. })
-    }
-
     /// `None` if its solutions and bounds are the whole instance's.
     pub fn part(&self) -> Option<u32> {
         match *self {
-            Self::Search(Searching { part, .. }) | Self::Improve { part } => Some(part),
-            Self::Presolve { .. } | Self::Errand(_) | Self::Race { .. } | Self::Challenge { .. } => None,
+            Self::Search(Searching { part, .. }) => Some(part),
+            Self::Presolve { .. } | Self::Errand(_) => None,
         }
     }
 
     pub fn told(&mut self) -> Option<&mut Told> {
         match self {
-            Self::Presolve { told, .. } | Self::Race { told, .. } | Self::Challenge { told } => Some(told),
-            Self::Search(_) | Self::Errand(_) | Self::Improve { .. } => None,
+            Self::Presolve { told, .. } => Some(told),
+            Self::Search(_) | Self::Errand(_) => None,
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The workers that run now. This starts and stops them, and decides nothing.
 
-use super::lines::Line;
 use super::task::{Searching, Task};
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
@@ -24,8 +23,6 @@ pub struct Slot {
     is_aborted: bool,
     /// No other job may start beside it.
     pub is_alone: bool,
-    /// Whose time it uses.
-    pub line: Line,
     pub since: Time,
     /// Taken over from the workers beside it, so that new ones cannot prolong a turn for the whole peer.
     pub turn_began: Time,
@@ -63,11 +60,6 @@ impl Slot {
         job.plan() == self.plan
     }
 
-    /// On something that is claimed.
-    pub fn is_working(&self) -> bool {
-        self.is_active() && !self.task.is_spare()
-    }
-
     pub fn searching(&self) -> Option<&Searching> {
         match &self.task {
             Task::Search(searching) if self.is_active() => Some(searching),
@@ -88,6 +80,11 @@ impl Slot {
         self.state = state;
         self.is_aborted |= matches!(order, Order::Abort);
         self.order(order, out);
+    }
+
+    /// What it leaves is queued, unless it was dismissed already.
+    pub fn abort(&mut self, out: &mut Outbox) {
+        self.stop(Order::Abort, if self.is_dismissed() { State::Dismissed } else { State::Stopping }, out);
     }
 }
 
@@ -113,16 +110,11 @@ impl Workers {
     }
 
     pub fn free_threads(&self, out: &Outbox) -> usize {
-        out.threads().saturating_sub(self.count(|slot| slot.is_active() && !slot.task.only_fills_time()))
+        out.threads().saturating_sub(self.count(Slot::is_active))
     }
 
     pub fn on(&self, job: JobId) -> usize {
-        self.count(|slot| slot.job == job && slot.is_working())
-    }
-
-    /// Spare work is not worth a risk, or a second suspect.
-    pub fn may_start_spare(&self, job: &Job) -> bool {
-        job.is_ready() && !job.hints.restrictions.alone && !self.any(|slot| slot.is_alone)
+        self.count(|slot| slot.job == job && slot.is_active())
     }
 
     /// While a report of its worker is dealt with. Unless that was the last, it is [put back](Self::put_back).
@@ -135,20 +127,16 @@ impl Workers {
     }
 
     pub fn start(&mut self, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
-        self.start_in(Line::round_of(job), job, task, work, out);
-    }
-
-    pub fn start_in(&mut self, line: Line, job: &mut Job, task: Task, work: Work, out: &mut Outbox) {
         let best = match task.part() {
             Some(part) => job.search().and_then(|search| Some(search.ledger(part)?.best().clone())),
             None => job.held_verdict().verified_best().cloned(),
         };
         // A job that comes with nodes has had its head start elsewhere.
-        if !task.is_spare() && job.hints.service.last.replace(out.now()).is_none() && job.nodes() > 0 {
+        if job.hints.service.total.is_zero() && job.nodes() > 0 {
             job.hints.service.total = out.timing.head_start();
         }
         self.last += 1;
-        let turns = self.iter().filter(|slot| slot.is_working()).map(|slot| slot.turn_began);
+        let turns = self.iter().filter(|slot| slot.is_active()).map(|slot| slot.turn_began);
         let turn_began = turns.min().unwrap_or(out.now());
         self.put_back(Slot {
             id: self.last,
@@ -158,7 +146,6 @@ impl Workers {
             state: State::Active,
             is_aborted: false,
             is_alone: job.hints.restrictions.alone,
-            line,
             since: out.now(),
             turn_began,
             heard: out.now(),

@@ -284,19 +284,8 @@ impl Pool {
         if !is_owed && !is_queue_served {
             return false;
         }
-        if self.workers.count(Slot::is_active) >= out.threads() {
-            let richest = self.overserved_beside(job, self.richest(jobs)).filter(|_| is_owed);
-            let must_yield = |slot: &&mut Slot| {
-                (slot.is_active() && slot.task.only_fills_time())
-                    || (slot.searching().is_some() && Some(slot.job) == richest)
-            };
-            match self.workers.iter_mut().filter(must_yield).min_by_key(|slot| !slot.task.is_spare()) {
-                Some(slot) if slot.task.is_spare() => slot.stop(Order::Abort, State::Dismissed, out),
-                Some(slot) => slot.stop(Order::Yield, State::Stopping, out),
-                None => return false,
-            }
-        }
-        self.workers.len() < self.throttle.most_workers(out)
+        (self.free_threads(out) > 0 || (is_owed && self.take_from_searches(jobs, out)))
+            && self.workers.len() < self.throttle.most_workers(out)
     }
 }
 
