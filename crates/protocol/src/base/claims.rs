@@ -96,6 +96,10 @@ impl Claims {
     }
 
     pub fn merge(&mut self, leases: &[WireLease], is_news: bool, out: &Outbox) {
+        // Each says how long it has left, so one that has waited out a pause would bring a dead peer's claim back.
+        if out.has_just_woken() {
+            return;
+        }
         from_wire(leases, |code, &WireLease { holder, generation, steps_left, .. }| {
             if steps_left > 1 && holder.site < out.config().sites {
                 let expires =

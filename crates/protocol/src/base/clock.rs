@@ -8,11 +8,13 @@ use crate::Time;
 pub struct Clock {
     now: Time,
     next_tick: Time,
+    /// When it last went on after a pause.
+    pub woke: Time,
 }
 
 impl Clock {
     pub fn new(now: Time) -> Self {
-        Self { now, next_tick: now }
+        Self { now, next_tick: now, woke: Time::ZERO }
     }
 
     pub fn now(&self) -> Time {

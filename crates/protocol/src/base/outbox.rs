@@ -115,7 +115,15 @@ impl Outbox {
     }
 
     pub fn set_time(&mut self, now: Time) {
+        if now > self.now() + self.timing.pause() {
+            self.clock.woke = now;
+        }
         self.clock.set(now);
+    }
+
+    /// Whether what it reads now may have been sent at any time in a pause.
+    pub fn has_just_woken(&self) -> bool {
+        self.since(self.clock.woke) < self.timing.backlog()
     }
 
     pub fn since(&self, moment: Time) -> Duration {

@@ -47,6 +47,8 @@ in_beats! {
     lease = 6;
     /// A peer that stood still for half a lease was paused, and doubts what it knew.
     pause = 3;
+    /// By this long after it, the messages that were waiting have been read.
+    backlog = 2;
     /// The unit of ages on the wire. Each hop adds one, so that hints that go round in circles still expire.
     age_step = 1 / 10;
     /// After a failed write, or no memory to parse a file. Neither is likely to be mended sooner.

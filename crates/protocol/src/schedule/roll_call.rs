@@ -69,7 +69,7 @@ impl RollCall {
         out: &mut Outbox,
     ) {
         let on_duty =
-            overlay.gateway_since().is_some() && idle_since.is_some() && !overlay.doubts_itself(out);
+            overlay.gateway_since().is_some() && !out.has_just_woken() && !overlay.doubts_itself(out);
         let Some(since) = idle_since.filter(|_| on_duty) else {
             self.open = None;
             return;
