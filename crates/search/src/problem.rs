@@ -6,6 +6,7 @@
 use crate::tasks::{Board, Runner, no_tasks};
 use crate::{Decision, Fragment, Place, Presolved, Presolver, Receipt};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// Costs are exact integers, and smaller is better. `Cost::MAX` means "no solution".
@@ -50,6 +51,11 @@ pub trait Context {
     /// Presolve then returns at the next point from which it can go on with nothing lost.
     fn wants_pause(&self) -> bool {
         false
+    }
+
+    /// From the threads that a presolve may use now, if those are more than its slice began with, to all that it may gain.
+    fn threads(&self) -> RangeInclusive<usize> {
+        1..=1
     }
 
     /// About how many threads of other machines would take a presolve's tasks.

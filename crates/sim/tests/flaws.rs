@@ -26,9 +26,6 @@ macro_rules! caught {
 caught! {
     rule_2_codes_that_outlive_their_bound: CodesOutliveBound breaks NoSubtreeLost;
     rule_3_private_tie_breaks: PrivateTieBreaks breaks NoSubtreeLost | Optimum;
-    rule_3_codes_that_outlive_their_plan: CodesOutlivePlan breaks NoSubtreeLost | Optimum;
-    rule_3_reports_that_outlive_their_plan: ReportsOutlivePlan breaks NoSubtreeLost | Optimum;
-    rule_3_gossip_that_crosses_plans: GossipCrossesPlans breaks NoSubtreeLost | Optimum;
     rule_3_names_that_omit_an_input: NamesOmitAnInput breaks Optimum | NoEarlyEnd;
     rule_5_batches_that_end_without_an_output: BatchesEndEarly breaks Optimum | NoEarlyEnd;
     rule_4_a_leaky_cursor: LeakyCursor breaks NoSubtreeLost | Optimum;

@@ -26,7 +26,7 @@ pub trait Portable: Serialize + DeserializeOwned + Send {
 
 /// About how many threads a [`map`] from this thread would have, on all machines.
 pub fn workers() -> usize {
-    rayon::current_num_threads() + share::fleet().map_or(0, |fleet| fleet.helpers)
+    share::threads() + share::fleet().map_or(0, |fleet| fleet.helpers)
 }
 
 /// The outputs, in the order of the tasks. The longest should come first. `None` if it was stopped.
@@ -128,7 +128,8 @@ mod tests {
         for helpers in [0, 5] {
             let board = Arc::new(Board::default());
             board.attend();
-            let pool = share::pool_with(2, Some(share::Fleet { board: board.clone(), helpers })).unwrap();
+            let (pool, _) =
+                share::growing_pool(2, 2, share::Fleet { board: board.clone(), helpers }).unwrap();
             let squares =
                 |stop| map((0..50).map(Square).collect(), Settings::default(), &AtomicBool::new(stop));
             assert_eq!(pool.install(|| squares(false)), Some((0..50).map(|it| it * it).collect()));

@@ -12,6 +12,10 @@ pub fn pack(place: &[u8]) -> (BlobId, Bytes) {
     (BlobId::of(&bytes), bytes.into())
 }
 
+pub fn is_bookmark(draft: &[u8]) -> bool {
+    draft.starts_with(BOOKMARK_FORMAT) || draft.starts_with(ROUND_FORMAT)
+}
+
 /// Any draft, as its presolver made it. `None` at the beginning.
 pub fn unpack(draft: &[u8]) -> Option<&[u8]> {
     (draft != BOOKMARK_FORMAT && !draft.starts_with(ROUND_FORMAT))

@@ -64,6 +64,8 @@ pub(crate) enum Work {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Means {
     pub threads: usize,
+    /// All that it may come to have here.
+    pub most_threads: usize,
     /// About how many threads of other peers would take its tasks.
     pub helpers: usize,
 }
@@ -93,7 +95,7 @@ pub enum Order {
     Draft(BlobId, Bytes),
     /// Of a task that it has posted.
     Output(Name, Output),
-    /// For the presolve's next step, since other work has ended or come.
+    /// Other work has ended or come. More threads count at once, and any other change from the presolve's next step.
     Means(Means),
     /// Say that you are [alive](Report::Alive).
     Ping,

@@ -198,6 +198,8 @@ in_beats! {
     relay_delay = 2;
     /// The shortest roll call: long enough to open a connection to another site, and to hear back.
     roll_call = 3 / 10;
+    /// One about presolves alone lasts no longer than this for each, which bounds the traffic of its answers.
+    roll_call_per_job = 1 / 16;
     /// By now a gift has crossed to another site, and its thief's claim has reached a gateway there.
     gift_on_its_way = 1 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.
@@ -212,7 +214,7 @@ in_beats! {
     short_slice = 1 / 5;
     /// A job is new until it has had a thread for this long. Most easy ones need less, even on a busy machine.
     head_start = 6;
-    /// A presolve that has run for this long is worth a machine of its own. Moving one takes about a beat.
+    /// A presolve that has run for this long is worth a machine of its own, and a standby. Moving one takes about a beat.
     long_presolve = 3;
     /// How long a job holds memory that another is waiting for. Its work may take half of that to be rescued.
     room_turn = 30;
@@ -449,7 +451,7 @@ pub const EARLY_THIEVES: usize = 60;
 pub const IDLE_THIEVES_ABROAD: usize = 32;
 /// Of this many claims drawn at random, the shallowest names the victim.
 pub const CLAIMS_PER_DRAW: usize = 8;
-/// With more holders than this the fleet is not idle, and work will turn up without a roll call.
+/// With more holders than this beyond one for each presolve, the fleet is not idle, and work will turn up without a roll call.
 pub const MOST_HOLDERS_CALLED: usize = 32;
 /// How many peers a job must be short of its share before one joins it. Over a half, or one would go to and fro.
 pub const LEAST_SHARE_GAP: f64 = 0.6;
@@ -471,6 +473,8 @@ pub const MOST_NEW_PER_OLD: f64 = 3.0;
 pub const PARSED_AHEAD: usize = 2;
 /// A presolve that has given way does not again until it has run so many times as long. That bounds what it loses.
 pub const TURN_PER_LOSS: u32 = 8;
+/// With so many times the threads a presolve is about twice as fast, which repays beginning again from its last draft.
+pub const THREADS_PER_RESTART: usize = 4;
 /// Searches keep this many peers for each that helps with a root. With fewer, late counts would have peers go to and fro.
 pub const SEARCHERS_PER_HELPER: f64 = 2.0;
 /// A planner offers its tasks to so many peers for each, since it does not know just who is idle.

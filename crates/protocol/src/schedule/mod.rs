@@ -157,6 +157,7 @@ impl Schedule {
         pool.review(jobs, out);
         victim.push_new_plans(pool, jobs, overlay, out);
         thief.take_early_gifts(pool, jobs, out);
+        pool.promote_standby(jobs, out);
         placement.advance(on_beat, pool, jobs, overlay, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(on_beat, jobs, overlay, out);
@@ -165,6 +166,7 @@ impl Schedule {
         victim.serve(pool, jobs, overlay, out);
         // Threads that are still free look for work elsewhere.
         thief.advance(pool, jobs, overlay, out);
+        pool.stand_by(on_beat, jobs, overlay, out);
         // All that has decided which jobs are worth their memory.
         pool.admit(jobs, overlay, out);
         out.stats.busy = pool.busy().min(out.threads());

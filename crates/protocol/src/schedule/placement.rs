@@ -3,6 +3,8 @@
 //! A presolve takes all the threads that it finds, so an idle machine comes before a spare thread here. What a peer knows
 //! of the others is late, so one that turns out to be no better off passes the presolve on. Each says that it has taken
 //! it, and one that is silent costs a `retry` and not a lease. Stealing evens out whatever this gets wrong.
+//!
+//! A long presolve that shares its machine moves in the same way, soon after a draft, but only to a machine that is idle.
 
 use super::Pool;
 use super::queue::End;
@@ -16,12 +18,10 @@ use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use rand::seq::SliceRandom;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Placement {
-    /// Since the last sweep. The others that wait here are looked at once a beat.
-    arrived: BTreeSet<JobId>,
     unanswered: BTreeMap<JobId, Sent>,
     /// Peers that have passed a presolve on to this one, or have not taken one, and until when they get none.
     shunned: BTreeMap<PeerId, Time>,
@@ -44,7 +44,7 @@ impl Placement {
     pub fn on_arrival(&mut self, job: &mut Job, generation: u32, pool: &mut Pool, out: &Outbox) {
         pool.queue.push(job, Subtree::default(), generation, out);
         job.hints.hurry();
-        self.arrived.extend((generation < MOST_PLACEMENTS).then_some(job.id));
+        pool.to_place.extend((generation < MOST_PLACEMENTS).then_some(job.id));
     }
 
     pub fn on_placed(
@@ -90,16 +90,15 @@ impl Placement {
                 self.on_arrival(job, sent.generation.saturating_add(1), pool, out);
             }
         }
-        let mut due = std::mem::take(&mut self.arrived);
+        let mut due = std::mem::take(&mut pool.to_place);
         if on_beat {
             self.shunned.retain(|_, until| out.now() < *until);
-            due.extend(pool.queue.jobs());
+            due.extend(jobs.running().map(|job| job.id));
         }
         let is_free_to_go = |job: &&Job| {
+            let waits = pool.queue.len_of(job.id) > 0 && pool.workers_on(job.id) == 0;
             is_unplanned(job)
-                && pool.queue.len_of(job.id) > 0
-                && pool.workers_on(job.id) == 0
-                && !pool.is_kept_from_thieves(job, out)
+                && if waits { !pool.is_kept_from_thieves(job, out) } else { pool.could_move(job, out) }
         };
         let mut due = Vec::from_iter(due.into_iter().filter_map(|job| jobs.get(job)).filter(is_free_to_go));
         if due.is_empty() || pool.is_leaving() {
@@ -113,10 +112,11 @@ impl Placement {
         let mut machines = self.machines(jobs, overlay, out);
         for id in due {
             let Some(job) = jobs.wake(id) else { continue };
-            let threads = out.threads();
-            machines.retain(|one| one.presolves < one.threads);
+            let (threads, is_running) = (out.threads(), pool.could_move(job, out));
             let is_better = |one: &&mut Machine| {
+                let is_idle = one.is_idle && one.presolves == 0 && one.threads * held > threads;
                 (threads == 0 || one.presolves * threads < (held - 1) * one.threads)
+                    && (is_idle || !is_running)
                     && overlay.roster.get(one.peer).is_some_and(|member| job.fit.suits(member.capacity()))
             };
             // The bits of floats that are not negative are in their order.
@@ -157,6 +157,7 @@ impl Placement {
 
     /// With its summary, so that it need not wait for the job's own news, and can fetch the file from here.
     fn send(&mut self, job: &mut Job, to: PeerId, pool: &mut Pool, out: &mut Outbox) -> bool {
+        pool.release(job, out);
         let Some(presolve) = pool.queue.pop(job, End::Shallowest, out) else { return false };
         let generation = presolve.1.saturating_add(1);
         pool.note_gift(job, &[presolve], out);

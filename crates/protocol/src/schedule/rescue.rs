@@ -90,6 +90,7 @@ pub(super) fn rescue_job(
     }
     if subtrees > 0 {
         job.hints.hurry();
+        pool.to_place.insert(job.id);
         // News comes down slowly, and the site's other gateway is next in turn.
         let others: Vec<_> =
             overlay.gateways().filter(|&peer| !out.is_abroad(peer) && peer != out.me()).collect();

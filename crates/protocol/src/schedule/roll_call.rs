@@ -8,7 +8,7 @@
 use super::Pool;
 use super::rescue::rescue_job;
 use crate::base::claims::{Holder, Lease};
-use crate::base::message::Body;
+use crate::base::message::{Body, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_HOLDERS_CALLED;
 use crate::overlay::Overlay;
@@ -17,14 +17,15 @@ use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use search::Code;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct RollCall {
     open: Option<Call>,
     not_before: Time,
-    /// Each job's nodes at its last rescue. Until there are more it is not called again, or peers on a slow
+    /// How far each job was at its last rescue. Until it has come further it is not called again, or peers on a slow
     /// network could take one long node from each other for ever.
-    rescued_at: BTreeMap<JobId, Option<u64>>,
+    rescued_at: BTreeMap<JobId, Progress>,
 }
 
 struct Call {
@@ -47,9 +48,10 @@ impl RollCall {
     ) {
         pool.renew_claims(jobs, out);
         let about = BTreeSet::from_iter(about);
-        let about = BTreeSet::from_iter(about);
         jobs.for_each_running(|job| {
-            if about.contains(&job.id) {
+            // Of a presolve it knows nothing that a gateway does not, unless it has held it.
+            let knows = job.search().is_some() || overlay.gateway_since().is_some() || job.hints.was_held;
+            if about.contains(&job.id) && knows {
                 tell_all(from, job, overlay, out);
             }
         });
@@ -80,9 +82,13 @@ impl RollCall {
             return;
         }
         if self.open.is_none() && out.is_due(self.not_before.max(since + out.timing.steal())) {
-            // The longer the holders' nodes have been running, the more a mistake costs.
-            self.not_before =
-                out.timer((out.since(since) / 4).clamp(out.timing.roll_call(), out.timing.silence()));
+            // The longer the holders' nodes have been running, the more a mistake costs. A planner loses nothing by one.
+            let lasts = match jobs.running().all(|job| job.search().is_none()) {
+                true => out.timing.roll_call_per_job() * jobs.running().count() as u32,
+                false => Duration::MAX,
+            };
+            self.not_before = out
+                .timer(lasts.min(out.since(since) / 4).clamp(out.timing.roll_call(), out.timing.silence()));
             self.open = self.call(pool, jobs, overlay, out);
         }
     }
@@ -94,7 +100,7 @@ impl RollCall {
         overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Option<Call> {
-        self.rescued_at.retain(|&job, at| jobs.get(job).map(nodes) == Some(*at));
+        self.rescued_at.retain(|&job, at| jobs.get(job).map(progress) == Some(*at));
         let about = jobs
             .running()
             .filter(|job| job.is_worth_asking_about() && !self.rescued_at.contains_key(&job.id));
@@ -107,7 +113,8 @@ impl RollCall {
             asked.entry((lease.holder, lease.generation)).or_default().push(code.clone());
         }
         let holders: BTreeSet<Holder> = asked.keys().map(|&(holder, _)| holder).collect();
-        if about.is_empty() || holders.len() > MOST_HOLDERS_CALLED {
+        let presolves = about.iter().filter(|job| job.search().is_none()).count();
+        if about.is_empty() || holders.len() > presolves.min(MOST_HOLDERS_CALLED) + MOST_HOLDERS_CALLED {
             return None;
         }
         let about: Vec<JobId> = about.iter().map(|job| job.id).collect();
@@ -159,7 +166,7 @@ impl RollCall {
                 && call.jobs.contains(&job.id)
                 && rescue_job(job, &stands, |last| last.is_some() || unclaimed_too, pool, overlay, out)
             {
-                self.rescued_at.insert(job.id, nodes(job));
+                self.rescued_at.insert(job.id, progress(job));
                 any = true;
             }
         });
@@ -167,7 +174,9 @@ impl RollCall {
     }
 }
 
-/// `None` during presolve.
-fn nodes(job: &Job) -> Option<u64> {
-    job.search().map(|search| search.standing().nodes)
+/// Its draft, or its nodes.
+type Progress = (Option<PlanOffer>, Option<u64>);
+
+fn progress(job: &Job) -> Progress {
+    (job.plans.held().filter(|plan| plan.is_draft()), job.search().map(|search| search.standing().nodes))
 }

@@ -11,6 +11,7 @@ use search::{
     Context, Cost, Cursor, Failure, Instance, Presolved, Problem, Slice, Solution, Step, Tolerance, Walk,
 };
 use std::cell::{Cell, RefCell};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,8 +47,9 @@ struct Running {
 struct Inbox {
     best: RefCell<Option<Arc<Solution>>>,
     tolerance: Tolerance,
-    means: Means,
-    new_means: Cell<Option<Means>>,
+    means: Cell<Means>,
+    /// They have changed in a way that only a new slice can follow.
+    needs_new_slice: Cell<bool>,
     draft: RefCell<Option<(BlobId, Bytes)>>,
     board: Arc<Board>,
     share: Cell<Option<Duration>>,
@@ -64,7 +66,7 @@ impl Worker {
             if let Work::Search { tolerance, .. } = work { tolerance } else { Tolerance::default() };
         let mut inbox = Inbox { best: RefCell::new(best), tolerance, report_every, ..Inbox::default() };
         if let Work::Presolve { means, warm: Some(warm), .. } = &work {
-            (inbox.means, inbox.board) = (*means, warm.board.clone());
+            (inbox.means, inbox.board) = (Cell::new(*means), warm.board.clone());
             warm.board.attend();
         }
         self.task = Some(Running {
@@ -98,7 +100,7 @@ impl Worker {
         let Some(task) = &mut self.task else { return false };
         let ending = match &mut task.work {
             Work::Presolve { instance, warm, draft, .. } => {
-                task.inbox.means = task.inbox.new_means.take().unwrap_or(task.inbox.means);
+                task.inbox.needs_new_slice.set(false);
                 let inbox = &task.inbox;
                 let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
                 let draft = inbox.draft.take().or(draft.take());
@@ -222,7 +224,7 @@ fn presolve(
     window: &mut Window,
 ) -> Result<Option<Presolved>, Failure> {
     draft.into_iter().try_for_each(|draft| follow(warm, draft))?;
-    let slice = warm.presolver.run(window.inbox.means.threads, window)?;
+    let slice = warm.presolver.run(window.inbox.means.get().threads, window)?;
     // The outputs that came before a draft are not kept with it.
     window.inbox.pass_on_notices(window.line);
     match slice {
@@ -294,7 +296,12 @@ impl Inbox {
                 Order::LookAhead(turn) => self.outlook_turn.set(Some((turn, None))),
                 Order::Draft(id, bytes) => *self.draft.borrow_mut() = Some((id, bytes)),
                 Order::Output(task, output) => self.board.deliver(task, output),
-                Order::Means(means) => self.new_means.set(Some(means)),
+                Order::Means(means) => {
+                    let old = self.means.replace(means);
+                    if means.threads < old.threads || means != (Means { threads: means.threads, ..old }) {
+                        self.needs_new_slice.set(true);
+                    }
+                }
                 Order::Ping => line.report(Report::Alive),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),
@@ -367,8 +374,12 @@ impl Context for Window<'_> {
         self.inbox.aborted.get()
     }
 
+    fn threads(&self) -> RangeInclusive<usize> {
+        self.inbox.means.get().threads..=self.inbox.means.get().most_threads
+    }
+
     fn helpers(&self) -> usize {
-        self.inbox.means.helpers
+        self.inbox.means.get().helpers
     }
 
     fn board(&self) -> Arc<Board> {
@@ -380,7 +391,7 @@ impl Context for Window<'_> {
         self.inbox.yielding.get()
             || self.inbox.aborted.get()
             || self.inbox.draft.borrow().is_some()
-            || self.inbox.new_means.get().is_some()
+            || self.inbox.needs_new_slice.get()
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Hints {
     is_urgent: bool,
     is_disturbed: bool,
     pub service: Service,
+    /// Whether this peer has ever claimed any of it.
+    pub was_held: bool,
     /// A hash of its user's name, once it has been weighed.
     pub owner: Option<u64>,
     pub weight: f64,
@@ -51,6 +53,8 @@ pub struct Service {
     pub undrafted: Duration,
     /// What it has lost so, since that draft.
     lost: Duration,
+    /// Whether it has taken its presolve back from a rescuer, since that draft.
+    pub has_reclaimed: bool,
 }
 
 impl Service {
@@ -59,7 +63,7 @@ impl Service {
     }
 
     pub fn on_draft(&mut self) {
-        (self.undrafted, self.lost) = Default::default();
+        *self = Self { total: self.total, ..Self::default() };
     }
 
     pub fn on_loss(&mut self) {
@@ -98,6 +102,7 @@ impl Hints {
             is_urgent: false,
             is_disturbed: false,
             service: Service::default(),
+            was_held: false,
             owner: None,
             weight: 1.0,
             second_copies: BTreeMap::new(),
@@ -162,6 +167,7 @@ impl Hints {
     /// Claims the subtree for this peer, or renews the claim.
     pub fn claim(&mut self, Subtree { part, code }: &Subtree, generation: u32, out: &Outbox) {
         debug_assert!(part.is_some() || code.is_empty(), "a presolve has no subtrees");
+        self.was_held = true;
         self.claims_mut(*part).into_iter().for_each(|claims| claims.claim(code, generation, out));
     }
 

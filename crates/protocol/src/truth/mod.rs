@@ -29,7 +29,7 @@ pub use self::search::Search;
 pub use checkpoints::Checkpoint;
 pub use disk::{JobRecord, SavePoint};
 pub use fit::{Admission, Fit};
-pub use hints::Restrictions;
+pub use hints::{Hints, Restrictions};
 pub use job::{Alone, Job};
 pub use jobs::Jobs;
 pub use outputs::Outputs;

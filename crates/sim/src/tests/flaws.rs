@@ -71,6 +71,14 @@ fn rival_splits(dice: &mut Dice) -> Setup {
     setup
 }
 
+/// They are parted during presolve, so each makes a plan of its own.
+fn rival_plans(dice: &mut Dice) -> Setup {
+    let mut setup = rival_splits(dice);
+    setup.subjects[0].slow_presolve(6, 6);
+    setup.faults = vec![fault(cut(Cut::BetweenAllSites), 0, 4, 15 + dice.number() % 15)];
+    setup
+}
+
 /// A job stops within a wide gap, and is resumed with none.
 fn resumed_from_a_gap(dice: &mut Dice) -> Setup {
     let mut setup = calm(1, Subject::searched(Assurance::Plain, dice));
@@ -113,6 +121,21 @@ fn blocks_in_bad_weather(dice: &mut Dice) -> Setup {
 #[test]
 fn rule_3_blocks_that_end_early() {
     is_caught(Flaw::BlocksEndEarly, &[Optimum, NoEarlyEnd], blocks_in_bad_weather);
+}
+
+#[test]
+fn rule_3_codes_that_outlive_their_plan() {
+    is_caught(Flaw::CodesOutlivePlan, &[NoSubtreeLost, Optimum], rival_plans);
+}
+
+#[test]
+fn rule_3_reports_that_outlive_their_plan() {
+    is_caught(Flaw::ReportsOutlivePlan, &[NoSubtreeLost, Optimum], rival_plans);
+}
+
+#[test]
+fn rule_3_gossip_that_crosses_plans() {
+    is_caught(Flaw::GossipCrossesPlans, &[NoSubtreeLost, Optimum], rival_plans);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod memory;
 mod old_disks;
 mod pace;
 mod placing;
+mod planners;
 mod power_cuts;
 mod priority;
 mod quorum;

@@ -8,7 +8,7 @@ use crate::world::{Damage, Sighting, World};
 use protocol::{Note, Reply, Request, Site, Ticket};
 use std::time::Duration;
 
-/// Three sites of idle machines that have their keepers. Each presolve takes 40 s, in one slice, so nobody races it.
+/// Three sites of idle machines that have their keepers. Each presolve takes 40 s, in one step.
 fn fleet(size: usize, threads: usize, jobs: usize, file_bytes: usize, seed: u64) -> (Stage, Ticket) {
     let subjects = (0..jobs).map(|_| job(1, file_bytes)).collect();
     let mut world = World::new(steady(3, Duration::from_secs(40)), Library::new(subjects), Dice::new(seed));

@@ -19,6 +19,8 @@ pub(super) enum Pacing {
         slice: u32,
         /// Each step raises the lower bound by this much.
         rise: Cost,
+        /// Whether each of its threads takes a step at once.
+        is_parallel: bool,
     },
 }
 
@@ -41,8 +43,8 @@ impl Presolver for Sliced {
     fn run(&mut self, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let (interrupted, best) = (context.interrupted(), context.best());
         match self.pacing {
-            Pacing::Delayed { steps, slice, rise } if self.done < steps && !interrupted => {
-                self.done += 1;
+            Pacing::Delayed { steps, slice, rise, is_parallel } if self.done < steps && !interrupted => {
+                self.done += if is_parallel { *context.threads().start() as u32 } else { 1 };
                 if rise > 0 {
                     context.raise_bound(rise * Cost::from(self.done));
                 }

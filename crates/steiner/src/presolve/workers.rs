@@ -116,8 +116,9 @@ impl Workers<'_> {
         context: &mut dyn Context,
     ) -> Result<(Vec<Scheduled>, bool), Failure> {
         let fleet = share::Fleet { board: context.board(), helpers: context.helpers() };
-        let pool = share::pool_with(threads, Some(fleet))
-            .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+        let (pool, mut reserve) =
+            share::growing_pool(threads.max(*context.threads().start()), *context.threads().end(), fleet)
+                .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
         let (stop, pause) =
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
         let conditions = Conditions {
@@ -167,6 +168,7 @@ impl Workers<'_> {
                 }
                 self.trees.listen(self.graph, context);
                 stop.fetch_or(context.interrupted(), Relaxed);
+                reserve.grow_to(*context.threads().start());
                 pause.fetch_or((self.has_failed)() || context.wants_pause(), Relaxed);
             }
         });

@@ -2,9 +2,11 @@
 
 mod background;
 mod backoff;
+mod growing;
 
 pub(crate) use background::Background;
 pub(crate) use backoff::Backoff;
+pub(crate) use growing::growing_pool;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -18,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use crate::tuning::{ITEMS_PER_TASK, POOL_POLL_INTERVAL};
 
 pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
-    pool_with(threads, None)
+    builder(threads).build()
 }
 
 /// The way from a pool's threads to other machines.
@@ -29,15 +31,11 @@ pub(crate) struct Fleet {
     pub helpers: usize,
 }
 
-thread_local!(static FLEET: OnceCell<Option<Fleet>> = const { OnceCell::new() });
-
-pub(crate) fn pool_with(threads: usize, fleet: Option<Fleet>) -> Result<ThreadPool, ThreadPoolBuildError> {
-    builder(threads).start_handler(move |_| FLEET.with(|own| _ = own.set(fleet.clone()))).build()
-}
+thread_local!(static FLEET: OnceCell<Fleet> = const { OnceCell::new() });
 
 /// That of this thread's pool. Pools within it have none.
 pub(crate) fn fleet() -> Option<Fleet> {
-    FLEET.with(|own| own.get().cloned().flatten())
+    FLEET.with(|own| own.get().cloned())
 }
 
 fn builder(threads: usize) -> ThreadPoolBuilder {
@@ -93,9 +91,9 @@ pub(crate) fn share_out<Worker: Send, Task, Result: Send>(
     results.into_iter().map(|(_, result)| result).collect()
 }
 
-/// Only presolve has a pool: in the search, every thread has nodes of its own.
+/// Only presolve has a pool: in the search, every thread has nodes of its own. It may grow between two calls.
 pub(crate) fn threads() -> usize {
-    rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads())
+    rayon::current_thread_index().map_or(1, |_| growing::started().unwrap_or_else(rayon::current_num_threads))
 }
 
 /// How many workers are worth waking for a network with this many vertices.

@@ -29,7 +29,7 @@ impl Pool {
         move |job, out| {
             let due = out.threads() as f64 * job.weight() / all;
             let left = out.threads().saturating_sub(taken) as f64 * job.weight() / unplanned;
-            within_memory(job, (due.max(left.round()) as usize).min(out.threads()), helpers, out)
+            within_memory(job, due.max(left.round()) as usize, helpers, out)
         }
     }
 
@@ -79,9 +79,11 @@ impl Pool {
 
 /// Threads that begin together each take a share of the job's needs before they can be stopped. And a presolve that is
 /// shared begins by making its graph twice.
-fn within_memory(job: &Job, threads: usize, helpers: usize, out: &Outbox) -> Means {
-    match (out.config().memory / job.spec.options.needs.to_work.max(1)) as usize {
-        0 | 1 => Means { threads: 1, helpers: 0 },
-        times => Means { threads: threads.clamp(1, PRESOLVE_THREADS_PER_FIT.saturating_mul(times)), helpers },
-    }
+pub fn within_memory(job: &Job, threads: usize, helpers: usize, out: &Outbox) -> Means {
+    let (most_threads, helpers) = match (out.config().memory / job.spec.options.needs.to_work.max(1)) as usize
+    {
+        0 | 1 => (1, 0),
+        times => (PRESOLVE_THREADS_PER_FIT.saturating_mul(times).min(out.threads().max(1)), helpers),
+    };
+    Means { threads: threads.clamp(1, most_threads), most_threads, helpers }
 }

@@ -13,6 +13,7 @@ mod reports;
 mod rooms;
 mod scheduler;
 mod shares;
+mod standby;
 mod suspects;
 mod task;
 mod tasks;
@@ -21,6 +22,7 @@ mod workers;
 use super::queue::{Queue, is_contested};
 use crate::base::message::{Gift, Subtree};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{THREADS_PER_RESTART, TURN_PER_LOSS};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Mib, Note, Order, Time};
@@ -28,8 +30,9 @@ use blame::Blame;
 use fair_queue::FairQueue;
 use memory::Throttle;
 use outlooks::Outlooks;
-use presolves::Presolves;
+use presolves::{Presolves, reclaim};
 use rooms::Rooms;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use task::Task;
 use tasks::Exchange;
@@ -44,8 +47,11 @@ pub struct Pool {
     given: Vec<(Gift, Time)>,
     /// A peer that gives work away with a thread free could not start it, and would only get it back if it stole at once.
     pub steals_from: Time,
+    /// Presolves that have just come or made a draft, and so could move with nothing lost.
+    pub to_place: BTreeSet<JobId>,
     /// The queued presolves that will begin once their files are parsed.
     next: Vec<JobId>,
+    standby: Option<JobId>,
     /// For the threads.
     turns: FairQueue,
     charged: Time,
@@ -138,6 +144,32 @@ impl Pool {
         }
     }
 
+    /// Whether its presolve has run here for long, and would lose little elsewhere, or soon make that up with more threads.
+    pub fn could_move(&self, job: &Job, out: &Outbox) -> bool {
+        let service = job.hints.service;
+        let is_worth_it = |threads: usize| {
+            service.undrafted * TURN_PER_LOSS <= service.total
+                || threads * THREADS_PER_RESTART <= out.threads()
+        };
+        service.is_long(out)
+            && self.workers.any(|slot| {
+                slot.job == job.id
+                    && slot.is_active()
+                    && matches!(slot.task, Task::Presolve { means, .. } if is_worth_it(means.threads))
+            })
+    }
+
+    /// Ends the job's presolve here, and queues it.
+    pub fn release(&mut self, job: &mut Job, out: &mut Outbox) {
+        let id = job.id;
+        for slot in self.workers.iter_mut().filter(|slot| slot.job == id && slot.is_active()) {
+            if let Some((subtree, generation)) = slot.task.claim() {
+                slot.stop(Order::Abort, State::Dismissed, out);
+                self.queue.push(job, subtree, generation, out);
+            }
+        }
+    }
+
     /// Whether its presolve is better off waiting here.
     pub fn is_kept_from_thieves(&self, job: &Job, out: &Outbox) -> bool {
         // One that moved on while its file was being parsed would have every idle peer parse it in turn.
@@ -219,9 +251,12 @@ impl Pool {
                 continue;
             };
             if slot.is_active() && job.hints.is_disturbed() && is_overtaken(slot, job, out) {
+                if jobs.hints_mut(slot.job).is_some_and(|hints| reclaim(slot, hints, out)) {
+                    continue;
+                }
                 slot.abort(out);
-                out.note(Note::Yielded { job: job.id.to_string() });
-            } else if slot.is_active()
+                out.note(Note::Yielded { job: slot.job.to_string() });
+            } else if matches!(slot.state(), State::Active | State::Standby)
                 && let Some(told) = slot.task.told()
             {
                 told.bring_up_to_date(job).into_iter().for_each(|order| slot.order(order, out));

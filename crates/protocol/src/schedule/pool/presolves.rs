@@ -1,10 +1,10 @@
-//! Presolves that no worker is running.
+//! Keeps what a presolve has in memory: while it waits for its next turn, and if its peer is wrongly taken for dead.
 
 use super::task::{Task, Told};
 use super::workers::Slot;
 use crate::base::outbox::Outbox;
 use crate::base::task::{Means, Warm, Work};
-use crate::truth::Job;
+use crate::truth::{Hints, Job};
 use crate::{JobId, Time};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -37,12 +37,15 @@ impl Presolves {
     /// Takes up what is paused here, if anything is.
     pub fn resume(
         &mut self,
-        job: &Job,
+        job: &mut Job,
         generation: u32,
         means: Means,
         out: &mut Outbox,
     ) -> Option<(Task, Work)> {
         let instance = job.file.instance()?.clone();
+        if !self.is_paused(job.id) {
+            job.hints.service.undrafted = Duration::ZERO;
+        }
         let (warm, patience) = match self.paused.remove(&job.id) {
             Some(Paused { warm, kept_until }) => (warm, kept_until.saturating_sub(out.now())),
             None => (
@@ -64,4 +67,19 @@ impl Presolves {
     pub fn is_warm(&self, job: JobId, out: &Outbox) -> bool {
         self.paused.get(&job).is_some_and(|paused| out.now() < paused.kept_until)
     }
+}
+
+/// A planner that has much to lose takes its claim back from a rescuer. It does so once, so that of two such, one yields.
+pub fn reclaim(slot: &mut Slot, hints: &mut Hints, out: &Outbox) -> bool {
+    let Task::Presolve { generation, .. } = &mut slot.task else { return false };
+    if out.since(slot.since).max(hints.service.undrafted) < out.timing.first_claim()
+        || std::mem::replace(&mut hints.service.has_reclaimed, true)
+    {
+        return false;
+    }
+    let rival = hints.claims(None).and_then(|claims| claims.live(out).next());
+    *generation = rival.map_or(*generation, |(_, lease)| lease.generation).saturating_add(1);
+    hints.claim(&Default::default(), *generation, out);
+    hints.hurry();
+    true
 }

@@ -87,10 +87,12 @@ impl Pool {
                 slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
                 job.found_whole(solution, out);
             }
+            (Report::Draft(..) | Report::Notice(_), _) if slot.is_dismissed() => {}
             (Report::Draft(id, bytes), _) => {
                 slot.task.told().into_iter().for_each(|told| told.knows(id));
                 job.plans.add_draft(id, bytes);
                 job.hints.service.on_draft();
+                self.to_place.insert(job.id);
             }
             (Report::Notice(notice), _) => self.on_notice(slot, notice, job, out),
             (Report::Ended(ending), _) if slot.task.errand().is_some() => {
@@ -120,7 +122,8 @@ impl Pool {
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
                 let parts = plan.parts().len() as u32;
-                if job.adopt(id, bytes, plan, out) {
+                let is_too_late = slot.is_dismissed() && job.plans.awaits_search() && parts > 0;
+                if !is_too_late && job.adopt(id, bytes, plan, out) {
                     (0..parts).for_each(|part| {
                         self.queue.push(job, Subtree { part: Some(part), code: Code::new() }, 0, out)
                     });

@@ -107,6 +107,7 @@ impl Pool {
                 && job.plans.awaits_search()
                 && (may_search || self.holds(job.id)))
             || (job.fit.suits_this_peer() && is_chosen && self.queue.len_of(job.id) > 0)
+            || (job.fit.suits_this_peer() && self.standby == Some(job.id))
             || self.workers.any(|slot| slot.job == job.id && slot.task.errand().is_none())
     }
 

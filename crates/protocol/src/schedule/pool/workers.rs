@@ -36,6 +36,8 @@ pub enum State {
     Stopping,
     /// Told to stop, and what it leaves is of no interest.
     Dismissed,
+    /// A [standby](super::standby). It runs, but counts as little as one that is dismissed.
+    Standby,
 }
 
 impl Slot {
@@ -43,12 +45,16 @@ impl Slot {
         self.state
     }
 
+    pub fn set_state(&mut self, state: State) {
+        self.state = state;
+    }
+
     pub fn is_active(&self) -> bool {
         self.state == State::Active
     }
 
     pub fn is_dismissed(&self) -> bool {
-        self.state == State::Dismissed
+        matches!(self.state, State::Dismissed | State::Standby)
     }
 
     pub fn is_aborted(&self) -> bool {

@@ -233,7 +233,7 @@ impl Method for Regions {
             self.first_cut = self.first_cut(&stop);
             return if self.first_cut.is_some() { Turn::Paused } else { Turn::GaveUp };
         }
-        let threads = rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads());
+        let threads = share::threads();
         if share::aside(threads, |stop| self.work += self.advance(budget, stop), &stop).is_err() {
             return Turn::GaveUp;
         }
