@@ -43,6 +43,8 @@ Read these five first:
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |
 | [chain](chain.md) | Presolve in slices, raced by idle peers, and continued beside the search |
 | [short-waits](short-waits.md) | Jobs are pushed to idle machines, a dead link is gone round, and what a small job still waits for |
+| [fair-queue](fair-queue.md) | One weighted fair queue for threads and memory, and a machine of its own for a long job |
+| [standby](standby.md) | What racers and challengers still bought, and the one second copy that replaced them |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [packed-files](packed-files.md) | Files cross the links as predicted columns, at 40% of zstd, and what did not help a larger fleet |
 | [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |

@@ -1,5 +1,7 @@
 # The plan is a chain
 
+*Racers and challengers have since [been deleted](standby.md).*
+
 **Problem.** Presolve ran once, on one peer, and could not be put aside. A death lost all of it, so other sites ran backups. An easy
 job could wait behind it, so there were rules by file size. And what it handed over was final: track2-124 went to a search
 that never ends, although its treewidth program would have finished.

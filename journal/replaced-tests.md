@@ -339,3 +339,14 @@ Another reviewer read one change that came beside that review, and those after i
 | `cuts_and_the_links_delay_hold_solutions_up` wants a mean wait of over 5 s in eight seeds, and not in one (07b658c7) | Yes. By [its author's figures](bugs/a-cuts-longest-wait-was-one-draw.md), which were not repeated, 0.3 fails it on 2 of 16 seeds. It tests a gauge, and a shorter wait breaks no promise | Accepted. The scene and the old seed stay, and all eight runs must keep every promise. One run may now wait as little as 1 s |
 
 The test of a focused run now does as its second reader asked: it takes the solver's own steps, and judges seeds 0 to 5. The bound must rise in sum and on most of them, and the other assertions hold on each. Nobody else has read that version.
+
+## With racers and challengers
+
+[They were deleted](standby.md), and these went or changed with them. **Nobody else has read these changes.**
+
+| Change | Is what is left as strict? |
+|---|---|
+| Gone: `a_long_presolve_gets_racers_…`, `searches_that_take_turns_are_still_ended_by_their_challengers`, `a_challengers_plan_ends_in_a_certificate`, the two in `local`'s `challenge.rs`, and four in `replanning.rs` | Each needed a racer or a challenger. No test now has one machine replace its plan |
+| `the_sides_of_a_partition_…` and `old_disks_do_not_bring_a_replaced_plan_back` get their rival plans from a partition during presolve | The same demands, and one change of plan fewer |
+| The three planted flaws of crossing plans have a scene of their own | The usual seeds still caught them, but only at the 402nd and the 1,263rd. So random runs change plans far less often than before |
+| `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` has plain endless searches | The same limit |

@@ -8,7 +8,7 @@ Class 5. Cannot be fixed.
 Until a job has had w, nothing tells which it is. So whatever the scheduler does, the job that is the last to reach w may be the easy one, and that takes n × w / t: 20 s in this case.
 Even its first step waits for n / t steps of others. A guess by size or by age only moves the place that loses, and [both are made](easy-job-waits-for-a-fresh-batch.md).
 
-**Fix.** None. The least served jobs have nearly a quarter of the time, so the wait is within about four times the least that can be promised, where memory allows. A higher priority takes the job out of the batch.
+**Fix.** None. The jobs that no guess favours have over half of the time, so the wait is within a few times the least that can be promised, where memory allows. A higher priority takes the job out of the batch, and another user's job is never in it.
 
 **Test.** `an_easy_job_that_hides_in_a_batch_does_not_wait_for_its_head_starts`, in `crates/sim/src/tests/turns.rs`, holds it to that bound. Its demand for 3 s is expected to fail.
 

@@ -1,6 +1,6 @@
 # Where memory is full, an urgent job can wait for minutes behind all that came before it
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** A peer's memory was full, with 14 searches that took turns in it. A resumed job of priority 4 waited over 80 s behind them. A search that has already had over a second, and is then closed, waits in the same way.
 
@@ -18,9 +18,8 @@ The last row may be a regression of that commit. Four runs do not settle it.
 **Cause.** Only a new job is let in as a guest. Any other needs a room, and `share_rooms` in `schedule/pool/rooms.rs` gives those to whoever has waited longest, for turns of 30 s.
 Priority makes a job's turn longer, but does not bring it sooner. The waits in the table have not been traced.
 
-**Fix.** None yet. More `--memory`, so that all plans fit, avoids the wait for a room.
+**Fix.** Rooms go by [the same shares and queue](../fair-queue.md#memory) as threads, so an urgent job has the next that comes free.
 
-**Test.** An expected failure: `an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms`, in `crates/sim/src/tests/turns.rs`. It also checks that the job is proved in the end.
-No test shows the waits in the table.
+**Test.** `an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms` and `users_share_a_peer_equally_and_their_jobs_by_priority_whether_or_not_all_fit`, in `crates/sim/src/tests/turns.rs`. The table's runs were not repeated.
 
-**Cost.** None.
+**Cost.** It still waits for the end of one turn of 30 s.

@@ -1,14 +1,14 @@
 # The smallest job of a batch now and then pays for another job's turn
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** `an_easy_job_passes_a_fresh_batch_if_it_is_the_newest_or_the_smallest` fails on 6 of the draws 200 to 299, among them 220 and 222. At one thread the smallest job of 41 is proved in 3.1 to 3.2 s, where it usually takes 2.6 and the test allows 3.
 
 **Cause.** The first job of the batch is alone as it comes, and so heads every [line](easy-job-waits-for-a-fresh-batch.md). Its first turn is usually booked to the line of the oldest. If it is booked to that of the smallest, the easy job must wait until that is paid.
 
-**Fix.** None yet. A job that heads several lines could be booked to that of the oldest (`Turns::line_of`). That was not built: it moves the turns of every batch, so the simulator's tests must be played on many draws again.
+**Fix.** In [the fair queue](../fair-queue.md) a debt is a job's own, so none pays for another.
 
-**Test.** `the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch`, in `sim/src/tests/turns.rs`, an expected failure. The first test is unchanged, and passes on the usual draws.
+**Test.** `the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch`, in `sim/src/tests/turns.rs`.
 
 **Cost.** None.
 
