@@ -3,6 +3,7 @@
 //! It refuses early what cannot fit. A peer does not rely on it, and holds the whole process to a limit.
 
 use crate::ImportError;
+use crate::parallel::try_in_order;
 use std::cell::Cell;
 
 const STEP_BYTES: u64 = 1 << 20;
@@ -31,6 +32,15 @@ impl<'a> Budget<'a> {
         (self.grant)(self.granted.get())
             .then_some(())
             .ok_or_else(|| ImportError("the work was stopped".into()))
+    }
+
+    /// What `work` makes of each item, on all threads, for as long as it may go on.
+    pub(crate) fn map<'i, I: Sync, T: Send, E: Into<ImportError> + Send>(
+        &self,
+        items: &'i [I],
+        work: impl Fn(&'i I) -> Result<T, E> + Sync,
+    ) -> impl Iterator<Item = Result<T, ImportError>> {
+        try_in_order(items, work).map(|outcome| self.go_on().and(outcome.map_err(E::into)))
     }
 
     /// For what is held until the end.

@@ -3,6 +3,7 @@
 use crate::earth::Position;
 use crate::error::quote;
 use crate::legend::{self, Entry};
+use crate::parallel::in_order;
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -212,17 +213,17 @@ impl Draft {
         let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
         let mut section = |title: &str, head: &[String], body: &mut dyn Iterator<Item = String>| {
             file += &format!("\nSECTION {title}\n");
-            file.extend(head.iter().cloned().chain(body).map(|line| line + "\n"));
+            head.iter().cloned().chain(body).for_each(|line| file.extend([&line, "\n"]));
             file += "END\n";
         };
         let head = [format!("Name \"{name}\""), "Creator \"gridwise\"".into()];
-        section("Comment", &head, &mut self.legend.iter().map(Entry::to_string));
+        section("Comment", &head, &mut in_order(&self.legend, Entry::to_string));
         let sizes = [format!("Nodes {}", self.positions.len()), format!("Edges {}", self.edges.len())];
         let edge = |Edge { ends: [from, to], cost }: &Edge| match cost {
             Cost::Units(units) => format!("E {} {} {}", from + 1, to + 1, self.scale.format(*units)),
             Cost::Exact(amount) => format!("E {} {} {amount}", from + 1, to + 1),
         };
-        section("Graph", &sizes, &mut self.edges.iter().map(edge));
+        section("Graph", &sizes, &mut in_order(&self.edges, edge));
         let demand = |(site, demand): (&usize, &Demand)| match demand {
             Demand::Required => format!("T {}", site + 1),
             Demand::Prize(prize) => format!("TP {} {prize}", site + 1),
@@ -238,9 +239,9 @@ impl Draft {
             section("Groups", &count, &mut self.groups.iter().map(|site| format!("G {}", site + 1)));
         }
         if self.positions.iter().any(Option::is_some) {
-            let place =
-                |(at, vertex): (&Option<Position>, usize)| at.map(|[x, y]| format!("DD {vertex} {x} {y}"));
-            section("Coordinates", &[], &mut self.positions.iter().zip(1..).filter_map(place));
+            let places = Vec::from_iter(self.positions.iter().zip(1usize..));
+            let lines = in_order(&places, |(at, vertex)| at.map(|[x, y]| format!("DD {vertex} {x} {y}")));
+            section("Coordinates", &[], &mut lines.flatten());
         }
         file += "\nEOF\n";
         if self.legend.iter().any(|entry| matches!(entry, Entry::Recipe(_) | Entry::VariantOf(_))) {

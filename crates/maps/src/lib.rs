@@ -16,6 +16,7 @@ mod import;
 mod join;
 mod legend;
 mod lineage;
+mod parallel;
 mod place;
 pub mod plan;
 mod roads;

@@ -206,6 +206,11 @@ impl Instance {
 
     /// The first two coordinates of a vertex, which is in the file's own numbers.
     pub fn coordinates(&self, vertex: u32) -> Option<[f64; 2]> {
+        // Most files place every vertex.
+        let in_place = self.coordinates.get(vertex.checked_sub(1)? as usize);
+        if let Some(&(_, place)) = in_place.filter(|(known, _)| known + 1 == vertex) {
+            return Some(place);
+        }
         let found = self.coordinates.binary_search_by_key(&vertex, |&(known, _)| known + 1);
         found.ok().map(|index| self.coordinates[index].1)
     }

@@ -53,7 +53,8 @@ pub fn run(args: Args) -> Result<Exit> {
         ensure!(!wants_map, "a map is of two plans");
         return tabulate(&files, &args).map(|()| Exit::Done);
     };
-    let Some((a, b)) = a.plan()?.zip(b.plan()?) else {
+    let plans = rayon::join(|| a.plan(), || b.plan());
+    let Some((a, b)) = plans.0?.zip(plans.1?) else {
         ensure!(!wants_map, "an answer without its tree or its instance cannot be drawn");
         return by_numbers([a, b], args.json).map(|()| Exit::Done);
     };

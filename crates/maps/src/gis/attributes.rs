@@ -3,7 +3,8 @@
 use super::named::Named;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
+use std::borrow::Cow;
 
 /// One line of JSON, which is how a million features can be held, and how an instance carries them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -14,7 +15,15 @@ pub struct Attributes(Box<RawValue>);
 pub struct Fields(Named);
 
 /// Whatever their case, and the spaces round them.
+#[inline]
 pub fn is_same_word(one: &str, other: &str) -> bool {
+    // Nearly all that are asked about differ in their first letters.
+    let first = |word: &str| word.bytes().next().filter(u8::is_ascii_graphic);
+    first(one).zip(first(other)).is_none_or(|(one, other)| one.eq_ignore_ascii_case(&other))
+        && is_same_throughout(one, other)
+}
+
+fn is_same_throughout(one: &str, other: &str) -> bool {
     let (one, other) = (one.trim(), other.trim());
     one.eq_ignore_ascii_case(other) || (!one.is_ascii() && one.to_lowercase() == other.to_lowercase())
 }
@@ -65,7 +74,7 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
         while let Some((name, value)) = map.next_entry::<String, Box<RawValue>>()? {
-            self.0.insert(&name, &value);
+            self.0.insert(&name, value.get());
         }
         Ok(self)
     }
@@ -74,7 +83,7 @@ impl<'de> Visitor<'de> for Fields {
 impl Fields {
     /// `None` and numbers that are not finite are left out.
     pub fn set(&mut self, name: &str, value: impl Serialize) {
-        if let Some(value) = to_raw_value(&value).ok().filter(|value| value.get() != "null") {
+        if let Some(value) = serde_json::to_string(&value).ok().filter(|value| value != "null") {
             self.0.insert(name, &value);
         }
     }
@@ -110,8 +119,8 @@ impl Fields {
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
         let named = |wanted: &&str| {
-            let values = self.0.iter_where(|name| is_same_word(name, wanted));
-            values.map(|(_, value)| Self::plain(value).trim().to_owned()).find(|text| !text.is_empty())
+            let values = self.0.unparsed().filter(|(name, _)| is_same_word(name, wanted));
+            values.map(|(_, json)| unquoted(json).trim().to_owned()).find(|text| !text.is_empty())
         };
         names.iter().find_map(named)
     }
@@ -133,6 +142,18 @@ impl Fields {
 
     /// A string without its quotes, and anything else as JSON has it.
     pub fn plain(value: &RawValue) -> String {
-        serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())
+        unquoted(value.get()).into_owned()
+    }
+
+    /// Of its names and values, with so much more for each pair.
+    pub fn bytes(&self, overhead: usize) -> usize {
+        self.0.unparsed().map(|(name, json)| overhead + name.len() + json.len()).sum()
+    }
+}
+
+fn unquoted(json: &str) -> Cow<'_, str> {
+    match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(text) if text.contains('\\') => serde_json::from_str(json).map_or(json.into(), Cow::Owned),
+        text => text.unwrap_or(json).into(),
     }
 }

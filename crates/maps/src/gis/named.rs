@@ -3,18 +3,22 @@
 //! A plan has one for each of its hundreds of thousands of rows, and a map takes ten times what a row's text does.
 
 use indexmap::IndexMap;
+use rayon::iter::Either;
 use serde_json::value::RawValue;
 
 /// Up to here, searching the text is as fast as hashing.
 const MOST_TEXT_BYTES: usize = 1024;
-/// No JSON has it.
-const END: char = '\0';
+/// Lengths are written in this base, so that each digit is one byte of a string.
+const BASE: usize = 128;
+const HEAD_BYTES: usize = 3;
+/// A text grows by this much. Doubling would waste more than a plan can spare.
+const GROWTH_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub enum Named {
-    /// Each name and each value, with [`END`] after it.
+    /// Each name and its value, after their lengths in one digit and two. A search hops from name to name.
     Text(String),
-    Map(Box<IndexMap<String, Box<RawValue>>>),
+    Map(Box<IndexMap<String, Box<str>>>),
 }
 
 impl Default for Named {
@@ -24,56 +28,46 @@ impl Default for Named {
 }
 
 impl Named {
-    pub fn insert(&mut self, name: &str, value: &RawValue) {
-        let more = name.len() + value.get().len() + 2;
+    pub fn insert(&mut self, name: &str, json: &str) {
+        let more = HEAD_BYTES + name.len() + json.len();
         match self {
-            Self::Map(map) => _ = map.insert(name.to_owned(), value.to_owned()),
-            Self::Text(text) if text.len() + more > MOST_TEXT_BYTES || name.contains(END) => {
-                let map = self.iter().chain([(name, value)]).map(|(name, it)| (name.into(), it.to_owned()));
+            Self::Map(map) => _ = map.insert(name.into(), json.into()),
+            Self::Text(text) if text.len() + more > MOST_TEXT_BYTES || name.len() >= BASE => {
+                let map = pairs(text).chain([(name, json)]).map(|(name, json)| (name.into(), json.into()));
                 *self = Self::Map(Box::new(map.collect()));
             }
             Self::Text(text) if pairs(text).any(|(own, _)| own == name) => {
-                *text = joined(pairs(text).map(|old| if old.0 == name { (name, value.get()) } else { old }));
+                *text = joined(pairs(text).map(|old| if old.0 == name { (name, json) } else { old }));
             }
-            Self::Text(text) => {
-                text.reserve_exact(more);
-                push(text, (name, value.get()));
-            }
+            Self::Text(text) => push(text, (name, json)),
         }
     }
 
     /// By name and value.
     pub fn retain(&mut self, keep: impl Fn(&str, &str) -> bool) {
         match self {
-            Self::Text(text) => *text = joined(pairs(text).filter(|&(name, value)| keep(name, value))),
-            Self::Map(map) => map.retain(|name, value| keep(name, value.get())),
+            Self::Text(text) if pairs(text).all(|(name, json)| keep(name, json)) => {}
+            Self::Text(text) => *text = joined(pairs(text).filter(|&(name, json)| keep(name, json))),
+            Self::Map(map) => map.retain(|name, json| keep(name, json)),
         }
     }
 
     pub fn get(&self, name: &str) -> Option<&RawValue> {
         match self {
             Self::Text(text) => raw(pairs(text).find(|&(own, _)| own == name)?.1),
-            Self::Map(map) => map.get(name).map(|value| &**value),
+            Self::Map(map) => raw(map.get(name)?),
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &RawValue)> {
-        self.iter_where(|_| true)
+        self.unparsed().filter_map(|(name, json)| Some((name, raw(json)?)))
     }
 
-    /// By name. It reads no value but those that it gives.
-    pub fn iter_where(
-        &self,
-        is_wanted: impl Fn(&str) -> bool + Copy,
-    ) -> impl Iterator<Item = (&str, &RawValue)> {
-        let (text, map) = match self {
-            Self::Text(text) => (text.as_str(), None),
-            Self::Map(map) => ("", Some(map)),
-        };
-        let of_text = pairs(text).filter(move |(name, _)| is_wanted(name));
-        let of_map = map.into_iter().flat_map(|map| map.iter()).filter(move |(name, _)| is_wanted(name));
-        let of_text = of_text.filter_map(|(name, value)| Some((name, raw(value)?)));
-        of_text.chain(of_map.map(|(name, value)| (name.as_str(), &**value)))
+    pub fn unparsed(&self) -> impl Iterator<Item = (&str, &str)> {
+        match self {
+            Self::Text(text) => Either::Left(pairs(text)),
+            Self::Map(map) => Either::Right(map.iter().map(|(name, json)| (&**name, &**json))),
+        }
     }
 }
 
@@ -81,9 +75,15 @@ fn raw(json: &str) -> Option<&RawValue> {
     serde_json::from_str(json).ok()
 }
 
-fn pairs(text: &str) -> impl Iterator<Item = (&str, &str)> {
-    let mut words = text.split_terminator(END);
-    std::iter::from_fn(move || words.next().zip(words.next()))
+#[inline]
+fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
+    std::iter::from_fn(move || {
+        let &[of_name, high, low] = text.as_bytes().first_chunk()?;
+        let (name, rest) = text[HEAD_BYTES..].split_at(of_name.into());
+        let (json, rest) = rest.split_at(usize::from(high) * BASE + usize::from(low));
+        text = rest;
+        Some((name, json))
+    })
 }
 
 fn joined<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> String {
@@ -92,26 +92,27 @@ fn joined<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> String {
     text
 }
 
-fn push(text: &mut String, (name, value): (&str, &str)) {
-    for word in [name, value] {
-        text.push_str(word);
-        text.push(END);
-    }
+fn push(text: &mut String, (name, json): (&str, &str)) {
+    let needed = text.len() + HEAD_BYTES + name.len() + json.len();
+    text.reserve_exact(needed.next_multiple_of(GROWTH_BYTES) - text.len());
+    text.extend([name.len(), json.len() / BASE, json.len() % BASE].map(|digit| char::from(digit as u8)));
+    text.push_str(name);
+    text.push_str(json);
 }
 
 #[cfg(test)]
 proptest::proptest! {
     #[test]
-    fn it_behaves_as_a_map(steps in proptest::collection::vec(("[ab\\x00é]{0,2}", "[x\\x00\"]{0,3}|y{400}", 0..8), 0..30)) {
+    fn it_behaves_as_a_map(steps in proptest::collection::vec(("[ab\\x00é]{0,2}|n{127,128}", "[x\\x00\"]{0,3}|y{125,126}|y{400}", 0..8), 0..30)) {
         let (mut named, mut map) = (Named::default(), IndexMap::<String, String>::new());
         for (name, value, kind) in steps {
-            let value = serde_json::value::to_raw_value(&value).unwrap();
+            let value = serde_json::to_string(&value).unwrap();
             if kind == 0 {
                 named.retain(|own, _| own != name);
                 map.shift_remove(&name);
             } else {
                 named.insert(&name, &value);
-                map.insert(name.clone(), value.get().into());
+                map.insert(name.clone(), value);
             }
             assert_eq!(named.get(&name).map(RawValue::get), map.get(&name).map(String::as_str));
             assert!(named.iter().map(|(name, it)| (name, it.get())).eq(map.iter().map(|(name, it)| (&**name, &**it))));

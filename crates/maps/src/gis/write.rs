@@ -3,13 +3,15 @@
 use super::geopackage::identifier;
 use super::{Fields, Shape};
 use crate::earth::Position;
+use crate::parallel::in_order;
 use geojson::GeometryValue;
 use geozero::{CoordDimensions, ToWkb};
 use indexmap::IndexMap;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params, params_from_iter};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 use serde_json::value::RawValue;
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::io::{self, Write};
 
@@ -63,19 +65,25 @@ pub fn geojson(head: &Fields, layers: &[&Layer], mut out: impl Write) -> io::Res
         properties: &'a Fields,
     }
     let features = layers.iter().flat_map(|layer| {
-        layer.rows.iter().map(|Row { polyline, fields }| {
+        in_order(&layer.rows, |Row { polyline, fields }| {
             let geometry = polyline.first().map(|&first| match layer.shape {
                 Some(Shape::Line) => GeometryValue::new_line_string(polyline.iter().copied()),
                 _ => GeometryValue::new_point(first),
             });
-            Feature { geometry: geometry.map(geojson::Geometry::new), properties: fields }
+            serde_json::to_vec(&Feature {
+                geometry: geometry.map(geojson::Geometry::new),
+                properties: fields,
+            })
         })
     });
     out.write_all(br#"{"type":"FeatureCollection","#)?;
     head.iter().try_for_each(|(name, value)| write!(out, "\"{name}\":{value},"))?;
-    out.write_all(br#""features":"#)?;
-    serde_json::Serializer::new(&mut out).collect_seq(features)?;
-    out.write_all(b"}")
+    out.write_all(br#""features":["#)?;
+    for (number, feature) in features.enumerate() {
+        out.write_all(if number > 0 { b"," } else { b"" })?;
+        out.write_all(&feature?)?;
+    }
+    out.write_all(b"]}")
 }
 
 pub fn csv(layer: &Layer, out: impl Write) -> io::Result<()> {
@@ -145,14 +153,12 @@ fn add_table(database: &Connection, layer: &Layer, system: i32) -> rusqlite::Res
     }
     let mut insert =
         database.prepare(&format!("INSERT INTO {name} VALUES (NULL{})", ", ?".repeat(typed.len())))?;
-    for row in &layer.rows {
+    let values = |row| {
         let cells = columns.cells(row).into_iter().zip(&columns.types);
         let cells = cells.map(|(cell, kind)| cell.map_or(Value::Null, |cell| kind.value(&cell)));
-        insert.execute(params_from_iter(
-            layer.shape.map(|shape| blob(row, shape, system)).into_iter().chain(cells),
-        ))?;
-    }
-    Ok(())
+        Vec::from_iter(layer.shape.map(|shape| blob(row, shape, system)).into_iter().chain(cells))
+    };
+    in_order(&layer.rows, values).try_for_each(|values| insert.execute(params_from_iter(values)).map(drop))
 }
 
 fn blob(row: &Row, shape: Shape, system: i32) -> Value {
@@ -210,10 +216,11 @@ impl<'a> Columns<'a> {
     fn of(layer: &'a Layer) -> Self {
         let mut names: IndexMap<_, _> = layer.columns.iter().map(|&name| (name, None)).collect();
         let mut has_others = false;
-        for (name, value) in layer.rows.iter().flat_map(|row| row.fields.iter()) {
+        let types = |row: &'a Row| Vec::from_iter(row.fields.iter().map(|(name, it)| (name, Type::of(it))));
+        for (name, own) in in_order(&layer.rows, types).flatten() {
             if names.len() < MOST_COLUMNS || names.contains_key(name) {
                 let kind = names.entry(name).or_default();
-                *kind = (*kind).max(Some(Type::of(value)));
+                *kind = (*kind).max(Some(own));
             } else {
                 has_others = true;
             }
@@ -234,16 +241,16 @@ impl<'a> Columns<'a> {
         Self { names, headings, types }
     }
 
-    fn cells(&self, row: &Row) -> Vec<Option<Box<RawValue>>> {
+    fn cells<'r>(&self, row: &'r Row) -> Vec<Option<Cow<'r, RawValue>>> {
         let (mut cells, mut others) = (vec![None; self.headings.len()], IndexMap::new());
         for (name, value) in row.fields.iter() {
             match self.names.get_index_of(name) {
-                Some(column) => cells[column] = Some(value.to_owned()),
+                Some(column) => cells[column] = Some(Cow::Borrowed(value)),
                 None => _ = others.insert(name, value),
             }
         }
         if !others.is_empty() {
-            cells[self.names.len()] = serde_json::value::to_raw_value(&others).ok();
+            cells[self.names.len()] = serde_json::value::to_raw_value(&others).ok().map(Cow::Owned);
         }
         cells
     }

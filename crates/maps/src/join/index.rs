@@ -5,6 +5,7 @@ use crate::earth::{self, Position};
 use rstar::primitives::{GeomWithData, Rectangle};
 use rstar::{AABB, Envelope, RTree, RTreeObject, SelectionFunction};
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Enough for every pair of 300 towns to have a straight line.
 const FREE_VISITS: usize = 30_000_000;
@@ -27,13 +28,13 @@ type Entry<T> = GeomWithData<Rectangle<Position>, T>;
 
 pub struct Index<T> {
     tree: RTree<Entry<T>>,
-    visits_left: Cell<usize>,
+    visits_left: AtomicUsize,
     visits_per_search: usize,
 }
 
 struct Search<'a> {
     area: AABB<Position>,
-    visits_left: &'a Cell<usize>,
+    visits: &'a Cell<usize>,
 }
 
 impl<T: Copy> Index<T> {
@@ -45,7 +46,7 @@ impl<T: Copy> Index<T> {
         let entries = segments.map(entry);
         Self {
             tree: RTree::bulk_load(entries.collect()),
-            visits_left: Cell::new(FREE_VISITS),
+            visits_left: AtomicUsize::new(FREE_VISITS),
             visits_per_search: VISITS_PER_SEARCH,
         }
     }
@@ -75,25 +76,29 @@ impl<T: Copy> Index<T> {
     }
 
     fn search(&self, low: Position, high: Position) -> Result<Vec<T>, Crowded> {
-        self.visits_left.update(|left| left.saturating_add(self.visits_per_search));
         let turn =
             |degrees: f64| AABB::from_corners([low[0] + degrees, low[1]], [high[0] + degrees, high[1]]);
         // Near a pole a search goes all the way round, and would find things twice.
         let everywhere =
             (high[0] - low[0] >= 180.0).then(|| AABB::from_corners([-360.0, low[1]], [360.0, high[1]]));
         let turns = [0.0, -360.0, 360.0].map(turn).into_iter().filter(|_| everywhere.is_none());
-        let mut found = Vec::new();
+        let (mut found, visits) = (Vec::new(), &Cell::new(0));
         for area in turns.chain(everywhere).filter(|area| area.intersects(&self.tree.root().envelope())) {
-            let search = Search { area, visits_left: &self.visits_left };
+            let search = Search { area, visits };
             found.extend(self.tree.locate_with_selection_function(search).map(|entry| entry.data));
         }
-        if self.visits_left.get() == 0 { Err(Crowded(low)) } else { Ok(found) }
+        let after = |left: usize| left.saturating_add(self.visits_per_search).saturating_sub(visits.get());
+        if after(self.visits_left.update(Relaxed, Relaxed, after)) == 0 {
+            Err(Crowded(low))
+        } else {
+            Ok(found)
+        }
     }
 }
 
 impl Search<'_> {
     fn visit(&self, bounds: &AABB<Position>) -> bool {
-        self.visits_left.update(|left| left.saturating_sub(1));
+        self.visits.update(|visits| visits + 1);
         self.area.intersects(bounds)
     }
 }

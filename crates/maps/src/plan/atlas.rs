@@ -8,6 +8,7 @@ use crate::place::Buildings;
 use crate::roads::Recipe;
 use crate::sites::Site;
 use api::Decimal;
+use rayon::prelude::*;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -251,7 +252,7 @@ impl Atlas {
             let edge = *parallel[&[from, to]].iter().find(is_it)?;
             Some(Laid { edge, ends: self.ends(edge)?, cost })
         };
-        edges.iter().filter_map(laid).collect()
+        edges.par_iter().filter_map(laid).collect()
     }
 
     /// A forced edge has its cost again, and a site's edge is without the fixed cost of its connection.

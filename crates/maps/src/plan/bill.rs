@@ -5,6 +5,7 @@ use super::{decimal, float, to_centimetres};
 use crate::gis::Fields;
 use crate::gis::write::{Layer, Row};
 use crate::legend::RATE;
+use crate::parallel::in_order;
 use crate::roads::structure;
 use indexmap::IndexMap;
 use serde_json::value::RawValue;
@@ -85,6 +86,18 @@ pub(super) struct Takings {
     pub revenue: Amount,
 }
 
+/// What a cable or a connection is booked to.
+struct Account {
+    exchange: Option<String>,
+    phase: Option<usize>,
+}
+
+impl Account {
+    fn of(fields: &Fields) -> Self {
+        Self { exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
+    }
+}
+
 impl Item {
     pub fn of(cable: &Fields) -> Self {
         let number = |name| cable.text(&[name]).and_then(|text| text.parse::<f64>().ok());
@@ -139,7 +152,7 @@ impl Bill {
             .iter()
             .filter(|site| site.fields.flag("serve") != Some(false))
             .for_each(|site| bill.add_site(&site.fields));
-        for Row { fields, .. } in cables {
+        let read = |Row { fields, .. }: &Row| {
             let heading = Heading {
                 exists: fields.text(&["status"]).as_deref() == Some("existing"),
                 class: class(fields),
@@ -147,9 +160,12 @@ impl Bill {
                 row: whole(fields, "tariff_row"),
                 rate: amount(fields, RATE),
             };
-            let item = Item::of(fields);
+            (heading, Item::of(fields), Account::of(fields))
+        };
+        // They are added in their order, so that the metres are the same on any number of threads.
+        for (heading, item, account) in in_order(cables, read) {
             bill.items.entry(heading).or_default().add(&item);
-            bill.spend(fields, &item, Count::default());
+            bill.spend(account, &item, Count::default());
         }
         bill
     }
@@ -164,7 +180,7 @@ impl Bill {
             Some(SERVED) => {
                 let fee = amount(site, FEE).map(|cost| Item { metres: 0.0, cost });
                 fee.iter().for_each(|fee| self.fees.add(fee, count));
-                self.spend(site, &fee.unwrap_or_default(), count);
+                self.spend(Account::of(site), &fee.unwrap_or_default(), count);
                 &mut self.won
             }
             Some(DOES_NOT_PAY) => &mut self.forgone,
@@ -182,9 +198,9 @@ impl Bill {
         }
     }
 
-    fn spend(&mut self, on: &Fields, item: &Item, served: Count) {
-        let exchange = on.text(&["exchange"]).map(|id| self.by_exchange.entry(id).or_default());
-        let phase = whole(on, "phase").map(|phase| self.by_phase.entry(phase).or_default());
+    fn spend(&mut self, on: Account, item: &Item, served: Count) {
+        let exchange = on.exchange.map(|id| self.by_exchange.entry(id).or_default());
+        let phase = on.phase.map(|phase| self.by_phase.entry(phase).or_default());
         [Some(&mut self.total), exchange, phase]
             .into_iter()
             .flatten()

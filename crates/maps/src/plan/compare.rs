@@ -2,11 +2,13 @@
 
 use super::bill::{self, Bill, Item};
 use super::drawing::{Drawing, is_drop};
-use super::{Difference, decimal, to_centimetres, twins};
+use super::{Difference, Figures, decimal, to_centimetres, twins};
 use crate::earth::{self, Position};
 use crate::gis::write::{self, Layer, Row};
 use crate::gis::{Fields, Shape};
+use crate::join::Crowded;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use steiner::format::Amount;
@@ -49,36 +51,36 @@ impl Comparison {
         let served = [a, b].map(Drawing::served);
         let has_twin = twins::find([&served[0], &served[1]], SAME_METRES)?;
         for (side, (plan, other, change)) in [(a, b, "dropped"), (b, a, "added")].into_iter().enumerate() {
-            let covers = [false, true].map(|of_drops| other.cover(of_drops));
-            for cable in &plan.cables {
+            let covers: [_; 2] = rayon::join(|| other.cover(false), || other.cover(true)).into();
+            let split = |cable: &Row| {
                 let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
-                let totals = totals.entry(bill::class(&cable.fields)).or_default();
+                let parts = covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)?;
+                let parts =
+                    Vec::from_iter(parts.into_iter().map(|part| (share_of(&whole, &part.polyline), part)));
+                Ok::<_, Crowded>((bill::class(&cable.fields), whole, parts))
+            };
+            let mut shown = Vec::new();
+            for (cable, split) in plan.cables.iter().zip(budget.map(&plan.cables, split)) {
+                let (class, whole, parts) = split?;
+                let totals = totals.entry(class).or_default();
                 totals.all[side].add(&whole);
-                for part in covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)? {
-                    budget.spend(
-                        3 * cable
-                            .fields
-                            .iter()
-                            .map(|(name, value)| 100 + name.len() + value.get().len())
-                            .sum::<usize>(),
-                    )?;
-                    let share = share_of(&whole, &part.polyline);
+                for (share, part) in parts {
+                    budget.spend(3 * cable.fields.bytes(100))?;
                     if !part.is_covered {
                         totals.own[side].add(&share);
                     }
                     if !part.is_covered || side == 1 {
-                        let fields = cable
-                            .fields
-                            .clone()
-                            .with("metres", to_centimetres(share.metres))
-                            .with("cost", decimal(&share.cost));
-                        cables.push(Row {
-                            polyline: part.polyline,
-                            fields: fields.with("change", if part.is_covered { "kept" } else { change }),
-                        });
+                        shown.push((cable, share, part));
                     }
                 }
             }
+            cables.par_extend(shown.into_par_iter().map(|(cable, share, part)| {
+                let fields = (cable.fields.clone())
+                    .with("metres", to_centimetres(share.metres))
+                    .with("cost", decimal(&share.cost))
+                    .with("change", if part.is_covered { "kept" } else { change });
+                Row { polyline: part.polyline, fields }
+            }));
             for (&Row { polyline, fields }, &is_kept) in served[side].iter().zip(&has_twin[side]) {
                 if side == 1 || !is_kept {
                     let fields = fields.clone().with("change", if is_kept { "kept" } else { change });
@@ -86,7 +88,8 @@ impl Comparison {
                 }
             }
         }
-        let bills = [a, b].map(Drawing::bill);
+        let bills: [_; 2] = rayon::join(|| a.bill(), || b.bill()).into();
+        let difference = Figures::new(&b.head, &bills[1]).difference_from(&Figures::new(&a.head, &bills[0]));
         if bills.iter().any(|bill| bill.fees.served.sites > 0) {
             let fees = totals.entry(bill::CONNECTION.into()).or_default();
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
@@ -105,7 +108,7 @@ impl Comparison {
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },
             table: table(Vec::from_iter(totals), forgone, have_plans),
-            difference: b.figures().difference_from(&a.figures()),
+            difference,
         })
     }
 

@@ -82,7 +82,7 @@ fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> R
             return Err(fault(format!("expected an amount of zero or more, found {}", quote(&text))));
         }
         for polyline in geometry.parts {
-            budget.spend(fields.iter().map(|(name, value)| 150 + name.len() + value.get().len()).sum())?;
+            budget.spend(fields.bytes(150))?;
             rows.push(Row { polyline, fields: fields.clone() });
             // The first part bears it all.
             fields.remove(amount);

@@ -5,6 +5,7 @@
 use super::atlas::{Atlas, Laid};
 use super::float;
 use crate::earth;
+use rayon::prelude::*;
 use std::collections::HashMap;
 use steiner::format::Amount;
 
@@ -54,13 +55,15 @@ impl<'a> Feed<'a> {
             exchanges
         };
         let mut feed = Self::from(&roots, laid, stops);
+        let measure = |Laid { edge, ends, cost }: &Laid| {
+            let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(*edge).is_some());
+            (if is_cable { earth::length(&atlas.polyline(*edge, *ends)) } else { 0.0 }, float(cost))
+        };
+        let measures = Vec::from_par_iter(laid.par_iter().map(measure));
         for node in 0..feed.nodes.len() {
             let Some((parent, edge)) = feed.nodes[node].parent else { continue };
-            let Laid { edge, ends, cost } = &laid[edge];
-            let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(*edge).is_some());
-            let metres = if is_cable { earth::length(&atlas.polyline(*edge, *ends)) } else { 0.0 };
-            (feed.nodes[node].metres, feed.nodes[node].cost) =
-                (feed.nodes[parent].metres + metres, float(cost));
+            let (metres, cost) = measures[edge];
+            (feed.nodes[node].metres, feed.nodes[node].cost) = (feed.nodes[parent].metres + metres, cost);
         }
         feed
     }
@@ -68,7 +71,7 @@ impl<'a> Feed<'a> {
     fn from(roots: &[u32], laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
         let ends = laid.iter().zip(0u32..).flat_map(|(laid, edge)| laid.ends.map(|end| (end, edge)));
         let mut ends = Vec::from_iter(ends);
-        ends.sort_unstable();
+        ends.par_sort_unstable();
         let count = laid.len() + roots.len().max(1);
         let mut feed =
             Self { laid, stops, nodes: Vec::with_capacity(count), node_of: HashMap::with_capacity(count) };

@@ -36,6 +36,7 @@ use crate::gis::{Fields, Shape};
 use crate::legend::{Finding, RATE};
 use api::{Answer, Decimal};
 use atlas::Laid;
+use rayon::prelude::*;
 use rows::Rows;
 use std::collections::HashSet;
 use std::io::{self, Write};
@@ -152,7 +153,7 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
         let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
         Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
     };
-    cables.iter().filter_map(finding).collect()
+    cables.par_iter().filter_map(finding).collect()
 }
 
 impl Atlas {
@@ -290,6 +291,9 @@ impl Plan {
             Row::plain(fields)
         };
         let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);
-        write::csv(&Layer { rows: self.cables.rows.iter().map(row).collect(), columns, ..self.cables }, out)
+        write::csv(
+            &Layer { rows: self.cables.rows.par_iter().map(row).collect(), columns, ..self.cables },
+            out,
+        )
     }
 }

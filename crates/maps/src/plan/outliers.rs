@@ -3,6 +3,7 @@
 use super::{bill, float};
 use crate::gis::write::Row;
 use crate::legend::Finding;
+use rayon::prelude::*;
 
 const MOST_LISTED: usize = 10;
 const BEYOND_REACH: &str = "beyond_optical_reach";
@@ -10,9 +11,10 @@ const BEYOND_REACH: &str = "beyond_optical_reach";
 /// The worst first, in each kind. `reach` is in metres of route.
 pub fn of(sites: &[Row], reach: Option<f64>) -> Vec<Finding> {
     let ranked = |measure: fn(&Row) -> Option<f64>| {
-        let all = sites.iter().filter_map(|site| Some((measure(site).filter(|&value| value > 0.0)?, site)));
-        let mut all = Vec::from_iter(all);
-        all.sort_by(|one, other| other.0.total_cmp(&one.0));
+        let all =
+            sites.par_iter().filter_map(|site| Some((measure(site).filter(|&value| value > 0.0)?, site)));
+        let mut all = Vec::from_par_iter(all);
+        all.par_sort_by(|one, other| other.0.total_cmp(&one.0));
         all
     };
     let dearest = ranked(|site| {

@@ -8,6 +8,7 @@ use crate::earth;
 use crate::gis::Fields;
 use crate::gis::write::Row;
 use crate::sites::Site;
+use rayon::prelude::*;
 use std::collections::HashSet;
 
 pub struct Rows {
@@ -17,7 +18,7 @@ pub struct Rows {
 }
 
 /// Of the site at a vertex, or of one that has none.
-pub type Status<'a> = &'a dyn Fn(Option<u32>) -> &'static str;
+pub type Status<'a> = &'a (dyn Fn(Option<u32>) -> &'static str + Sync);
 
 impl Atlas {
     /// One for each row of the sites.
@@ -47,7 +48,7 @@ impl Atlas {
         let sites = match self.is_of_roads() {
             true => self
                 .sites
-                .iter()
+                .par_iter()
                 .zip(of_tree)
                 .map(|(site, more)| site_row(site, status(site.vertex), &more))
                 .collect(),
@@ -69,14 +70,20 @@ impl Atlas {
             None => (self.routes(feed), None),
         };
         let (mut stops, mut notes) = (vec![Fields::default(); feed.stops.len()], Vec::new());
-        for (number, node, share) in shares::of(feed) {
-            let stop = &feed.stops[number];
-            stops[number] = Fields::default()
+        let describe = |(number, node, share)| {
+            let stop: &Stop = &feed.stops[number];
+            let fields = Fields::default()
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
                 .with("cost_share", decimal(&share))
                 .with(bill::FEE, stop.fee.and_then(decimal))
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
+            (number, fields)
+        };
+        for (number, fields) in
+            Vec::from_par_iter(Vec::from_iter(shares::of(feed)).into_par_iter().map(describe))
+        {
+            stops[number] = fields;
         }
         let budgets = self.detail.budgets();
         if !budgets.is_empty() {

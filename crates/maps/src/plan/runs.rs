@@ -10,8 +10,9 @@ use crate::gis::write::Row;
 use crate::legend::{OWN_TRENCH, RATE, Role, Stretch};
 use crate::roads::{Level, Quote, structure};
 use indexmap::{IndexMap, IndexSet};
+use rayon::prelude::*;
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::Arc;
 use steiner::format::Amount;
 
 /// A row of the plan's cables, and the node at its far end.
@@ -54,8 +55,8 @@ struct Draft {
 pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     let roads = roads(atlas, feed);
     let mut drafts =
-        Vec::from_iter(chains(feed, &roads).into_iter().filter_map(|nodes| draw(atlas, feed, nodes)));
-    drafts.sort_by_cached_key(|draft| {
+        Vec::from_par_iter(chains(feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)));
+    drafts.par_sort_by_cached_key(|draft| {
         draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
     });
     let ends = Ends::new(atlas, feed, &drafts);
@@ -86,11 +87,11 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
             end,
         ))
     };
-    (drafts.into_iter().filter_map(run).collect(), ends)
+    (drafts.into_par_iter().filter_map(run).collect(), ends)
 }
 
 /// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere.
-fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Rc<Road<'a>>>> {
+fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Arc<Road<'a>>>> {
     let mut is_needed = Vec::from_iter(feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0));
     for (number, node) in feed.nodes.iter().enumerate().rev() {
         node.parent.iter().for_each(|&(parent, _)| is_needed[parent] |= is_needed[number]);
@@ -110,18 +111,19 @@ fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Rc<Road<'a>>>> {
         if let Some(recipe) = atlas.recipe.as_ref().filter(|_| !atlas.detail.all_attributes) {
             fields = recipe.essentials(&fields);
         }
-        Rc::new(Road { fields, kind })
+        Arc::new(Road { fields, kind })
     };
-    let mut known = HashMap::new();
-    let road = |(node, is_needed): (&super::feed::Node, bool)| {
-        let stretch = atlas.stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)?;
-        Some(known.entry(stretch.0).or_insert_with(|| describe(stretch)).clone())
+    let stretch = |(node, is_needed): (&super::feed::Node, bool)| {
+        atlas.stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)
     };
-    feed.nodes.iter().zip(is_needed).map(road).collect()
+    let stretches = Vec::from_par_iter(feed.nodes.par_iter().zip(is_needed).map(stretch));
+    let distinct: HashMap<_, _> = stretches.iter().flatten().map(|&stretch| (stretch.0, stretch)).collect();
+    let roads: HashMap<_, _> = distinct.into_par_iter().map(|(edges, it)| (edges, describe(it))).collect();
+    stretches.into_iter().map(|stretch| Some(roads[&stretch?.0].clone())).collect()
 }
 
 /// The nodes of each run, outwards. One ends at every site that it serves, so that all of it has the same premises beyond.
-fn chains(feed: &Feed, roads: &[Option<Rc<Road>>]) -> Vec<Vec<usize>> {
+fn chains(feed: &Feed, roads: &[Option<Arc<Road>>]) -> Vec<Vec<usize>> {
     let mut branches = vec![0u32; feed.nodes.len()];
     for (node, road) in feed.nodes.iter().zip(roads) {
         node.parent.iter().for_each(|&(parent, _)| branches[parent] += u32::from(road.is_some()));

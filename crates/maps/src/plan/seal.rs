@@ -3,6 +3,7 @@
 use super::bill;
 use crate::gis::Fields;
 use crate::gis::write::Row;
+use rayon::prelude::*;
 
 /// What a plan's file says of its answer, which the seal covers.
 const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
@@ -23,7 +24,7 @@ pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
         let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
         format!("{} {:?} {:?}{fee}", place(row), row.fields.text(&["status"]), number(&row.fields, amount))
     };
-    digest(rows.filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
+    digest(Vec::from_iter(rows).into_par_iter().filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
 }
 
 /// Of what a cost is over: the sites that are part of the problem, and what each is worth. An id may be only a row's number.
@@ -34,7 +35,7 @@ pub fn terms(sites: &[Row], is_geographic: bool) -> String {
         let prize = site.fields.text(&["revenue"]).filter(|_| site.fields.flag("required") != Some(true));
         format!("{which:?} {prize:?} {:?}", site.fields.flag("source"))
     };
-    digest(sites.iter().filter(is_in).map(terms))
+    digest(sites.par_iter().filter(is_in).map(terms))
 }
 
 fn place(row: &Row) -> String {
@@ -46,8 +47,8 @@ fn number(fields: &Fields, name: &str) -> Option<f64> {
     fields.text(&[name])?.parse().ok()
 }
 
-fn digest(lines: impl Iterator<Item = String>) -> String {
+fn digest(lines: impl ParallelIterator<Item = String>) -> String {
     let mut hashes: Vec<_> = lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()).collect();
-    hashes.sort_unstable();
+    hashes.par_sort_unstable();
     blake3::hash(hashes.as_flattened()).to_hex()[..32].to_owned()
 }

@@ -118,18 +118,20 @@ fn search(
         _ => vec![Net::new(); sites.len()],
     };
     let parts = nets.iter().chain(&beyond).flatten().copied().collect();
-    let (mut all, mut of_exchanges) = (Vec::new(), feet.into_iter());
-    for (site, beyond) in sites.iter().zip(beyond) {
-        budget.go_on()?;
+    let tap = |(site, beyond): &(&Point, Net)| {
         let mut taps = Taps::default();
-        match site.wanted() {
-            // Cable starts at an exchange, and must really get there.
-            Some(_) if site.is_source() => taps.feet.extend(of_exchanges.next().into_iter().flatten()),
-            Some(at) => {
-                let own = Vec::from_iter(beyond.into_iter().map(|part| Net::from([part])));
-                nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?
-            }
-            None => {}
+        if let Some(at) = site.wanted().filter(|_| !site.is_source()) {
+            let own = Vec::from_iter(beyond.iter().map(|&part| Net::from([part])));
+            nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?;
+        }
+        Ok::<_, Crowded>(taps)
+    };
+    let (mut all, mut of_exchanges) = (Vec::new(), feet.into_iter());
+    for (site, taps) in sites.iter().zip(budget.map(&Vec::from_iter(sites.iter().zip(beyond)), tap)) {
+        let mut taps = taps?;
+        // Cable starts at an exchange, and must really get there.
+        if site.is_source() && site.wanted().is_some() {
+            taps.feet.extend(of_exchanges.next().into_iter().flatten());
         }
         budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
         all.push(taps);

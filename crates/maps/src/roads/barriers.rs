@@ -28,7 +28,7 @@ pub struct Barriers {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Crossed<'a> {
     pub kind: &'a str,
-    is_road: bool,
+    pub is_road: bool,
 }
 
 impl Crossed<'_> {

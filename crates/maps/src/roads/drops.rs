@@ -37,7 +37,7 @@ pub struct Drops<'a> {
 }
 
 /// Which pieces a search may end at.
-pub type Wanted<'a> = &'a dyn Fn(&Piece) -> bool;
+pub type Wanted<'a> = &'a (dyn Fn(&Piece) -> bool + Sync);
 
 impl Drops<'_> {
     /// Nearest first.

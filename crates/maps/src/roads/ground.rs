@@ -6,6 +6,8 @@ use crate::avoid::Areas;
 use crate::earth::{self, Plane, Position};
 use crate::join::Crowded;
 use crate::table::yes_or_no;
+use std::collections::HashMap;
+use std::sync::{OnceLock, PoisonError, RwLock};
 
 /// A drop that passes an obstacle keeps this far from its shadow, since positions are rounded.
 const CLEAR_METRES: f64 = 0.05;
@@ -14,6 +16,15 @@ pub struct Ground {
     pub areas: Areas,
     pub barriers: Barriers,
     pub tariffs: Tariffs,
+    known: KnownRates,
+}
+
+/// A map has a few kinds of barrier, and millions of drops to price.
+#[derive(Default)]
+struct KnownRates {
+    plain: OnceLock<Option<Rate<'static>>>,
+    /// By whether it is a road, and by its kind.
+    across: [RwLock<HashMap<String, Option<Rate<'static>>>>; 2],
 }
 
 /// For a metre.
@@ -27,6 +38,10 @@ pub struct Rate<'a> {
 }
 
 impl Ground {
+    pub fn new(areas: Areas, barriers: Barriers, tariffs: Tariffs) -> Self {
+        Self { areas, barriers, tariffs, known: KnownRates::default() }
+    }
+
     /// `None` if nothing may be laid there.
     pub fn rate(&self, leg: [Position; 2]) -> Result<Option<Rate<'_>>, Crowded> {
         let kinds = if leg[0] == leg[1] { Vec::new() } else { self.barriers.across(leg)? };
@@ -43,6 +58,21 @@ impl Ground {
     }
 
     fn across<'a>(&self, crossed: Option<Crossed<'a>>) -> Option<Rate<'a>> {
+        let Some(Crossed { kind, is_road }) = crossed else {
+            return *self.known.plain.get_or_init(|| self.look_up(None));
+        };
+        let known = &self.known.across[usize::from(is_road)];
+        let rate = known.read().unwrap_or_else(PoisonError::into_inner).get(kind).copied();
+        let rate = rate.unwrap_or_else(|| {
+            let rate = self.look_up(crossed);
+            known.write().unwrap_or_else(PoisonError::into_inner).insert(kind.into(), rate);
+            rate
+        });
+        Some(Rate { crosses: Some(kind), ..rate? })
+    }
+
+    /// Without what it crosses.
+    fn look_up(&self, crossed: Option<Crossed>) -> Option<Rate<'static>> {
         let crosses = crossed.map(|crossed| crossed.kind);
         let row = || crosses.and_then(|kind| self.tariffs.word_for_crossing(kind));
         let is_last_resort = crossed.is_some_and(Crossed::is_main_road) && row().is_none();
@@ -51,7 +81,7 @@ impl Ground {
             crossed.is_some_and(Crossed::is_path) && row().is_some_and(|word| yes_or_no(word).is_some());
         let price = self.tariffs.of_drops(crosses.filter(|_| !is_plain)).amount()?;
         Some(Rate {
-            crosses,
+            crosses: None,
             price: if is_last_resort { price.max(self.tariffs.dearest()) } else { price },
             is_last_resort,
         })

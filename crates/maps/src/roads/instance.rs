@@ -137,7 +137,7 @@ impl Survey {
             draft.edges.len()
         );
         let notes = [report.notes(), terms(rules, scale, options > 0), own_notes.clone()].concat();
-        let Ground { areas, barriers, tariffs } = ground;
+        let Ground { areas, barriers, tariffs, .. } = ground;
         let recipe = Recipe {
             rules,
             tariffs,

@@ -149,7 +149,7 @@ fn all_homes(
     is_wanted: Wanted,
     budget: &Budget,
 ) -> Result<Vec<Homes>, ImportError> {
-    sites.iter().map(|&at| budget.go_on().and_then(|()| Ok(homes(at, drops, is_wanted)?))).collect()
+    budget.map(sites, |at| homes(at, drops, is_wanted)).collect()
 }
 
 fn homes(at: &Place, drops: Drops, is_wanted: Wanted) -> Result<Homes, Crowded> {

@@ -106,7 +106,7 @@ impl Import<'_> {
             ImportError::in_file(self.tariffs.as_ref().map_or("", |sheet| sheet.file.name), fault)
         })?;
         let streets = Streets::join(ways, budget, &mut report)?;
-        let ground = Ground { areas, barriers, tariffs };
+        let ground = Ground::new(areas, barriers, tariffs);
         let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
         let survey = Survey {
             streets,

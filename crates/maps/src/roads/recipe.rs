@@ -118,8 +118,7 @@ impl Recipe {
         }
         let streets = self.streets(&draft, &mut report).ok_or_else(damaged)?;
         let Self { rules, tariffs, areas, barriers, forbidden, notes, .. } = self;
-        let ground =
-            Ground { areas: Areas::new(areas)?, barriers: Barriers::new(barriers, forbidden), tariffs };
+        let ground = Ground::new(Areas::new(areas)?, Barriers::new(barriers, forbidden), tariffs);
         Ok(Survey { streets, sites, ground, rules, report, notes, is_variant: true })
     }
 

@@ -6,14 +6,21 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use search::{WORKER_STACK_BYTES, catching};
 use std::io::{self, BufWriter, Read, Write};
 
+/// Each thread has a stack and a heap of its own, which must be a small part of the room.
+const ROOM_PER_THREAD: u64 = 512 << 20;
+
 /// `work` is given the inputs, and a place for its reply.
 pub fn serve(work: fn(Vec<Vec<u8>>, &mut dyn Write) -> Verdict) -> ! {
     crate::niceness::be_nice();
     crate::memory::keep_little_freed_memory(crate::LEAST_BUDGET);
     std::panic::set_hook(Box::new(|_| {}));
     let begin = || {
-        let inputs = read_inputs()?;
+        let room = read_number()?;
+        let inputs = read_inputs(room)?;
         std::thread::Builder::new().stack_size(WORKER_STACK_BYTES).spawn(move || {
+            if let Err(error) = start_threads(room) {
+                end(Err(unavailable(format!("the peer cannot begin this work: {error}"))));
+            }
             let mut reply = BufWriter::with_capacity(64 << 10, io::stdout().lock());
             let done = catching(|| work(inputs, &mut reply)).unwrap_or_else(|panic| Err(unavailable(panic)));
             end(done.and_then(|()| reply.flush().map_err(unavailable)))
@@ -26,9 +33,16 @@ pub fn serve(work: fn(Vec<Vec<u8>>, &mut dyn Write) -> Verdict) -> ! {
     std::process::exit(1)
 }
 
-fn read_inputs() -> io::Result<Vec<Vec<u8>>> {
+/// The caller is one of them.
+fn start_threads(room: u64) -> Result<(), rayon::ThreadPoolBuildError> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = ((room / ROOM_PER_THREAD) as usize).clamp(1, cores);
+    rayon::ThreadPoolBuilder::new().num_threads(threads).use_current_thread().build_global()
+}
+
+fn read_inputs(room: u64) -> io::Result<Vec<Vec<u8>>> {
     // The stack counts, though little of it is ever touched.
-    lower(Resource::Data, read_number()?.saturating_add(WORKER_STACK_BYTES as u64));
+    lower(Resource::Data, room.saturating_add(WORKER_STACK_BYTES as u64));
     lower(Resource::Core, 0);
     let read_input = |_| {
         let mut input = vec![0; read_number()? as usize];

@@ -19,7 +19,6 @@ pub use crate::tags::CLASS;
 pub use quote::Quote;
 use row::{Line, Tariff};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
 use std::collections::HashSet;
 
 pub const DROP: &str = "drop";
@@ -44,7 +43,7 @@ pub struct Tariffs {
     #[serde(default, skip_serializing_if = "fees::Fees::are_none")]
     pub fees: fees::Fees,
     #[serde(skip)]
-    tally: RefCell<tally::Tally>,
+    tally: tally::Shared,
 }
 
 #[derive(Clone, Copy)]
@@ -171,7 +170,7 @@ impl Tariffs {
 
     fn counted(&self, line: Line) -> Option<&Tariff> {
         let best = self.best(line);
-        self.tally.borrow_mut().count(line, &best);
+        self.tally.lock().count(line, &best);
         best.first().map(|&place| &self.rows[place])
     }
 

@@ -8,6 +8,7 @@ use crate::roads::barriers::{self, Barrier};
 use crate::roads::report::{Kind, Report};
 use crate::table::yes_or_no;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const MOST_EXAMPLES: usize = 3;
 /// No column of remarks is called so.
@@ -43,6 +44,21 @@ pub struct Tally {
     has_unlisted: bool,
 }
 
+#[derive(Default)]
+pub struct Shared(Mutex<Tally>);
+
+impl Shared {
+    pub fn lock(&self) -> MutexGuard<'_, Tally> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Clone for Shared {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock().clone()))
+    }
+}
+
 impl Tally {
     /// `rows` are those that fit the line and rank highest. The first holds.
     pub fn count(&mut self, line: Line, rows: &[usize]) {
@@ -71,7 +87,7 @@ impl Tariffs {
     /// Once all roads and cables have their prices. One sheet often serves many maps, so a row that is for nothing here
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
     pub fn report_unused(&self, barriers: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
-        let (tally, kinds) = (self.tally.borrow(), self.kinds.as_deref());
+        let (tally, kinds) = (self.tally.lock().clone(), self.kinds.as_deref());
         let mut barriers: HashSet<_> = barriers.iter().map(|(kind, _)| &**kind).collect();
         let (mut columns, mut warnings) = (BTreeSet::new(), Vec::new());
         if let Some(kind) = self.dearest_kind().filter(|_| barriers.contains(barriers::UNKNOWN)) {
@@ -122,7 +138,7 @@ impl Tariffs {
     /// is all that sets a row apart from another, and it does not matter in a row that would price nothing either way: one
     /// for a class that is not here, or for anything where all has a row.
     fn refuse_remarks(&self, absent: &BTreeSet<&str>) -> Result<(), String> {
-        let (tally, kinds) = (self.tally.borrow(), self.kinds.as_deref());
+        let (tally, kinds) = (self.tally.lock().clone(), self.kinds.as_deref());
         let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
         let is_doubtful = |own: &(String, String)| {
             absent.contains(&*own.0) && !OF_ROADS.contains(&&*own.0) && !is_kind(own)
@@ -172,6 +188,6 @@ impl Tariffs {
                 row.words()
             ))
         };
-        self.tally.borrow().lost.iter().filter_map(warning).collect()
+        self.tally.lock().lost.iter().filter_map(warning).collect()
     }
 }
