@@ -103,6 +103,12 @@ impl Fields {
         self
     }
 
+    /// With no room to grow, for one of very many. A copy leaves no scraps in the heap, as shrinking would.
+    #[must_use]
+    pub fn tight(self) -> Self {
+        self.clone()
+    }
+
     /// Whatever the case of its name.
     pub fn remove(&mut self, name: &str) {
         self.0.retain(|own, _| !is_same_word(own, name));

@@ -7,6 +7,7 @@ use super::{SITE_COLUMNS, bill, decimal, phases, shares, to_centimetres, with_at
 use crate::earth;
 use crate::gis::Fields;
 use crate::gis::write::Row;
+use crate::parallel::in_order;
 use crate::sites::Site;
 use rayon::prelude::*;
 use std::collections::HashSet;
@@ -55,7 +56,8 @@ impl Atlas {
             false => {
                 let row = |((&vertex, town), more): ((&u32, &Town), Fields)| Row {
                     polyline: self.instance.coordinates(vertex).into_iter().collect(),
-                    fields: with(town_fields(town, connected.contains(&vertex), status(Some(vertex))), &more),
+                    fields: with(town_fields(town, connected.contains(&vertex), status(Some(vertex))), &more)
+                        .tight(),
                 };
                 self.towns.iter().zip(of_tree).map(row).collect()
             }
@@ -70,19 +72,17 @@ impl Atlas {
             None => (self.routes(feed), None),
         };
         let (mut stops, mut notes) = (vec![Fields::default(); feed.stops.len()], Vec::new());
-        let describe = |(number, node, share)| {
-            let stop: &Stop = &feed.stops[number];
+        let describe = |&(number, node, ref share): &(usize, usize, _)| {
+            let stop = &feed.stops[number];
             let fields = Fields::default()
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
-                .with("cost_share", decimal(&share))
+                .with("cost_share", decimal(share))
                 .with(bill::FEE, stop.fee.and_then(decimal))
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
-            (number, fields)
+            (number, fields.tight())
         };
-        for (number, fields) in
-            Vec::from_par_iter(Vec::from_iter(shares::of(feed)).into_par_iter().map(describe))
-        {
+        for (number, fields) in in_order(&Vec::from_iter(shares::of(feed)), describe) {
             stops[number] = fields;
         }
         let budgets = self.detail.budgets();
@@ -157,5 +157,5 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises());
     let fields = with_attributes(with(fields, of_tree), &site.attributes.fields(), SITE_COLUMNS, "site");
-    Row { polyline: site.at.into_iter().collect(), fields }
+    Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }
 }

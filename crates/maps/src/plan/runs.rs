@@ -25,7 +25,7 @@ impl Run {
     pub fn new(feed: &Feed, mut row: Row, end: usize) -> Self {
         row.fields.set("exchange", feed.exchange_of(end));
         row.fields.set("premises_beyond", feed.nodes[end].premises);
-        Self { row, end }
+        Self { row: Row { fields: row.fields.tight(), ..row }, end }
     }
 }
 
