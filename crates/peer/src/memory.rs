@@ -271,7 +271,7 @@ pub fn keep_little_freed_memory(budget: u64) {
 }
 
 /// The GNU allocator keeps much of what was freed until it is asked.
-fn return_freed_memory() {
+pub(crate) fn return_freed_memory() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code, reason = "it takes no pointer, and any thread may call it at any time")]
     unsafe {

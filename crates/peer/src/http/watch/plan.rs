@@ -188,6 +188,8 @@ pub fn write_plan(
     }
     let plan = atlas.plan(&atlas.adopt(answer));
     drop(atlas);
+    // The peer will hold the reply while this still holds the plan.
+    crate::memory::return_freed_memory();
     format.write(&plan, reply)
 }
 
