@@ -47,10 +47,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    if let Ok(p) = std::env::var("W_LAB") {
-        steiner::lp::lab(&p);
-        return ExitCode::SUCCESS;
-    }
     peer::serve_if_child();
     let exit = run().unwrap_or_else(|error| {
         // A reader such as `head` has seen enough.

@@ -57,12 +57,7 @@ impl Chains {
                 && leaves.iter().all(is_free)
         };
         let is_junction = |vertex| !(digraph.is_leaf(vertex) || may_join && is_inner(vertex));
-        Self::with_junctions(digraph, digraph.vertices().map(is_junction).collect())
-    }
-
-    /// Every other vertex is a leaf, or lies along a street.
-    pub fn with_junctions(digraph: &Digraph, is_junction: Vec<bool>) -> Self {
-        let mut own = Self::between(digraph, is_junction);
+        let mut own = Self::between(digraph, digraph.vertices().map(is_junction).collect());
         for vertex in digraph.vertices() {
             let ways = digraph.incoming(vertex).filter(|_| digraph.is_leaf(vertex));
             own.inlets.extend(own.inlets_by(digraph, ways.map(|(tail, arc)| (tail, Some(arc)))));

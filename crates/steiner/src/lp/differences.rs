@@ -26,10 +26,7 @@ impl Differences {
         let (mut holder, mut in_base_of) = (vec![NO_ROW; wanted.len()], vec![NO_ROW; wanted.len()]);
         let mut difference = vec![];
         for (index, row) in (0..).zip(rows) {
-            let is_long_cut = matches!(row.kind, Kind::Cut(_) | Kind::Share(..))
-                && row.minus().is_empty()
-                && row.arcs().len() > ROW_LINK_COST + 2
-                && (matches!(row.kind, Kind::Cut(_)) || row.arcs().windows(2).all(|it| it[0] != it[1]));
+            let is_long_cut = matches!(row.kind, Kind::Cut(_)) && row.arcs().len() > ROW_LINK_COST + 2;
             let holders = row.arcs().iter().map(|&arc| std::mem::replace(&mut holder[arc as usize], index));
             let base = if is_long_cut { majority(holders) } else { NO_ROW };
             let start = all.entries.len();

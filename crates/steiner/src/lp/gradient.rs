@@ -98,16 +98,9 @@ impl Steps {
         let board = Board::new(&mut shards, values.len())?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
-        let fewest = if focus.is_some() {
-            FOCUS_FEWEST_ITERATIONS
-        } else if values.len() < 100_000 {
-            crate::knob!("WI", 60.0)
-        } else {
-            crate::knob!("GI", 60.0)
-        };
+        let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
-            .clamp(fewest, if crate::knob!("P", 2.0) > 0.0 { fewest } else { LP_MOST_ITERATIONS })
-            as usize;
+            .clamp(fewest, LP_MOST_ITERATIONS) as usize;
         effort.spend(first_work);
         Some(Run { shards, board, owners, costs, left: 0..count })
     }
@@ -146,11 +139,6 @@ impl Steps {
         let most =
             HEAVIEST_ROW_WEIGHT * if pays_toll { 2.0 * (digraph.sinks.len() as f64).sqrt() } else { 1.0 };
         (row.dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
-            * if let super::row::Kind::Share(_, stake) = row.kind {
-                crate::knob!("TH", 0.1) * (f64::from(stake) / 255.0 + 1e-5)
-            } else {
-                1.0
-            }
     }
 
     /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
@@ -263,7 +251,7 @@ impl Steps {
                 let [plus, minus] = [row.plus(), row.minus()].map(|arcs| arcs.iter().fold((0.0, 0.0), add));
                 let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
                 let step = self.dual_share * self.row_weight(digraph, row) / load.max(IDLE_ARC_WEIGHT);
-                shard.dual.set(line, plus.0 - minus.0 - row.floor(), step, row.dual);
+                shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least()), step, row.dual);
             }
             shard
         };

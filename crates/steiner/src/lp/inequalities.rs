@@ -75,7 +75,6 @@ impl Inequalities {
                         premises.extend(between.copied().chain([second]).map(feed));
                     }
                     Kind::Single(vertex) => premises.push(Premise::Single(vertex)),
-                    Kind::Share(..) => unreachable!("a share is in no sum"),
                 }
             }
             let terms = [(row.plus(), 1), (row.minus(), -1)].into_iter().flat_map(|(arcs, sign)| {

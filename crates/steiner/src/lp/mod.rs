@@ -29,11 +29,9 @@ mod tests;
 mod tour;
 mod variables;
 mod visits;
-mod windows;
 mod witness;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;
-pub use cut_lp::windowed::lab;
 pub use cut_lp::{CutLp, threads_for};
 pub use saved::Saved;

@@ -7,7 +7,7 @@ use crate::graph::Vertex;
 use crate::tuning::{PLAIN_JUNCTION_MOST_WAYS, ZERO_HALF_NEGLIGIBLE, ZERO_HALF_TIGHT_SLACK};
 use search::{Cost, mix};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Some arc enters a set that holds this sink and not the root (Wong 1984).
     Cut(Vertex),
@@ -21,33 +21,6 @@ pub enum Kind {
     Single(Vertex),
     /// A rounded sum of other rows, with this right-hand side. An arc may be listed several times.
     Rounded(i32),
-    /// A window's share of a row that leaves it. It holds for no tree, so it is in no bound and no sum.
-    Share(i32, u8),
-}
-
-/// The right-hand side of a share is in so many parts of one.
-const SHARE_GRAIN: f64 = (1 << 22) as f64;
-
-impl Kind {
-    pub(super) fn share(least: f64, stake: f64) -> Self {
-        Self::Share((least * SHARE_GRAIN).round() as i32, (stake * 255.0).round() as u8)
-    }
-
-    /// In another graph's numbers, if that has them.
-    pub(super) fn renamed(
-        self,
-        vertex: impl Fn(Vertex) -> Option<Vertex>,
-        arc: impl Fn(Arc) -> Option<Arc>,
-    ) -> Option<Self> {
-        Some(match self {
-            Self::Cut(sink) => Self::Cut(vertex(sink)?),
-            Self::Balance(at) => Self::Balance(vertex(at)?),
-            Self::Single(at) => Self::Single(vertex(at)?),
-            Self::Feed(fed) => Self::Feed(arc(fed)?),
-            Self::Falls(first, second) => Self::Falls(arc(first)?, arc(second)?),
-            Self::Rounded(_) | Self::Share(..) => self,
-        })
-    }
 }
 
 /// The `plus` arcs, less the `minus` arcs, add up to at least `least`.
@@ -140,24 +113,15 @@ impl Row {
     pub fn least(&self) -> i32 {
         match self.kind {
             Kind::Cut(_) => 1,
-            Kind::Balance(_) | Kind::Feed(_) | Kind::Falls(..) | Kind::Share(..) => 0,
+            Kind::Balance(_) | Kind::Feed(_) | Kind::Falls(..) => 0,
             Kind::Single(_) => -1,
             Kind::Rounded(least) => least,
         }
     }
 
-    /// As [`Row::least`], but that of a share is a fraction.
-    pub(super) fn floor(&self) -> f64 {
-        if let Kind::Share(parts, _) = self.kind {
-            f64::from(parts) / SHARE_GRAIN
-        } else {
-            self.least().into()
-        }
-    }
-
     pub(super) fn slack(&self, values: &[f64]) -> f64 {
         let sum = |arcs: &[Arc]| arcs.iter().map(|&arc| values[arc as usize]).sum::<f64>();
-        sum(self.plus()) - sum(self.minus()) - self.floor()
+        sum(self.plus()) - sum(self.minus()) - f64::from(self.least())
     }
 
     pub(super) fn drop_dead_arcs(&mut self, alive: &[bool]) {

@@ -66,7 +66,7 @@ impl Saved {
                 Kind::Balance(vertex) => SavedRow::Balance(vertex),
                 Kind::Feed(arc) => SavedRow::Feed(ranks[arc as usize]),
                 Kind::Single(vertex) => SavedRow::Single(vertex),
-                Kind::Falls(..) | Kind::Rounded(_) | Kind::Share(..) => return None,
+                Kind::Falls(..) | Kind::Rounded(_) => return None,
             };
             (row.dual > 0.0).then_some((saved, row.dual))
         };

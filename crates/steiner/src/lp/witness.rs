@@ -24,7 +24,7 @@ pub(super) fn witness(
             Kind::Cut(sink) => cuts.push((sink, price, row.plus())),
             Kind::Balance(vertex) => dual.balances.push((vertex, price)),
             Kind::Feed(arc) => dual.feeds.push((ends_of(graph, arc), price)),
-            Kind::Single(_) | Kind::Falls(..) | Kind::Rounded(_) | Kind::Share(..) => {}
+            Kind::Single(_) | Kind::Falls(..) | Kind::Rounded(_) => {}
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);

@@ -175,25 +175,6 @@ impl BranchAndCut {
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
         let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
         let digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
-        if let Ok(path) = std::env::var("W_DUMP")
-            && !std::path::Path::new(&path).exists()
-            && graph.edges().len() > 50000
-        {
-            std::fs::write(
-                path,
-                postcard::to_stdvec(&(
-                    graph.vertex_count(),
-                    graph.edges(),
-                    graph.terminals(),
-                    Vec::from_iter(graph.roles()),
-                    held.tree().edges,
-                    digraph.root,
-                ))
-                .unwrap(),
-            )
-            .unwrap();
-            eprintln!("dumped {}", graph.edges().len());
-        }
         if let Some(saved) = saved {
             return CutLp::restore(graph, digraph, feeds, &saved, effort);
         }
@@ -268,15 +249,6 @@ impl BranchAndCut {
             gap = (dearest as f64 - relaxation.saddle_value) as f32,
             lag = (relaxation.saddle_value - dual.estimate()) as f32,
         );
-        if let Ok(path) = std::env::var("W_DUMP")
-            && graph.edges().len() > 50000
-        {
-            std::fs::write(
-                format!("{path}.{}", graph.edges().len()),
-                postcard::to_stdvec(&held.tree().edges).unwrap(),
-            )
-            .unwrap();
-        }
         held.raise_bound(dual.bound().next_multiple_of(self.divisor));
         if effort.interrupted() {
             return ControlFlow::Break(None);

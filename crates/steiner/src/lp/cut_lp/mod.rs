@@ -5,7 +5,6 @@ mod invariants;
 mod round;
 mod separation;
 mod start;
-pub mod windowed;
 
 use crate::effort::Effort;
 use crate::graph::Vertex;
@@ -55,7 +54,6 @@ pub struct CutLp {
     /// The gap when it last looked for arcs to rule out.
     last_gap: f64,
     creep: f64,
-    least_creep: f64,
     random: Pcg64Mcg,
 }
 

@@ -86,7 +86,7 @@ impl CutLp {
 
     /// Says whether the run that has just ended is followed by a focused one.
     fn renew_spell(&mut self) -> bool {
-        let is_due = self.creep < crate::knob!("FC", 0.0)
+        let is_due = self.creep < FOCUS_CREEP
             && (self.rows.len() >= FOCUS_FEWEST_ROWS || self.has_focused())
             && !self.digraph.allows_overlaps;
         let Some(spell) = self.spell.as_mut().filter(|spell| is_due && spell.runs < FOCUS_RUNS) else {
@@ -159,8 +159,7 @@ impl CutLp {
             FxHashMap::<u64, usize>::with_capacity_and_hasher(self.rows.len(), Default::default());
         let room = Vec::with_capacity(self.rows.len());
         for row in std::mem::replace(&mut self.rows, room) {
-            let always_holds = row.minus().len() as f64 + row.floor() <= 0.0
-                && !matches!(row.kind, crate::lp::row::Kind::Share(..));
+            let always_holds = row.minus().len() as i32 + row.least() <= 0;
             match places.entry(row.fingerprint) {
                 _ if row.idle >= ROW_MOST_IDLE_ROUNDS || always_holds => {}
                 Entry::Occupied(place) => self.rows[*place.get()].dual += row.dual,

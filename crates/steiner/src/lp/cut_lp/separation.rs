@@ -8,8 +8,8 @@ use crate::lp::row::{Kind, Row, reduced_costs, tight_along_chains, tight_at_vert
 use crate::lp::visits::Visits;
 use crate::lp::{separate, tour, zero_half};
 use crate::tuning::{
-    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, SPARE_MARGIN, SPARE_SHORTFALLS, ZERO_HALF_CREEP, ZERO_HALF_SHARE,
-    ZERO_HALF_TIGHT_SLACK,
+    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, ZERO_HALF_CREEP,
+    ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -73,7 +73,7 @@ impl CutLp {
         let shortfall = self.mean_shortfall(&cuts);
         (self.shortfall, self.round) = (shortfall, Round::Separated(violated.work));
         if self.rounds > 0 && !self.is_focused() && shortfall < CREEP_MARGIN * self.creep {
-            self.creep = (self.creep / 2.0).max(self.least_creep);
+            self.creep = (self.creep / 2.0).max(LEAST_CREEP);
         }
         self.rows.extend([zero_half, cuts, at_vertices].into_iter().flatten());
     }

@@ -62,12 +62,7 @@ impl CutLp {
         Saved::new(graph, &self.digraph, &self.rows, &self.values, self.rounds, pace)
     }
 
-    pub(super) fn with_rows(
-        digraph: Digraph,
-        chains: Option<Chains>,
-        feeds: bool,
-        mut rows: Vec<Row>,
-    ) -> Self {
+    fn with_rows(digraph: Digraph, chains: Option<Chains>, feeds: bool, mut rows: Vec<Row>) -> Self {
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =
@@ -97,7 +92,6 @@ impl CutLp {
             feeds,
             last_gap: f64::INFINITY,
             creep,
-            least_creep: crate::tuning::LEAST_CREEP,
             random,
         }
     }
