@@ -30,7 +30,7 @@ pub(super) fn prices(problem: &Problem, cover: &Cover, stop: Poll) -> Checked<(S
     let dual =
         Dual { root, scale, layers: cover.layers.clone(), feeds: cover.feeds.clone(), ..Dual::default() };
     let Prices { mut bound, mut reduced, absence } =
-        Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), stop)?;
+        Prices::new(problem, &node, &entries, Default::default(), &dual, &mut Vec::new(), stop)?;
 
     let arcs_of = |bundle: usize| {
         let (head, tails) = (cover.bundles[bundle].head, &cover.bundles[bundle].tails);

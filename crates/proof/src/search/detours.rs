@@ -32,7 +32,8 @@ impl Detours {
         node.close_arcs_out_of(&problem.is_leaf, root);
         let entries = node.drop_dead_ends(problem);
         let dual = Dual { root, scale: 1, layers, ..Dual::default() };
-        let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
+        let prices =
+            Prices::new(problem, &node, &entries, Default::default(), &dual, &mut Vec::new(), NEVER)?;
         let slack = problem.slack(prices.bound, 1, target).unwrap_or(-1);
         let [from_root, to_leaf] = both_distances(problem, &node, &entries, root, &prices, slack + 1);
         let arcs = node.arcs().zip(&prices.reduced).zip(&node.is_open).filter(|&(_, &is_open)| is_open);

@@ -7,6 +7,7 @@
 
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
+use super::streets::Streets;
 use super::{Problem, Scaled};
 use crate::format::{Dual, Layer, Table};
 use crate::rejection::{ensure, rejection};
@@ -45,7 +46,9 @@ pub(super) fn apply(
     if node.vertices().any(|vertex| node.is_required[vertex as usize] && unreachable(vertex)) {
         return Ok(Cost::MAX);
     }
-    let prices = Prices::new(problem, node, &entries, dual, proved, stop)?;
+    let has_sites = !dual.layers.is_empty() && is_leaf.contains(&true);
+    let streets = if has_sites { Streets::new(&entries, is_leaf, dual.root) } else { Streets::default() };
+    let prices = Prices::new(problem, node, &entries, streets, dual, proved, stop)?;
     go_on(stop)?;
     Ok(match problem.slack(prices.bound, dual.scale, target) {
         Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
@@ -60,6 +63,7 @@ impl Prices {
         problem: &Problem,
         node: &Node,
         entries: &Entries,
+        mut streets: Streets,
         dual: &Dual,
         proved: &mut Vec<Proved>,
         stop: Poll,
@@ -73,7 +77,8 @@ impl Prices {
         for (layer, open) in dual.layers.iter().zip(open.iter().cycle()) {
             go_on(stop)?;
             ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
-            prices.charge_layer(node, open, dual.root, layer, &mut potential)?;
+            streets.begin_layer(&layer.vertices);
+            prices.charge_layer(node, open, &streets, dual.root, layer, &mut potential)?;
         }
         prices.charge_table(node, dual.root, &dual.table)?;
         let edges = if dual.rebate < 0 { node.edge_counts.end - 1 } else { node.edge_counts.start };
@@ -116,6 +121,7 @@ impl Prices {
         &mut self,
         node: &Node,
         entries: &Entries,
+        streets: &Streets,
         root: Vertex,
         layer: &Layer,
         potential: &mut [u64],
@@ -137,7 +143,8 @@ impl Prices {
             let &high = potential.get(head as usize).ok_or_else(|| rejection!("no such vertex"))?;
             for (arc, tail) in entries.of(head) {
                 if high > potential[tail as usize] {
-                    self.reduced[arc] -= Scaled::from(high - potential[tail as usize]);
+                    let low = potential[streets.behind(tail, head) as usize];
+                    self.reduced[arc] -= Scaled::from(high.saturating_sub(low));
                 }
             }
         }

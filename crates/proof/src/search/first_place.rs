@@ -23,7 +23,7 @@ pub(crate) fn bounds_by_first_place(
     node.close_arcs_out_of(&problem.is_leaf, root);
     let entries = node.drop_dead_ends(problem);
     let dual = Dual { root, scale: 1, layers, ..Dual::default() };
-    let prices = Prices::new(problem, &node, &entries, &dual, &mut Vec::new(), NEVER)?;
+    let prices = Prices::new(problem, &node, &entries, Default::default(), &dual, &mut Vec::new(), NEVER)?;
     let open = |head| entries.of(head).filter(|&(arc, _)| node.is_open[arc]);
     let impossible = 4 * Scaled::from(MAX_COST) - prices.bound.min(0);
 

@@ -14,6 +14,7 @@ mod known;
 mod node;
 mod parents;
 mod residual;
+mod streets;
 
 pub use coverage::Coverage;
 pub(crate) use detours::Detours;

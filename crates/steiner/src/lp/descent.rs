@@ -3,8 +3,8 @@
 //! Let each arc weigh as much as the cuts of one sink that it crosses. Every way from the root to that sink then
 //! weighs at least their total, so that total less the distance to the sink is a potential that does as well.
 //!
-//! Where sites have a reach, nearly all that it lists are points along streets. A *street* is a chain and its reverse,
-//! and one that no cut crosses is listed in one go.
+//! Where sites have a reach, nearly all vertices are points along streets. A *street* is a chain and its reverse. The
+//! checker looks past the points that are left out, so only those are listed at which the potential may change.
 
 use super::chains::{Chain, Chains};
 use super::digraph::{Arc, Digraph};
@@ -27,17 +27,14 @@ pub(super) struct Ways<'a> {
 struct Way {
     tail: Vertex,
     arc: Arc,
-    /// If the tail lies within a street, the arc's chain, or for an arc into a leaf either one there.
+    /// The arc's chain, if the tail lies within that.
     chain: Chain,
 }
 
 impl<'a> Ways<'a> {
     pub fn new(digraph: &'a Digraph, chains: Option<&'a Chains>) -> Self {
-        let chain = |tail: Vertex, arc: Arc| {
-            let chains = chains.filter(|chains| chains.junction(tail).is_none())?;
-            let others = digraph.links(tail).iter().map(|link| link.1);
-            [arc].into_iter().chain(others).find_map(|arc| chains.chain_of(arc))
-        };
+        let chain =
+            |tail: Vertex, arc: Arc| chains.filter(|chains| chains.junction(tail).is_none())?.chain_of(arc);
         let (mut first, mut ways) = (vec![0], Vec::with_capacity(digraph.edge_count()));
         for head in digraph.vertices() {
             let way = |(tail, arc)| Way { tail, arc, chain: chain(tail, arc).unwrap_or(NOWHERE) };
@@ -52,21 +49,15 @@ impl<'a> Ways<'a> {
     }
 }
 
-/// Each with the last sink for which it was so.
-#[derive(Clone, Copy)]
-struct Street {
-    /// It must be followed point by point.
-    parted: Vertex,
-    listed: Vertex,
-}
-
 /// Dijkstra's algorithm from a sink, against the arcs, until the potential is used up.
 pub(super) struct Descent<'a> {
     ways: &'a Ways<'a>,
     weights: Vec<u64>,
-    /// The last sink that each vertex was listed for, unless with its street.
+    /// The last sink that each vertex was listed for.
     listed_for: Vec<Vertex>,
-    streets: Vec<Street>,
+    /// The last sink whose potential may change at each vertex, and within each street.
+    marked_for: Vec<Vertex>,
+    parted_for: Vec<Vertex>,
     queue: BinaryHeap<Reverse<(u64, Vertex)>>,
     /// These only keep their memory.
     unscanned: Vec<Vertex>,
@@ -76,12 +67,12 @@ pub(super) struct Descent<'a> {
 impl<'a> Descent<'a> {
     pub fn new(ways: &'a Ways) -> Self {
         let Ways { digraph, chains, .. } = *ways;
-        let street = Street { parted: digraph.root, listed: digraph.root };
         Self {
             ways,
             weights: vec![0; digraph.alive.len()],
             listed_for: vec![digraph.root; digraph.vertex_count()],
-            streets: vec![street; chains.map_or(0, |chains| chains.count() / 2)],
+            marked_for: vec![digraph.root; digraph.vertex_count()],
+            parted_for: vec![digraph.root; chains.map_or(0, |chains| chains.count() / 2)],
             queue: BinaryHeap::new(),
             unscanned: Vec::new(),
             listed: Vec::new(),
@@ -94,12 +85,15 @@ impl<'a> Descent<'a> {
             || cuts.iter().flat_map(|&(_, price, arcs)| arcs.iter().map(move |&arc| (arc, price)));
         for (arc, price) in crossings() {
             self.weights[arc as usize] = self.weights[arc as usize].saturating_add(price);
-            self.part_at(arc, sink);
+            self.mark_head(arc, sink);
         }
-        // So a search enters any other street only from its ends.
-        self.ways.to(sink).iter().for_each(|way| self.part(way.chain, sink));
-        for &(_, arc) in self.ways.digraph.links(sink) {
-            self.part_at(arc, sink);
+        if let Some(chains) = self.ways.chains {
+            let digraph = self.ways.digraph;
+            let served_at = self.ways.to(sink).iter().map(|way| way.tail).chain([sink]);
+            for point in served_at.filter(|&at| chains.junction(at).is_none() && !digraph.is_leaf(at)) {
+                let way = digraph.links(point).iter().find(|link| chains.chain_of(link.1).is_some());
+                way.into_iter().for_each(|way| self.mark_head(way.1, sink));
+            }
         }
         let (total, mut levels) =
             (cuts.iter().fold(0u64, |total, &(_, price, _)| total.saturating_add(price)), Vec::new());
@@ -115,12 +109,21 @@ impl<'a> Descent<'a> {
         Layer { sink, levels, vertices: self.listed.drain(..).collect() }
     }
 
-    fn part_at(&mut self, arc: Arc, sink: Vertex) {
-        self.part(self.ways.chains.and_then(|chains| chains.chain_of(arc)).unwrap_or(NOWHERE), sink);
+    fn mark_head(&mut self, arc: Arc, sink: Vertex) {
+        if let Some(chains) = self.ways.chains
+            && let Some(chain) = chains.chain_of(arc)
+            && let Some(&head) = chains.vertices_of(chain).get(chains.around(arc).0.len())
+        {
+            (self.marked_for[head as usize], self.parted_for[chain as usize / 2]) = (sink, sink);
+        }
     }
 
-    fn part(&mut self, chain: Chain, sink: Vertex) {
-        self.streets.get_mut(chain as usize / 2).into_iter().for_each(|street| street.parted = sink);
+    /// The last junction or marked point on the way to an arc.
+    fn behind(&self, Way { tail, arc, chain }: Way, sink: Vertex) -> Vertex {
+        let Some(chains) = self.ways.chains.filter(|_| chain != NOWHERE) else { return tail };
+        let vertices = chains.vertices_of(chain);
+        let passed = if self.parted_for[chain as usize / 2] == sink { chains.around(arc).0.len() } else { 0 };
+        *vertices[..passed].iter().rfind(|&&at| self.marked_for[at as usize] == sink).unwrap_or(&vertices[0])
     }
 
     /// Lists all that reaches `start` without crossing a cut, and returns how many that is.
@@ -128,20 +131,11 @@ impl<'a> Descent<'a> {
         let before = self.listed.len();
         self.list(start, sink);
         while let Some(head) = self.unscanned.pop() {
-            for &Way { tail, arc, chain } in self.ways.to(head) {
-                let whole = self.streets.get_mut(chain as usize / 2).filter(|street| street.parted != sink);
-                if let Some((street, chains)) = whole.zip(self.ways.chains) {
-                    if std::mem::replace(&mut street.listed, sink) != sink {
-                        let vertices = chains.vertices_of(chain);
-                        self.listed.extend_from_slice(&vertices[1..]);
-                        self.list(vertices[0], sink);
-                    }
-                    continue;
-                }
-                match self.weights[arc as usize] {
-                    0 => self.list(tail, sink),
+            for &way in self.ways.to(head) {
+                match self.weights[way.arc as usize] {
+                    0 => self.list(self.behind(way, sink), sink),
                     weight if weight < total - distance => {
-                        self.queue.push(Reverse((distance + weight, tail)))
+                        self.queue.push(Reverse((distance + weight, self.behind(way, sink))))
                     }
                     _ => {}
                 }
