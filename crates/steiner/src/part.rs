@@ -7,7 +7,7 @@ use crate::evidence::Notes;
 use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
-use crate::tuning::MOST_RIM_SHARE;
+use crate::tuning::{MOST_RIM_SHARE, REACH_MOST_REDUCED_EDGES};
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
 
@@ -37,7 +37,17 @@ impl Size {
     /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the
     /// others blinds the tests by distances, and ties far streets together.
     pub fn plain_share(self) -> f64 {
-        1.0 - (2.0 * self.rim_points as f64 / (self.edges + 1) as f64).min(MOST_RIM_SHARE)
+        let rims = if self.is_left_to_the_lp() {
+            1.0
+        } else {
+            2.0 * self.rim_points as f64 / (self.edges + 1) as f64
+        };
+        1.0 - rims.min(MOST_RIM_SHARE)
+    }
+
+    /// Whether it is a large map whose sites have a reach. Tests by distances take longer there than they save the LP.
+    pub fn is_left_to_the_lp(self) -> bool {
+        self.edges > REACH_MOST_REDUCED_EDGES && self.rim_points > 2 * self.terminals
     }
 }
 

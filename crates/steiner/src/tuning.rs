@@ -83,6 +83,10 @@ pub(crate) const GUESS_VIRTUAL_PER_TERMINAL: f64 = 1e6;
 pub(crate) const GUESS_VIRTUAL_START: f64 = 4e8;
 /// However many rim points there are, each round passes over all the edges a few times.
 pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
+/// A map with a reach and more edges goes straight to the LP.
+pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
+/// It has an ascent first if its tree forgoes one in so many prizes, since what that rules out is what does not pay.
+pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
 pub(crate) const GUESS_FLOW: [f64; 3] = [1_000.0, 48.0, 16.0];
 /// The parents' root is quick, but their bound nears the flow's only with this many edges for each vertex.
@@ -484,9 +488,7 @@ pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];
 /// Its test gives up after so many junctions, over the share by which it may fall short.
 pub(crate) const SPARE_JUNCTIONS_PER_INLET: f64 = 2.0;
 /// The most groups along one chain that get their first row in one round.
-pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 6;
-/// The same with prizes, where each site that is left out needs a row too.
-pub(crate) const SPARE_MOST_PRIZES_PER_CHAIN: u8 = 20;
+pub(crate) const SPARE_MOST_PER_CHAIN: u8 = 20;
 /// A cut round this many junctions is given only to as many sites as could pay so many times for a way across it.
 pub(crate) const WIDE_CUT_LEAST_JUNCTIONS: usize = 50;
 pub(crate) const PLEDGE_MARGIN: f32 = 2.0;

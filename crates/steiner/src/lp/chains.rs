@@ -174,6 +174,10 @@ impl Chains {
     }
 
     #[inline]
+    pub fn tail(&self, chain: Chain) -> Vertex {
+        self.tails[chain as usize]
+    }
+
     pub fn last(&self, chain: Chain) -> Arc {
         self.arcs[span(&self.starts, chain).end - 1]
     }

@@ -12,6 +12,7 @@ mod differences;
 pub mod digraph;
 mod exact_dual;
 mod falling;
+mod farthest_first;
 mod focus;
 mod gradient;
 mod inequalities;

@@ -12,9 +12,7 @@ use super::visits::Visits;
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{
-    LEAST_PLEDGE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN, SPARE_MOST_PRIZES_PER_CHAIN,
-};
+use crate::tuning::{LEAST_PLEDGE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN};
 use rand::Rng;
 use std::cmp::Reverse;
 
@@ -203,13 +201,11 @@ impl Tour<'_> {
                 Reverse(chains.inlets(digraph, sink).iter().map(depth).min())
             });
         }
-        let most =
-            if digraph.with_prizes.is_some() { SPARE_MOST_PRIZES_PER_CHAIN } else { SPARE_MOST_PER_CHAIN };
         let mut taken = vec![0u8; chains.count()];
         missed.retain(|&(sink, _)| {
             let inlets = chains.inlets(digraph, sink);
             let own = || inlets.iter().filter_map(|inlet| inlet.chain);
-            let is_apart = own().all(|chain| taken[chain as usize] < most);
+            let is_apart = own().all(|chain| taken[chain as usize] < SPARE_MOST_PER_CHAIN);
             own().filter(|_| is_apart).for_each(|chain| taken[chain as usize] += 1);
             is_apart
         });

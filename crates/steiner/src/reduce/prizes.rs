@@ -4,6 +4,7 @@
 //! Sinnl 2018). Where the ascent is nearly tight, it leaves a twentieth of the graph.
 
 use super::piece::Piece;
+use super::probing::may_start_anywhere;
 use super::reduction::apply;
 use super::rooting::Unrooted;
 use super::{Run, root_bounds, serving};
@@ -11,9 +12,10 @@ use crate::Technique;
 use crate::bound::dual_ascent::{Dual, follow_dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
 use crate::graph::{EdgeId, Graph, Role};
-use crate::heuristic::{self, local_search_work, pass_work};
+use crate::heuristic::{self, Tree, local_search_work, pass_work};
 use crate::hub::Hub;
 use crate::part::Size;
+use crate::tuning::REACH_PRIZES_PER_FORGONE;
 use search::Cost;
 
 /// `None` if there is no hub.
@@ -37,6 +39,12 @@ pub(super) fn root(piece: &mut Piece, run: Run) {
 fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()> {
     let (graph, held) = piece.snapshot()?;
     let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
+    if Size::of(&graph).is_left_to_the_lp()
+        && serves_most(&graph, hub, &held)
+        && !may_start_anywhere(&piece.network)
+    {
+        return Some(());
+    }
     let unrooted = may_root.then(|| Unrooted::of(&graph, hub, &held)).flatten();
     let dual = match &unrooted {
         Some(unrooted) => unrooted.ascend(stop, &notes),
@@ -63,6 +71,12 @@ fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()>
         None => None,
     };
     Some(())
+}
+
+fn serves_most(graph: &Graph, hub: Hub, tree: &Tree) -> bool {
+    let links = tree.as_graph(graph);
+    let forgone = links.neighbours(hub.vertex).iter().filter(|link| hub.is_site(link.vertex));
+    REACH_PRIZES_PER_FORGONE * forgone.count() < hub.prizes().count()
 }
 
 fn rules_out_most(graph: &Graph, dual: &Dual, cutoff: Cost) -> bool {

@@ -142,6 +142,12 @@ impl CutLp {
         self.chains.as_ref().is_some_and(|chains| chains.are_long())
     }
 
+    /// The vertices of a tree that follows the values. `None` unless chains are long.
+    pub fn grow_tree(&self, turn: usize, effort: &mut Effort) -> Option<Vec<bool>> {
+        let chains = self.chains.as_deref().filter(|chains| chains.are_long())?;
+        crate::lp::farthest_first::grow(&self.digraph, chains, &self.values, turn, effort)
+    }
+
     /// The number of nonzeros.
     pub fn size(&self) -> usize {
         self.rows.iter().map(|row| row.arcs().len()).sum()

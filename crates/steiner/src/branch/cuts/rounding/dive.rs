@@ -1,6 +1,6 @@
 //! Rounds the LP's values in all places at once, a little at a time, and lets the LP make good what that upsets.
 //!
-//! Where sites have a long reach, shortest paths end 5% to 20% above the LP, and its support is as hard as the whole.
+//! Each step is a whole round. So it is left to the search of the LP's support, whose graph is far smaller.
 
 use super::paths::follow_values;
 use super::{Heuristic, Incumbent, Input};
@@ -36,6 +36,7 @@ impl Heuristic for Dive {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::Diving)
+            && !self.settings.uses(Technique::LpSupport)
             && relaxation.has_long_chains()
             && (earned >= self.pause || relaxation.has_its_cuts() && !self.has_followed_cuts)
             && relaxation.shortfall < DIVE_SHORTFALL

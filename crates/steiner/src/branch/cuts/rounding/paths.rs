@@ -57,6 +57,13 @@ pub(super) fn follow_values(
     effort: &mut Effort,
 ) -> Option<Tree> {
     effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
+    if 1.0 > 0.0
+        && let Some(inside) = relaxation.grow_tree(turn, effort)
+    {
+        let tree = Tree::spanning(graph, &inside)?;
+        let tree = heuristic::with_branches_that_pay(graph, tree);
+        return Some(tree);
+    }
     let CutLp { values, digraph, .. } = relaxation;
     let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
     let used = |edge: EdgeId| values[2 * edge as usize] + values[2 * edge as usize + 1];
