@@ -131,6 +131,7 @@ Read these five first:
 | [what-if](what-if.md) | A variant is made from the instance alone |
 | [shares-and-phases](shares-and-phases.md) | A plan is oriented once, and its shares add up to the cent |
 | [the-curve](the-curve.md) | Coverage by a price for each premise, in wide rounds |
+| [plans-on-all-threads](plans-on-all-threads.md) | Imports, plans and comparisons of a region take a quarter of the time, with the same bytes |
 | [queued-or-running](queued-or-running.md) | A job is running once it has an acknowledged tree |
 | [drawing-a-region](drawing-a-region.md) | A worker paints the map's tiles, and MapLibre only moves them |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
