@@ -2,6 +2,7 @@
 
 use crate::disjoint_sets::DisjointSets;
 use search::Cost;
+use std::sync::{Arc, OnceLock};
 
 pub type Vertex = u32;
 pub type EdgeId = u32;
@@ -84,7 +85,11 @@ pub struct Graph {
     roles: Vec<Role>,
     first: Vec<u32>,
     neighbours: Vec<Neighbour>,
+    cheapest_first: OnceLock<Arc<[Span]>>,
 }
+
+/// An edge with its ends, for passes in which looking those up would miss the cache.
+pub(crate) type Span = (EdgeId, [Vertex; 2]);
 
 impl Graph {
     /// Edges keep their order, so an [`EdgeId`] indexes `edges`. All ends and terminals must be in range.
@@ -110,7 +115,7 @@ impl Graph {
                 next[from as usize] += 1;
             }
         }
-        Self { edges, terminals, roles, first, neighbours }
+        Self { edges, terminals, roles, first, neighbours, cheapest_first: OnceLock::new() }
     }
 
     /// Gives these terminals their roles. Any other vertex, or role, is passed over.
@@ -170,7 +175,31 @@ impl Graph {
             first.push(neighbours.len() as u32);
         }
         let (terminals, roles) = (self.terminals.clone(), self.roles.clone());
-        Self { edges: self.edges.clone(), terminals, roles, first, neighbours }
+        Self {
+            edges: self.edges.clone(),
+            terminals,
+            roles,
+            first,
+            neighbours,
+            cheapest_first: OnceLock::new(),
+        }
+    }
+
+    /// The edges among the chosen vertices, but for loops, by their costs and then their numbers.
+    pub(crate) fn sorted_edges(&self, is_chosen: impl Fn(Vertex) -> bool) -> impl Iterator<Item = Span> {
+        let mut ranks = Vec::new();
+        for vertex in (0..self.vertex_count() as Vertex).filter(|&vertex| is_chosen(vertex)) {
+            let inside =
+                self.neighbours(vertex).iter().filter(|next| next.vertex > vertex && is_chosen(next.vertex));
+            ranks.extend(inside.map(|next| u128::from(next.cost) << 64 | u128::from(next.edge)));
+        }
+        ranks.sort_unstable();
+        ranks.into_iter().map(|rank| (rank as EdgeId, self.edges[rank as EdgeId as usize].ends))
+    }
+
+    /// The same for all vertices. They are sorted only once.
+    pub(crate) fn cheapest_first(&self) -> &[Span] {
+        self.cheapest_first.get_or_init(|| self.sorted_edges(|_| true).collect())
     }
 
     pub fn vertex_count(&self) -> usize {

@@ -127,7 +127,10 @@ impl search::Plan for Plan {
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
         let Some((evidence, file)) = &self.evidence else { return Ok(()) };
         let roots = self.pieces.iter().map(|piece| piece.1).zip(roots.iter().copied()).collect();
-        evidence.confirm(file, roots, &self.tree_of(&solution.bytes), solution.cost)
+        // The checker looks each up among its own, which are in this order.
+        let mut tree = self.tree_of(&solution.bytes);
+        tree.sort_unstable_by_key(|&[a, b]| a.min(b));
+        evidence.confirm(file, roots, &tree, solution.cost)
     }
 
     fn is_certifying(&self) -> bool {

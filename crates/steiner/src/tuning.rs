@@ -27,6 +27,8 @@ pub(crate) const POOL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) const BACKOFF_SPINS: u32 = 200;
 pub(crate) const BACKOFF_YIELDS: u32 = 1000;
 pub(crate) const BACKOFF_NAP: Duration = Duration::from_micros(100);
+/// An idle thread wakes within so many.
+pub(crate) const BACKOFF_NAPS: u32 = 10;
 
 // ---- steps that ask for room: about what each keeps, and no more, since a refusal may fail the job
 
@@ -527,14 +529,14 @@ pub(crate) const PARITY_MOST_USES: usize = 3;
 
 // ---- finding trees: local search
 
-/// So few edges of a spanning forest are sorted as fast as a round of Borůvka's reads them.
-pub(crate) const FOREST_MOST_SORTED: usize = 256;
+/// A forest on one in so many vertices, or more, is read from the graph's own sorted edges.
+pub(crate) const FOREST_DENSE_SPACING: usize = 3;
 /// Local search ends with the round in which it has read so many edges in all, which takes about a second.
 pub(crate) const LOCAL_SEARCH_MOST_EDGES: usize = 300_000;
 /// Each round of local search costs as much as the last, and gains about half as much.
 pub(crate) const FIRST_TREE_MOST_ROUNDS: usize = 3;
 /// On a smaller graph the checker has read the file before a thread for that would pay.
-pub(crate) const FIRST_TREE_BESIDE_EDGES: usize = 10_000;
+pub(crate) const FIRST_TREE_BESIDE_EDGES: usize = CHECK_BESIDE_EDGES;
 /// Where terminals lie close together, the reductions finish in about the time of a few rounds.
 pub(crate) const FIRST_TREE_EDGES_PER_TERMINAL: usize = 12;
 /// On cities, anything from 4 to 8 ends 2 to 8% above the optimum, and 1 up to 27%.

@@ -1,97 +1,64 @@
-//! Minimum spanning forests, by the rounds of Borůvka (1926).
+//! Minimum spanning forests (Kruskal 1956). Ties go by the edges' numbers.
 //!
-//! Edges that are sorted by cost lie all over the map, and each one misses the cache. A round reads them in the order
-//! of their vertices instead. Ties go by the edges' numbers, so the forest is the one that Kruskal's algorithm gives.
+//! Every solution is read this way, dozens of times on one graph. Among sites a tree has most of the vertices, so the
+//! edges are sorted once for all of them (journal/serial-stretches.md).
 
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{EdgeId, Graph, Vertex};
-use crate::tuning::FOREST_MOST_SORTED;
-use search::Cost;
+use crate::graph::{Graph, Span, Vertex};
+use crate::tuning::FOREST_DENSE_SPACING;
 
-const NONE: u32 = u32::MAX;
-
-/// An edge between two trees, which are named by their representatives.
-#[derive(Clone, Copy)]
-struct Link {
-    cost: Cost,
-    edge: EdgeId,
-    trees: [Vertex; 2],
-}
-
-impl Link {
-    fn rank(&self) -> (Cost, EdgeId) {
-        (self.cost, self.edge)
-    }
-}
-
-/// The edges of the forest on the `chosen` vertices, and its trees.
-pub(super) fn of(graph: &Graph, chosen: &[bool]) -> (Vec<EdgeId>, DisjointSets) {
-    let mut links = Vec::new();
-    for vertex in (0..chosen.len() as Vertex).filter(|&vertex| chosen[vertex as usize]) {
-        let inside = graph.neighbours(vertex).iter();
-        let inside = inside.filter(|next| next.vertex > vertex && chosen[next.vertex as usize]);
-        links.extend(inside.map(|next| Link {
-            cost: next.cost,
-            edge: next.edge,
-            trees: [vertex, next.vertex],
-        }));
-    }
-    let (mut sets, mut edges, mut cheapest) = (DisjointSets::new(chosen.len()), Vec::new(), Vec::new());
-    while links.len() > FOREST_MOST_SORTED {
-        cheapest.resize(chosen.len(), NONE);
-        for (place, link) in (0..).zip(&links) {
-            for tree in link.trees {
-                let best = &mut cheapest[tree as usize];
-                if links.get(*best as usize).is_none_or(|best| link.rank() < best.rank()) {
-                    *best = place;
-                }
-            }
-        }
-        for (place, link) in (0..).zip(&links) {
-            for tree in link.trees {
-                if cheapest[tree as usize] == place {
-                    cheapest[tree as usize] = NONE;
-                    edges.extend(sets.join(link.trees).then_some(link.edge));
-                }
-            }
-        }
-        links.retain_mut(|link| {
-            link.trees = link.trees.map(|tree| sets.find(tree));
-            link.trees[0] != link.trees[1]
-        });
-    }
-    links.sort_unstable_by_key(Link::rank);
-    edges.extend(links.iter().filter(|link| sets.join(link.trees)).map(|link| link.edge));
+/// The edges of the forest on the `chosen` vertices, cheapest first, and its trees.
+pub(super) fn of(graph: &Graph, chosen: &[bool]) -> (Vec<Span>, DisjointSets) {
+    let is_chosen = |vertex: Vertex| chosen[vertex as usize];
+    let mut edges = if FOREST_DENSE_SPACING * chosen.iter().filter(|&&it| it).count() >= chosen.len() {
+        let mut all = graph.cheapest_first().to_vec();
+        keep(&mut all, |[a, b]| is_chosen(a) & is_chosen(b));
+        all
+    } else {
+        graph.sorted_edges(is_chosen).collect()
+    };
+    let mut sets = DisjointSets::new(chosen.len());
+    keep(&mut edges, |ends| sets.splice(ends));
     (edges, sets)
+}
+
+/// As `retain`, but with no branch. In the order of their costs, nothing foretells which edges stay.
+pub(super) fn keep(edges: &mut Vec<Span>, mut stays: impl FnMut([Vertex; 2]) -> bool) {
+    let mut kept = 0;
+    for place in 0..edges.len() {
+        let edge = edges[place];
+        edges[kept] = edge;
+        kept += usize::from(stays(edge.1));
+    }
+    edges.truncate(kept);
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::graph::Edge;
+    use crate::graph::{Edge, EdgeId};
     use rand::{Rng, SeedableRng};
 
     #[test]
     fn the_forest_is_kruskals_whatever_the_ties_loops_and_parallel_edges() {
-        for seed in 0..20 {
+        for seed in 0..20u64 {
             let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(seed);
-            let vertices = FOREST_MOST_SORTED as u32 * random.random_range(1..8);
+            let vertices = 256 * random.random_range(1..8);
             let edge = |_| {
                 let from = random.random_range(0..vertices);
                 let to = (from + random.random_range(0..30)) % vertices;
                 Edge { ends: [from, to], cost: random.random_range(0..2 + seed * seed) }
             };
             let graph = Graph::new(vertices as usize, (0..4 * vertices).map(edge).collect(), vec![]);
-            let chosen = Vec::from_iter((0..vertices).map(|_| random.random_bool(0.8)));
+            let chosen =
+                Vec::from_iter((0..vertices).map(|_| random.random_bool([0.8, 0.2][seed as usize % 2])));
             let edge = |id: &EdgeId| graph.edges()[*id as usize];
             let (mut expected, mut sets) = (Vec::from_iter(0..4 * vertices), DisjointSets::new(chosen.len()));
             expected.sort_by_key(|id| edge(id).cost);
             expected.retain(|id| {
                 edge(id).ends.iter().all(|&end| chosen[end as usize]) && sets.join(edge(id).ends)
             });
-            let mut found = of(&graph, &chosen).0;
-            found.sort_by_key(|id| (edge(id).cost, *id));
-            assert_eq!(found, expected);
+            assert_eq!(Vec::from_iter(of(&graph, &chosen).0.iter().map(|edge| edge.0)), expected);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Steiner trees, and the best tree on a given set of vertices.
 
 use super::spanning_forest;
-use crate::graph::{EdgeId, Graph, Vertex, capped_sum};
+use crate::graph::{EdgeId, Graph, Span, Vertex, capped_sum};
 use search::Cost;
 
 /// A tree that joins all terminals.
@@ -24,11 +24,7 @@ impl Tree {
         if !graph.terminals().windows(2).all(|pair| sets.find(pair[0]) == sets.find(pair[1])) {
             return None;
         }
-        let ranked = prune(graph, edges).into_iter().map(|edge| (graph.edges()[edge as usize].cost, edge));
-        let mut ranked = Vec::from_iter(ranked);
-        ranked.sort_unstable_by_key(|&(cost, edge)| u128::from(cost) << 32 | u128::from(edge));
-        let cost = capped_sum(ranked.iter().map(|&(cost, _)| cost));
-        Some(Self { cost, edges: ranked.iter().map(|&(_, edge)| edge).collect() })
+        Some(Self::new(graph, prune(graph, edges).iter().map(|edge| edge.0).collect()))
     }
 
     /// The graph with only the tree's edges.
@@ -48,17 +44,16 @@ impl Tree {
 }
 
 /// Removes leaves that are not terminals from a forest, until there are none.
-fn prune(graph: &Graph, mut edges: Vec<EdgeId>) -> Vec<EdgeId> {
+fn prune(graph: &Graph, mut edges: Vec<Span>) -> Vec<Span> {
     // A leaf's only neighbour is the exclusive or of all its neighbours.
     let mut links = vec![(0u32, 0 as Vertex); graph.vertex_count()];
-    for &edge in &edges {
-        let [a, b] = graph.edges()[edge as usize].ends;
+    for &(_, [a, b]) in &edges {
         for (end, other) in [(a, b), (b, a)] {
             links[end as usize].0 += 1;
             links[end as usize].1 ^= other;
         }
     }
-    for mut leaf in edges.iter().flat_map(|&edge| graph.edges()[edge as usize].ends) {
+    for mut leaf in 0..links.len() as Vertex {
         while links[leaf as usize].0 == 1 && !graph.is_terminal(leaf) {
             let (_, other) = std::mem::take(&mut links[leaf as usize]);
             links[other as usize].0 -= 1;
@@ -66,6 +61,6 @@ fn prune(graph: &Graph, mut edges: Vec<EdgeId>) -> Vec<EdgeId> {
             leaf = other;
         }
     }
-    edges.retain(|&edge| graph.edges()[edge as usize].ends.iter().all(|&end| links[end as usize].0 > 0));
+    spanning_forest::keep(&mut edges, |[a, b]| links[a as usize].0.min(links[b as usize].0) > 0);
     edges
 }

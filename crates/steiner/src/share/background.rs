@@ -26,13 +26,14 @@ impl<T: Send + 'static> Background<T> {
         self.result.try_recv().ok().map(|result| result.unwrap_or_else(|panic| resume_unwind(panic)))
     }
 
-    /// The same once it has ended, or `None` after a stop. If no other thread has begun it, this one does.
+    /// The same once it has ended, or `None` after a stop. If no other thread comes to begin it, this one does,
+    /// and then sees no stop.
     pub fn wait(&self, stop: &dyn Fn() -> bool) -> Option<T> {
         let mut backoff = Backoff::default();
         loop {
             match self.take() {
                 None if stop() => return None,
-                None if rayon::yield_local() == Some(rayon::Yield::Executed) => {}
+                None if backoff.has_napped() && rayon::yield_local() == Some(rayon::Yield::Executed) => {}
                 None => backoff.wait(),
                 result => return result,
             }

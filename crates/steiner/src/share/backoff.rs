@@ -1,6 +1,6 @@
 //! Waiting for another thread that should be done within microseconds, but may have lost its core.
 
-use crate::tuning::{BACKOFF_NAP, BACKOFF_SPINS, BACKOFF_YIELDS};
+use crate::tuning::{BACKOFF_NAP, BACKOFF_NAPS, BACKOFF_SPINS, BACKOFF_YIELDS};
 
 /// It spins, then offers its core to others, and then sleeps.
 #[derive(Default)]
@@ -16,6 +16,11 @@ impl Backoff {
         } else {
             std::thread::sleep(BACKOFF_NAP);
         }
+    }
+
+    /// Whether an idle thread would have woken by now.
+    pub fn has_napped(&self) -> bool {
+        self.0 >= BACKOFF_SPINS + BACKOFF_YIELDS + BACKOFF_NAPS
     }
 
     pub fn has_spun(&self) -> bool {
