@@ -65,13 +65,21 @@ impl Prober {
                 continue;
             }
             self.grow_twigs(model, near, Weight::MAX);
+            // No bridge from here saves more, and few come near it.
+            let ways_in = model[near].ways.iter().filter(|way| self.is_out(way.to));
+            let dearest = ways_in.map(|way| way.cost).max().unwrap_or(0);
+            let most = best_gap(model, &walk, dearest, |vertex| self.is_out_or_beside(vertex)).0;
             for last in 1..self.twigs.len() {
+                let earnings = self.gain_with(last);
                 for way in model[self.twigs[last].vertex]
                     .ways
                     .iter()
                     .filter(|it| it.to != near && !self.is_out(it.to))
                 {
-                    let (branch, earnings, near_cost) = self.branch_to(model, last);
+                    if earnings - way.cost + most <= best.as_ref().map_or(0, |best| best.gain) {
+                        continue;
+                    }
+                    let (branch, near_cost) = self.branch_to(model, last);
                     let walked = walk.iter().position(|step| step.0 == way.to).unwrap_or(walk.len() - 1);
                     let stays = |vertex| vertex == way.to || branch.contains(&vertex);
                     let (saving, gap) = best_gap(model, &walk[..=walked], near_cost, stays);
@@ -86,11 +94,20 @@ impl Prober {
         best
     }
 
-    /// The best branch that has this twig, what it gains, and the cost of its edge to the root.
-    fn branch_to(&self, model: &Model, last: usize) -> (Branch, Weight, Weight) {
-        let (mut is_in, mut gain, mut top) = ([false; PROBE_BRIDGE_MOST_OUT + 1], 0, last);
+    /// What the best branch that has this twig gains.
+    fn gain_with(&self, last: usize) -> Weight {
+        let (mut gain, mut twig) = (0, self.twigs[last]);
+        while twig.parent != 0 {
+            (gain, twig) = (gain + twig.gain.min(0), self.twigs[twig.parent as usize]);
+        }
+        gain + twig.gain
+    }
+
+    /// That branch, and the cost of its edge to the root.
+    fn branch_to(&self, model: &Model, last: usize) -> (Branch, Weight) {
+        let (mut is_in, mut top) = ([false; PROBE_BRIDGE_MOST_OUT + 1], last);
         while self.twigs[top].parent != 0 {
-            (is_in[top], gain) = (true, gain + self.twigs[top].gain.min(0));
+            is_in[top] = true;
             top = self.twigs[top].parent as usize;
         }
         is_in[top] = true;
@@ -99,7 +116,7 @@ impl Prober {
         }
         let branch = self.twigs.iter().zip(is_in).filter(|it| it.1).map(|it| it.0.vertex).collect();
         let cost = model.way(self.twigs[0].vertex, self.twigs[top].vertex).map_or(0, |way| way.cost);
-        (branch, gain + self.twigs[top].gain, cost)
+        (branch, cost)
     }
 }
 

@@ -100,6 +100,11 @@ impl Prober {
         self.rank(vertex) != IN
     }
 
+    #[inline]
+    pub fn is_out_or_beside(&self, vertex: Vertex) -> bool {
+        self.is_out(vertex) || self.queued.has(vertex)
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.len() >= self.reach
     }
