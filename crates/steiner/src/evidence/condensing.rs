@@ -11,8 +11,8 @@ use search::Cost;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Whether a check is worth a thread of its own, and there is one.
-pub(crate) fn checks_beside(graph: &Graph) -> bool {
-    share::threads() > 1 && graph.edges().len() >= CHECK_BESIDE_EDGES
+pub(crate) fn checks_beside(edges: usize) -> bool {
+    share::threads() > 1 && edges >= CHECK_BESIDE_EDGES
 }
 
 /// It must be dropped if its notes lose a move.
@@ -29,7 +29,7 @@ impl Condensing {
         let is_behind = self.beside.as_ref().is_some_and(|&(count, _)| notes.are_too_long(count));
         self.collect(notes, |check| if is_behind { check.wait(stop) } else { check.take() });
         // Beside the search it costs nothing to check each dual as it comes, and then the last is all that is left.
-        let most = if checks_beside(graph) { graph.edges().len() } else { usize::MAX }
+        let most = if checks_beside(graph.edges().len()) { graph.edges().len() } else { usize::MAX }
             .min(NUMBERS_BEFORE_CONDENSING);
         let Some(moves) = self.beside.is_none().then(|| notes.copy_if_over(most)).flatten() else { return };
         let (count, problem) = (moves.len(), problem_of(graph));
@@ -40,7 +40,7 @@ impl Condensing {
                 .all(|next| !stop() && search.make_unless(next, stop).is_ok())
                 .then(|| search.into_move())
         };
-        if checks_beside(graph) {
+        if checks_beside(graph.edges().len()) {
             self.beside = Some((count, Background::start(|stop| check(&|| stop.load(Relaxed)))));
         } else if let Some(all) = check(stop) {
             notes.replace_first(count, all);

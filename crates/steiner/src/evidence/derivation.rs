@@ -3,11 +3,11 @@
 use super::argument::simplified;
 use super::{Reading, Trail, failure};
 use crate::graph::Graph;
-use crate::share::lock;
+use crate::share::{Later, lock};
 use crate::{Assurance, Technique};
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
 use proof::reduce::Piece;
-use proof::{Fingerprint, Outline, PieceReceipt, Receipts, Rejection, frame};
+use proof::{Fingerprint, Outline, PieceReceipt, Receipts, Rejection, Stop, frame};
 use search::{Cost, Failure, Receipt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -31,7 +31,8 @@ pub(crate) struct Evidence {
 
 pub(crate) struct Derivation {
     pub(super) keeps_steps: bool,
-    file: Arc<proof::Instance>,
+    /// `None` if it starts from another graph.
+    file: Option<Arc<Reading>>,
     /// The steps, if they are about some other graph than the file's, and go into an argument.
     inner: Option<Mutex<Vec<Run>>>,
     last_piece: AtomicU32,
@@ -41,18 +42,21 @@ pub(crate) struct Derivation {
     outline: Mutex<Outline>,
     reductions: Mutex<Vec<u8>>,
     rejection: OnceLock<(Failure, Technique)>,
+    /// A lemma that is checked beside the solver. Until that has ended, no bound and no receipt leaves here (rule 13).
+    lemma: OnceLock<Later<()>>,
 }
 
 impl Derivation {
     /// The chain starts from the checker's own reading of the file.
-    pub fn open(file: &Reading, assurance: Assurance) -> Result<Arc<Self>, Failure> {
-        Ok(Self::new(file.instance()?, None, assurance))
+    pub fn open(file: &Arc<Reading>, assurance: Assurance) -> Result<Arc<Self>, Failure> {
+        file.ensure_not_refused()?;
+        Ok(Self::new(Some(file.clone()), None, assurance))
     }
 
     /// For what a draft has left of a piece, with that piece's trail. `None` if no evidence is wanted.
     pub fn of_part(graph: &Graph, assurance: Assurance) -> Option<(Arc<Self>, Trail)> {
         (assurance != Assurance::Plain).then(|| {
-            let derivation = Self::new(Arc::default(), None, assurance);
+            let derivation = Self::new(None, None, assurance);
             (
                 derivation.clone(),
                 Trail::new(Piece::first(simplified(graph).with_leaves(graph.leaves())), derivation),
@@ -61,10 +65,10 @@ impl Derivation {
     }
 
     pub(super) fn inner(assurance: Assurance) -> Arc<Self> {
-        Self::new(Arc::default(), Some(Mutex::default()), assurance)
+        Self::new(None, Some(Mutex::default()), assurance)
     }
 
-    fn new(file: Arc<proof::Instance>, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
+    fn new(file: Option<Arc<Reading>>, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
         Arc::new(Self {
             keeps_steps: assurance == Assurance::Certify,
             file,
@@ -75,15 +79,58 @@ impl Derivation {
             outline: Mutex::default(),
             reductions: Mutex::default(),
             rejection: OnceLock::new(),
+            lemma: OnceLock::new(),
         })
     }
 
-    pub fn first_trail(self: &Arc<Self>) -> Trail {
-        Trail::new(Piece::whole(&self.file), self.clone())
+    fn file(&self) -> Result<Arc<proof::Instance>, Failure> {
+        self.file.as_ref().map_or_else(|| Ok(Arc::default()), |file| file.instance())
+    }
+
+    pub fn first_trail(self: &Arc<Self>) -> Result<Trail, Failure> {
+        Ok(Trail::new(Piece::whole(&*self.file()?), self.clone()))
+    }
+
+    /// The same once it has taken its `first_steps`, all on another thread. Its next step waits for that.
+    pub fn first_trail_beside(
+        self: Arc<Self>,
+        first_steps: impl FnOnce(Trail) -> Trail + Send + 'static,
+    ) -> Trail {
+        Trail::later(move || {
+            let trail = self.first_trail().map_err(|failure| self.reject(failure, Technique::Presolve));
+            first_steps(trail.unwrap_or_default())
+        })
+    }
+
+    /// Runs a check on another thread, unless one has been. If it fails, so does the whole derivation.
+    pub(super) fn check_beside(
+        self: &Arc<Self>,
+        technique: Technique,
+        check: impl FnOnce(Stop) -> Result<(), Failure> + Send + 'static,
+    ) {
+        let own = Arc::downgrade(self);
+        let run = move || {
+            if let (Err(failure), Some(own)) = (check(&|| own.strong_count() == 0), own.upgrade()) {
+                own.reject(failure, technique);
+            }
+        };
+        let mut run = Some(run);
+        self.lemma.get_or_init(|| run.take().map(Later::start).unwrap_or_default());
+        run.into_iter().for_each(|run| run());
+    }
+
+    /// Whether a conclusion would have to wait.
+    pub fn is_checking(&self) -> bool {
+        self.lemma.get().is_some_and(|lemma| !lemma.is_ready())
+    }
+
+    fn verdict(&self) -> Result<(), Failure> {
+        self.lemma.get().into_iter().for_each(|lemma| **lemma);
+        self.rejection().map_or(Ok(()), |(failure, _)| Err(failure.clone()))
     }
 
     pub fn confirm_infeasible(&self) -> Result<(), Failure> {
-        if self.file.is_feasible() {
+        if self.file()?.is_feasible() {
             Err(failure(Rejection("the terminals can be joined".into())))
         } else {
             Ok(())
@@ -97,11 +144,9 @@ impl Derivation {
 
     /// All trails must have been filed or dropped.
     pub fn conclude(&self) -> Result<Evidence, Failure> {
-        if let Some((failure, _)) = self.rejection() {
-            return Err(failure.clone());
-        }
+        self.verdict()?;
         Ok(Evidence {
-            file_hash: self.file.hash(),
+            file_hash: self.file()?.hash(),
             pieces: self.receipts(),
             last_piece: self.last_piece.load(Ordering::Relaxed),
             reductions: lock(&self.reductions).clone(),
@@ -109,7 +154,7 @@ impl Derivation {
     }
 
     pub(super) fn conclude_inner(&self) -> Result<(Vec<Run>, Vec<PieceReceipt>), Failure> {
-        self.rejection().map_or(Ok(()), |(failure, _)| Err(failure.clone()))?;
+        self.verdict()?;
         let runs = self.inner.as_ref().map(|runs| std::mem::take(&mut *lock(runs)));
         Ok((runs.unwrap_or_default(), self.receipts()))
     }
@@ -159,10 +204,13 @@ impl Derivation {
     }
 
     /// Its graph, and the bound on that which the checker has passed so far.
-    fn bound(&self) -> Option<(Fingerprint, Cost)> {
+    pub fn bound(&self) -> Option<(Fingerprint, Cost)> {
         // A rejected step is noted before its piece is posted.
         let bound = lock(&self.outline).lower_bound(&[]);
-        self.whole.get().filter(|_| self.rejection.get().is_none()).map(|&whole| (whole, bound))
+        self.whole
+            .get()
+            .filter(|_| !self.is_checking() && self.verdict().is_ok())
+            .map(|&whole| (whole, bound))
     }
 }
 

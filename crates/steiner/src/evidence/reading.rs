@@ -1,7 +1,7 @@
 //! The checker reads the file for itself, once on each machine.
 
 use super::failure;
-use crate::share::lock;
+use crate::share::{Later, lock};
 use search::Failure;
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -21,6 +21,17 @@ impl Reading {
 
     pub fn file_bytes(&self) -> usize {
         self.file_bytes
+    }
+
+    /// Has it read on another thread.
+    pub fn begin(self: &Arc<Self>) {
+        let own = self.clone();
+        Later::start(move || drop(own.instance()));
+    }
+
+    /// Fails if it has been read, and refused.
+    pub(super) fn ensure_not_refused(&self) -> Result<(), Failure> {
+        self.instance.get().map_or(Ok(()), |_| self.instance().map(drop))
     }
 
     pub(super) fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {

@@ -163,8 +163,8 @@ fn a_false_local_reduction_is_left_out_and_any_other_step_is_named() {
     let case = Case { vertices: 4, edges, terminals: vec![0, 1, 2], decimals: 0 };
     let after = |reduce: fn(&mut Trail)| {
         let derivation =
-            Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
-        reduce(&mut derivation.first_trail());
+            Derivation::open(&Reading::new(case.stp().as_bytes(), None).into(), Assurance::Verify).unwrap();
+        reduce(&mut derivation.first_trail().unwrap());
         derivation.conclude().err().map(|failure| failure.0).unwrap_or_default()
     };
     let local = |trail: &mut Trail| {
@@ -199,9 +199,10 @@ fn the_checker_follows_the_loss_of_an_edge_between_two_leaves() {
     let case = Case { vertices: 5, edges, terminals: vec![0, 3, 4], decimals: 0 };
     let settings = Settings::default().with_assurance(Assurance::Verify);
     let model = crate::format::parse(case.stp().as_bytes(), settings.rounding).unwrap().model;
-    let derivation = Derivation::open(&Reading::new(case.stp().as_bytes(), None), Assurance::Verify).unwrap();
+    let derivation =
+        Derivation::open(&Reading::new(case.stp().as_bytes(), None).into(), Assurance::Verify).unwrap();
     let (mut trail, part) =
-        (derivation.first_trail(), Arc::new(bare_search((*model.graph).clone(), settings)));
+        (derivation.first_trail().unwrap(), Arc::new(bare_search((*model.graph).clone(), settings)));
     trail.mark_leaves(&model.witnesses);
     let notes = trail.notes();
     let mut searcher = Engine::Cuts.searcher(part.part.clone(), notes.clone());

@@ -10,9 +10,10 @@ use super::walks::Walker;
 use super::{Derivation, Notes, crossing, failure, problem_of};
 use crate::Technique;
 use crate::graph::{Edge, Graph, Vertex};
+use crate::share::Later;
 use crate::tuning::NUMBERS_PER_RECORD;
 use proof::format::{Cases, Ends, Ground, Leaf, Listing, PieceId, Probing, Step, Walk};
-use proof::reduce::{Floor, Piece, Sequel};
+use proof::reduce::{Floor, Lemma, Piece, Sequel};
 use proof::{NEVER, Rejection, Stop};
 use search::{Cost, Failure};
 use std::collections::HashSet;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 
 /// The default follows nothing and allows everything. So does a clone, and a trail that has been rejected.
 #[derive(Default)]
-pub(crate) struct Trail(Option<Box<Log>>);
+pub(crate) struct Trail(Later<Option<Box<Log>>>);
 
 /// What the checker has passed of a piece. Only its trail can read it.
 pub(crate) struct PassedBound(Floor);
@@ -38,21 +39,28 @@ struct Log {
 
 impl Clone for Trail {
     fn clone(&self) -> Self {
-        Self(None)
+        Self::default()
     }
 }
 
 impl Trail {
     pub(super) fn new(piece: Piece, derivation: Arc<Derivation>) -> Self {
-        Self(Some(Box::new(Log {
-            piece,
-            derivation,
-            walker: Walker::default(),
-            steps: Vec::new(),
-            numbers: 0,
-            technique: Technique::Presolve,
-            survives_rejections: !cfg!(debug_assertions),
-        })))
+        Self(
+            Some(Box::new(Log {
+                piece,
+                derivation,
+                walker: Walker::default(),
+                steps: Vec::new(),
+                numbers: 0,
+                technique: Technique::Presolve,
+                survives_rejections: !cfg!(debug_assertions),
+            }))
+            .into(),
+        )
+    }
+
+    pub(super) fn later(make: impl FnOnce() -> Self + Send + 'static) -> Self {
+        Self(Later::start(|| make().0.take()))
     }
 
     /// Notes that are taken only if this trail can use them.
@@ -103,6 +111,13 @@ impl Trail {
         })
     }
 
+    /// Edges that cost nothing need no witness.
+    pub fn contract_free(&mut self, edges: Vec<Ends>) {
+        edges
+            .into_iter()
+            .for_each(|edge| self.take(|| Step::Contract { edge, side: Vec::new(), path: Vec::new() }));
+    }
+
     /// A test has planted a bug, so a rejection does not fail it.
     #[cfg(test)]
     pub fn expect_rejections(&mut self) {
@@ -138,7 +153,7 @@ impl Trail {
     }
 
     fn branch_off(&mut self, step: impl FnOnce(PieceId) -> Step) -> Self {
-        let mut trail = Self(None);
+        let mut trail = Self::default();
         self.with_log(|log| {
             let Some(piece) = log.take(step(log.derivation.next_piece()))? else { return Ok(()) };
             if piece.graph().terminal_count() > 1 {
@@ -174,7 +189,7 @@ impl Trail {
             Step::Close { cap, moves }
         };
         self.try_step(step, stop)?;
-        self.0 = None;
+        *self.0 = None;
         Ok(())
     }
 
@@ -217,7 +232,9 @@ impl Trail {
 
     /// Makes what has been checked so far count in [`super::checked_bound`].
     pub fn post(&self) {
-        self.0.iter().for_each(|log| log.derivation.post(&log.piece));
+        if self.0.is_ready() {
+            self.0.iter().for_each(|log| log.derivation.post(&log.piece));
+        }
     }
 
     /// Only the listing's edges stay. If it is stopped or rejected, nothing has changed.
@@ -236,6 +253,18 @@ impl Trail {
         self.try_step(|_| Step::Probe(probing.into()), stop)
     }
 
+    /// The same, but the edits are replayed beside the solver. A rejection then costs all that it has done since.
+    pub fn probe_beside(&mut self, probing: Probing) {
+        self.follow(Technique::Clauses);
+        self.with_log(|log| {
+            let check = |log: &mut Log, lemma: Lemma| {
+                log.derivation.check_beside(log.technique, |stop| lemma.check_unless(stop).map_err(failure));
+                Ok(())
+            };
+            log.take_with(Step::Probe(probing.into()), check).map(drop)
+        });
+    }
+
     /// The piece's number, if `graph` is what is left of it.
     pub fn hand_over(&mut self, graph: &Graph) -> Option<PieceId> {
         self.with_log(|log| match log.piece.problem().name() == problem_of(graph).name() {
@@ -252,7 +281,7 @@ impl Trail {
 
     /// A step that is rejected changes nothing. Nor does one whose check is stopped, and it fails too.
     fn try_step(&mut self, step: impl FnOnce(&mut Log) -> Step, stop: Stop) -> Result<(), Failure> {
-        let Some(log) = &mut self.0 else { return Ok(()) };
+        let Some(log) = &mut *self.0 else { return Ok(()) };
         let step = step(log);
         if stop() {
             return Err(Failure("the check was stopped".into()));
@@ -265,7 +294,7 @@ impl Trail {
     }
 
     fn with_log(&mut self, act: impl FnOnce(&mut Log) -> Result<(), Rejection>) {
-        if let Some(log) = &mut self.0
+        if let Some(log) = &mut *self.0
             && let Err(why) = act(log)
         {
             let failure = log.failure(why);
@@ -295,12 +324,20 @@ impl Log {
     }
 
     fn take_unless(&mut self, step: Step, stop: Stop) -> Result<Option<Piece>, Rejection> {
+        self.take_with(step, |log, lemma| log.piece.check_lemma(lemma, stop))
+    }
+
+    fn take_with(
+        &mut self,
+        step: Step,
+        check: impl FnOnce(&mut Self, Lemma) -> Result<(), Rejection>,
+    ) -> Result<Option<Piece>, Rejection> {
         let copy = self.derivation.keeps_steps.then(|| step.clone());
         let detached = match self.piece.apply(step)? {
             Sequel::Nothing => None,
             Sequel::Detached(piece) => Some(*piece),
             Sequel::Lemma(_) if self.derivation.is_checked_later() => None,
-            Sequel::Lemma(lemma) => self.piece.check_lemma(lemma, stop).map(|()| None)?,
+            Sequel::Lemma(lemma) => check(self, lemma).map(|()| None)?,
         };
         if let Some(step) = copy {
             self.numbers += numbers_of_step(&step);

@@ -9,7 +9,7 @@ mod tiled;
 mod workers;
 
 use crate::blueprint::{Blueprint, PartBlueprint};
-use crate::evidence::{Derivation, Evidence, Reading, blame, checked_bound};
+use crate::evidence::{Derivation, Evidence, Reading, Trail, blame, checked_bound};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lift::Settled;
@@ -19,8 +19,8 @@ use crate::reduce::Piece;
 use crate::schedule::Scheduled;
 use crate::tiles::{Round, Shelf, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, NETWORK_BYTES_PER_ITEM, SLICE_WORK,
-    WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FIRST_TREE_BESIDE_EDGES,
+    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
 };
 use crate::{Settings, Technique, bitmap};
 use progress::Progress;
@@ -53,22 +53,38 @@ impl Source {
         self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
     }
 
+    /// Whether the checker reads the file, and the first tree grows, while the first reduction is under way.
+    fn begins_side_by_side(&self, threads: usize) -> bool {
+        threads > 1 && self.graph.edges().len() >= FIRST_TREE_BESIDE_EDGES
+    }
+
     /// `None` if the terminals cannot be joined.
     fn begin(
         &self,
         history: Arc<History>,
         held: Option<Arc<Solution>>,
         seed: u64,
+        threads: usize,
     ) -> Result<Option<Subproblem>, Failure> {
-        let derivation = self.derivation()?;
+        let (derivation, is_beside) = (self.derivation()?, self.begins_side_by_side(threads));
+        self.file.iter().filter(|_| is_beside).for_each(Reading::begin);
         if search::flaws::is_planted(search::flaws::Flaw::FalseInfeasible) {
             return Ok(None);
         } else if !self.graph.is_feasible() {
             return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
         }
-        let mut trail = derivation.as_ref().map(Derivation::first_trail).unwrap_or_default();
-        trail.mark_leaves(&self.leaves);
-        let mut network = Network::new(&self.graph, history, trail);
+        let ((mut network, free), leaves) =
+            (Network::without_trail(&self.graph, history), self.leaves.clone());
+        let first_steps = move |mut trail: Trail| {
+            trail.mark_leaves(&leaves);
+            trail.contract_free(free);
+            trail
+        };
+        network.trail = match derivation.clone() {
+            Some(own) if is_beside => own.first_trail_beside(first_steps),
+            Some(own) => first_steps(own.first_trail()?),
+            None => Trail::default(),
+        };
         network.is_the_instance = true;
         if let Some(held) = held.and_then(|best| bitmap::tree_of(&self.graph, &best.bytes)) {
             network.remember_first_tree(&held.vertices(&self.graph));
@@ -130,7 +146,7 @@ impl Presolver {
     }
 
     fn begin(&self, held: Option<Arc<Solution>>) -> Result<Option<Subproblem>, Failure> {
-        self.source.begin(self.history.clone(), held, self.seed)
+        self.source.begin(self.history.clone(), held, self.seed, self.threads)
     }
 
     /// Returns whether it was interrupted.
@@ -158,8 +174,13 @@ impl Presolver {
         let workers = Workers {
             graph: self.graph(),
             settings: self.settings(),
+            grow: &|| first_tree::grow(&self.source),
             trees: &self.trees,
-            is_enough: &|work, edges| due(before + work, edges) || work >= until_saving,
+            // A draft would wait for the checker.
+            is_enough: &|work, edges| {
+                (due(before + work, edges) || work >= until_saving)
+                    && !derivations.iter().any(|derivation| derivation.is_checking())
+            },
             has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
         };
         let (pieces, is_interrupted) = workers.run(active, (progress, news), threads, context)?;
@@ -328,11 +349,16 @@ impl search::Presolver for Presolver {
             None => {
                 // The peer has seen that the job fits, but not what other jobs' searches have grown to.
                 let size = self.graph().vertex_count() + self.graph().edges().len();
-                let (source, history, seed) = (&self.source, &self.history, self.seed);
-                let begin = || source.begin(history.clone(), held.clone(), seed);
-                let both = || self.trees.grow_beside(begin, (source, threads), context);
-                let begun = search::with_room(NETWORK_BYTES_PER_ITEM * size, both);
-                self.trees.grow_first(&self.source, context);
+                let is_beside = self.source.begins_side_by_side(threads);
+                let begun = search::with_room(NETWORK_BYTES_PER_ITEM * size, || {
+                    if !is_beside {
+                        self.trees.grow_first(&self.source, context);
+                    }
+                    self.begin(held)
+                });
+                if begun.is_none() {
+                    self.trees.grow_first(&self.source, context);
+                }
                 match begun.transpose()? {
                     Some(Some(subproblem)) => vec![subproblem],
                     Some(None) => return Ok(Slice::Done(Presolved::Infeasible)),

@@ -49,7 +49,7 @@ impl Tiled {
             let pool = share::pool(1)
                 .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
             pool.install(|| {
-                Ok(own.begin(history, None, seed)?.map(|mut whole| {
+                Ok(own.begin(history, None, seed, 1)?.map(|mut whole| {
                     let graph = after_first_pass(&mut whole.pieces[0].piece.network, own.settings);
                     (whole, graph)
                 }))

@@ -8,7 +8,7 @@ use crate::schedule::Conditions;
 use crate::schedule::Scheduled;
 use crate::schedule::Sharing;
 use crate::share::{self, lock};
-use crate::tuning::{FIRST_TREE_BESIDE_EDGES, PIECE_TURN_WORK, POOL_POLL_INTERVAL};
+use crate::tuning::{PIECE_TURN_WORK, POOL_POLL_INTERVAL};
 use crate::{Settings, Technique, bitmap};
 use search::{Context, Cost, Failure};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -48,36 +48,6 @@ impl Trees {
         }
     }
 
-    /// Runs `task` on another thread, if there is one to spare. This one grows the first tree and improves it meanwhile.
-    pub fn grow_beside<T: Send>(
-        &mut self,
-        task: impl Fn() -> T + Sync,
-        (source, threads): (&Source, usize),
-        context: &mut dyn Context,
-    ) -> T {
-        std::thread::scope(|scope| {
-            let builder = std::thread::Builder::new().stack_size(search::WORKER_STACK_BYTES);
-            let is_worth_it = threads > 1 && source.graph.edges().len() >= FIRST_TREE_BESIDE_EDGES;
-            let beside = is_worth_it.then(|| builder.spawn_scoped(scope, &task).ok()).flatten();
-            self.grow_first(source, context);
-            let Some(beside) = beside else { return task() };
-            if let Some(Some(tree)) = &mut self.grown {
-                let (graph, stop) = (&source.graph, || beside.is_finished());
-                let offer = &mut |tree: &Tree| {
-                    bitmap::solution(graph, tree).into_iter().for_each(|it| context.offer(it))
-                };
-                *tree = first_tree::improve(
-                    graph,
-                    std::mem::take(tree),
-                    (source.settings, threads),
-                    &stop,
-                    offer,
-                );
-            }
-            beside.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    }
-
     fn listen(&self, graph: &Graph, context: &dyn Context) {
         if context.cutoff() < self.known.fetch_min(context.cutoff(), Relaxed)
             && let Some(tree) = context.best().and_then(|best| bitmap::tree_of(graph, &best.bytes))
@@ -90,6 +60,8 @@ impl Trees {
 pub(super) struct Workers<'a> {
     pub graph: &'a Graph,
     pub settings: Settings,
+    /// The first tree, if it has yet to be grown.
+    pub grow: &'a (dyn Fn() -> Option<Tree> + Sync),
     pub trees: &'a Trees,
     /// Asked after each step, with the work so far and the edges that are still open.
     pub is_enough: &'a (dyn Fn(u64, usize) -> bool + Sync),
@@ -143,7 +115,8 @@ impl Workers<'_> {
                         scope.spawn_fifo(move |scope| batch.work_on(scheduled, scope));
                     }
                     if seeks_first_tree {
-                        let trees = held.into_iter().chain(self.trees.grown.clone().flatten());
+                        let grow = || (self.grow)().inspect(|tree| batch.progress.offer(tree));
+                        let trees = held.into_iter().chain(self.trees.grown.clone().unwrap_or_else(grow));
                         let best = trees.min_by_key(|tree| tree.cost);
                         let stop = || conditions.stopped() || batch.progress.is_finished();
                         let improve = |tree| {

@@ -138,3 +138,28 @@ fn any_tree_of_a_larger_kernel_maps_back_for_no_more() {
     }
     assert!(checked > 500, "{checked}");
 }
+
+#[test]
+fn a_false_kernel_that_is_checked_beside_the_solver_gives_no_bound_and_no_receipt() {
+    let mut refused = 0;
+    for seed in seeds(40) {
+        let graph = town(&mut Pcg64Mcg::seed_from_u64(seed), 150);
+        let (derivation, trail) = Derivation::of_part(&graph, Assurance::Verify).unwrap();
+        let mut network = Network::new(&graph, History::new(graph.edges().len()).into(), trail);
+        let (kernel, _) =
+            crate::probing::kernel(&network, Scale::default(), Settings::default(), &false.into());
+        let Some(mut step) = kernel.map(|kernel| kernel.step) else { continue };
+        let is_true = seed % 2 == 0;
+        step.fixed += u64::from(!is_true);
+        network.trail.probe_beside(step);
+        if network.trail.is_on() {
+            network.trail.file();
+            assert!(is_true || derivation.bound().is_none(), "seed {seed}");
+            assert_eq!(derivation.conclude().is_ok(), is_true, "seed {seed}");
+            assert_eq!(derivation.bound().is_some(), is_true, "seed {seed}");
+            refused +=
+                usize::from(derivation.rejection().is_some_and(|it| it.1 == crate::Technique::Clauses));
+        }
+    }
+    assert!(refused > 10, "{refused}");
+}

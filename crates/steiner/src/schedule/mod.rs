@@ -121,7 +121,11 @@ impl Scheduled {
 
     /// Whether a draft would now save a root that is still being worked on.
     pub fn is_at_long_root(&self) -> bool {
-        self.race.as_ref().is_some_and(|race| race.long_root().is_some_and(|search| search.is_at_root()))
+        let goes_on = |race: &&Race| race.pruning().is_none_or(|pruning| !pruning.is_decisive);
+        self.race
+            .as_deref()
+            .filter(goes_on)
+            .is_some_and(|race| race.long_root().is_some_and(|search| search.is_at_root()))
     }
 
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.

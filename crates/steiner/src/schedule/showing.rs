@@ -47,7 +47,7 @@ impl Showing {
                 self.claimed = 0;
             }
         }
-        let is_beside = !is_last && checks_beside(graph);
+        let is_beside = !is_last && checks_beside(graph.edges().len());
         // Otherwise the checker has one thread, and the others wait for it.
         let earned = match is_beside {
             true => work.saturating_mul(CHECK_BESIDE_GAIN),

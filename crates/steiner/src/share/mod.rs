@@ -3,10 +3,12 @@
 mod background;
 mod backoff;
 mod growing;
+mod later;
 
 pub(crate) use background::Background;
 pub(crate) use backoff::Backoff;
 pub(crate) use growing::growing_pool;
+pub(crate) use later::Later;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};

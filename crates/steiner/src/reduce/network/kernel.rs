@@ -1,6 +1,7 @@
 //! Replaces the instance's network by what probing leaves of it.
 
 use super::{Network, Node};
+use crate::evidence::checks_beside;
 use crate::format::disguise::at_most_one_of;
 use crate::graph::{Edge, EdgeId, Graph, Neighbour, Role, Vertex};
 use crate::lift::Fold;
@@ -60,7 +61,11 @@ impl Network {
         let terminals = step.terminals.iter().copied().chain(leaves);
         terminals.zip(roles).for_each(|(terminal, role)| kernel.set_role(terminal, role));
         kernel.fixed_cost = self.fixed_cost + step.fixed;
-        self.trail.probe(step, &|| run.stopped())?;
+        if checks_beside(self.edge_count) {
+            self.trail.probe_beside(step);
+        } else {
+            self.trail.probe(step, &|| run.stopped())?;
+        }
 
         let (sure, folds): (Vec<_>, Vec<_>) =
             notes.folds.into_iter().partition(|(_, rivals)| rivals.is_empty());

@@ -65,9 +65,15 @@ pub(crate) struct Network {
 
 impl Network {
     /// Drops loops, keeps the cheapest of parallel edges, and contracts every edge that costs nothing.
-    pub fn new(graph: &Graph, history: Arc<History>, trail: Trail) -> Self {
-        let mut network = Self::empty(history);
-        network.trail = trail;
+    pub fn new(graph: &Graph, history: Arc<History>, mut trail: Trail) -> Self {
+        let (network, free) = Self::without_trail(graph, history);
+        trail.contract_free(free);
+        Self { trail, ..network }
+    }
+
+    /// Also returns the edges that it has contracted, each with the end that stays first.
+    pub fn without_trail(graph: &Graph, history: Arc<History>) -> (Self, Vec<[Vertex; 2]>) {
+        let (mut network, mut free) = (Self::empty(history), Vec::new());
         let mut cheapest = vec![NOWHERE; graph.vertex_count()];
         for vertex in 0..graph.vertex_count() as Vertex {
             let links = Vec::with_capacity(graph.neighbours(vertex).len());
@@ -87,11 +93,11 @@ impl Network {
             }
         }
         for edge in 0..network.edge_limit() as EdgeId {
-            if network.edge(edge).is_some_and(|wire| wire.cost == 0) {
-                network.merge_ends(edge);
+            if let Some(&Wire { ends: [a, b], cost: 0, .. }) = network.edge(edge) {
+                free.extend(network.merge_ends(edge).map(|kept| [kept, a ^ b ^ kept]));
             }
         }
-        network
+        (network, free)
     }
 
     fn empty(history: Arc<History>) -> Self {
