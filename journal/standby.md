@@ -17,7 +17,7 @@ A search with a weak bound is still rescued by the trials of other bounds, which
 
 | Seeds 0 to 4 | Mean | The best of two, on average | The best of five |
 |---|---|---|---|
-| fnl4461fst | 17.4 | 15.1 | 13.9 |
+| fnl4461fst | 17.4 | 15.6 | 13.9 |
 | rt04 | 14.3 | 12.7 | 10.4 |
 | track2-198 | 10.2 | 8.9 | 7.1 |
 | lin36, from 2.4 to 28.7 | 14.0 | 6.2 | 2.4 |

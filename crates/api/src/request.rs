@@ -24,7 +24,7 @@ pub struct SubmitParameters {
     pub ticket: Option<String>,
     /// Up to 200 bytes. The default is the name in the file.
     pub name: Option<String>,
-    /// -8 to 8. Each step up doubles the job's share of the fleet.
+    /// -8 to 8. Each step up doubles the job's part of its user's share of the fleet.
     pub priority: Option<i8>,
     /// Seconds, after which the job stops unproved.
     pub time_limit: Option<f64>,
@@ -56,7 +56,7 @@ pub struct ResumeParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PriorityParameters {
-    /// From -8 to 8. Each step up doubles the job's share of the fleet.
+    /// From -8 to 8. Each step up doubles the job's part of its user's share of the fleet.
     pub priority: i8,
     #[param(inline)]
     pub edges: Option<Edges>,

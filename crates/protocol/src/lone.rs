@@ -53,7 +53,7 @@ impl Found {
 
     /// A checkpoint of these findings, and of a plan with each part's best solution and finished codes.
     pub fn with_plan(self, plan: Vec<u8>, parts: Vec<(Solution, Trie)>) -> Vec<u8> {
-        self.with_progress(Some((PlanOffer::searched(BlobId::of(&plan), None), plan)), parts)
+        self.with_progress(Some((PlanOffer::searched(BlobId::of(&plan)), plan)), parts)
     }
 
     fn with_progress(self, plan: Option<(PlanOffer, Vec<u8>)>, parts: Vec<(Solution, Trie)>) -> Vec<u8> {

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
 
-    /// Each step up doubles a job's share of the fleet
+    /// Each step up doubles a job's part of its user's share of the fleet
     #[arg(long, default_value_t = 0, allow_negative_numbers = true, value_parser = clap::value_parser!(i8).range(-8..=8))]
     priority: i8,
 

@@ -233,7 +233,7 @@ impl Plans {
     pub(super) fn weigh(&self, id: BlobId) -> Option<PlanOffer> {
         let offers = [self.wanted.map(|(wanted, _)| wanted), self.unopened(), self.opening];
         let known = offers.into_iter().flatten().filter(|offer| offer.id == id).max();
-        let offer = known.unwrap_or_else(|| PlanOffer::searched(id, self.search().map(Search::offer_now)));
+        let offer = known.unwrap_or(PlanOffer::searched(id));
         let is_better = self.latest().map(Search::offer).is_none_or(|held| held.id != id && held < offer);
         (is_better && !self.has_ended).then_some(offer)
     }

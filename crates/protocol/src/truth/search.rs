@@ -273,7 +273,7 @@ impl Search {
     }
 
     /// The plan, with all the work that is behind it now.
-    pub(super) fn offer_now(&self) -> PlanOffer {
+    fn offer_now(&self) -> PlanOffer {
         self.offer.after(self.own_nodes())
     }
 }

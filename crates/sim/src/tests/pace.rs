@@ -240,6 +240,7 @@ fn a_cut_that_heals_before_work_runs_short_wastes_little() {
 
 #[test]
 fn peers_that_cannot_start_a_job_do_not_pass_it_to_and_fro_at_the_speed_of_the_network() {
+    // The last is the largest, so it must wait for the workers that linger.
     let subjects = (0..6).map(|_| job(3, 0)).chain([job(3, 20_000)]);
     let mut fleet = Stage::new(1, 2, Duration::from_secs(100), subjects.collect());
     // Every thread is left with a worker that is slow to stop.

@@ -67,8 +67,7 @@ impl Summary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanOffer {
     /// Its rank, a signed byte that travels with the plan and never falls. Drafts count up from the least. A plan
-    /// that is searched has the order of magnitude of its nodes, or two more than the plan that it
-    /// replaced. So that one cannot catch up while the news is on its way.
+    /// that is searched has the order of magnitude of its nodes.
     pub work: u8,
     pub id: BlobId,
     /// Counts on where the ranks of drafts end, since a long root makes thousands.
@@ -86,8 +85,8 @@ impl PlanOffer {
         }
     }
 
-    pub fn searched(id: BlobId, after: Option<Self>) -> Self {
-        Self::ranked(after.map_or(0, |last| last.rank().saturating_add(2).max(0)), id)
+    pub fn searched(id: BlobId) -> Self {
+        Self::ranked(0, id)
     }
 
     pub fn is_draft(self) -> bool {

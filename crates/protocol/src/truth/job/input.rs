@@ -1,0 +1,109 @@
+//! Where a job's file is: on its way, here, or on the disks of two sites.
+
+use super::Job;
+use crate::PeerId;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::Verdict;
+use crate::truth::Upload;
+use crate::truth::held_verdict::HeldVerdict;
+use crate::truth::upload::Elsewhere;
+use search::Cost;
+
+impl Job {
+    /// Whether only its name is here: its file is on its way, or its upload broke off. No client has been shown it.
+    pub fn is_hollow(&self) -> bool {
+        let mark = self.verdict.mark();
+        !self.file.is_held()
+            && self.fit.can_fetch(self.spec.file)
+            && !self.was_stored_twice()
+            && mark.cost == Cost::MAX
+            && !mark.is_final()
+    }
+
+    /// Whether two sites are known to have had its file.
+    pub fn has_crossed(&self) -> bool {
+        self.upload >= Upload::Abroad && !self.is_hollow()
+    }
+
+    /// Another peer has said so, or has done what it would not do otherwise.
+    pub fn on_crossed(&mut self) {
+        self.upload = self.upload.max(Upload::Abroad);
+    }
+
+    /// Whether two sites are known to have had it on their disks. Its verdict then no longer waits for the file.
+    pub fn was_stored_twice(&self) -> bool {
+        self.elsewhere == Elsewhere::StoredTwice || self.acknowledged.is_any()
+    }
+
+    /// Another peer has said so.
+    pub fn on_stored_twice(&mut self) {
+        self.elsewhere = Elsewhere::StoredTwice;
+        self.on_crossed();
+    }
+
+    /// That peer's disk has the job with its file.
+    pub fn on_stored_at(&mut self, holder: PeerId, out: &Outbox) {
+        if holder.site != out.me().site || out.sites_to_store() == 1 {
+            self.elsewhere = self.elsewhere.max(Elsewhere::StoredAbroad);
+        }
+    }
+
+    /// Whether it takes verdicts on their senders' word, since it cannot read the file, or not soon.
+    pub fn does_without_file(&self) -> bool {
+        self.file.lacks_memory() || self.is_too_large() || (self.was_stored_twice() && !self.file.is_held())
+    }
+
+    /// That peer has the file. With this one's copy that will make two sites, unless it would answer without a copy.
+    pub fn on_file_at(&mut self, holder: PeerId, out: &Outbox) {
+        let waits_for_it = self.fit.can_fetch(self.spec.file) && self.fit.can_be_read_here();
+        if holder.site != out.me().site && (waits_for_it || self.file.is_held()) {
+            self.on_crossed();
+        }
+    }
+
+    /// No vote can rest on a record from before the file has crossed, and the next would queue behind it.
+    /// A small file crosses sooner than a slow disk writes.
+    pub(super) fn awaits_second_site(&self, out: &mut Outbox) -> bool {
+        self.upload == Upload::AtOneSite
+            && !self.disk.has_begun_record()
+            && out.write_time() > out.timing.retry()
+            && !out.is_due(self.submitted + out.timing.retry())
+    }
+
+    pub(super) fn follow_upload(&mut self) {
+        if self.acknowledged.is_any() || self.verdict.mark().is_forgotten() {
+            self.on_crossed();
+        }
+        if self.elsewhere == Elsewhere::StoredAbroad && self.stored().is_some() {
+            self.on_stored_twice();
+        }
+        if self.upload == Upload::Abroad && (self.file.is_surely_on_disk() || self.was_stored_twice()) {
+            self.upload = Upload::Stored;
+        }
+    }
+
+    /// What the disk gets of a hollow job that has ended. A record with an end has had its file, and so may have been shown.
+    pub(super) fn verdict_until_the_file_comes(&self) -> Option<HeldVerdict> {
+        let is_early = !self.is_running() && self.disk.mark().is_none_or(|stored| stored.end.is_none());
+        let unended = || HeldVerdict::new(Verdict { end: None, ..self.verdict.clone() }, false);
+        (is_early && self.is_hollow()).then(unended)
+    }
+
+    /// Whether the disk lacks a file that it has had, or that two sites have, which no broken upload could explain.
+    pub fn has_lost_file(&self) -> bool {
+        self.file.is_torn() || (self.disk.upload() == Some(Upload::Stored) && !self.file.may_be_on_disk())
+    }
+
+    /// Whether this peer lacks the file, and has no memory to fetch it.
+    pub fn is_too_large(&self) -> bool {
+        !self.file.is_held() && !self.fit.can_fetch(self.spec.file)
+    }
+
+    /// Returns whether the file is being read back. One that is too large for this peer is left alone.
+    pub(in crate::truth) fn check_file(&mut self, out: &mut Outbox) -> bool {
+        if self.fit.can_fetch(self.spec.file) {
+            self.file.check(self.id, out);
+        }
+        self.file.is_being_read()
+    }
+}

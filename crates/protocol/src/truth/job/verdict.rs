@@ -1,0 +1,213 @@
+//! Every change of a job's verdict.
+
+use super::Job;
+use crate::Note;
+use crate::base::activity::Activity;
+use crate::base::outbox::Outbox;
+use crate::base::verdict::{End, EndKind, Mark, Verdict};
+use crate::truth::held_verdict::{Basis, HeldVerdict};
+use crate::truth::unopened::Unopened;
+use search::{Cost, Failure, Instance, Solution, Standing};
+use std::sync::Arc;
+
+impl Job {
+    pub fn verdict(&self) -> &Verdict {
+        &self.verdict
+    }
+
+    pub fn held_verdict(&self) -> &HeldVerdict {
+        &self.verdict
+    }
+
+    /// Whether the verdict must not be shown or sent until a tree has been read. Say that you [need](Tree::need) it.
+    pub fn awaits_tree(&self) -> bool {
+        self.verdict.is_abridged() || self.tree.awaits_predecessor
+    }
+
+    /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
+    pub fn is_settled(&self) -> bool {
+        let mark = self.verdict.mark();
+        mark.is_unbeatable() && self.acknowledged.is_exactly(mark)
+    }
+
+    /// It must have been checked, if the job's steps are (rule 13).
+    pub fn raise_bound(&mut self, bound: Cost) {
+        self.verdict.hear_bound(bound);
+    }
+
+    /// A whole solution from this peer's own presolve.
+    pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
+        self.merge(&Verdict::of(best), out);
+        self.acknowledged.owe();
+    }
+
+    /// Merges a verdict, and returns whether all of it could be verified.
+    pub fn merge(&mut self, other: &Verdict, out: &mut Outbox) -> bool {
+        self.merge_else(
+            other,
+            if self.does_without_file() { Basis::SendersWord } else { Basis::Nothing },
+            out,
+        )
+    }
+
+    /// It is verified only if the file is parsed already.
+    pub fn merge_on_trust(&mut self, other: &Verdict, out: &mut Outbox) {
+        self.merge_else(other, Basis::SendersWord, out);
+    }
+
+    fn merge_else(&mut self, other: &Verdict, if_unparsed: Basis, out: &mut Outbox) -> bool {
+        if self.is_running() && other.end.is_some() {
+            self.assemble_best(out);
+        }
+        let before = self.verdict.mark();
+        self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
+        let after = self.verdict.mark();
+        if self.tree.is_lost() {
+            self.verdict.fill_from(other, false);
+            self.file.instance().into_iter().for_each(|instance| self.verdict.read(&**instance));
+        }
+        if let Some(end) = after.end.filter(|_| after.end != before.end) {
+            match (self.plans.end(), &mut self.alone) {
+                ((search @ Some(_), _), Some(alone)) => alone.last_search = search,
+                ((search, unopened), None) if end != EndKind::Optimal => {
+                    search.into_iter().for_each(|search| self.kept.keep(search.progress(), out));
+                    if let Some(progress) = unopened.as_ref().and_then(Unopened::progress) {
+                        self.kept.keep(progress, out);
+                    } else if let Some(ledgers) = unopened.as_ref().and_then(Unopened::ledgers) {
+                        self.kept.on_ledgers(ledgers, out);
+                    }
+                }
+                _ => {}
+            }
+            self.hints.on_end();
+            out.note(Note::Ended { job: self.id.to_string(), status: end.status() });
+        }
+        let complete = after.covers(other.mark());
+        if !complete {
+            self.file.verify_later(other, out);
+        }
+        complete
+    }
+
+    pub fn end(&mut self, kind: EndKind, failure: Option<String>, out: &mut Outbox) {
+        let Standing { lower_bound, nodes, .. } = self.standing();
+        self.verdict.raise_bound(Some(lower_bound));
+        let end = End {
+            kind,
+            lower_bound,
+            nodes,
+            elapsed: self.elapsed(out),
+            failure,
+            by: Some(out.me()),
+            plan: self.plan(),
+        };
+        self.merge(&Verdict { end: Some(end), ..self.verdict.clone() }, out);
+        self.acknowledged.owe();
+    }
+
+    /// The host has verified the solutions, so the job need not run for even a moment while its file is parsed.
+    pub fn restore(&mut self, verdict: &Verdict, out: &mut Outbox) {
+        self.verdict.take_findings(&HeldVerdict::new(verdict.clone(), false));
+        self.merge_on_trust(verdict, out);
+        self.acknowledged.owe();
+    }
+
+    /// Sets the job aside for the whole fleet. A quorum must have agreed (rules 11 and 14).
+    pub fn fail(&mut self, failure: Failure, out: &mut Outbox) {
+        out.note(Note::trouble(self.id, &failure));
+        self.end(EndKind::Failed, Some(failure.0), out);
+    }
+
+    /// The only way to `optimal`: every part's root is finished (rule 5), and not just within a gap.
+    pub(super) fn conclude_if_proved(&mut self, out: &mut Outbox) {
+        let (Some(search), Some(instance)) = (self.search(), self.file.instance().cloned()) else { return };
+        if !search.is_finished() || self.hints.restrictions.resting {
+            return;
+        } else if !search.is_proved() {
+            return self.end(EndKind::Stopped, None, out);
+        }
+        match search.assemble(&*instance) {
+            Ok(best) if best.cost <= self.verdict.mark().cost => {
+                self.merge(&Verdict::of(Arc::new(best)), out);
+                self.end(EndKind::Optimal, None, out);
+            }
+            Ok(best) => {
+                let failure = Failure(format!("proved {}, but holds a cheaper solution", best.cost));
+                self.set_back(Activity::Conclude, failure);
+            }
+            Err(failure) => self.set_back(Activity::Conclude, failure),
+        }
+    }
+
+    /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
+    pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
+        self.take_bound_of(mark);
+        if mark.cost < self.verdict.mark().cost {
+            self.assemble_best(out);
+        }
+    }
+
+    pub fn take_bound_of(&mut self, mark: Mark) {
+        self.verdict.raise_bound(mark.bound);
+    }
+
+    /// Brings the verdict up to date for a client. Once the job has ended, what this peer alone has heard is left out.
+    pub fn prepare_to_show(&mut self, out: &mut Outbox) {
+        self.assemble_best(out);
+        if self.is_running() {
+            self.verdict.raise_bound(Some(self.standing().lower_bound));
+        }
+    }
+
+    /// Both have the same file, so what this peer has verified for one holds for the other.
+    pub(in crate::truth) fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
+        let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
+        self.tree.awaits_predecessor = false;
+        if predecessor.has_crossed() {
+            self.on_crossed();
+        }
+        if mine.is_unbeatable() || theirs.is_forgotten() {
+            return;
+        } else if predecessor.tree.awaits_predecessor
+            || (theirs.is_cheaper_than(mine) && predecessor.awaits_tree())
+        {
+            self.tree.awaits_predecessor = true;
+            return;
+        }
+        self.verdict.take_findings(&predecessor.verdict);
+        if let Some(instance) = self.file.instance().filter(|_| theirs.is_cheaper_than(mine)) {
+            self.verdict.read(&**instance);
+        }
+        if theirs.is_final() {
+            self.merge(&predecessor.verdict, out);
+        }
+    }
+
+    pub fn stop_at_limits(&mut self, out: &mut Outbox) {
+        let options = &self.spec.options;
+        let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
+        let close_enough = options.gap_ppm.is_some_and(|gap| {
+            let (Some(upper_bound), lower_bound) = (self.best_cost(), self.standing().lower_bound) else {
+                return false;
+            };
+            let Some(offset) = self.file.instance().map(|instance| instance.offset()) else { return false };
+            u128::from(upper_bound.saturating_sub(lower_bound.max(offset))) * 1_000_000
+                <= u128::from(upper_bound.saturating_sub(offset)) * u128::from(gap)
+        });
+        if self.is_running() && (out_of_time || close_enough) {
+            self.end(EndKind::Stopped, None, out);
+        }
+    }
+
+    /// Brings the verdict up to date with the parts' best solutions. It is done only when someone will look.
+    pub fn assemble_best(&mut self, out: &mut Outbox) {
+        let (Some(search), Some(instance)) = (self.plans.search_mut(), self.file.instance()) else { return };
+        if search.take_improved() {
+            let instance: &dyn Instance = &**instance;
+            match search.assemble(instance) {
+                Ok(best) => self.verdict.merge(&Verdict::of(Arc::new(best)), Basis::Instance(instance)),
+                Err(failure) => out.note(Note::trouble(self.id, failure)),
+            }
+        }
+    }
+}
