@@ -37,3 +37,12 @@ The express worker let one file of up to 16 KiB pass. Now a job ignores lingerin
 - **Machines.** A running presolve moves to an idle machine if it loses at most an eighth of its time, or has at most a quarter of the threads. Two that never make a draft and have half each stay together: four more threads gain too little to repay a fresh start.
 - **A wrong guess.** On three machines the quarter below took 48.9 s, with one machine idle for 8 s. Moving jobs there gave 48.0. The cause was that placing stopped at one presolve for each thread, so the first peer kept 24 of the 40.
 
+Simulated, with presolves that scale perfectly, on three seeds. Two of 40 maps take 30 s on a machine of their own, and the rest about 35 s together.
+
+| Machines | 112 | 9 | 3 |
+|---|---|---|---|
+| Seconds | 30.4 | 32.7 to 33.7 | 43.0 to 43.6 |
+
+Three machines could do it in about 32 s if the long maps were known and went first. A fair queue does not know them.
+
+Real peers showed **no gain** for a batch, in one run each on four busy cores: eleven `country` maps on two peers of two threads took 22.5 s before and 23.2 s now, of which the work alone needs 18. Peers of eight real cores were not timed.

@@ -349,4 +349,5 @@ The test of a focused run now does as its second reader asked: it takes the solv
 | Gone: `a_long_presolve_gets_racers_…`, `searches_that_take_turns_are_still_ended_by_their_challengers`, `a_challengers_plan_ends_in_a_certificate`, the two in `local`'s `challenge.rs`, and four in `replanning.rs` | Each needed a racer or a challenger. No test now has one machine replace its plan |
 | `the_sides_of_a_partition_…` and `old_disks_do_not_bring_a_replaced_plan_back` get their rival plans from a partition during presolve | The same demands, and one change of plan fewer |
 | The three planted flaws of crossing plans have a scene of their own | The usual seeds still caught them, but only at the 402nd and the 1,263rd. So random runs change plans far less often than before |
+| `imports_go_only_downward` lets `Job`'s methods lie in `truth/job/`, and not only in one file | **Looser** by that folder, since the file was split |
 | `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` has plain endless searches | The same limit |

@@ -40,6 +40,8 @@ A quick roll call is wrong more often, and an overtaken planner used to go on as
 | No standby | 2.9 | 2.6 | 1.8 |
 | One | 2.9 | 0.3 | 0.3 |
 
+On four real one-thread peers, in one run each, fnl4461fst and rt04 took 19.3 and 9.4 s with racers, and 16.7 and 10.4 s with a standby. The processor seconds of both fell from 109 to 48.
+
 `improve` ran heuristics on idle threads for a plan's first seconds. It [made small peers run short](bugs/many-small-peers-try-a-large-job.md), and went without being measured by itself.
 
 ## What is left

@@ -292,6 +292,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [On slow disks, a wiped site can refuse for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
+| [An easy job that comes just as memory runs short now and then takes over 3 s](an-easy-job-meets-a-shortage.md) | Open |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
@@ -316,6 +317,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
+| [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |

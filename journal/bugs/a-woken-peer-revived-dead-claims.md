@@ -8,6 +8,7 @@ Class 5. Fixed.
 They covered true orphans for another lease, and could wait out a second peer's pause too. The rescue that followed named the dead peer.
 
 **Fix.** For 2 s after a pause a peer takes no claims from messages, and holds no roll call (`base/claims.rs`). It watches for a lease before it rescues in any case.
+The longest rescue of 100 simulated runs is now 13.4 s. [The miss of throughput](../short-waits.md#the-miss-in-random-kills) that once came with it was not seen again, and is not explained.
 
 **Test.** `a_peer_that_wakes_brings_no_dead_peers_claims_back`, in `sim/src/tests/planners.rs`.
 

@@ -9,9 +9,11 @@ fn protocol() -> Crate {
     Crate::read(env!("CARGO_MANIFEST_DIR"), &LAYERS)
 }
 
-/// The types that every layer handles keep all their methods in one file.
+/// The types that every layer handles keep all their methods in one file, or in a folder of their own name.
 fn scattered_impls(source: &Source) -> Vec<String> {
-    let is_scattered = |name: &&str| matches!(*name, "Job" | "Jobs" | "Outbox") && !source.defines(name);
+    let is_home =
+        |name: &str| source.defines(name) || source.path.contains(&format!("/{}/", name.to_lowercase()));
+    let is_scattered = |name: &&str| matches!(*name, "Job" | "Jobs" | "Outbox") && !is_home(name);
     source
         .implemented()
         .filter(is_scattered)

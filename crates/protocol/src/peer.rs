@@ -450,10 +450,16 @@ impl Peer {
             }
             Body::Placed(placed) => {
                 let (job, generation) = (placed.summary.job, placed.generation);
+                let file_at = placed.summary.has_file.then_some(from).or(placed.file_at);
                 spread.on_summary(from, placed.summary, jobs, overlay, out);
-                jobs.wake(job)
-                    .into_iter()
-                    .for_each(|job| self.schedule.on_placed(from, job, generation, out));
+                if let Some(job) = jobs.wake(job) {
+                    job.hints.file_at = file_at;
+                    placed
+                        .file_at
+                        .into_iter()
+                        .for_each(|source| spread.files.on_file_offer(source, job, out));
+                    self.schedule.on_placed(from, job, generation, out);
+                }
             }
             Body::WantSummary(job) => spread.catalog.send_summary(from, job, jobs, out),
             Body::Gossip(batch) => spread.gossip.on_gossip(from, batch, jobs, overlay, out),

@@ -161,7 +161,11 @@ impl Placement {
         let Some(presolve) = pool.queue.pop(job, End::Shallowest, out) else { return false };
         let generation = presolve.1.saturating_add(1);
         pool.note_gift(job, &[presolve], out);
-        out.send(to, Body::Placed(Box::new(Placed { summary: summary(job, true, out), generation })));
+        let file_at = job.hints.file_at.filter(|_| !job.file.is_held());
+        out.send(
+            to,
+            Body::Placed(Box::new(Placed { summary: summary(job, true, out), file_at, generation })),
+        );
         self.unanswered.insert(job.id, Sent { to, generation, due: out.timer(out.timing.retry()) });
         true
     }

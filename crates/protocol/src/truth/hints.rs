@@ -23,6 +23,8 @@ pub struct Hints {
     pub service: Service,
     /// Whether this peer has ever claimed any of it.
     pub was_held: bool,
+    /// Who had the file when its presolve was placed here.
+    pub file_at: Option<PeerId>,
     /// A hash of its user's name, once it has been weighed.
     pub owner: Option<u64>,
     pub weight: f64,
@@ -103,6 +105,7 @@ impl Hints {
             is_disturbed: false,
             service: Service::default(),
             was_held: false,
+            file_at: None,
             owner: None,
             weight: 1.0,
             second_copies: BTreeMap::new(),

@@ -169,6 +169,26 @@ fn an_easy_job_passes_a_young_batch_that_fills_the_memory() {
 }
 
 #[test]
+fn so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short() {
+    let is_late = |&restarts: &usize| {
+        let mut hard = presolving(2000, 0);
+        hard.worker_memory = AMPLE_MEMORY;
+        let mut fleet = lone_peer(2, std::iter::repeat_n(hard, 8).chain([easy(0)]).collect());
+        for _ in 0..restarts {
+            fleet.world.crash(0, Damage::None);
+            fleet.world.boot(0);
+        }
+        (0..8).for_each(|subject| _ = fleet.add(subject, SMALL_FILE));
+        fleet.wait(0.1);
+        let job = fleet.add(8, SMALL_FILE);
+        fleet.assert_proved_within(6.0, &[job]);
+        fleet.answer_for(job).elapsed > Duration::from_secs(3)
+    };
+    let late = (0..100).filter(is_late).count();
+    known::may_fail("an-easy-job-meets-a-shortage", "it is late", || assert_eq!(late, 0, "it is late"));
+}
+
+#[test]
 fn an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms() {
     for delay in [0.0, 0.1, 0.3, 1.1] {
         // It comes in a batch, and each of them needs the space for trials.

@@ -39,6 +39,8 @@ pub struct Gift {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Placed {
     pub summary: Summary,
+    /// Who has the file, if the sender passes the presolve on before it has that itself.
+    pub file_at: Option<PeerId>,
     pub generation: u32,
 }
 

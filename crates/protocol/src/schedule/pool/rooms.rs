@@ -71,6 +71,10 @@ enum Right {
     IfOneIsFree(Place),
 }
 
+fn is_tried(job: &Job, out: &Outbox) -> bool {
+    job.hints.service.total >= out.timing.slice()
+}
+
 impl Pool {
     /// Chooses the jobs to keep parsed.
     pub fn admit(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
@@ -78,10 +82,10 @@ impl Pool {
         let is_full = out.threads() > 0 && self.workers.count(|slot| slot.task.is_planner()) >= out.threads();
         let may_search = !(overlay.is_leaf() && is_full);
         let wanted = Vec::from_iter(jobs.running().filter(|job| self.has_use_for(job, may_search)));
-        let mut outside = wanted.clone();
-        outside.retain(|job| !self.rooms.tenants.contains_key(&job.id));
+        let mut candidates = wanted.clone();
+        candidates.retain(|job| !is_tried(job, out) || !self.rooms.tenants.contains_key(&job.id));
         let taken = self.share_rooms(&wanted, out);
-        let on_trial = self.choose_trials(outside, taken, out);
+        let on_trial = self.choose_trials(candidates, taken, out);
         let wanted = BTreeSet::from_iter(wanted.into_iter().map(|job| job.id));
         jobs.for_each_running(|job| {
             let admission = match self.rooms.tenants.contains_key(&job.id) || on_trial.contains(&job.id) {
@@ -171,25 +175,24 @@ impl Pool {
     /// A job that has had its slice stays until another needs the space, since it may be nearly done.
     fn choose_trials(&self, mut trials: Vec<&Job>, taken: Mib, out: &Outbox) -> BTreeSet<JobId> {
         let memory = out.config().memory;
-        let is_tried = |job: &Job| job.hints.service.total >= out.timing.slice();
         trials.retain(|job| {
             !self.rooms.tenants.contains_key(&job.id)
                 && !job.fit.needs_the_whole_peer
                 && job.is_ready_but_for_room()
                 && (self.queue.len_of(job.id) > 0 || self.workers.any(|slot| slot.job == job.id))
-                && (!is_tried(job) || job.is_in_work())
+                && (!is_tried(job, out) || job.is_in_work())
         });
         trials.sort_by_cached_key(|job| {
             // A presolve can come back for the rest of its trial. A search that is closed has no work here.
             let assured = out.timing.slice() / if job.search().is_some() { 1 } else { 2 };
             let is_safe = job.is_in_work() && job.hints.service.total < assured;
-            (is_tried(job), !is_safe, self.rooms.queue.place(job.id, out.timing.room_turn()))
+            (is_tried(job, out), !is_safe, self.rooms.queue.place(job.id, out.timing.room_turn()))
         });
         // What a presolve takes before it can be stopped must fit in the host's margin.
         let mut space = Space::new(memory / HELD_FRACTION, self.throttle.limit().map(|_| 1));
         let spare = memory.saturating_sub(taken).min(memory / HELD_FRACTION);
         trials.retain(|job| {
-            (!is_tried(job) || space.total().saturating_add(job.room()) <= spare) && space.add(job, out)
+            (!is_tried(job, out) || space.total().saturating_add(job.room()) <= spare) && space.add(job, out)
         });
         trials.into_iter().map(|job| job.id).collect()
     }
