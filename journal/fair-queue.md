@@ -31,6 +31,9 @@ The first build passed 80 of the 87 scenes that were played first. One constant 
 A presolve ends its step before it yields, which can take seconds. Stopping its threads in place needs a hook in every loop, or a signal that may find one holding a lock. So it still runs on.
 The express worker let one file of up to 16 KiB pass. Now a job ignores lingering workers whose files are eight times its own, up to six in all, so a city passes a region as a toy passes a city.
 
+**That starts it at once, but does not prove it at once.** `bands-moderate` takes 0.3 s alone. Sent with five large maps to one real peer of one thread, on a busy machine, it took 3.7, 4.3, 9.3 and 4.5 s before, and 6.7, 1.7, 7.6 and 1.3 s now.
+The slow runs were not traced. It shares its core with the workers that linger and with parsing, which has the higher priority, so look there first.
+
 ## Machines of eight cores
 
 - **Threads.** A presolve's pool is built for the whole machine, and only some threads are started (`steiner/src/share/growing.rs`). One that starts later steals from the loop that is under way. Starting all and leaving it to the kernel was not tried, since the LP's threads spin.
