@@ -4,10 +4,12 @@ use crate::aside::held_cost;
 use crate::bound::dual_ascent::{dual_ascent, follow_dual, noted_dual_ascent};
 use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
-use crate::graph::{Edge, EdgeId, Graph, Neighbour, Vertex};
+use crate::graph::{Edge, EdgeId, Graph, Neighbour, Role, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
-use crate::tuning::{MOST_RIM_SHARE, REACH_MOST_REDUCED_EDGES};
+use crate::tuning::{
+    MESH_FEWEST_EDGES, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE, REACH_MOST_REDUCED_EDGES,
+};
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
 
@@ -16,6 +18,8 @@ pub(crate) struct Size {
     pub vertices: usize,
     pub edges: usize,
     pub terminals: usize,
+    /// The groups and prizes among them that have few edges.
+    pub narrow_sites: usize,
     /// The vertices that only mark where a street comes within reach of a site.
     pub rim_points: usize,
 }
@@ -26,12 +30,24 @@ impl Size {
             vertices: graph.vertex_count(),
             edges: graph.edges().len(),
             terminals: graph.terminals().len(),
+            narrow_sites: graph
+                .roles()
+                .filter(|&(at, role)| is_narrow_site(role, graph.neighbours(at)))
+                .count(),
             rim_points: rim_points(
                 graph.terminals().iter().copied(),
                 |vertex| graph.neighbours(vertex),
                 |site| graph.is_leaf(site),
             ),
         }
+    }
+
+    /// Whether it is a large map whose sites lie far apart, so that most of it is idle.
+    pub fn is_fine_mesh(self) -> bool {
+        self.edges >= MESH_FEWEST_EDGES
+            && self.vertices as f64 >= MESH_VERTICES_PER_TERMINAL * self.terminals as f64
+            && 2 * self.narrow_sites > self.terminals
+            && self.plain_share() > 0.5
     }
 
     /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the
@@ -49,6 +65,10 @@ impl Size {
     pub fn is_left_to_the_lp(self) -> bool {
         self.edges > REACH_MOST_REDUCED_EDGES && self.rim_points > 2 * self.terminals
     }
+}
+
+pub(crate) fn is_narrow_site(role: Role, links: &[Neighbour]) -> bool {
+    role.is_site() && links.len() <= MESH_WIDEST_SITE
 }
 
 /// One that several sites share counts for each.

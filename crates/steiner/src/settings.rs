@@ -112,6 +112,8 @@ techniques! {
     Tiles = "tiles",
     /// Turning sites into clauses, and probing which of those and of the junctions an optimal tree can leave out.
     Clauses = "clauses",
+    /// Solving the LP of a fine mesh by projections, with cuts that are grown and mended in place of most flows.
+    Sweeps = "sweeps",
 }
 
 /// How much evidence comes with an answer.

@@ -497,6 +497,86 @@ pub(crate) const PLEDGE_MARGIN: f32 = 2.0;
 /// A site counts for this share of its prize at least, since the duals of its own cuts take up all that they can.
 pub(crate) const LEAST_PLEDGE: f64 = 0.05;
 
+// ---- the cut LP: sweeps, on a fine mesh (journal/sweeps.md)
+
+/// A fine mesh has so many edges, and so many vertices for each terminal. A city has under three, and its doubt lies in
+/// a few places, so focused steps are quicker there.
+pub(crate) const MESH_FEWEST_EDGES: usize = if cfg!(test) { 3000 } else { 20_000 };
+pub(crate) const MESH_VERTICES_PER_TERMINAL: f64 = 4.5;
+/// Most of its terminals are sites of at most so many edges.
+pub(crate) const MESH_WIDEST_SITE: usize = 8;
+/// The creep at first, its factor after each run, and where the gradient steps take over.
+pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
+pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
+pub(crate) const SWEEP_LAST_CREEP: f64 = 3e-6;
+/// Below this, a round ends with a supple run, and the next begins with zero-half cuts.
+pub(crate) const SWEEP_LATE_CREEP: f64 = 1e-3;
+/// The sweeps of a run, and the runs of a round. The first round has twice as many, since it needs no flows.
+pub(crate) const SWEEPS_PER_RUN: usize = 24;
+pub(crate) const SWEEP_RUNS_PER_ROUND: u32 = 4;
+/// The stiffness starts at so many times the usual cost of an arc in use, and goes with this power of the creep.
+pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 2.5;
+pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
+/// Below this creep the long cuts have their prices, and it goes with this power more.
+pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
+pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.5;
+/// Zero-half cuts are then sought before one run in so many.
+pub(crate) const SWEEP_ZERO_HALF_PERIOD: u32 = 2;
+/// A supple run has this share of it.
+pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.08;
+/// A step is so many times what would make its row hold, and a centre goes this share of the way to its value.
+pub(crate) const SWEEP_STRIDE: f32 = 1.4;
+pub(crate) const SWEEP_CENTRE_SHARE: f32 = 0.7;
+/// A row that is off by less than this share of the creep stays as it is.
+pub(crate) const SWEEP_NEGLIGIBLE: f64 = 0.3;
+/// An idle arc sits a run out if its reduced cost is so many times the stiffness.
+pub(crate) const SWEEP_HOPELESS_COST: f64 = 1.0;
+/// A row with no price has one turn in so many, if all that counts against it has less than this value.
+pub(crate) const SWEEP_DORMANT_PERIOD: usize = 4;
+pub(crate) const SWEEP_DORMANT_VALUE: f64 = 0.003;
+/// A long row that was off by less than this rests a turn for each so many arcs, up to this period.
+pub(crate) const SWEEP_CALM_LACK: f32 = 0.05;
+pub(crate) const SWEEP_ARCS_PER_REST: usize = 48;
+pub(crate) const SWEEP_LONGEST_PERIOD: usize = 8;
+/// Flows and growths let a cut fall short by so many times the root of the creep.
+pub(crate) const SWEEP_FLOW_LEEWAY: f64 = 1.5;
+pub(crate) const SWEEP_GROWTH_LEEWAY: f64 = 0.3;
+/// They widen a tight arc by so many times that root, and one whose reduced cost is this share of the stiffness not at all.
+pub(crate) const SWEEP_FLOW_WIDENING: f64 = 0.1;
+pub(crate) const SWEEP_GROWTH_WIDENING: f64 = 0.05;
+pub(crate) const SWEEP_TIGHT_COST: f64 = 0.4;
+/// Flows need find only the cuts round districts. So they visit this share of the sinks, for so many cuts each, and a
+/// junction that sends a sink this much becomes a source.
+pub(crate) const SKIM_SINK_SHARE: f64 = 0.1;
+pub(crate) const SKIM_CUTS_PER_SINK: usize = 4;
+pub(crate) const SKIM_SOURCE_SHARE: f64 = 0.6;
+/// A district's cut needs a row for each prize that pays for it, so with prizes they visit this share.
+pub(crate) const SKIM_PRIZE_SHARE: f64 = 1.0;
+/// Of the ascent's nested cuts, one is kept once this many vertices are new for each arc beyond so many.
+pub(crate) const FIRST_CUT_GRAIN: f64 = 0.3;
+pub(crate) const FIRST_CUT_FREE_ARCS: usize = 40;
+/// In late rounds, a sink whose last growth found no cut has one with this chance.
+pub(crate) const GROWTH_RETRY_CHANCE: f64 = 0.3;
+/// A growth round a sink takes in so many vertices, and yields up to so many cuts.
+pub(crate) const GROWTH_VERTICES: usize = 150;
+pub(crate) const GROWTH_MOST_CUTS: usize = 4;
+/// A vertex's merit falls by this with each arc from the start, and each arc counts as this much wider in it.
+pub(crate) const GROWTH_HOP_DEMERIT: f32 = 0.04;
+pub(crate) const GROWTH_ARC_WEIGHT: f32 = 0.004;
+/// A cut of over so many arcs is mended wherever one has this value, by growths of so many vertices.
+pub(crate) const MENDING_FEWEST_ARCS: usize = if cfg!(test) { 4 } else { 100 };
+pub(crate) const MENDING_LEAST_VALUE: f64 = 0.003;
+pub(crate) const MENDING_VERTICES: usize = 30;
+/// For each edge, its work before a run, and the words that it keeps of the cuts' insides.
+pub(crate) const MENDING_WORK_PER_EDGE: u64 = 300;
+pub(crate) const MENDING_WORDS_PER_EDGE: usize = 16;
+/// What the scheduler takes such a root to need. Longer extensions would not repay their work.
+pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
+/// It gives way to the reductions once only this share of the idle edges is left. The next root starts cold.
+pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.3;
+/// The support is searched after each late round, for this share of its work.
+pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;
+
 // ---- the cut LP: zero-half cuts
 
 /// Zero-half cuts wait until the creep is below this.

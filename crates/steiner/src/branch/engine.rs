@@ -11,7 +11,7 @@ use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::part::Part;
 use crate::part::Size;
-use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY};
+use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY, GUESS_SWEEPS_PER_EDGE};
 use crate::{Settings, Technique, ladder};
 use search::{Context, Decision, Expansion};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,9 @@ impl Engine {
 
     /// A guess at the work of its root.
     pub fn guess(self, size: Size) -> f64 {
+        if self == Self::Cuts && size.is_fine_mesh() {
+            return GUESS_SWEEPS_PER_EDGE * size.edges as f64;
+        }
         let work = ladder::work_per_edge(self.technique()) * size.edges as f64;
         if self == Self::Cuts { work * size.plain_share() } else { work + self.guess_for_sinks(size) }
     }

@@ -13,7 +13,8 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
-    PLEDGE_MARGIN, TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION, WIDE_CUT_LEAST_JUNCTIONS,
+    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, TOUR_MOST_CUTS_PER_SINK,
+    TOUR_RELABELS_PER_JUNCTION, WIDE_CUT_LEAST_JUNCTIONS,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -65,6 +66,8 @@ pub(super) struct Flow<'a> {
     chains: &'a Chains,
     values: &'a [f64],
     creep: f64,
+    /// As [`super::tour::Tour::skims`].
+    skims: bool,
     first: std::sync::Arc<[u32]>,
     /// Where each chain is among the links.
     slots: std::sync::Arc<[u32]>,
@@ -87,7 +90,7 @@ pub(super) struct Flow<'a> {
 }
 
 impl<'a> Flow<'a> {
-    pub fn new(digraph: &'a Digraph, chains: &'a Chains, values: &'a [f64], creep: f64) -> Self {
+    pub fn new(digraph: &'a Digraph, chains: &'a Chains, values: &'a [f64], creep: f64, skims: bool) -> Self {
         let (junctions, mut first, mut slots) = (&chains.junctions, vec![0], vec![0; chains.count()]);
         let ways = || junctions.vertices().flat_map(|head| junctions.links(head));
         (0..).zip(ways()).for_each(|(slot, &(_, chain))| slots[chain as usize] = slot);
@@ -109,6 +112,7 @@ impl<'a> Flow<'a> {
             chains,
             values,
             creep,
+            skims,
             first,
             slots,
             links,
@@ -137,7 +141,8 @@ impl<'a> Flow<'a> {
     pub fn serve(&mut self, sink: Vertex, enough: f64, surplus: Option<f64>) -> Vec<Row> {
         self.open(sink);
         let mut rows = vec![];
-        while rows.len() < TOUR_MOST_CUTS_PER_SINK && self.fill(enough, usize::MAX) {
+        let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
+        while rows.len() < most && self.fill(enough, usize::MAX) {
             rows.push(self.cut(sink));
             surplus.into_iter().for_each(|surplus| self.pledge(surplus));
             self.widen();
@@ -192,7 +197,8 @@ impl<'a> Flow<'a> {
             let state = &mut self.states[inlet.vertex as usize];
             let taken = (-std::mem::take(&mut state.room)).min(i32::MAX.into()) as i32;
             state.excess = state.excess.saturating_add(taken).saturating_add(std::mem::take(&mut missing));
-            state.is_source |= taken >= units(NEARLY_WHOLE) && makes_sources;
+            state.is_source |= taken >= units(NEARLY_WHOLE) && makes_sources
+                || self.skims && taken >= units(SKIM_SOURCE_SHARE);
         }
     }
 

@@ -3,6 +3,7 @@
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
+use crate::tuning::FIRST_CUT_FREE_ARCS;
 use proof::format::Layer;
 
 pub(super) struct Levels<'a> {
@@ -13,17 +14,20 @@ pub(super) struct Levels<'a> {
     pub rows: Vec<Row>,
     /// How many more arcs the rows may hold.
     room: usize,
+    /// A long cut that adds fewer vertices for each of its arcs leaves its dual to the next.
+    pub grain: f64,
 }
 
 impl<'a> Levels<'a> {
     pub fn new(digraph: &'a Digraph, room: usize) -> Self {
-        Self { digraph, inside: vec![0; digraph.vertex_count()], layers: 0, rows: vec![], room }
+        Self { digraph, inside: vec![0; digraph.vertex_count()], layers: 0, rows: vec![], room, grain: 0.0 }
     }
 
     /// A potential is in so many units of cost. That of the sink alone includes the `toll`, which the LP takes off.
     pub fn add(&mut self, Layer { sink, levels, vertices }: &Layer, unit: f64, toll: u64) {
         self.layers += 1;
         let (mut cut, mut left) = (vec![], &vertices[..]);
+        let (mut passed, mut owed) = (0, 0);
         for (level, &(potential, count)) in levels.iter().enumerate() {
             let rise = potential - levels.get(level + 1).map_or(0, |next| next.0);
             let new = left.split_off(..count as usize).unwrap_or_default();
@@ -34,7 +38,15 @@ impl<'a> Levels<'a> {
             if new.contains(&self.digraph.root) || cut.len() > self.room {
                 return;
             }
-            self.room -= cut.len();
+            (passed, owed) = (passed + count, owed + rise);
+            let is_near =
+                f64::from(passed) < self.grain * cut.len().saturating_sub(FIRST_CUT_FREE_ARCS) as f64;
+            let pays_toll = level == 0 || (1..=2 * owed).contains(&self.digraph.root_toll);
+            if is_near && !pays_toll && level + 1 < levels.len() {
+                continue;
+            }
+            let rise = std::mem::take(&mut owed);
+            (passed, self.room) = (0, self.room - cut.len());
             let dual = rise.saturating_sub(if level == 0 && count == 1 { toll } else { 0 }) as f64 * unit;
             if dual > 0.0 {
                 self.rows.push(Row::new(Kind::Cut(*sink), cut.iter().map(|link| link.1), []).with_dual(dual));

@@ -38,7 +38,7 @@ impl Places {
     }
 }
 
-fn halve(digraph: &Digraph, region: &mut [Vertex], halvings: u32, is_unseen: &mut [bool]) {
+pub(super) fn halve(digraph: &Digraph, region: &mut [Vertex], halvings: u32, is_unseen: &mut [bool]) {
     // The first search finds a far end for the second.
     for _ in 0..2 {
         region.iter().for_each(|&vertex| is_unseen[vertex as usize] = true);

@@ -90,6 +90,11 @@ impl Row {
         Self { dual, ..self }
     }
 
+    /// Of a cut.
+    pub(super) fn sink(&self) -> Option<Vertex> {
+        if let Kind::Cut(sink) = self.kind { Some(sink) } else { None }
+    }
+
     pub(super) fn parts(&self) -> &[Row] {
         self.parts.as_deref().unwrap_or_default()
     }

@@ -248,7 +248,7 @@ fn gain_of_a_focused_run(seed: u64) -> f64 {
     after - before
 }
 
-fn grid(side: u32, random: &mut Pcg64Mcg) -> Graph {
+pub(super) fn grid(side: u32, random: &mut Pcg64Mcg) -> Graph {
     let across = (0..side * side).filter(|vertex| (vertex + 1) % side > 0).map(|vertex| [vertex, vertex + 1]);
     let ends = across.chain((side..side * side).map(|vertex| [vertex - side, vertex]));
     let edges = ends.map(|ends| Edge { ends, cost: random.random_range(500..1000) }).collect();

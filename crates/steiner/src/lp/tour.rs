@@ -12,7 +12,9 @@ use super::visits::Visits;
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{LEAST_PLEDGE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN};
+use crate::tuning::{
+    LEAST_PLEDGE, SKIM_PRIZE_SHARE, SKIM_SINK_SHARE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN,
+};
 use rand::Rng;
 use std::cmp::Reverse;
 
@@ -27,6 +29,8 @@ pub(super) struct Tour<'a> {
     pub enough_for_spare: f64,
     /// Whether a leaf gets only the cut round itself. With nothing laid, creep would be sent all over the map for each.
     pub is_first: bool,
+    /// Whether it seeks only the cuts round districts, for which a sample of the sinks will do.
+    pub skims: bool,
 }
 
 struct Stop {
@@ -87,7 +91,7 @@ impl Tour<'_> {
     ) {
         let Self { digraph, chains, values, creep, is_first, .. } = *self;
         let (stops, empty) =
-            effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep));
+            effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep, self.skims));
         effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
         let reach = (SPARE_JUNCTIONS_PER_INLET / (1.0 - self.enough_for_spare)) as usize;
         let reduced = digraph.with_prizes.as_ref().map(|_| reduced_costs(&digraph.costs, self.rows));
@@ -165,7 +169,9 @@ impl Tour<'_> {
             let is_served = is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare);
             (!is_served).then_some(Stop { sink, is_spare, rank, source })
         };
-        let mut stops: Vec<_> = digraph.sinks.iter().filter_map(stop).collect();
+        let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };
+        let sample = digraph.sinks.iter().filter(|_| !self.skims || random.random_bool(share));
+        let mut stops: Vec<_> = sample.filter_map(stop).collect();
         // These need no test.
         let is_far_off = |stop: &mut Stop| {
             stop.is_spare

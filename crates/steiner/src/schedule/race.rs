@@ -119,7 +119,8 @@ impl Race {
         let Some(method) = state.method() else {
             return if let State::Waiting { forecast } = *state { forecast } else { f64::INFINITY };
         };
-        let (gap, shortfall) = (self.gap(), self.shortfall(prover).unwrap_or(0));
+        let lags = !matches!(state, State::Search(search) if search.will_catch_up);
+        let (gap, shortfall) = (self.gap(), self.shortfall(prover).filter(|_| lags).unwrap_or(0));
         let lag = 1.0 + shortfall as f64 / (gap.cutoff - gap.bound).max(1) as f64;
         // One that is always nearly done must not keep the others waiting.
         (lag * method.forecast(gap)).max(method.work() as f64 / 2.0).min(f64::MAX)

@@ -9,7 +9,7 @@ use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Searcher};
 use crate::evidence::{Condensing, Notes};
 use crate::method::{Gap, Method, Pruning, Turn, Witness};
-use crate::part::Part;
+use crate::part::{Part, Size};
 use crate::tuning::{
     ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
 };
@@ -19,6 +19,8 @@ use std::sync::Arc;
 pub(super) struct Search {
     engine: Engine,
     part: Arc<Part>,
+    /// Whether its root is sure to pass the best bound, however far below it its first runs are.
+    pub will_catch_up: bool,
     searcher: Box<dyn Searcher>,
     notes: Notes,
     condensing: Condensing,
@@ -38,6 +40,7 @@ impl Search {
         searcher.jump(&[]);
         Self {
             engine,
+            will_catch_up: engine == Engine::Cuts && Size::of(part.graph()).is_fine_mesh(),
             part,
             searcher,
             notes,

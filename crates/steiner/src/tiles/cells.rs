@@ -33,8 +33,13 @@ impl Cells {
         (0..).zip(&of).for_each(|(vertex, &cell)| members[cell as usize].push(vertex));
         let weight = |own: &Vec<Vertex>| {
             let links: usize = own.iter().map(|&vertex| graph.neighbours(vertex).len()).sum();
-            VirtualEdges::guess(Size { vertices: own.len(), edges: links / 2, terminals: 1, rim_points: 0 })
-                as usize
+            VirtualEdges::guess(Size {
+                vertices: own.len(),
+                edges: links / 2,
+                terminals: 1,
+                narrow_sites: 0,
+                rim_points: 0,
+            }) as usize
         };
         let weights = members.iter().map(weight).collect();
         let mut ways = vec![Vec::<(Cell, u64, EdgeId)>::new(); count];

@@ -16,9 +16,10 @@ use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
-use crate::part::Part;
+use crate::part::{Part, Size};
 use crate::tuning::{
     LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS,
+    SWEEP_DECIDED_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -174,12 +175,19 @@ impl BranchAndCut {
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
         let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
-        let digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
-        if let Some(saved) = saved {
-            return CutLp::restore(graph, digraph, feeds, &saved, effort);
+        let mut digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
+        let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
+        digraph.thins_nests = is_swept;
+        let mut relaxation = match &saved {
+            Some(saved) => CutLp::restore(graph, digraph, feeds, saved, effort),
+            None => CutLp::new(digraph, feeds, effort),
+        };
+        if saved.is_none() {
+            relaxation.start_from(graph, &held.tree());
         }
-        let mut relaxation = CutLp::new(digraph, feeds, effort);
-        relaxation.start_from(graph, &held.tree());
+        if is_swept {
+            relaxation.begin_sweeping();
+        }
         relaxation
     }
 
@@ -261,7 +269,10 @@ impl BranchAndCut {
         if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
             convergence.record(dual.estimate(), relaxation.saddle_value);
         }
-        if self.path.is_empty() && relaxation.has_focused() {
+        if self.path.is_empty() && relaxation.is_well_swept() {
+            node.is_nearly_decided =
+                idle_share(graph, &relaxation.digraph, &held.tree()) < SWEEP_DECIDED_IDLE_SHARE;
+        } else if self.path.is_empty() && relaxation.has_focused() {
             let most = LP_DECIDED_IDLE_SHARES[usize::from(convergence.is_tailing(dearest))];
             node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         }

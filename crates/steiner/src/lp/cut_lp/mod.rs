@@ -5,6 +5,7 @@ mod invariants;
 mod round;
 mod separation;
 mod start;
+mod sweeping;
 
 use crate::effort::Effort;
 use crate::graph::Vertex;
@@ -17,6 +18,7 @@ use crate::lp::row::{Kind, Row};
 use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL};
 use rand_pcg::Pcg64Mcg;
 use round::Round;
+use sweeping::Sweeping;
 
 /// How many of these threads a round has work for.
 pub fn threads_for(edges: usize, threads: usize) -> usize {
@@ -45,6 +47,8 @@ pub struct CutLp {
     /// After about so much work, [`CutLp::go_on`] and [`CutLp::evaluate`] pause the search for cuts, or the steps.
     pub quota: u64,
     round: Round,
+    /// While sweeps stand in for the steps.
+    sweeping: Option<Sweeping>,
     pub(super) steps: Steps,
     /// Those of the focused runs, once there have been any, and how far this round has come with them.
     focused_steps: Option<Steps>,
@@ -67,6 +71,7 @@ impl CutLp {
             rows: vec![],
             values,
             round: Round::Due,
+            sweeping: self.sweeping.clone(),
             steps: self.steps.clone(),
             focused_steps: None,
             inequalities: Inequalities::default(),
@@ -135,7 +140,7 @@ impl CutLp {
 
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
-        self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
+        !self.is_sweeping() && self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
     }
 
     pub fn has_long_chains(&self) -> bool {

@@ -41,6 +41,9 @@ impl CutLp {
     /// Returns false if it has paused.
     pub fn go_on(&mut self, effort: &mut Effort) -> bool {
         effort.on_at_most(self.threads(effort), |effort| {
+            if self.is_sweeping() {
+                return self.seek_and_sweep(effort);
+            }
             let until = effort.spent().saturating_add(self.quota);
             loop {
                 let Some(has_stepped) = self.seek_and_step(effort) else { return false };
@@ -148,7 +151,7 @@ impl CutLp {
     }
 
     /// Drops idle rows and merges equal ones.
-    fn purge(&mut self, effort: &mut Effort) {
+    pub(super) fn purge(&mut self, effort: &mut Effort) {
         let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
         effort.share(self.rows.chunks_mut(stretch), |rows, _| {
             for row in rows {

@@ -53,7 +53,7 @@ impl CutLp {
                         self.chains.as_deref(),
                         &self.values,
                         self.feeds,
-                        self.creep / 8.0,
+                        self.vertex_margin(),
                     )
                 },
             )
@@ -72,7 +72,11 @@ impl CutLp {
             (violated.visits.found.cuts, violated.others.unwrap_or_default());
         let shortfall = self.mean_shortfall(&cuts);
         (self.shortfall, self.round) = (shortfall, Round::Separated(violated.work));
-        if self.rounds > 0 && !self.is_focused() && shortfall < CREEP_MARGIN * self.creep {
+        if self.rounds > 0
+            && !self.is_focused()
+            && !self.is_sweeping()
+            && shortfall < CREEP_MARGIN * self.creep
+        {
             self.creep = (self.creep / 2.0).max(LEAST_CREEP);
         }
         self.rows.extend([zero_half, cuts, at_vertices].into_iter().flatten());
@@ -94,7 +98,9 @@ impl CutLp {
             let enough_for_spare =
                 1.0 - (SPARE_MARGIN * self.shortfall).clamp(SPARE_SHORTFALLS[0], SPARE_SHORTFALLS[1]);
             let is_first = self.rounds == 0 && chains.are_long() && digraph.with_prizes.is_some();
-            tour::Tour { digraph, chains, rows, values, creep: *creep, enough_for_spare, is_first }
+            let (widened, skims) = (self.widened_values(), self.is_sweeping());
+            let (values, creep) = widened.as_ref().map_or((values, creep), |widened| (widened, &0.0));
+            tour::Tour { digraph, chains, rows, values, creep: *creep, enough_for_spare, is_first, skims }
                 .seek_cuts(random, visits, effort)
         } else {
             let order = |_: &mut Effort| {
@@ -126,9 +132,14 @@ impl CutLp {
             || self.rounds < 2
             || !self.is_nearly_feasible()
             || self.creep >= ZERO_HALF_CREEP
+            || self.is_sweeping()
         {
             return vec![];
         }
+        self.violated_zero_half_cuts(random, effort)
+    }
+
+    pub(super) fn violated_zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let chains = self.chains.as_deref();
         let mut tight = tight_at_vertices(&self.digraph, chains, &self.values, self.feeds);

@@ -85,6 +85,7 @@ impl CutLp {
             allows_zero_half: false,
             quota: u64::MAX,
             round: Round::Due,
+            sweeping: None,
             steps,
             focused_steps: None,
             spell: None,

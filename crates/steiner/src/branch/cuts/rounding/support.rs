@@ -7,7 +7,8 @@ use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
 use crate::nested::NewSolver;
 use crate::tuning::{
-    LP_WORK_PER_ROUNDING, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS, SUPPORT_SHARE, WORK_PER_VISIT,
+    LP_WORK_PER_ROUNDING, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE,
+    WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -32,9 +33,9 @@ impl Heuristic for Support {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
             && earned > LP_WORK_PER_ROUNDING * WORK_PER_VISIT * graph.edges().len() as u64
-            && relaxation.is_nearly_feasible()
+            && (relaxation.is_nearly_feasible() || relaxation.is_well_swept())
             // Focused runs outpace the creep, whose thin values then lift the guess above the optimum.
-            && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
+            && (relaxation.has_focused() || relaxation.is_well_swept() || relaxation.saddle_value + 0.5 < cutoff as f64)
     }
 
     /// Solves ever wider neighbourhoods, for as long as that gains and the budget lasts.
@@ -57,6 +58,8 @@ impl Heuristic for Support {
             let terminals = dispute.graph.terminals().len() as u64;
             if terminals < 2 {
                 return;
+            } else if radius == 0 && relaxation.is_sweeping() {
+                left = (SWEEP_SUPPORT_SHARE * std::mem::take(&mut self.saved) as f64) as u64;
             } else if radius == 0 {
                 if self.saved / (terminals + SUPPORT_FURTHER_TERMINALS).min(graph.terminals().len() as u64)
                     <= self.pause
