@@ -12,7 +12,7 @@ use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::tuning::{ASSURED_RUNNING_JOBS, MOST_RUNNING_JOBS, MOST_WAITING_REQUESTS};
 use crate::base::verdict::{EndKind, Mark};
-use crate::requests::{Context, Handled, overloaded};
+use crate::context::{Context, Handled, too_many};
 use crate::truth::{Jobs, Need};
 use crate::{Bytes, Effect, Founding, JobId, JobOptions, Lineage, Reply, RequestId, Spec, Time, Verified};
 use search::flaws::{Flaw, is_planted};
@@ -61,17 +61,21 @@ impl Change {
                 self.stage = Stage::SeekingFile(Box::default());
                 self.advance(id, deadline, at)
             }
-            Stage::New => self.begin(id, at),
+            Stage::New => self.begin(id, deadline, at),
             Stage::SeekingFile(ref mut stocktaking) => {
                 let early = deadline - at.out.timing.beat;
-                let Some(inventory) = at.answers.take_stock(stocktaking, early, at.overlay, at.out) else {
+                let Some(inventory) =
+                    stocktaking.advance(early, &mut at.answers.canvasses, at.overlay, at.out)
+                else {
                     return Handled::NoQuorum(None);
                 };
                 (self.stage, self.is_gone) = (Stage::New, Some(inventory.nowhere().contains(&self.job)));
-                self.begin(id, at)
+                self.begin(id, deadline, at)
             }
-            Stage::Canvassing { ref share, founding, depends_on } => {
-                if let Some(canvass) = at.answers.canvass(share).filter(|it| it.has_quorum(founding)) {
+            Stage::Canvassing { ref mut share, founding, depends_on } => {
+                let canvass =
+                    at.answers.canvasses.ask(share, depends_on.map_or(0, |job| Bucket::of(job).bit()));
+                if let Some(canvass) = canvass.filter(|it| it.has_quorum(founding)) {
                     self.stage = Stage::Authorizing(depends_on.and_then(|job| canvass.mark(job)));
                     at.out.emit(Effect::Authorize(id));
                 }
@@ -91,7 +95,7 @@ impl Change {
 
     /// A change that this peer's copy has already, or that an end has made moot, needs no canvass. So a lone survivor can be
     /// sent the file of its job again.
-    fn begin(&mut self, id: RequestId, at: &mut Context) -> Handled {
+    fn begin(&mut self, id: RequestId, deadline: Time, at: &mut Context) -> Handled {
         at.jobs.wake(self.job);
         let (ticket, depends_on, is_moot) = match (&self.kind, at.jobs.get(self.job)) {
             (Kind::Submit { spec, .. }, _) if !spec.is_valid(at.out.config().sites) => return unacceptable(),
@@ -110,11 +114,9 @@ impl Change {
         if is_moot || is_planted(Flaw::ChangesUnasked) {
             return self.apply(id, None, at);
         }
-        let (buckets, founding) = (depends_on.map_or(0, |job| Bucket::of(job).bit()), ticket.founding);
-        at.answers.seek_keepers_of(ticket, at.overlay, at.out);
-        let share = at.answers.join_canvass(buckets);
-        self.stage = Stage::Canvassing { share, founding, depends_on };
-        Handled::NoQuorum(Some(founding))
+        at.answers.keepers.want(ticket, at.overlay, at.out);
+        self.stage = Stage::Canvassing { share: Share::default(), founding: ticket.founding, depends_on };
+        self.advance(id, deadline, at)
     }
 
     fn apply(&mut self, id: RequestId, held: Option<Mark>, at: &mut Context) -> Handled {
@@ -236,7 +238,7 @@ fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Con
     let deadline = out.now() + out.timing.request + transfer;
     let Some(job) = jobs.learn(spec, out) else { return unacceptable() };
     if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
-        return overloaded();
+        return Handled::Replied(too_many());
     }
     answers.wait(Waiter::new(id, None, deadline), job, out);
     Handled::Passed

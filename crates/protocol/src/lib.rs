@@ -18,6 +18,7 @@
 mod answers;
 mod base;
 mod changes;
+mod context;
 mod conversion;
 #[cfg(test)]
 mod formats;
@@ -28,7 +29,6 @@ mod lone;
 mod overlay;
 mod peer;
 mod requests;
-mod retries;
 mod schedule;
 mod spread;
 mod truth;

@@ -8,8 +8,9 @@ use crate::base::sweeps::Sweeps;
 use crate::base::tuning::CLOCK_OFFSET;
 use crate::base::verdict::Mark;
 use crate::base::wire;
+use crate::context::Context;
 use crate::overlay::{Overlay, Seeds};
-use crate::requests::{Context, Requests};
+use crate::requests::Requests;
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution, send_verdict, takes_ends_on_trust};
@@ -246,11 +247,11 @@ impl Peer {
 
     /// Of every job that needs its keepers, as far as this peer knows.
     pub fn foundings(&self) -> BTreeSet<Founding> {
-        self.answers.foundings(&self.jobs)
+        self.answers.keepers.foundings_with(&self.jobs)
     }
 
     pub fn knows_keepers_of(&self, founding: Founding) -> bool {
-        self.answers.knows_keepers_of(founding)
+        !self.answers.keepers.epochs().chain(founding).is_empty()
     }
 
     pub fn disk_past(&self) -> DiskPast {
@@ -285,7 +286,7 @@ impl Peer {
             return Err(NotReady::OneSite);
         }
         self.holds_all()?;
-        self.answers.unsteady(overlay, out).map_or(Ok(()), |why| Err(NotReady::Keepers(why)))
+        self.answers.keepers.unsteady(overlay, out).map_or(Ok(()), |why| Err(NotReady::Keepers(why)))
     }
 
     /// Whether its disk has all that its neighbours' do.
@@ -304,7 +305,7 @@ impl Peer {
     /// Before it tells others. No wait would bring what it has no room for, so the margin counts those copies apart.
     fn judge_own_disk(&mut self) {
         self.out.is_behind = self.holds_all().is_err_and(|why| !matches!(why, NotReady::NoRoom(_)))
-            || self.answers.is_copying(&self.out);
+            || self.answers.keepers.arrears.is_copying(&self.out);
     }
 
     fn set_time(&mut self, now: Time) {
@@ -415,7 +416,7 @@ impl Peer {
             Body::Beat(_) | Body::Change(Change::Ping(_)) if self.has_left => {}
             Body::Beat(beat) => {
                 overlay.on_beat(from, &beat, digests(spread, answers), out);
-                answers.on_digest(from, beat.digests.epochs, out);
+                answers.keepers.tell_if_different(from, beat.digests.epochs, out);
                 // A stranger learns of the jobs from the parents that it is about to find.
                 if overlay.is_linked(from) {
                     let is_alike = beat.digests.catalog == spread.catalog.digest();
@@ -468,7 +469,7 @@ impl Peer {
                     answers.on_keep(from, *keep, job, &mut spread.files, out);
                 }
             }
-            Body::Change(change) => answers.on_change(from, change, jobs, overlay, out),
+            Body::Change(change) => answers.on_change(from, change, overlay, out),
             Body::Canvass(question) => answers.on_canvass(from, question, jobs, out),
             Body::Canvassed(page) => answers.on_canvassed(from, &page, out),
             Body::Solution(..)
@@ -521,7 +522,7 @@ impl Peer {
                 self.jobs.wake(job).into_iter().for_each(|job| job.on_written(key, result.is_ok(), out))
             }
             None if matches!(key, Key::Keepers | Key::Identities) => {
-                self.answers.on_written(key, result.is_ok(), out)
+                self.answers.keepers.on_written(key, result.is_ok(), out)
             }
             None if key == Key::Filled => self.readiness.on_written(result.is_ok(), out),
             None if key == Key::Roster => self.overlay.roster.on_written(result.is_ok()),
@@ -531,5 +532,5 @@ impl Peer {
 }
 
 fn digests(spread: &Spread, answers: &Answers) -> Digests {
-    Digests { catalog: spread.catalog.digest(), epochs: answers.digest() }
+    Digests { catalog: spread.catalog.digest(), epochs: answers.keepers.digest() }
 }

@@ -1,28 +1,24 @@
 //! Clients' requests. Whatever speaks for the fleet waits for a quorum: a job's own for a poll, and the rest for a canvass.
 
-use crate::answers::{Answers, Listed, Listing, Pending, Share, Stocktaking, Waiter};
+use crate::answers::{Listed, Listing, Pending, Share, Stocktaking, Waiter};
 use crate::base::message::Buckets;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::seal;
 use crate::base::tuning::MOST_WAITING_REQUESTS;
 use crate::changes::{Change, Kind};
-use crate::overlay::Overlay;
-use crate::retries::Hearing;
-use crate::schedule::Schedule;
+use crate::context::{Context, Handled, too_many};
 use crate::truth::{Job, Jobs};
-use crate::unheard::Unheard;
+use crate::unheard::{Hearing, Unheard};
 use crate::vouched::Vouched;
-use crate::{
-    BlobId, Effect, Founding, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Ticket, Time,
-};
+use crate::{BlobId, Effect, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Ticket, Time};
 use search::Cost;
 use search::flaws::{Flaw, is_planted};
 
 /// Requests that wait for news from the fleet: of other sites, or of a job.
 #[derive(Default)]
 pub struct Requests {
-    waiting: Vec<(RequestId, Task, Time, Option<Unheard>)>,
+    waiting: Vec<(RequestId, Task, Time, Unheard)>,
     /// Jobs that were resumed here, whose search this peer starts once it has opened their plans.
     resumed: Vec<JobId>,
 }
@@ -32,44 +28,18 @@ enum Task {
     Ticket,
     Read { job: JobId, seen: Option<Cost>, accepts_two_sites: bool },
     File(JobId),
-    List(Option<Listing>),
+    List(Listing),
     OwnList,
     SubmittedWith(Ticket),
-    HearOf(Hearing),
+    HearOf(Ticket, Hearing),
     Fleet,
     Margin,
     Inventory(Box<Stocktaking>),
     Recover,
-    AreQuorum(Vec<PeerId>, Option<Share>),
-    Vouch(Option<Share>),
+    AreQuorum(Vec<PeerId>, Share),
+    Vouch(Share),
     Change(Box<Change>),
     Saving(JobId, PriorityChange),
-}
-
-/// The parts of the peer that requests touch.
-pub struct Context<'a> {
-    pub jobs: &'a mut Jobs,
-    pub answers: &'a mut Answers,
-    pub schedule: &'a mut Schedule,
-    pub overlay: &'a mut Overlay,
-    pub out: &'a mut Outbox,
-}
-
-/// What became of a request.
-pub enum Handled {
-    Replied(Reply),
-    /// The job will reply.
-    Passed,
-    /// The same, by a successor that it has just made.
-    Resumed(JobId),
-    /// It waits for this peer's disk.
-    Saving(JobId, PriorityChange),
-    /// With the reply for when its time is up.
-    NotYet(Reply),
-    /// It waits to hear of this job.
-    Unheard(JobId),
-    /// It waits for the keepers of this founding, or of all.
-    NoQuorum(Option<Founding>),
 }
 
 impl From<Request> for Task {
@@ -93,17 +63,17 @@ impl From<Request> for Task {
             }
             Request::Resume { job, time_limit, gap_ppm } => change(job, Kind::Resume { time_limit, gap_ppm }),
             Request::Forget { job } => change(job, Kind::Forget),
-            Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(None),
+            Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(Listing::default()),
             Request::List | Request::OwnList => Self::OwnList,
             Request::SubmittedWith(ticket) => Self::SubmittedWith(ticket),
-            Request::HearOf(ticket) => Self::HearOf(Hearing::new(ticket)),
+            Request::HearOf(ticket) => Self::HearOf(ticket, Hearing::default()),
             Request::File { job } => Self::File(job),
             Request::Fleet => Self::Fleet,
             Request::Margin => Self::Margin,
             Request::Inventory => Self::Inventory(Box::default()),
             Request::Recover => Self::Recover,
-            Request::AreQuorum(peers) => Self::AreQuorum(peers, None),
-            Request::Vouch => Self::Vouch(None),
+            Request::AreQuorum(peers) => Self::AreQuorum(peers, Share::default()),
+            Request::Vouch => Self::Vouch(Share::default()),
         }
     }
 }
@@ -111,7 +81,7 @@ impl From<Request> for Task {
 impl Requests {
     pub fn add(&mut self, id: RequestId, request: Request, out: &mut Outbox) {
         if self.waiting.len() < MOST_WAITING_REQUESTS {
-            self.waiting.push((id, request.into(), out.now() + out.timing.request, None));
+            self.waiting.push((id, request.into(), out.now() + out.timing.request, Unheard::default()));
         } else {
             out.emit(Effect::Reply(id, too_many()));
         }
@@ -144,14 +114,13 @@ impl Requests {
                     return true;
                 }
                 Handled::Unheard(job) => {
-                    let refusal =
-                        unheard.get_or_insert_with(|| Unheard::new(job, &mut at)).advance(job, &mut at);
-                    if !at.out.is_due(*deadline + at.answers.grace(at.out)) {
+                    let refusal = unheard.advance(job, &mut at);
+                    if !at.out.is_due(*deadline + at.answers.keepers.pace.grace(at.out)) {
                         return true;
                     }
                     refusal
                 }
-                _ if !at.out.is_due(*deadline + at.answers.grace(at.out)) => return true,
+                _ if !at.out.is_due(*deadline + at.answers.keepers.pace.grace(at.out)) => return true,
                 Handled::NotYet(refusal) => refusal,
                 Handled::NoQuorum(founding) => at.answers.no_quorum(founding, at.overlay, at.out),
             };
@@ -164,7 +133,7 @@ impl Requests {
 impl Task {
     fn advance(&mut self, id: RequestId, deadline: Time, at: &mut Context) -> Handled {
         // Only keepers can vouch that there is no job, so a new fleet chooses them for these as for its first ticket.
-        if matches!(self, Self::List(None) | Self::AreQuorum(_, None) | Self::Inventory(_))
+        if matches!(self, Self::List(_) | Self::AreQuorum(..) | Self::Inventory(_))
             && !at.answers.has_keepers()
             && let unfounded @ Handled::NotYet(_) = ticket(at)
         {
@@ -178,8 +147,8 @@ impl Task {
             }
             &mut Self::File(job) => at.wait_for(job, |job, _, out| job.file.request(id, deadline, out)),
             Self::List(listing) => {
-                let listing = listing.get_or_insert_with(|| at.answers.begin_list());
-                match at.answers.list(listing, at.jobs, at.out) {
+                match listing.advance(&mut at.answers.canvasses, &at.answers.keepers.arrears, at.jobs, at.out)
+                {
                     Ok(Listed { jobs, lost }) => {
                         let jobs = oldest_first(jobs.iter().copied(), at.jobs, at.out);
                         Handled::Replied(match lost.is_empty() {
@@ -203,17 +172,17 @@ impl Task {
                 let specs = at.jobs.specs().filter(|spec| spec.ticket == *ticket);
                 Handled::Replied(Reply::List(specs.map(|spec| (spec.id(), spec.options)).collect()))
             }
-            Self::HearOf(hearing) => hearing.advance(at),
+            Self::HearOf(ticket, hearing) => hearing.advance(ticket, at),
             Self::Fleet => {
                 let members = at.overlay.detector(at.out).members();
                 Handled::Replied(Reply::Fleet(members, at.answers.view(at.jobs, at.overlay, at.out)))
             }
             Self::Margin => {
-                at.answers.check_margin(id, at.overlay, at.out);
-                Handled::Passed
+                let reply = at.answers.check_margin(deadline - at.out.timing.request, at.overlay, at.out);
+                reply.map_or(Handled::NoQuorum(None), Handled::Replied)
             }
             Self::Inventory(stocktaking) => {
-                match at.answers.take_stock(stocktaking, deadline, at.overlay, at.out) {
+                match stocktaking.advance(deadline, &mut at.answers.canvasses, at.overlay, at.out) {
                     Some(inventory) => Handled::Replied(Reply::Inventory(Box::new(inventory))),
                     None => Handled::NoQuorum(None),
                 }
@@ -223,16 +192,15 @@ impl Task {
                 Handled::Passed
             }
             Self::AreQuorum(peers, share) => {
-                let share = share.get_or_insert_with(|| at.answers.join_canvass(0));
-                match at.answers.canvass(share).is_some_and(|canvass| canvass.has_disks_of_quorums_at(peers))
-                {
+                let canvass = at.answers.canvasses.ask(share, 0);
+                match canvass.is_some_and(|canvass| canvass.has_disks_of_quorums_at(peers)) {
                     true => Handled::Replied(Reply::Quorum),
                     false => Handled::NoQuorum(None),
                 }
             }
             Self::Vouch(share) => {
-                let share = share.get_or_insert_with(|| at.answers.join_canvass(Buckets::MAX));
-                let Some(canvass) = at.answers.canvass(share).filter(|it| it.meets_all_quorums()) else {
+                let canvass = at.answers.canvasses.ask(share, Buckets::MAX);
+                let Some(canvass) = canvass.filter(|it| it.meets_all_quorums()) else {
                     return Handled::NoQuorum(None);
                 };
                 let marks = canvass.jobs().into_iter().filter_map(|job| Some((job, canvass.mark(job)?)));
@@ -250,21 +218,6 @@ impl Task {
                 }
             }
         }
-    }
-}
-
-impl Context<'_> {
-    pub fn read(&mut self, job: JobId, waiter: Waiter) -> Handled {
-        self.wait_for(job, |job, answers, out| answers.wait(waiter, job, out))
-    }
-
-    fn wait_for(&mut self, job: JobId, wait: impl FnOnce(&mut Job, &mut Answers, &mut Outbox)) -> Handled {
-        let Some(job) = self.jobs.wake(job) else { return Handled::Unheard(job) };
-        if self.answers.waiters(job.id) + job.file.requests() >= MOST_WAITING_REQUESTS {
-            return overloaded();
-        }
-        wait(job, self.answers, self.out);
-        Handled::Passed
     }
 }
 
@@ -289,14 +242,6 @@ fn start(job: JobId, Context { jobs, schedule, overlay, out, .. }: &mut Context)
     }
     job.hints.hurry();
     true
-}
-
-pub fn overloaded() -> Handled {
-    Handled::Replied(too_many())
-}
-
-fn too_many() -> Reply {
-    Reply::Unavailable("too many requests are waiting at this peer".into())
 }
 
 fn oldest_first(ids: impl Iterator<Item = JobId>, jobs: &Jobs, out: &Outbox) -> Vec<(JobId, JobOptions)> {

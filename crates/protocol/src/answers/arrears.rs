@@ -1,7 +1,7 @@
 //! A keeper's [`Floors`], and how it works them off. The catalog brings it all but the trees of running jobs.
 
 use super::floors::Floors;
-use super::surveys::listed;
+use super::holdings::listed;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Flooring};
@@ -18,8 +18,10 @@ pub struct Arrears {
     version: u64,
     /// When a floor was last reached, or else laid where there was none.
     last_step: Time,
-    /// The round of the last recovery that lifted them. A repeat of its survey must not lift those that it has laid since.
+    /// The round of the last recovery that lifted them. A repeat of its question must not lift those that it has laid since.
     lifted_in: Option<u64>,
+    /// Until it has compared its jobs with its neighbours', this peer takes none for lost.
+    pub has_caught_up: bool,
 }
 
 impl Arrears {
@@ -35,7 +37,7 @@ impl Arrears {
         self.version
     }
 
-    pub fn on_survey(&mut self, round: u64, flooring: &Flooring, jobs: &mut Jobs, out: &Outbox) {
+    pub fn on_flooring(&mut self, round: u64, flooring: &Flooring, jobs: &mut Jobs, out: &Outbox) {
         if self.floors.is_empty() {
             self.last_step = out.now();
         }
@@ -83,7 +85,8 @@ impl Arrears {
 
     /// Whether it is no use waiting for this job, for which the keepers list that mark.
     pub fn despairs_of(&self, job: JobId, listed: Option<Mark>, out: &Outbox) -> bool {
-        listed.is_some_and(Mark::is_of_lost_job) || (self.floors.get(job).is_some() && self.has_stalled(out))
+        let has_stalled = self.floors.get(job).is_some() && self.has_stalled(out);
+        self.has_caught_up && (has_stalled || listed.is_some_and(Mark::is_of_lost_job))
     }
 
     fn has_stalled(&self, out: &Outbox) -> bool {

@@ -1,5 +1,6 @@
-//! The one way to ask a quorum. Polls, canvasses and handovers each say whose answers they lack, and this says who is
-//! asked now. It goes by how late the keepers answer, and so does the giving up of a request.
+//! The one way to ask a quorum. Every question begins with a `Call`, and every answer with an `Echo`, which
+//! `Keepers::heed` takes in before the answer may count. A poll, a canvass or a handover says whose answers it lacks, and
+//! this says who is asked now. It goes by how late the keepers answer, and so does the giving up of a request.
 //!
 //! A busy peer answers late, and answers every copy. So a question that is repeated before its answer can be back
 //! lengthens the very queues that it waits in, and a fleet that has once fallen behind stays so.

@@ -3,13 +3,14 @@
 //! Whatever a quorum had stored before the round began is in some answer. So is every revocation, since the host lets
 //! no message overtake one.
 
-use super::surveys::files_on_disk;
+use super::holdings::files_on_disk;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet};
-use crate::base::message::{Body, Buckets, Marks, Page, Question, Span};
+use crate::base::message::{Body, Buckets, Call, Marks, Page, Question, Span};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
+use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{Founding, JobId, PeerId, Process};
 use rand::Rng;
@@ -47,27 +48,20 @@ impl Canvass {
             Marks::Files => files_on_disk(jobs, out),
             _ => held.filter(|&(job, mark)| Bucket::of(job).is_in(buckets) && marks.include(mark)).collect(),
         };
-        let digests = own.bucket_sums();
+        let (round, epochs, digests) = (out.rng.random(), epochs.clone(), own.bucket_sums());
         let (answers, heard, quorate) = Default::default();
-        Self {
-            round: out.rng.random(),
-            buckets,
-            marks,
-            epochs: epochs.clone(),
-            own,
-            digests,
-            answers,
-            heard,
-            quorate,
-        }
+        Self { round, buckets, marks, epochs, own, digests, answers, heard, quorate }
     }
 
     pub fn round(&self) -> u64 {
         self.round
     }
 
-    pub fn is_about_files(&self) -> bool {
-        self.marks == Marks::Files
+    /// Whom it asks. The gateways are the largest peers, and may have a file that is too large for the keepers.
+    pub fn witnesses(&self, overlay: &Overlay, out: &Outbox) -> BTreeSet<PeerId> {
+        let (detector, keepers) = (overlay.detector(out), self.epochs.all().flat_map(Epoch::keepers));
+        let gateways = overlay.gateways().filter(|_| self.marks == Marks::Files);
+        keepers.flat_map(|keeper| detector.addresses_of(keeper)).chain(gateways).collect()
     }
 
     pub fn epochs(&self) -> &Epochs {
@@ -82,16 +76,16 @@ impl Canvass {
     }
 
     pub fn ask(&self, peers: &[PeerId], buckets: Buckets, out: &mut Outbox) {
-        let (epochs, digests) = (self.epochs.digest(), self.digests.clone());
-        let question =
-            Question { round: self.round, epochs, buckets, marks: self.marks, digests, is_brief: true };
+        let call = Call { round: self.round, epochs: self.epochs.digest(), is_brief: true };
+        let (marks, digests) = (self.marks, self.digests.clone());
+        let question = Question { call, buckets, marks, lists: true, digests, charge: None };
         out.send_to_all(peers, Body::Canvass(question));
     }
 
     /// Returns whether it has come any further.
     pub fn on_page(&mut self, from: PeerId, page: &Page, out: &Outbox) -> bool {
         let process = Process { peer: from, identity: page.identity, incarnation: page.incarnation };
-        if page.round != self.round || self.heard.contains(&process) {
+        if page.echo.round != self.round || self.heard.contains(&process) {
             return false;
         }
         let answer = self.answers.entry(process).or_default();

@@ -1,12 +1,9 @@
-//! Sends for the [`Canvass`]es that this peer wants, and answers those of others. Those who ask together share one.
+//! Sends for the [`Canvass`]es that this peer wants. Those who ask together share one.
 
 use super::asking::{Asking, Pace};
 use super::canvass::Canvass;
 use super::keepers::Keepers;
-use super::stocktaking::witnesses;
-use super::surveys::{files_on_disk, on_disk_in, page};
-use crate::base::epochs::Epochs;
-use crate::base::message::{Body, Buckets, Marks, Page, Question, Span};
+use crate::base::message::{Buckets, Marks, Page};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_SLOW_CANVASSES;
 use crate::overlay::Overlay;
@@ -16,8 +13,15 @@ use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// A share in a canvass that begins after the share was taken. The canvass ends once nobody has one.
-pub struct Share(Arc<()>);
+/// A share in a canvass that begins after it was first asked for. The canvass ends once nobody has one.
+#[derive(Default)]
+pub struct Share(Option<Arc<()>>);
+
+impl Share {
+    pub fn is_new(&self) -> bool {
+        self.0.is_none()
+    }
+}
 
 #[derive(Default)]
 pub struct Canvasses {
@@ -37,37 +41,33 @@ struct Entry {
 }
 
 impl Canvasses {
-    /// For the marks of the jobs in these buckets.
-    pub fn join(&mut self, buckets: Buckets) -> Share {
-        let share = self.join_at_leisure(buckets, Marks::All);
-        self.hurry(&share);
-        share
+    /// For the marks of the jobs in these buckets. Call it at every turn: it gives the canvass once that has begun.
+    pub fn ask(&mut self, share: &mut Share, buckets: Buckets) -> Option<&Canvass> {
+        self.ask_for(share, buckets, Marks::All, true)
     }
 
-    /// For what every peer of the fleet asks at once, and no client waits for. It is sent once a beat at most.
-    pub fn join_at_leisure(&mut self, buckets: Buckets, marks: Marks) -> Share {
-        let next =
-            self.entries.iter().find(|it| it.canvass.is_none() && (it.buckets, it.marks) == (buckets, marks));
-        Share(next.map(|entry| entry.shares.clone()).unwrap_or_else(|| {
-            let shares = Arc::default();
-            self.entries.push(Entry {
-                shares: Arc::clone(&shares),
-                buckets,
-                marks,
-                is_hurried: false,
-                canvass: None,
-                asking: Asking::from(Time::ZERO),
-            });
-            shares
-        }))
-    }
-
-    pub fn hurry(&mut self, share: &Share) {
-        self.entries.iter_mut().for_each(|entry| entry.is_hurried |= Arc::ptr_eq(&entry.shares, &share.0));
-    }
-
-    pub fn get(&self, share: &Share) -> Option<&Canvass> {
-        self.entries.iter().find(|entry| Arc::ptr_eq(&entry.shares, &share.0))?.canvass.as_ref()
+    /// Unless it `is_hurried`, it is sent once a beat at most. That is for what every peer of the fleet asks at once.
+    pub fn ask_for(
+        &mut self,
+        share: &mut Share,
+        buckets: Buckets,
+        marks: Marks,
+        is_hurried: bool,
+    ) -> Option<&Canvass> {
+        let suits = |entry: &Entry| match &share.0 {
+            Some(share) => Arc::ptr_eq(share, &entry.shares),
+            None => entry.canvass.is_none() && (entry.buckets, entry.marks) == (buckets, marks),
+        };
+        let index = self.entries.iter().position(suits).unwrap_or_else(|| {
+            let (shares, asking) = (Arc::default(), Asking::from(Time::ZERO));
+            self.entries.push(Entry { shares, buckets, marks, is_hurried, canvass: None, asking });
+            self.entries.len() - 1
+        });
+        let entry = &mut self.entries[index];
+        debug_assert!((entry.buckets, entry.marks) == (buckets, marks), "a share is for one question");
+        share.0.get_or_insert_with(|| entry.shares.clone());
+        entry.is_hurried |= is_hurried;
+        entry.canvass.as_ref()
     }
 
     /// The keepers must already have learnt the page's epochs.
@@ -128,8 +128,7 @@ impl Entry {
     fn send(&mut self, pace: &mut Pace, overlay: &Overlay, out: &mut Outbox) {
         let Some(canvass) = self.canvass.as_ref().filter(|_| self.asking.is_due(out)) else { return };
         let least_gap = if self.is_hurried { out.timing.retry() } else { out.timing.silence() };
-        let (is_first, unheard) =
-            (!self.asking.is_repeat(), Vec::from_iter(witnesses(canvass, overlay, out)));
+        let (is_first, unheard) = (!self.asking.is_repeat(), Vec::from_iter(canvass.witnesses(overlay, out)));
         let mut peers = self.asking.choose(canvass.round(), unheard, least_gap, pace, out);
         let detector = overlay.detector(out);
         if is_first && self.buckets == 0 {
@@ -149,26 +148,5 @@ impl Entry {
             due.entry(left).or_default().push(peer);
         }
         due.into_iter().for_each(|(left, peers)| canvass.ask(&peers, left, out));
-    }
-}
-
-/// Like a vote, it is not given by a peer that has just stood still.
-pub fn answer(from: PeerId, question: Question, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
-    if keepers.is_awake(out) {
-        // Most ask for no bucket, and then cost nothing for each job.
-        let held = if question.buckets == 0 {
-            Default::default()
-        } else if question.marks == Marks::Files {
-            files_on_disk(jobs, out)
-        } else {
-            on_disk_in(question.buckets, jobs, keepers)
-        };
-        let held = held.within(Span::ALL).filter(|&(_, mark)| question.marks.include(mark)).collect();
-        let (epochs, named_epochs) = keepers.in_full_or_named(from, question.epochs, question.is_brief, out);
-        let survey = question.into_survey(Epochs::default());
-        let is_stranded = keepers.arrears.is_stranded(out);
-        let page =
-            Page { epochs, named_epochs, is_stranded, ..page(&held, &survey, out.process(), &survey.epochs) };
-        out.send(from, Body::Canvassed(Box::new(page)));
     }
 }

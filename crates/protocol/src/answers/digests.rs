@@ -3,7 +3,7 @@
 //!
 //! Merging the same epochs twice changes nothing, so such a vote counts if its asker has merged those before.
 
-use crate::base::message::{Body, Marks, Question};
+use crate::base::message::{Body, Call, Question};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KNOWN_EPOCH_DIGESTS;
 use crate::{PeerId, Time};
@@ -28,9 +28,8 @@ impl Digests {
         let is_known = theirs == mine || self.merged.contains(&theirs);
         if !is_known && out.now() >= self.next_question {
             self.next_question = out.now() + out.timing.hurried_ping_gap();
-            let (marks, digests) = (Marks::All, Default::default());
-            let question = Question { round: 0, epochs: mine, buckets: 0, marks, digests, is_brief: false };
-            out.send(from, Body::Canvass(question));
+            let call = Call { epochs: mine, ..Call::default() };
+            out.send(from, Body::Canvass(Question { call, ..Question::default() }));
         }
         is_known
     }

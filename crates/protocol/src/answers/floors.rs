@@ -6,6 +6,7 @@
 
 use crate::JobId;
 use crate::base::job_set::JobSet;
+use crate::base::message::Marks;
 use crate::base::tuning::MOST_FLOORS;
 use crate::base::verdict::Mark;
 use search::flaws::{Flaw, is_planted};
@@ -49,8 +50,8 @@ impl Floors {
     }
 
     /// All that a keeper with these verdicts on its disk answers for.
-    pub fn with(&self, mut held: JobSet<Mark>) -> JobSet<Mark> {
-        for (&job, &floor) in &self.0 {
+    pub fn with(&self, marks: Marks, mut held: JobSet<Mark>) -> JobSet<Mark> {
+        for (&job, &floor) in self.0.iter().filter(|&(_, &floor)| marks.include(floor)) {
             held.set(job, Some(held.get(job).map_or(floor, |held| held.join(floor))));
         }
         held

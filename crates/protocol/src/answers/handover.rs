@@ -11,8 +11,8 @@ use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet};
-use crate::base::message::{Buckets, Flooring, Page, Span, Survey};
-use crate::base::tuning::SURVEY_FLOORS;
+use crate::base::message::{Buckets, Call, Charge, Flooring, Marks, Page, Question, Span};
+use crate::base::tuning::FLOORS_AT_ONCE;
 use crate::base::verdict::Mark;
 use crate::{JobId, PeerId, Process};
 use search::Cost;
@@ -124,8 +124,8 @@ impl Handover {
         }
     }
 
-    /// What to ask of whoever is at this address, if anything is left.
-    pub fn survey(&self, peer: PeerId, epochs: &Epochs) -> Option<Survey> {
+    /// What to ask of whoever is at this address, if anything is left. The `digest` is that of the epochs.
+    pub fn question(&self, peer: PeerId, epochs: &Epochs, digest: u64) -> Option<Question> {
         // After a restart the address has two entries, and it is not known which is the later.
         let done = self.done.iter().filter(|(process, _)| process.peer == peer).map(|(_, &done)| done);
         let buckets = !done.reduce(|one, other| one & other).unwrap_or(0);
@@ -138,23 +138,17 @@ impl Handover {
         let mut floors: Vec<_> = floors.map(|(job, mark, _)| (job, mark)).collect();
         // In the order in which the next page will list them.
         floors.sort_by_key(|&(job, _)| Bucket::of(job).bit());
-        floors.truncate(SURVEY_FLOORS);
-        let flooring = match self.is_recovery() && self.is_sealing() {
-            true => Some(Flooring::Lift),
-            false => (!floors.is_empty()).then_some(Flooring::Lay(floors)),
+        floors.truncate(FLOORS_AT_ONCE);
+        let (marks, flooring) = match self.is_recovery() && self.is_sealing() {
+            true => (Marks::WithFiles, Some(Flooring::Lift)),
+            false => (Marks::All, (!floors.is_empty()).then_some(Flooring::Lay(floors))),
         };
         let fetch = lacking
             .filter(|(_, mark, _)| mark.end.is_none() && (mark.cost < Cost::MAX || mark.bound > Some(0)))
             .collect();
-        (buckets != 0).then(|| Survey {
-            round: self.round,
-            epochs: epochs.clone(),
-            buckets,
-            lists: true,
-            digests,
-            fetch,
-            flooring,
-        })
+        let call = Call { round: self.round, epochs: digest, is_brief: false };
+        let charge = || Some(Box::new(Charge { epochs: epochs.clone(), fetch, flooring }));
+        (buckets != 0).then(|| Question { call, buckets, marks, lists: true, digests, charge: charge() })
     }
 
     /// Stops waiting for what these peers hold to be copied. Only an operator can lift a floor, so they should be
@@ -165,7 +159,7 @@ impl Handover {
 
     /// Returns whether it has come any further.
     pub fn on_page(&mut self, from: PeerId, page: &Page) -> bool {
-        if page.round != self.round {
+        if page.echo.round != self.round {
             return false;
         }
         let mut finished = page.same | page.listed;

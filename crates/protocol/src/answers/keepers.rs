@@ -10,7 +10,7 @@ use super::refusal;
 use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Body, Change, Former};
+use crate::base::message::{Body, Call, Change, Echo, Former};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
 use crate::overlay::Overlay;
@@ -93,17 +93,11 @@ impl Keepers {
         self.epochs.foundings().into_iter().chain(of_jobs).chain(self.strange.iter().copied()).collect()
     }
 
-    pub fn on_answer(&mut self, round: u64, from: PeerId, is_stranded: bool, out: &Outbox) {
-        self.pace.on_answer(round, from, out);
-        if is_stranded {
-            self.stranded_heard = out.now();
-        }
-    }
-
     pub fn is_any_stranded(&self, out: &Outbox) -> bool {
         self.arrears.is_stranded(out) || out.since(self.stranded_heard) < out.timing.lag_memory()
     }
 
+    /// Neighbours whose digests differ tell each other their epochs.
     pub fn digest(&self) -> u64 {
         self.digest
     }
@@ -173,30 +167,27 @@ impl Keepers {
         (theirs != self.digest).then(|| self.epochs.clone())
     }
 
-    /// The same for a vote or a canvass, which may get only their digest.
-    pub fn in_full_or_named(
-        &self,
-        asker: PeerId,
-        theirs: u64,
-        is_brief: bool,
-        out: &Outbox,
-    ) -> (Option<Epochs>, Option<u64>) {
-        match is_brief && out.is_site_large && out.is_abroad(asker) {
-            true => (None, Some(self.digest).filter(|&mine| mine != theirs)),
-            false => (self.unless_known(theirs), None),
-        }
+    pub fn call(&self, round: u64) -> Call {
+        Call { round, epochs: self.digest, is_brief: true }
     }
 
-    /// Takes in what a voter has said of its epochs. Returns whether that was all of them, so that its word may count.
-    pub fn heed(
-        &mut self,
-        from: PeerId,
-        told: &Option<Epochs>,
-        named: Option<u64>,
-        out: &mut Outbox,
-    ) -> bool {
-        told.iter().for_each(|epochs| self.learn(epochs, out));
-        named.is_none_or(|theirs| self.known.know(from, theirs, self.digest, out))
+    pub fn echo(&self, asker: PeerId, call: Call, out: &Outbox) -> Echo {
+        let (epochs, named_epochs) = match call.is_brief && out.is_site_large && out.is_abroad(asker) {
+            true => (None, Some(self.digest).filter(|&mine| mine != call.epochs)),
+            false => (self.unless_known(call.epochs), None),
+        };
+        Echo { round: call.round, epochs, named_epochs, is_stranded: self.arrears.is_stranded(out) }
+    }
+
+    /// Every answer passes through this first. It may count only if this peer now knows every epoch that its keeper did.
+    #[must_use]
+    pub fn heed(&mut self, from: PeerId, echo: &Echo, out: &mut Outbox) -> bool {
+        self.pace.on_answer(echo.round, from, out);
+        if echo.is_stranded {
+            self.stranded_heard = out.now();
+        }
+        echo.epochs.iter().for_each(|epochs| self.learn(epochs, out));
+        echo.named_epochs.is_none_or(|theirs| self.known.know(from, theirs, self.digest, out))
     }
 
     pub fn tell_if_different(&self, to: PeerId, theirs: u64, out: &mut Outbox) {
@@ -247,7 +238,7 @@ impl Keepers {
     }
 
     /// Returns whether there is news for the registers.
-    pub fn advance(&mut self, is_surveyed: bool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> bool {
+    pub fn advance(&mut self, owes_pages: bool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> bool {
         self.identities.advance(self.stored.is_some(), jobs, out);
         self.learn_alleged(overlay, out);
         if self.has_stood_still(out) {
@@ -263,7 +254,7 @@ impl Keepers {
         }
         if !self.is_synced() && self.writing.is_none() {
             // Hundreds of leaves need not sync at every change. Their old epochs do no harm.
-            let is_wanted = is_surveyed
+            let is_wanted = owes_pages
                 || !overlay.is_leaf()
                 || self.is_keeper
                 || self.stored.as_ref().is_none_or(|stored| stored.foundings != self.epochs.foundings());
@@ -333,6 +324,7 @@ impl Keepers {
         Ok(Ticket { nonce: out.rng.random(), founding, founders })
     }
 
+    /// Why the keepers could not be counted on to outlive one more peer, if so.
     pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
         let (chain, me) = (self.current_chain(overlay, out), out.process());
         let epoch = chain.first()?;

@@ -15,8 +15,11 @@ use crate::truth::Jobs;
 use crate::{JobId, Process, Time};
 use std::collections::BTreeSet;
 
+#[derive(Default)]
 pub struct Listing {
     share: Share,
+    /// The buckets that the canvass leaves out.
+    closed: Buckets,
     /// When the canvass was first seen to have a quorum, and how many it had heard when it was last looked at.
     looked: Option<(Time, usize)>,
     listed: Listed,
@@ -45,19 +48,15 @@ enum Stage {
 }
 
 impl Listing {
-    pub(super) fn new(canvasses: &mut Canvasses) -> Self {
-        Self { share: canvasses.join(Buckets::MAX), looked: None, listed: Listed::default(), open: None }
-    }
-
-    /// The jobs, once each is decided and known here. A peer that is still catching up gives no `arrears`, and takes none for lost.
-    pub(super) fn advance(
+    /// The jobs, once each is decided and known here.
+    pub fn advance(
         &mut self,
         canvasses: &mut Canvasses,
-        arrears: Option<&Arrears>,
+        arrears: &Arrears,
         jobs: &Jobs,
         out: &mut Outbox,
     ) -> Result<&Listed, Pending> {
-        if let Some(canvass) = canvasses.get(&self.share).filter(|canvass| canvass.has_all_quorums())
+        if let Some(canvass) = canvasses.ask(&mut self.share, !self.closed).filter(|it| it.has_all_quorums())
             && self.looked.is_none_or(|(_, heard)| heard != canvass.heard().len())
         {
             self.looked = Some((self.looked.map_or(out.now(), |(first, _)| first), canvass.heard().len()));
@@ -65,9 +64,7 @@ impl Listing {
                 let is_acknowledged = jobs.get(id).map_or(jobs.knows(id), |job| job.acknowledged.is_any());
                 match stage(canvass, id, is_acknowledged) {
                     Some(Stage::Stored) if jobs.knows(id) => !self.listed.jobs.insert(id),
-                    Some(Stage::Stored)
-                        if arrears.is_some_and(|it| it.despairs_of(id, canvass.mark(id), out)) =>
-                    {
+                    Some(Stage::Stored) if arrears.despairs_of(id, canvass.mark(id), out) => {
                         !self.listed.lost.insert(id)
                     }
                     Some(Stage::Absent | Stage::Forgotten) => false,
@@ -78,7 +75,9 @@ impl Listing {
         let open = self.open.as_ref().ok_or(Pending::Quorum)?;
         let Some(&first) = open.first() else { return Ok(&self.listed) };
         if self.looked.take_if(|(first, _)| out.is_due(*first + out.timing.poll_gap())).is_some() {
-            self.share = canvasses.join(open.iter().fold(0, |all, &job| all | Bucket::of(job).bit()));
+            self.closed = !open.iter().fold(0, |all, &job| all | Bucket::of(job).bit());
+            self.share = Share::default();
+            canvasses.ask(&mut self.share, !self.closed);
         }
         Err(Pending::Job(first))
     }

@@ -5,10 +5,10 @@
 
 use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::MOST_WAITING_REQUESTS;
 use crate::overlay::Overlay;
 use crate::truth::Fit;
-use crate::{BlobId, Effect, Health, MemberView, PeerId, Process, Reply, RequestId, Time};
+use crate::{BlobId, Health, MemberView, Process, Reply, Time};
+use std::collections::BTreeSet;
 
 pub const TOO_THIN: &str =
     "keepers are missing, and one more loss would cost the quorum. Their weight moves within 15 s";
@@ -38,51 +38,22 @@ pub fn is_enough(epoch: &Epoch, is_well: impl Fn(&Process) -> bool) -> bool {
     epoch.spare(&is_well) > Some(0) || epoch.weighty_keepers().all(is_well)
 }
 
-/// The requests that wait for the keepers' answers, each with the time at which it came.
-#[derive(Default)]
-pub struct Inquiries(Vec<(RequestId, Time)>);
-
-impl Inquiries {
-    pub fn add(&mut self, request: RequestId, chain: &[&Epoch], overlay: &mut Overlay, out: &mut Outbox) {
-        let keepers = chain.iter().flat_map(|epoch| epoch.weighty_keepers()).map(|keeper| keeper.peer);
-        let keepers: Vec<PeerId> = keepers.collect();
-        // Hundreds of other peers must not each call them at every health check, and one that refuses is enough.
-        if !keepers.contains(&out.me()) {
-            out.emit(Effect::Reply(request, Reply::Steady));
-        } else if self.0.len() >= MOST_WAITING_REQUESTS {
-            out.emit(Effect::Reply(request, Reply::Unavailable("too many requests are waiting".into())));
-        } else {
-            // One round at a time, however many ask.
-            if self.0.is_empty() {
-                overlay.probes.ask(keepers, out);
-            }
-            self.0.push((request, out.now()));
-        }
+/// The reply to a request that came at that moment, once there is one.
+pub fn check(asked: Time, chain: &[&Epoch], overlay: &mut Overlay, out: &mut Outbox) -> Option<Reply> {
+    let (probes, keepers) = (&mut overlay.probes, chain.iter().flat_map(|epoch| epoch.weighty_keepers()));
+    let mut keepers = BTreeSet::from_iter(keepers.map(|keeper| keeper.peer));
+    let has_answered = |keeper: &Process| {
+        let answer = probes.answer_since(keeper.peer, asked);
+        answer.is_some_and(|answer| answer.can_store && !answer.is_behind && answer.process == *keeper)
+    };
+    // Hundreds of other peers must not each call them at every health check, and one that refuses is enough.
+    if !keepers.contains(&out.me()) || chain.iter().all(|epoch| is_enough(epoch, has_answered)) {
+        return Some(Reply::Steady);
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn advance(&mut self, chain: &[&Epoch], overlay: &mut Overlay, out: &mut Outbox) {
-        let waiting = self.0.len();
-        self.0.retain(|&(request, asked)| {
-            let has_answered = |keeper: &Process| {
-                let answer = overlay.probes.answer_since(keeper.peer, asked);
-                answer
-                    .is_some_and(|answer| answer.can_store && !answer.is_behind && answer.process == *keeper)
-            };
-            let reply = match chain.iter().all(|epoch| is_enough(epoch, has_answered)) {
-                true => Reply::Steady,
-                false if out.is_due(asked + out.timing.probe()) => Reply::Unavailable(TOO_THIN.into()),
-                false => return true,
-            };
-            out.emit(Effect::Reply(request, reply));
-            false
-        });
-        if (1..waiting).contains(&self.0.len()) {
-            let keepers = chain.iter().flat_map(|epoch| epoch.weighty_keepers());
-            overlay.probes.ask(keepers.map(|keeper| keeper.peer), out);
-        }
-    }
+    // One ping at a time, however many ask.
+    keepers.retain(|&peer| {
+        probes.answer_since(peer, asked).is_none() && probes.unanswered_since(peer).is_none()
+    });
+    probes.ask(keepers, out);
+    out.is_due(asked + out.timing.probe()).then(|| Reply::Unavailable(TOO_THIN.into()))
 }

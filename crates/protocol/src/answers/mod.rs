@@ -6,8 +6,9 @@
 //! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
 //! moves, or a site gains peers, and a `handover` installs it. Until then a poll needs a quorum of both.
 //!
-//! A `canvass` asks the keepers what they hold of many jobs at once. The `listing` of jobs rests on one, and so does
-//! every change, whether a client asks for it or another peer passes it on (`orders`).
+//! A `canvass` asks the keepers what they hold of many jobs at once. A handover rests on one. So does the `listing` of
+//! jobs, and every change, whether a client asks for it or another peer passes it on (`orders`). Polls and canvasses are
+//! put, repeated and heard in one way (`asking`).
 //!
 //! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover`, `seal` and `floors` alone. They read no clock, and `model` checks them.
 
@@ -20,6 +21,7 @@ mod digests;
 mod floors;
 mod founders;
 mod handover;
+mod holdings;
 mod identity;
 mod keepers;
 mod listing;
@@ -27,6 +29,7 @@ mod margin;
 #[cfg(test)]
 mod model;
 mod orders;
+mod pages;
 mod poll;
 mod record;
 mod recovery;
@@ -35,7 +38,6 @@ mod register;
 mod seal;
 mod stocktaking;
 mod succession;
-mod surveys;
 mod tombstones;
 mod upkeep;
 mod word;
@@ -47,75 +49,50 @@ pub use register::Waiter;
 pub use seal::DiskPast;
 pub use stocktaking::Stocktaking;
 
-use crate::base::message::{Buckets, Change, Keep, Page, Question, Vote};
+use crate::base::message::{Change, Keep, Page, Question, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Verdict;
 use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
 use crate::{
-    Bytes, Founding, Inventory, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket,
-    Time,
+    Bytes, Founding, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket, Time,
 };
-use canvass::Canvass;
 use canvasses::Canvasses;
 use founders::{Founders, Hindrance};
 use keepers::Keepers;
-use margin::Inquiries;
 use orders::Orders;
+use pages::Pages;
 use register::Register;
 use seal::Disks;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-use surveys::Surveys;
 use tombstones::Tombstones;
 use upkeep::Upkeep;
 
+#[derive(Default)]
 pub struct Answers {
-    keepers: Keepers,
+    pub keepers: Keepers,
+    pub canvasses: Canvasses,
+    pages: Pages,
     founders: Founders,
     upkeep: Upkeep,
-    surveys: Surveys,
-    inquiries: Inquiries,
-    canvasses: Canvasses,
     orders: Orders,
     tombstones: Tombstones,
     /// Only for jobs that run, or that someone is waiting for.
     registers: BTreeMap<JobId, Register>,
     /// How many of them have a poll under way.
     polls: u32,
-    has_caught_up: bool,
 }
 
 impl Answers {
     /// Also gives the peer its identity. `jobs` are those of the `records` that could be read.
     pub fn boot(records: &[(Key, Bytes)], jobs: &Jobs, out: &mut Outbox) -> Self {
-        let (founders, upkeep, surveys, inquiries, registers) = Default::default();
-        let (keepers, (canvasses, orders, tombstones)) =
-            (Keepers::boot(records, jobs, out), Default::default());
-        Self {
-            keepers,
-            founders,
-            upkeep,
-            surveys,
-            inquiries,
-            canvasses,
-            orders,
-            tombstones,
-            registers,
-            polls: 0,
-            has_caught_up: false,
-        }
+        Self { keepers: Keepers::boot(records, jobs, out), ..Self::default() }
     }
 
     /// Whether the keepers are still those of a fleet that had only one site.
     pub fn has_fleet_grown(&self, out: &Outbox) -> bool {
         self.keepers.epochs().installed().any(|epoch| !epoch.spans_enough_sites(out))
-    }
-
-    /// For beats. Neighbours whose digests differ tell each other their epochs.
-    pub fn digest(&self) -> u64 {
-        self.keepers.digest()
     }
 
     pub fn beat(&mut self, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
@@ -124,22 +101,7 @@ impl Answers {
         self.upkeep.beat(&self.keepers, overlay, out);
     }
 
-    pub fn on_digest(&self, from: PeerId, theirs: u64, out: &mut Outbox) {
-        self.keepers.tell_if_different(from, theirs, out);
-    }
-
-    pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
-        self.keepers.on_written(key, synced, out);
-    }
-
-    pub fn on_change(
-        &mut self,
-        from: PeerId,
-        change: Change,
-        jobs: &mut Jobs,
-        overlay: &mut Overlay,
-        out: &mut Outbox,
-    ) {
+    pub fn on_change(&mut self, from: PeerId, change: Change, overlay: &mut Overlay, out: &mut Outbox) {
         match change {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
             Change::Ping(ping) => {
@@ -152,28 +114,23 @@ impl Answers {
                 self.founders.on_pong(from, &pong);
                 self.upkeep.on_pong(from, &pong, &mut self.keepers, out);
             }
-            Change::Survey(survey) => self.surveys.add(from, survey, &mut self.keepers, jobs, out),
-            Change::Page(page) => {
-                self.upkeep.on_page(from, &page, &mut self.keepers, out);
-                self.on_canvassed(from, &page, out);
-            }
         }
     }
 
-    pub fn on_canvass(&self, from: PeerId, question: Question, jobs: &Jobs, out: &mut Outbox) {
-        canvasses::answer(from, question, &self.keepers, jobs, out);
+    pub fn on_canvass(&mut self, from: PeerId, question: Question, jobs: &mut Jobs, out: &mut Outbox) {
+        self.pages.on_question(from, question, &mut self.keepers, jobs, out);
     }
 
     pub fn on_canvassed(&mut self, from: PeerId, page: &Page, out: &mut Outbox) {
-        self.keepers.on_answer(page.round, from, page.is_stranded, out);
-        if self.keepers.heed(from, &page.epochs, page.named_epochs, out) {
+        if self.keepers.heed(from, &page.echo, out) {
+            self.upkeep.on_page(from, page, &self.keepers, out);
             self.canvasses.on_page(from, page, &self.keepers, out);
         }
     }
 
     /// Every verdict of another peer passes through this. Returns whether it is still whole.
     pub fn screen(&mut self, from: PeerId, verdict: &mut Verdict, job: &Job, out: &Outbox) -> bool {
-        self.orders.screen(from, verdict, job, job.is_asked_for(), &mut self.canvasses, out)
+        self.orders.screen(from, verdict, job, job.is_asked_for(), out)
     }
 
     pub fn on_keep(
@@ -185,7 +142,7 @@ impl Answers {
         out: &mut Outbox,
     ) {
         if let Some(verdict) = &mut keep.verdict {
-            self.orders.screen(from, verdict, job, true, &mut self.canvasses, out);
+            self.orders.screen(from, verdict, job, true, out);
         }
         self.keepers.learn_from(&job.spec.ticket, out);
         if keep.was_stored_twice {
@@ -202,9 +159,7 @@ impl Answers {
     }
 
     pub fn on_vote(&mut self, from: PeerId, mut vote: Vote, job: &mut Job, out: &mut Outbox) {
-        self.keepers.on_answer(vote.round, from, vote.is_stranded, out);
-        // First, so that no poll counts a vote without heeding the epochs that its voter knew of.
-        if !self.keepers.heed(from, &vote.epochs, vote.named_epochs, out) {
+        if !self.keepers.heed(from, &vote.echo, out) {
             return;
         }
         if vote.was_stored_twice {
@@ -224,64 +179,6 @@ impl Answers {
 
     pub fn has_keepers(&self) -> bool {
         self.keepers.epochs().installed().next().is_some()
-    }
-
-    pub fn knows_keepers_of(&self, founding: Founding) -> bool {
-        !self.keepers.epochs().chain(founding).is_empty()
-    }
-
-    /// A ticket may be all that this peer knows of its keepers.
-    pub fn seek_keepers_of(&mut self, ticket: &Ticket, overlay: &mut Overlay, out: &mut Outbox) {
-        self.keepers.want(ticket, overlay, out);
-    }
-
-    pub fn join_canvass(&mut self, buckets: Buckets) -> Share {
-        self.canvasses.join(buckets)
-    }
-
-    /// Once it has begun.
-    pub fn canvass(&self, share: &Share) -> Option<&Canvass> {
-        self.canvasses.get(share)
-    }
-
-    pub fn begin_list(&mut self) -> Listing {
-        Listing::new(&mut self.canvasses)
-    }
-
-    pub fn list<'a>(
-        &mut self,
-        listing: &'a mut Listing,
-        jobs: &Jobs,
-        out: &mut Outbox,
-    ) -> Result<&'a Listed, Pending> {
-        listing.advance(&mut self.canvasses, self.has_caught_up.then_some(&self.keepers.arrears), jobs, out)
-    }
-
-    pub fn take_stock(
-        &mut self,
-        stocktaking: &mut Stocktaking,
-        deadline: Time,
-        overlay: &mut Overlay,
-        out: &mut Outbox,
-    ) -> Option<Inventory> {
-        stocktaking.advance(deadline, &mut self.canvasses, overlay, out)
-    }
-
-    /// Whether it has floors that it can still hope to reach.
-    pub fn is_copying(&self, out: &Outbox) -> bool {
-        self.keepers.arrears.is_copying(out)
-    }
-
-    /// Those that the keepers list, and that this peer may yet hear of.
-    pub fn unheard(&self, canvass: &Canvass, jobs: &Jobs, out: &Outbox) -> Vec<JobId> {
-        let is_lost =
-            |job| self.has_caught_up && self.keepers.arrears.despairs_of(job, canvass.mark(job), out);
-        canvass.jobs().into_iter().filter(|&job| !jobs.knows(job) && !is_lost(job)).collect()
-    }
-
-    /// How much longer than usual a request should wait.
-    pub fn grace(&self, out: &Outbox) -> Duration {
-        self.keepers.pace.grace(out)
     }
 
     /// For a request that has waited in vain for the keepers of this founding, or of all.
@@ -321,30 +218,27 @@ impl Answers {
         self.upkeep.recover(request, overlay, out);
     }
 
-    pub fn check_margin(&mut self, request: RequestId, overlay: &mut Overlay, out: &mut Outbox) {
-        self.inquiries.add(request, &self.keepers.current_chain(overlay, out), overlay, out);
+    pub fn check_margin(&self, asked: Time, overlay: &mut Overlay, out: &mut Outbox) -> Option<Reply> {
+        margin::check(asked, &self.keepers.current_chain(overlay, out), overlay, out)
     }
 
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
-        self.has_caught_up = has_caught_up;
+        self.keepers.arrears.has_caught_up = has_caught_up;
         let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
         if has_word && self.keepers.foundings_with(jobs).is_empty() {
             self.found_for_operators(overlay, out);
         } else {
             self.upkeep.advance(&mut self.keepers, jobs, overlay, out);
         }
-        if self.keepers.advance(!self.surveys.is_empty(), jobs, overlay, out) {
+        if self.keepers.advance(self.pages.are_owed(), jobs, overlay, out) {
             self.registers.keys().for_each(|&job| _ = jobs.wake(job));
         }
-        self.surveys.answer(&self.keepers, jobs, out);
-        if !self.inquiries.is_empty() {
-            self.inquiries.advance(&self.keepers.current_chain(overlay, out), overlay, out);
-        }
+        self.pages.advance(&self.keepers, jobs, out);
         // A peer that is far behind would be sent every mark by every keeper.
         let is_worth = || has_caught_up && self.keepers.may_answer(overlay, out);
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
-        self.orders.advance(&self.canvasses, out);
+        self.orders.advance(&mut self.canvasses, out);
         self.canvasses.advance(&mut self.keepers, jobs, overlay, out);
     }
 
@@ -379,11 +273,6 @@ impl Answers {
         is_busy || is_saving
     }
 
-    /// Why the keepers could not be counted on to outlive one more peer, if so.
-    pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
-        self.keepers.unsteady(overlay, out)
-    }
-
     /// Whether a quorum looks alive, or there are no keepers yet.
     pub fn look_reachable(&self, overlay: &Overlay, out: &Outbox) -> bool {
         let mut foundings =
@@ -408,11 +297,6 @@ impl Answers {
         let most =
             jobs.large_files().next().map_or(usize::MAX, |(_, file)| margin::margin_of(file, overlay, out));
         Some(KeepersView { margin: view.margin.map(|margin| margin.min(most)), ..view })
-    }
-
-    /// Of every job that needs its keepers, as far as this peer knows.
-    pub fn foundings(&self, jobs: &Jobs) -> BTreeSet<Founding> {
-        self.keepers.foundings_with(jobs)
     }
 
     pub fn disk_past(&self, out: &Outbox) -> DiskPast {

@@ -22,6 +22,8 @@ struct Order {
     founding: Founding,
     /// `None` once the revocations are here.
     share: Option<Share>,
+    /// Whether a client waits for it.
+    is_polled: bool,
     until: Time,
 }
 
@@ -33,7 +35,6 @@ impl Orders {
         verdict: &mut Verdict,
         job: &Job,
         is_polled: bool,
-        canvasses: &mut Canvasses,
         out: &Outbox,
     ) -> bool {
         let is_news = verdict.mark().end > job.verdict().mark().end && !is_planted(Flaw::ObeysUnasked);
@@ -43,13 +44,12 @@ impl Orders {
         };
         if self.0.len() < MOST_ORDERS {
             let (founding, until) = (job.spec.ticket.founding, out.now() + out.timing.linger());
-            let first =
-                || Order { from, founding, share: Some(canvasses.join_at_leisure(0, Marks::All)), until };
+            let first = || Order { from, founding, share: Some(Share::default()), is_polled, until };
             self.0.entry((job.id, kind)).or_insert_with(first);
         }
         let is_cleared = self.0.get_mut(&(job.id, kind)).is_some_and(|order| {
             order.from = from;
-            order.share.iter().filter(|_| is_polled).for_each(|share| canvasses.hurry(share));
+            order.is_polled |= is_polled;
             order.share.is_none()
         });
         match is_cleared {
@@ -64,10 +64,13 @@ impl Orders {
     }
 
     /// One that is dropped here is heard again from the catalog.
-    pub fn advance(&mut self, canvasses: &Canvasses, out: &mut Outbox) {
-        self.0.retain(|&(job, _), Order { from, founding, share, until }| {
-            let is_over =
-                |share: &mut Share| canvasses.get(share).is_some_and(|it| it.has_revocations(*founding));
+    pub fn advance(&mut self, canvasses: &mut Canvasses, out: &mut Outbox) {
+        self.0.retain(|&(job, _), Order { from, founding, share, is_polled, until }| {
+            let is_over = |share: &mut Share| {
+                canvasses
+                    .ask_for(share, 0, Marks::All, *is_polled)
+                    .is_some_and(|it| it.has_revocations(*founding))
+            };
             if share.take_if(is_over).is_some() {
                 out.send(*from, Body::WantVerdict(job));
             }

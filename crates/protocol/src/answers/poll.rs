@@ -54,7 +54,7 @@ impl Poll {
 
     /// `merged` is this peer's verdict, which must already cover any that the vote has brought.
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, merged: &Verdict) {
-        let Some(incarnation) = vote.incarnation.filter(|_| vote.round == self.round) else { return };
+        let Some(incarnation) = vote.incarnation.filter(|_| vote.echo.round == self.round) else { return };
         let ahead = vote.ahead.filter(|_| self.is_reading);
         if ahead.is_some_and(|ahead| !merged.mark().covers(ahead)) {
             self.early.entry(from).or_insert_with(|| vote.clone());

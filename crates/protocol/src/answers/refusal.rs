@@ -4,7 +4,7 @@ use super::keepers::Keepers;
 use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::{Health, Obstacle, Process, Reply};
+use crate::{Founding, Health, Obstacle, Process, Reply};
 
 const ASK_AGAIN: &str = "Ask again";
 
@@ -22,12 +22,12 @@ pub enum Progress {
 
 pub fn of_read(
     progress: Progress,
-    chain: &[&Epoch],
+    founding: Founding,
     keepers: &Keepers,
     overlay: &Overlay,
     out: &Outbox,
 ) -> Reply {
-    let why = no_quorum(chain, keepers, overlay, out);
+    let why = no_quorum(&keepers.epochs().chain(founding), keepers, overlay, out);
     match progress {
         Progress::WithoutFile => Reply::Unavailable(
             "the job's file has not reached this peer. If its upload broke off, submit it again".into(),

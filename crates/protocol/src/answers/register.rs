@@ -1,11 +1,11 @@
 //! One job's register at one peer: it votes for other peers' polls, and polls the keepers for its own clients.
 
 use super::asking::Asking;
+use super::holdings::stored;
 use super::keepers::Keepers;
 use super::poll::Poll;
 use super::refusal::{self, Progress};
-use super::surveys::listed;
-use crate::base::message::{Body, Keep, Vote};
+use crate::base::message::{Body, Call, Keep, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LONGEST_FILE_IN_POLLS, LONGEST_TREE_IN_VOTES, MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
@@ -42,11 +42,9 @@ impl Waiter {
 /// A peer that waits to hear that its mark is stored here.
 #[derive(Clone, Copy)]
 struct Asker {
-    round: u64,
+    call: Call,
     mark: Mark,
     read: bool,
-    is_brief: bool,
-    epochs: u64,
     until: Time,
 }
 
@@ -105,9 +103,8 @@ impl Register {
         job.assemble_if_short_of(keep.mark, out);
         self.lacks_tree |= keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark());
         job.file.verify_on_disk(out);
-        let Keep { round, mark, read, epochs, is_brief, .. } = *keep;
-        let until = out.now() + out.timing.request;
-        let asker = Asker { round, mark, read, is_brief, epochs, until };
+        let Keep { call, mark, read, .. } = *keep;
+        let asker = Asker { call, mark, read, until: out.now() + out.timing.request };
         if !job.awaits_tree() {
             vote(from, asker, job, keepers, out);
         }
@@ -250,18 +247,9 @@ impl Register {
         self.last_poll = out.now();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        let (sent, sent_value, fetching, proof_stored, is_behind, answered) = Default::default();
-        Polling {
-            poll,
-            asking: Asking::new(out),
-            sent,
-            least_gap: Duration::ZERO,
-            sent_value,
-            fetching,
-            proof_stored,
-            is_behind,
-            answered,
-        }
+        let (sent, least_gap, sent_value, fetching, proof_stored, is_behind, answered) = Default::default();
+        let asking = Asking::new(out);
+        Polling { poll, asking, sent, least_gap, sent_value, fetching, proof_stored, is_behind, answered }
     }
 
     fn show(
@@ -303,13 +291,7 @@ impl Register {
                 },
                 None => Progress::Unproved,
             };
-            let reply = refusal::of_read(
-                progress,
-                &keepers.epochs().chain(job.spec.ticket.founding),
-                keepers,
-                overlay,
-                out,
-            );
+            let reply = refusal::of_read(progress, job.spec.ticket.founding, keepers, overlay, out);
             out.emit(Effect::Reply(request, reply));
         }
     }
@@ -388,22 +370,22 @@ impl Polling {
             && let Some((holder, mark)) = self.poll.awaited().choose(&mut out.rng)
         {
             self.fetching = Some((mark, self.asking.next_turn(self.least_gap, out)));
-            out.send(holder, Body::Keep(Box::new(Keep { is_brief: false, ..self.keep(job, keepers) })));
+            let mut keep = self.keep(job, keepers);
+            keep.call.is_brief = false;
+            out.send(holder, Body::Keep(Box::new(keep)));
         }
     }
 
     fn keep(&self, job: &Job, keepers: &Keepers) -> Keep {
         Keep {
+            call: keepers.call(self.poll.round()),
             spec: job.spec.clone(),
             has_file: job.file.is_held(),
             file: None,
             was_stored_twice: job.was_stored_twice(),
-            round: self.poll.round(),
-            epochs: keepers.digest(),
             mark: self.poll.value().mark(),
             read: self.poll.is_reading(),
             verdict: None,
-            is_brief: true,
         }
     }
 }
@@ -416,32 +398,22 @@ fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnati
     keepers.signature(job.spec.ticket.founding, out).filter(|_| !keepers.arrears.holds_back(job))
 }
 
-/// A keeper that can never fetch the file vouches for the verdict alone. So does any, once two sites have stored the
-/// file: a history can take minutes to copy, and the loss of its last copy would not be mended by withholding a verdict.
-pub(super) fn stored(job: &Job) -> Option<Mark> {
-    job.stored().or(listed(job).filter(|_| job.is_too_large() || job.was_stored_twice()))
-}
-
 fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
     // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
     let stored = stored(job);
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
     let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
     let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
-    let is_brief = is_long && asker.is_brief;
-    let (epochs, named_epochs) = keepers.in_full_or_named(to, asker.epochs, asker.is_brief, out);
+    let is_brief = is_long && asker.call.is_brief;
     let vote = Vote {
+        echo: keepers.echo(to, asker.call, out),
         job: job.id,
-        round: asker.round,
         incarnation: signature(job, keepers, out),
-        epochs,
-        named_epochs,
         verdict: news.filter(|_| !is_brief).cloned(),
         ahead: news.filter(|_| is_brief).map(Verdict::mark),
         stored,
         lacks_file: stored != job.stored() && job.is_too_large(),
         was_stored_twice: job.was_stored_twice(),
-        is_stranded: keepers.arrears.is_stranded(out),
     };
     out.send(to, Body::Vote(Box::new(vote)));
 }

@@ -5,13 +5,12 @@
 
 use super::canvass::Canvass;
 use super::canvasses::{Canvasses, Share};
-use crate::base::epoch::Epoch;
 use crate::base::inventory::Inventory;
 use crate::base::message::{Buckets, Marks};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::{JobId, PeerId, Process, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Stocktaking {
@@ -24,7 +23,7 @@ pub struct Stocktaking {
 
 impl Stocktaking {
     /// From the `deadline` on, it makes do with any quorum's word.
-    pub(super) fn advance(
+    pub fn advance(
         &mut self,
         deadline: Time,
         canvasses: &mut Canvasses,
@@ -40,14 +39,11 @@ impl Stocktaking {
             }
         }
         let marks = if self.jobs.is_some() { Marks::Files } else { Marks::All };
-        let (share, asked) = self.asked.get_or_insert_with(|| {
-            let share = canvasses.join_at_leisure(Buckets::MAX, marks);
-            canvasses.hurry(&share);
-            (share, out.now())
-        });
-        let canvass = canvasses.get(share).filter(|canvass| canvass.has_all_quorums())?;
+        let (share, asked) = self.asked.get_or_insert((Share::default(), out.now()));
+        let canvass =
+            canvasses.ask_for(share, Buckets::MAX, marks, true).filter(|it| it.has_all_quorums())?;
         let Some(jobs) = &self.jobs else {
-            overlay.probes.ask(witnesses(canvass, overlay, out), out);
+            overlay.probes.ask(canvass.witnesses(overlay, out), out);
             (self.jobs, self.asked) = (Some(listed(canvass)), None);
             return self.advance(deadline, canvasses, overlay, out);
         };
@@ -55,7 +51,7 @@ impl Stocktaking {
             !overlay.detector(out).is_well(peer)
                 || (canvass.left_for(peer).is_none() && overlay.probes.unanswered_since(peer).is_none())
         };
-        let has_all = witnesses(canvass, overlay, out).iter().all(is_done);
+        let has_all = canvass.witnesses(overlay, out).iter().all(is_done);
         if !has_all && !is_late && !out.is_due(*asked + out.timing.probe()) {
             return None;
         }
@@ -67,13 +63,6 @@ impl Stocktaking {
         (self.first, self.asked) = (Some((inventory, out.timer(out.timing.beat))), None);
         None
     }
-}
-
-/// The gateways are the largest peers, and may have a file that is too large for the keepers.
-pub fn witnesses(canvass: &Canvass, overlay: &Overlay, out: &Outbox) -> BTreeSet<PeerId> {
-    let (detector, keepers) = (overlay.detector(out), canvass.epochs().all().flat_map(Epoch::keepers));
-    let gateways = overlay.gateways().filter(|_| canvass.is_about_files());
-    keepers.flat_map(|keeper| detector.addresses_of(keeper)).chain(gateways).collect()
 }
 
 /// But for those that a quorum lacks, which nobody can have been shown.

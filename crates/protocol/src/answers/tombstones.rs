@@ -10,40 +10,31 @@ use search::flaws::{Flaw, is_planted};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
-pub enum Tombstones {
-    #[default]
-    Unknown,
-    Asking(Share),
-    /// Those that this peer then lacked.
-    Missed(BTreeSet<JobId>),
+pub struct Tombstones {
+    share: Share,
+    /// Those that this peer lacked when the keepers answered.
+    missed: Option<BTreeSet<JobId>>,
 }
 
 impl Tombstones {
     /// It asks only while that `is_worth` it.
     pub fn advance(&mut self, is_worth: impl Fn() -> bool, canvasses: &mut Canvasses, jobs: &Jobs) {
-        match self {
-            Self::Unknown if is_worth() => {
-                *self = Self::Asking(canvasses.join_at_leisure(Buckets::MAX, Marks::Forgotten))
-            }
-            Self::Asking(share)
-                if let Some(canvass) =
-                    canvasses.get(share).filter(|it| it.has_all_quorums() || it.has_heard_all()) =>
-            {
-                let mut missed = canvass.jobs();
-                missed.retain(|&job| {
-                    !jobs.mark(job).is_some_and(Mark::is_forgotten)
-                        && canvass.mark(job).is_some_and(Mark::is_forgotten)
-                });
-                *self = Self::Missed(missed);
-            }
-            Self::Asking(_) if !is_worth() => *self = Self::Unknown,
-            _ => {}
+        if self.missed.is_some() || !is_worth() {
+            self.share = Share::default();
+        } else if let Some(canvass) =
+            canvasses.ask_for(&mut self.share, Buckets::MAX, Marks::Forgotten, false)
+            && (canvass.has_all_quorums() || canvass.has_heard_all())
+        {
+            let is_forgotten = |mark: Option<Mark>| mark.is_some_and(Mark::is_forgotten);
+            let mut missed = canvass.jobs();
+            missed.retain(|&job| is_forgotten(canvass.mark(job)) && !is_forgotten(jobs.mark(job)));
+            *self = Self { share: Share::default(), missed: Some(missed) };
         }
     }
 
     pub fn may_skip_poll(&self, job: &Job) -> bool {
         job.is_settled()
-            && (matches!(self, Self::Missed(missed) if !missed.contains(&job.id))
+            && (self.missed.as_ref().is_some_and(|missed| !missed.contains(&job.id))
                 || job.acknowledged.was_polled()
                 || job.verdict().mark().is_forgotten()
                 || is_planted(Flaw::SettledAtBoot))

@@ -6,19 +6,17 @@
 use super::asking::Asking;
 use super::attendance::Attendance;
 use super::handover::Handover;
+use super::holdings::held;
 use super::keepers::Keepers;
 use super::recovery::Operators;
 use super::refusal;
 use super::succession::{Round, Succession, choose, plan};
-use super::surveys::{on_disk, with_files};
 use super::word::{Watch, Words};
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::job_set::JobSet;
-use crate::base::message::{Body, Change, Page, Ping, Pong, Survey};
+use crate::base::message::{Body, Buckets, Change, Marks, Page, Ping, Pong, Question};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{KEEPERS_PER_SITE, MOST_FOUNDERS, SURVIVORS_PER_SITE};
-use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{Founding, Note, PeerId, Process, Reply, RequestId, Time};
@@ -93,15 +91,14 @@ impl Upkeep {
         }
     }
 
-    pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &mut Keepers, out: &mut Outbox) {
-        page.epochs.iter().for_each(|epochs| keepers.learn(epochs, out));
+    pub fn on_page(&mut self, from: PeerId, page: &Page, keepers: &Keepers, out: &mut Outbox) {
         let Some(change) = &mut self.change else { return };
         let has_advanced = change.handover.on_page(from, page);
         if has_advanced {
             change.last_step = out.now();
         }
         if has_advanced && page.listed != 0 {
-            change.ask(from, true, keepers.epochs(), out);
+            change.ask(from, true, keepers, out);
         }
     }
 
@@ -199,7 +196,7 @@ impl Upkeep {
             let before = present.iter().map(|one| one.peer.site).filter(|&site| site < out.me().site);
             let asking =
                 Asking::from(out.timer(out.timing.retry() * BTreeSet::from_iter(before).len() as u32));
-            self.change = Some(Progress { asking, ..Progress::new(next, keepers, jobs, out) });
+            self.change = Some(Progress { asking, ..Progress::new(next, Marks::All, keepers, jobs, out) });
         }
     }
 
@@ -216,7 +213,7 @@ impl Upkeep {
         let next =
             newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay, out)).recovered();
         if next.spans_enough_sites(out) {
-            let change = Progress::with_own(next, keepers, with_files(jobs), out);
+            let change = Progress::new(next, Marks::WithFiles, keepers, jobs, out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });
         } else {
             self.operators.tell(&refusal::of_recovery(), out);
@@ -237,7 +234,7 @@ impl Upkeep {
             (keepers.epochs(), &self.last_round.present, change.handover.target());
         if is_stalled || !change.handover.fits(epochs) {
             if !is_stalled && epochs.is_pending(target) && !change.handover.is_recovery() {
-                self.change = Some(Progress::new(target.clone(), keepers, jobs, out));
+                self.change = Some(Progress::new(target.clone(), Marks::All, keepers, jobs, out));
                 out.timer(std::time::Duration::from_micros(1));
             }
             return;
@@ -275,12 +272,8 @@ impl Upkeep {
 }
 
 impl Progress {
-    fn new(target: Epoch, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
-        let own = on_disk(jobs, keepers);
-        Self::with_own(target, keepers, own, out)
-    }
-
-    fn with_own(target: Epoch, keepers: &mut Keepers, own: JobSet<Mark>, out: &mut Outbox) -> Self {
+    fn new(target: Epoch, marks: Marks, keepers: &mut Keepers, jobs: &Jobs, out: &mut Outbox) -> Self {
+        let own = held(marks, Buckets::MAX, jobs, keepers.arrears.floors(), out);
         keepers.learn(&Epochs::with_pending(target.clone()), out);
         let handover = Handover::new(target, keepers.epochs(), out.me(), own, out.rng.random());
         Self { handover, last_step: out.now(), sealed: None, asking: Asking::new(out), seen: BTreeSet::new() }
@@ -300,15 +293,15 @@ impl Progress {
             subjects.iter().any(|keeper| keeper.peer == one.peer || keepers.disks.has_disk_of(one, keeper))
         };
         let unheard = Vec::from_iter(BTreeSet::from_iter(seen.iter().filter(is_subject).map(|one| one.peer)));
-        let (round, least_gap) = (self.handover.round(), out.timing.survey_retry());
+        let (round, least_gap) = (self.handover.round(), out.timing.handover_retry());
         for peer in self.asking.choose(round, unheard, least_gap, &mut keepers.pace, out) {
-            self.ask(peer, lists, keepers.epochs(), out);
+            self.ask(peer, lists, keepers, out);
         }
     }
 
-    fn ask(&self, peer: PeerId, lists: bool, epochs: &Epochs, out: &mut Outbox) {
-        if let Some(survey) = self.handover.survey(peer, epochs) {
-            out.send(peer, Body::Change(Change::Survey(Survey { lists, ..survey })));
+    fn ask(&self, peer: PeerId, lists: bool, keepers: &Keepers, out: &mut Outbox) {
+        if let Some(question) = self.handover.question(peer, keepers.epochs(), keepers.digest()) {
+            out.send(peer, Body::Canvass(Question { lists, ..question }));
         }
     }
 }

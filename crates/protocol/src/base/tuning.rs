@@ -148,8 +148,8 @@ in_beats! {
     grace = 25 / 2;
     /// Between rounds of pings while peers arrive. Otherwise it is a beat.
     hurried_ping_gap = 1 / 4;
-    /// The least wait before a survey is repeated: a round trip and a sync.
-    survey_retry = 1 / 5;
+    /// The least wait before a handover asks again: a round trip and a sync.
+    handover_retry = 1 / 5;
     /// A seal that rests on restarted disks waits this long for the other keepers, which may boot a little later.
     stragglers = 5;
     /// A handover that has come no further for this long begins again.
@@ -402,14 +402,14 @@ pub const LONGEST_TREE_IN_VOTES: usize = 1 << 10;
 pub const LONGEST_FILE_IN_POLLS: usize = 8 << 10;
 /// When the keepers are slow to store a proved answer, so many peers of each site are asked to as well.
 pub const STAND_INS: usize = 3;
-/// A page of a survey ends with the bucket that takes it past this many marks.
+/// A page of a canvass ends with the bucket that takes it past this many marks.
 pub const PAGE_MARKS: usize = 1024;
-/// Floors in one survey, and so in one write.
-pub const SURVEY_FLOORS: usize = 8 * PAGE_MARKS;
+/// Floors in one question, and so in one write.
+pub const FLOORS_AT_ONCE: usize = 8 * PAGE_MARKS;
 /// At one keeper. Forgotten jobs have them too.
 pub const MOST_FLOORS: usize = 10 * MOST_JOBS;
 /// Each rival proposer has one. The rest ask again.
-pub const MOST_WAITING_SURVEYS: usize = 64;
+pub const MOST_WAITING_HANDOVERS: usize = 64;
 /// Cancellations and deletions that wait for a canvass. Every event walks them, and the rest are heard again.
 pub const MOST_ORDERS: usize = 1024;
 /// Of one kind, that wait for keepers who are slow to answer. More would only make them slower.

@@ -4,7 +4,7 @@
 //! [`Probes`] has what a few peers have answered to this one, and anyone who cannot wait may ask it to probe now.
 
 use super::Roster;
-use super::member::{Member, in_order_of_roles};
+use super::member::{Member, Word, in_order_of_roles};
 use super::probes::Probes;
 use crate::base::message::Ailment;
 use crate::base::outbox::Outbox;
@@ -19,13 +19,6 @@ pub struct Detector<'a> {
     oldest_vouch: Time,
     /// For each site, whether its members' ages are recent enough to go by.
     goes_by_age: Vec<bool>,
-}
-
-/// What a peer passes on of a member.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Word {
-    pub is_alive: bool,
-    pub ailment: Option<Ailment>,
 }
 
 impl<'a> Detector<'a> {

@@ -1,11 +1,17 @@
 //! What a peer knows of one other, and how it weighs what it is told of it.
 
-use super::detector::Word;
 use crate::base::message::{Ailment, Capacity, RosterEntry};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CLOCK_OFFSET, ROSTER_NEWS_REPEATS};
 use crate::{Health, Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
 use std::time::Duration;
+
+/// What a peer passes on of a member.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Word {
+    pub is_alive: bool,
+    pub ailment: Option<Ailment>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Member {

@@ -1,7 +1,6 @@
 //! One keeper's real [`Job`] and its disk, as a value that a model can copy and compare.
 
-use crate::answers::register::stored;
-use crate::answers::surveys::listed;
+use crate::answers::holdings::{listed, stored};
 use crate::base::outbox::Outbox;
 use crate::truth::{Job, Jobs};
 use crate::{BlobId, Bytes, Config, Digest, Effect, Founding, Key, PeerId, Spec, Ticket, WriteId};

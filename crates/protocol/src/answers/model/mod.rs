@@ -14,13 +14,13 @@ mod uploads;
 
 use super::floors::Floors;
 use super::handover::Handover;
+use super::pages::page;
 use super::poll::Poll;
 use super::seal::Disks;
-use super::surveys::page;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
-use crate::base::message::{Flooring, Former, Vote};
+use crate::base::message::{Echo, Flooring, Former, Marks, Vote};
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
 use search::Problem;
@@ -109,8 +109,8 @@ enum Action {
     Propose {
         gateway: usize,
     },
-    /// The machine answers a survey. With `stores`, it first syncs the solution.
-    Survey {
+    /// The machine answers a handover's canvass. With `stores`, it first syncs the solution.
+    Canvass {
         gateway: usize,
         machine: usize,
         stores: bool,
@@ -220,8 +220,8 @@ impl Fleet {
                 let is_subject =
                     |it: &&Arc<Handover>| it.subjects(&[]).iter().any(|keeper| keeper.peer == process.peer);
                 if let Some(handover) = handover.as_ref().filter(is_subject) {
-                    actions.push(Action::Survey { gateway, machine, stores: false });
-                    actions.extend((!handover.is_sealing()).then_some(Action::Survey {
+                    actions.push(Action::Canvass { gateway, machine, stores: false });
+                    actions.extend((!handover.is_sealing()).then_some(Action::Canvass {
                         gateway,
                         machine,
                         stores: true,
@@ -257,9 +257,9 @@ impl Fleet {
                 gateway.has_proposed = true;
                 gateway.begin(target);
             }
-            Action::Survey { gateway, machine, stores } => {
+            Action::Canvass { gateway, machine, stores } => {
                 state.store(machine, stores, !self.small.contains(&machine));
-                self.survey(&mut state.gateways[gateway], &mut state.machines[machine])?;
+                self.canvass(&mut state.gateways[gateway], &mut state.machines[machine])?;
                 state.gateways[gateway].advance(&state.machines);
             }
             Action::GiveUpOnTheUnacknowledged { gateway } => {
@@ -290,14 +290,11 @@ impl Fleet {
         let (poll, held) = (Arc::make_mut(&mut state.poll.0), self.verdict(*has_solution));
         let vote = Vote {
             job: JOB,
-            round: poll.round(),
+            echo: Echo { round: poll.round(), ..Echo::default() },
             incarnation: (!floors.is_above(JOB, Some(held.mark()))).then_some(process.incarnation),
             lacks_file: self.small.contains(&machine),
             was_stored_twice: false,
             ahead: None,
-            named_epochs: None,
-            is_stranded: false,
-            epochs: None,
             stored: Some(held.mark()),
             verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),
         };
@@ -315,21 +312,23 @@ impl Fleet {
         }
     }
 
-    fn survey(&self, gateway: &mut Gateway, machine: &mut Machine) -> Option<()> {
+    fn canvass(&self, gateway: &mut Gateway, machine: &mut Machine) -> Option<()> {
         let handover = Arc::make_mut(gateway.handover.as_mut()?);
-        let survey = handover.survey(machine.process.peer, &gateway.epochs)?;
-        learn(&mut machine.epochs, &survey.epochs);
+        let question = handover.question(machine.process.peer, &gateway.epochs, 0)?;
+        let charge = question.charge.as_ref()?;
+        learn(&mut machine.epochs, &charge.epochs);
         let held: JobSet<_> = machine.has_solution.then(|| (JOB, self.solved.mark())).into_iter().collect();
-        if let Some(Flooring::Lay(marks)) = survey.flooring.as_ref().filter(|_| !machine.has_solution) {
+        if let Some(Flooring::Lay(marks)) = charge.flooring.as_ref().filter(|_| !machine.has_solution) {
             marks.iter().for_each(|&(job, mark)| _ = machine.floors.raise(job, mark));
         }
-        let page = page(&machine.floors.with(held), &survey, machine.process, &machine.epochs);
-        page.epochs.iter().for_each(|epochs| learn(&mut gateway.epochs, epochs));
+        let echo = Echo { round: question.call.round, ..Echo::default() };
+        let page = page(&machine.floors.with(Marks::All, held), &question, machine.process, echo);
+        learn(&mut gateway.epochs, &machine.epochs);
         handover.on_page(machine.process.peer, &page);
         // Unless disks are slow, a page that leaves something to ask again is as good as none.
         (self.slow_disks
             || self.lays_floors
-            || handover.survey(machine.process.peer, &gateway.epochs).is_none())
+            || handover.question(machine.process.peer, &gateway.epochs, 0).is_none())
         .then_some(())
     }
 

@@ -1,4 +1,4 @@
-//! Polls of the keepers, and changes of who they are.
+//! Questions to the keepers, and changes of who they are.
 
 use crate::base::epochs::Epochs;
 use crate::base::outbox::Outbox;
@@ -11,36 +11,54 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+/// What every question to the keepers begins with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Call {
+    /// It is random, so that no answer from before the question counts.
+    pub round: u64,
+    /// The digest of the asker's epochs.
+    pub epochs: u64,
+    /// Set if the answer may only name its epochs, or a long verdict. The asker then fetches them from one keeper, and not from each.
+    pub is_brief: bool,
+}
+
+/// And every answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
+pub struct Echo {
+    pub round: u64,
+    /// Set if the keeper's differ from the asker's.
+    pub epochs: Option<Epochs>,
+    /// In place of `epochs`, their digest. The answer counts only if the asker has taken those in.
+    pub named_epochs: Option<u64>,
+    /// As in a [`Word`].
+    pub is_stranded: bool,
+}
+
 /// Reads a copy of a job's register, and writes to it if `verdict` is set.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Keep {
+    pub call: Call,
     pub spec: Spec,
     pub has_file: bool,
     /// A new job's file, if it is so small that asking for it would take longer than sending it.
     pub file: Option<ByteBuf>,
     /// As in a summary.
     pub was_stored_twice: bool,
-    pub round: u64,
-    /// The digest of the sender's epochs.
-    pub epochs: u64,
     /// The sender wants to hear when this is stored.
     pub mark: Mark,
     /// Whether it also wants any verdict that the mark does not cover.
     pub read: bool,
     pub verdict: Option<Verdict>,
-    /// Set if the vote may name a long verdict or its epochs. The sender then fetches them from one voter, and not from each.
-    pub is_brief: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub struct Vote {
+    pub echo: Echo,
     pub job: JobId,
-    pub round: u64,
     /// Left out if the vote must not count towards a quorum.
     pub incarnation: Option<Incarnation>,
-    /// Set if the voter's differ from the asker's.
-    pub epochs: Option<Epochs>,
     /// Set if the voter was read, and knows more than the asker.
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file unless that `was_stored_twice`.
@@ -51,10 +69,6 @@ pub struct Vote {
     pub was_stored_twice: bool,
     /// In place of a long `verdict`. The vote counts once the asker has come as far.
     pub ahead: Option<Mark>,
-    /// In place of `epochs`, their digest. The vote counts only if the asker has taken those in.
-    pub named_epochs: Option<u64>,
-    /// As in a [`Word`].
-    pub is_stranded: bool,
 }
 
 /// What peers say to each other about who the keepers are.
@@ -63,8 +77,6 @@ pub enum Change {
     Epochs(Epochs),
     Ping(Ping),
     Pong(Pong),
-    Survey(Survey),
-    Page(Page),
 }
 
 /// A probe of the failure detector. It goes mostly to keepers, and so carries news of them.
@@ -139,29 +151,37 @@ impl Age {
 /// A set of buckets, one bit each.
 pub type Buckets = u64;
 
-/// Asks a peer to sync these epochs to its disk, and only then to say what else is there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
-    pub round: u64,
-    pub epochs: Epochs,
+/// Asks which marks a disk has in these buckets.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Question {
+    pub call: Call,
     pub buckets: Buckets,
+    pub marks: Marks,
     /// Whether to list those that differ, or only to say which do not.
     pub lists: bool,
     /// The asker's own, for each bucket that is not empty.
     pub digests: BTreeMap<u8, u64>,
+    /// Set by a handover. The peer syncs it before it answers.
+    pub charge: Option<Box<Charge>>,
+}
+
+impl Question {
+    /// Whether it would hold up more urgent messages.
+    pub fn is_long(&self) -> bool {
+        let flooring = self.charge.as_ref().and_then(|charge| charge.flooring.as_ref());
+        matches!(flooring, Some(Flooring::Lay(marks)) if marks.len() > PAGE_MARKS / 8)
+    }
+}
+
+/// What a handover gives a peer to store.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Charge {
+    pub epochs: Epochs,
     /// Verdicts of running jobs that the peer lacks, each with a holder. The catalog brings it all others.
     pub fetch: Vec<(JobId, Mark, PeerId)>,
     pub flooring: Option<Flooring>,
 }
 
-impl Survey {
-    /// Whether it would hold up more urgent messages.
-    pub fn is_long(&self) -> bool {
-        matches!(&self.flooring, Some(Flooring::Lay(marks)) if marks.len() > PAGE_MARKS / 8)
-    }
-}
-
-/// What a peer is to sync along with a survey's epochs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Flooring {
     /// It must not vote on these jobs until it has come this far.
@@ -170,42 +190,17 @@ pub enum Flooring {
     Lift,
 }
 
-/// Of a canvass. It is answered like a [`Survey`], but waits for no disk.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Question {
-    pub round: u64,
-    /// The digest of the sender's epochs.
-    pub epochs: u64,
-    pub buckets: Buckets,
-    pub marks: Marks,
-    pub digests: BTreeMap<u8, u64>,
-    /// As in a [`Keep`].
-    pub is_brief: bool,
-}
-
-impl Question {
-    pub fn into_survey(self, epochs: Epochs) -> Survey {
-        let Self { round, buckets, digests, .. } = self;
-        Survey {
-            round,
-            epochs,
-            buckets,
-            lists: true,
-            digests,
-            fetch: Vec::new(),
-            flooring: Default::default(),
-        }
-    }
-}
-
 /// Those that a canvass compares.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Marks {
+    #[default]
     All,
     /// They seldom differ, however busy the fleet is.
     Forgotten,
     /// Those, and one blank mark for each other job whose file is on the disk.
     Files,
+    /// What can still be shown, which is all that a recovery keeps.
+    WithFiles,
 }
 
 impl Marks {
@@ -216,20 +211,16 @@ impl Marks {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    pub round: u64,
+    pub echo: Echo,
     pub identity: Identity,
     pub incarnation: Incarnation,
-    /// Set if the peer knows more of them than the asker did.
-    pub epochs: Option<Epochs>,
     /// The buckets that are just as the asker's.
     pub same: Buckets,
     /// Those that are not, and which `marks` lists in full.
     pub listed: Buckets,
     pub marks: Vec<(JobId, Mark)>,
-    /// As in a [`Vote`]. Only a canvass is answered so.
-    pub named_epochs: Option<u64>,
-    /// The same.
-    pub is_stranded: bool,
+    /// It then takes no gateway, since those may be the peers that have died.
+    pub is_for_handover: bool,
 }
 
 impl Page {

@@ -138,9 +138,8 @@ impl Body {
                 | Self::Vote(_)
                 | Self::SetAside(_)
                 | Self::Agreed(..)
-                | Self::Canvass(_)
-                | Self::Canvassed(_)
-        )
+                | Self::Canvass(Question { charge: None, .. })
+        ) || matches!(self, Self::Canvassed(page) if !page.is_for_handover)
     }
 
     pub fn topic(&self) -> Option<Topic> {
@@ -158,9 +157,8 @@ impl Body {
             Self::Tasks(_, message) => message.lane(),
             Self::Vote(vote) if vote.verdict.is_some() => Lane::Gossip,
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Gossip,
-            Self::Change(Change::Page(page)) if page.is_long() => Lane::Bulk,
             Self::Canvassed(page) if page.is_long() => Lane::Bulk,
-            Self::Change(Change::Survey(survey)) if survey.is_long() => Lane::Bulk,
+            Self::Canvass(question) if question.is_long() => Lane::Bulk,
             Self::Gossip(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }
