@@ -199,6 +199,10 @@ impl Handover {
         }
         if self.is_sealing() {
             self.trust = Some(self.seal(disks)?);
+            debug_assert!(
+                epochs.before(&self.target).is_subset(&self.earlier),
+                "every known rival is sealed"
+            );
             let raised = self.wanted.differing_buckets(Buckets::MAX, &self.digests);
             self.digests = self.wanted.bucket_sums();
             self.done = std::mem::take(&mut self.alike);

@@ -111,6 +111,12 @@ impl Keepers {
         if !self.epochs.merge(told) {
             return;
         }
+        debug_assert!(
+            before
+                .iter()
+                .all(|old| old.foundings().iter().all(|&one| self.epochs.chain(one).first() >= Some(&old))),
+            "an installed epoch gives way only to a greater one"
+        );
         self.known.on_merged(self.digest);
         (self.digest, self.is_news) = (self.epochs.digest(), true);
         for epoch in self.epochs.installed().filter(|epoch| !before.contains(epoch)) {
@@ -231,6 +237,7 @@ impl Keepers {
         if key == Key::Identities {
             return self.identities.on_written(synced, out);
         }
+        debug_assert!(self.writing.is_some(), "only its own writes are confirmed");
         match self.writing.take() {
             Some(saved) if synced => (self.stored, self.is_news) = (Some(saved), true),
             _ => self.next_write = out.now() + out.timing.back_off(),
@@ -303,6 +310,7 @@ impl Keepers {
     }
 
     pub fn found(&mut self, first: Epoch, out: &mut Outbox) {
+        debug_assert!(self.epochs.installed().next().is_none() && first.spans_enough_sites(out));
         self.learn(&Epochs::with_installed(first.clone()), out);
         self.unconfirmed = Some(first);
     }

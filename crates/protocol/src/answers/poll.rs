@@ -66,6 +66,7 @@ impl Poll {
         let theirs = vote.verdict.as_ref().map(Verdict::mark).or(ahead);
         debug_assert!(theirs.is_none_or(|theirs| merged.mark().covers(theirs)));
         if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
+            debug_assert!(merged.mark().covers(self.value.mark().without_bound()), "a value only grows");
             self.value = merged.clone();
         }
         if self.is_reading {
@@ -107,6 +108,11 @@ impl Poll {
                 || is_planted(Flaw::CountsVotesWithoutFiles)
                 || sites(&mut with_file.map(|(&(peer, _), _)| peer))
                     >= sites(&mut self.keepers().into_iter()).min(2))
+    }
+
+    pub fn sites_that_store(&self) -> usize {
+        BTreeSet::from_iter(self.votes.iter().filter_map(|((peer, _), stored)| stored.map(|_| peer.site)))
+            .len()
     }
 
     pub fn has_small_voters(&self) -> bool {

@@ -54,6 +54,7 @@ pub struct Register {
     waiters: Vec<Waiter>,
     polling: Option<Polling>,
     last_poll: Time,
+    last_result: Option<Mark>,
     /// How many polls this peer had under way at the job's last turn.
     pub polls_at_peer: u32,
     /// When a poll was last seen to have read a quorum.
@@ -220,8 +221,12 @@ impl Register {
             && !is_behind
             && chain.iter().any(|epoch| epoch.spans_enough_sites(out))
         {
+            let mark = polling.poll.value().mark();
+            debug_assert!(self.last_result.is_none_or(|last| mark.covers(last)), "no read goes back");
+            debug_assert!(polling.poll.sites_that_store() >= out.sites_to_store(), "rule 8");
+            self.last_result = Some(mark);
             keepers.confirm();
-            job.acknowledged.raise_by_poll(polling.poll.value().mark());
+            job.acknowledged.raise_by_poll(mark);
             self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
             out.timer(Duration::from_micros(1));
             return;
@@ -401,6 +406,7 @@ fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnati
 fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
     // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
     let stored = stored(job);
+    debug_assert!(stored.is_none_or(|stored| job.verdict().mark().covers(stored)), "a disk is never ahead");
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
     let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
     let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);

@@ -245,6 +245,7 @@ impl Upkeep {
             && self.sealing_since.is_some_and(|since| !out.is_due(since + out.timing.stragglers()));
         if !is_early && let Some(trust) = change.handover.advance(epochs, &keepers.disks).cloned() {
             let target = change.handover.target();
+            debug_assert!(epochs.is_pending(target) && target.spans_enough_sites(out), "rule 8");
             if !trust.restarted.is_empty() {
                 let (restarted, unheard) = (Vec::from_iter(trust.restarted), Vec::from_iter(trust.unheard));
                 out.note(Note::TrustedDisks { epoch: target.number(), restarted, unheard });
