@@ -328,7 +328,10 @@ impl Peer {
         if overlay.gateway_since().is_some() {
             jobs.for_each_running(|job| job.stop_at_limits(out));
         }
-        overlay.roster.save(out);
+        // Or after a crash and a move it would take its own entry for a machine that is missing.
+        if answers.keepers.has_stored_identity() {
+            overlay.roster.save(out);
+        }
         out.retry_reads();
         self.debts
             .silent_creditors(overlay, out)

@@ -210,6 +210,10 @@ impl Keepers {
         (is_unable || (self.stored.is_some() && has_tried)).then_some(!is_unable)
     }
 
+    pub fn has_stored_identity(&self) -> bool {
+        self.stored.is_some()
+    }
+
     pub fn is_synced(&self) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.version == self.version())
     }

@@ -42,10 +42,10 @@ impl Roster {
         self.unsaved |= !synced;
     }
 
-    /// Adds addresses from the disk, as long silent.
+    /// Adds addresses from the disk, as long silent. One alone is this disk's own, whatever it was called then.
     pub fn remember(&mut self, peers: Vec<(PeerId, Identity)>, out: &Outbox) {
-        let peers = peers.into_iter().filter(|(peer, _)| peer.site < out.config().sites);
-        self.admit(peers.map(|(peer, identity)| Member::remembered(peer, identity)).collect());
+        let peers = peers.iter().filter(|(peer, _)| peers.len() > 1 && peer.site < out.config().sites);
+        self.admit(peers.map(|&(peer, identity)| Member::remembered(peer, identity)).collect());
         self.booted = out.now();
     }
 

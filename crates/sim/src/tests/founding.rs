@@ -163,10 +163,19 @@ fn a_lone_peer_that_moves_before_its_identity_is_stored_founds_its_fleet() {
     fleet.world.relocate(&[0], false);
     fleet.world.boot(0);
     fleet.wait(30.0);
-    let why = refusal(&mut fleet, 0).and_then(|_| refusal(&mut fleet, 0));
-    fleet.ask(0, Request::Recover);
+    assert_eq!(refusal(&mut fleet, 0).and_then(|_| refusal(&mut fleet, 0)), None);
     assert_eq!(founders(&mut fleet, 0), 1);
-    known::fails("a-new-peer-waits-for-its-old-address", "most of its machines are silent", || {
-        assert_eq!(why, None)
-    });
+}
+
+#[test]
+fn no_roster_is_written_before_the_identity() {
+    let mut fleet = unbooted(1, |_| vec![0, 1, 2]);
+    fleet.world.machines[0].disk.is_hung = true;
+    (0..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(5.0);
+    let held = &fleet.world.machines[0].disk.held;
+    assert!(held.contains(&Key::Keepers) && !held.contains(&Key::Roster));
+    fleet.world.unhang_disk(0);
+    fleet.wait(2.0);
+    assert!(fleet.world.machines[0].disk.get(Key::Roster).is_some());
 }
