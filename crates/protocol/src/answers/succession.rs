@@ -4,6 +4,7 @@
 //! that are left, and they then survive more losses. But they are no longer a majority of the machines, so the fleet may
 //! refuse if it is they who die as the absent return. So the weight stays for one grace, whatever the margin.
 
+use super::attendance::candidates;
 use super::handover::has_disk;
 use super::word::Words;
 use crate::base::epoch::Epoch;
@@ -64,6 +65,10 @@ pub fn plan(
     // A site does not grow while one of its keepers is in doubt, since the newcomer may be there to replace that one.
     let in_doubt: Vec<Process> = staying.iter().copied().filter(|one| !round.able.contains(one)).collect();
     others.retain(|one| count_at(&in_doubt, one) == 0 || count_at(&seated, one) == KEEPERS_PER_SITE);
+    // A gateway answers its own probes, but would give way again. The next round asks a leaf in place of the missing keeper.
+    let (wanted, above) =
+        (candidates(KEEPERS_PER_SITE, overlay, out), overlay.upper_half(out.me().site, out));
+    others.retain(|one| wanted.contains(&one.peer) || !above.contains(&one.peer));
     let chosen = choose([staying, others].concat(), &last, overlay, out);
     let sparing = |is_spared: &dyn Fn(&Process) -> bool| {
         let mut chosen = chosen.clone();

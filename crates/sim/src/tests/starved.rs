@@ -162,7 +162,5 @@ fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
 #[test]
 fn so_it_does_whenever_they_are_lost() {
     let runs = [0.1, 0.3, 0.5, 0.7, 0.9, 1.5].map(keepers_around_a_return);
-    known::may_fail("a-gateway-stands-in-for-a-keeper", "they change again", || {
-        assert!(runs.iter().all(|[chosen, later]| chosen == later), "they change again")
-    });
+    assert!(runs.iter().all(|[chosen, later]| chosen == later), "they change again");
 }
