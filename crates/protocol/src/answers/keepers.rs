@@ -229,6 +229,11 @@ impl Keepers {
         !self.has_stood_still(out) && out.is_due(self.woke + out.timing.silence())
     }
 
+    /// Whether it has run for long enough to know who is silent. After a boot or a pause all look so.
+    pub fn has_listened(&self, overlay: &Overlay, out: &Outbox) -> bool {
+        !self.has_stood_still(out) && out.since(self.woke.max(overlay.roster.booted)) >= out.timing.silence()
+    }
+
     fn has_stored(&self, founding: Founding) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding))
     }

@@ -100,7 +100,7 @@ fn may_be_lost(chain: &[&Epoch], keepers: &Keepers, overlay: &Overlay, out: &Out
         epoch.is_quorum(|keeper: &Process| live.contains(keeper))
             || keepers.disks.seal(epoch, &live, |_| true).is_some()
     };
-    out.since(overlay.roster.booted) >= out.timing.silence() && (chain.is_empty() || !chain.iter().all(lives))
+    keepers.has_listened(overlay, out) && (chain.is_empty() || !chain.iter().all(lives))
 }
 
 /// For a job that a quorum knows of, and that has yet to arrive. A recovery helps only if keepers wait for it in vain.

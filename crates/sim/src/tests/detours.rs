@@ -1,7 +1,7 @@
 //! A link between two sites is down, and the third reaches both. And what is advised while a quorum lives.
 
 use super::stage::{Stage, job};
-use crate::world::Damage;
+use crate::world::{Damage, Sighting};
 use protocol::{JobId, Reply, Request};
 use std::time::Duration;
 
@@ -59,4 +59,22 @@ fn recovery_is_advised_only_once_no_quorum_lives() {
     (3..9).for_each(|machine| fleet.world.crash(machine, Damage::None));
     fleet.wait(10.0);
     assert_eq!(advises(&mut fleet), Some(true));
+}
+
+#[test]
+fn nor_by_a_peer_that_was_itself_paused() {
+    let mut fleet = fleet(3);
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(5.0);
+    fleet.cut_off(&[0]);
+    fleet.world.tell(0, protocol::Event::Request(100, Request::Status { job, seen: None }));
+    fleet.world.pause(0);
+    fleet.wait(10.0);
+    fleet.world.resume(0);
+    fleet.heal_for(1.0);
+    let why = fleet.log.iter().find_map(|(.., seen)| match seen {
+        Sighting::Replied(100, Reply::Withheld(_, why)) => Some(why),
+        _ => None,
+    });
+    assert!(why.is_some_and(|why| why.ends_with("Ask again")), "{why:?}");
 }
