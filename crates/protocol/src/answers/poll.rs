@@ -89,8 +89,14 @@ impl Poll {
     /// Returns whether the value may now be shown. `chain` must take in what every vote so far has told of epochs.
     pub fn advance(&mut self, chain: &[&Epoch]) -> bool {
         if !self.chain.iter().eq(chain.iter().copied()) {
-            // A new keeper may have voted before the handover reached it.
-            *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
+            let recoveries = chain.iter().map(|epoch| epoch.recoveries()).max();
+            if self.is_reading || recoveries != self.chain.iter().map(Epoch::recoveries).max() {
+                // A new keeper may have voted before the handover reached it, and a recovery gives up on those that were read.
+                *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
+            } else {
+                // A second read would find a later value, and wait for every disk to store that too.
+                self.chain = chain.iter().copied().cloned().collect();
+            }
         }
         self.is_reading &= !self.has_quorums(|_| true);
         let mark = self.value.mark();
@@ -146,4 +152,13 @@ impl Poll {
         let heeded = if is_planted(Flaw::IgnoresPendingEpochs) { 1 } else { usize::MAX };
         !self.chain.is_empty() && self.chain.iter().take(heeded).all(|epoch| epoch.is_quorum(has_voted))
     }
+}
+
+#[test]
+fn a_read_that_is_over_outlasts_any_change_of_keepers_but_a_recovery() {
+    let old = Epoch::first(Epoch::keepers_for_test([1, 1, 1]));
+    let new = old.next(old.foundings().clone(), Epoch::keepers_for_test([2, 2, 2]));
+    let mut poll = Poll { is_reading: false, ..Poll::new(Verdict::default(), &[&old], 0) };
+    assert!(!poll.advance(&[&old, &new]) && !poll.is_reading() && poll.keepers().len() == 6);
+    assert!(!poll.advance(&[&new.clone().recovered()]) && poll.is_reading());
 }

@@ -68,7 +68,7 @@ pub struct Register {
 struct Polling {
     poll: Poll,
     asking: Asking,
-    /// The round and the mark that were last sent.
+    /// The digest of the epochs and the mark that were last sent.
     sent: Option<(u64, Mark)>,
     least_gap: Duration,
     /// When each peer was last sent the value itself, and not only its mark.
@@ -330,7 +330,7 @@ impl Polling {
         let (round, mark, is_slow) = (poll.round(), poll.value().mark(), age >= out.timing.retry());
         let is_new = self.sent.is_none() && !job.has_crossed();
         let file = job.file.bytes().filter(|bytes| is_new && bytes.len() <= LONGEST_FILE_IN_POLLS);
-        if self.sent.replace((round, mark)) != Some((round, mark)) {
+        if self.sent.replace((keepers.digest(), mark)) != Some((keepers.digest(), mark)) {
             self.asking.renew(out);
         }
         if !self.asking.is_due(out) {
