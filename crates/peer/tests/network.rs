@@ -124,6 +124,18 @@ fn a_link_that_is_behind_skips_to_the_latest_solution_and_lets_a_vote_pass() {
 }
 
 #[test]
+fn a_vote_passes_trees_that_fill_their_lane_and_all_the_room() {
+    let fleet = fleet();
+    let (sender, mut receiver) = (Node::new(&fleet), Node::new(&fleet));
+    let (network, to, tree) = (sender.network.clone(), receiver.address, Bytes::from(vec![1; 1 << 20]));
+    sender.runtime.spawn(async move {
+        (0..600).for_each(|_| network.send(to, Lane::Urgent, tree.clone()));
+        network.send(to, Lane::Urgent, [0].into());
+    });
+    assert_eq!(receiver.receive()[0], 0);
+}
+
+#[test]
 fn the_first_message_to_a_restarted_peer_arrives() {
     let fleet = fleet();
     let (sender, mut receiver) = (Node::new(&fleet), Node::at(&fleet, 1, "127.77.0.1:0"));

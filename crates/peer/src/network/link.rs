@@ -24,11 +24,13 @@ const REDIAL: Duration = Duration::from_millis(500);
 /// QUIC delivers whatever it is given, however late, so a longer queue would outlast the overload that made it.
 const LANE_BYTES: u32 = 384 << 10;
 /// A message counts as at least this large, which gives each lane its own share of a connection's streams.
-const LEAST_BYTES: [u32; 3] = [LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
-/// An urgent message that fits in one, such as a vote, passes the solutions. It hardly delays them.
+const LEAST_BYTES: [u32; 4] = [LANE_BYTES / 256, LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
+/// An urgent message that fits in one, such as a vote, has a lane of its own, ahead of the solutions. It hardly delays them.
 const PACKET_BYTES: usize = 1200;
+/// Of the room for all links together, longer messages leave this much to that lane.
+const ROOM_FOR_VOTES: usize = 32 << 20;
 const PRIORITIES_A_LANE: u32 = 1 << 28;
-pub const MOST_STREAMS: u32 = 512;
+pub const MOST_STREAMS: u32 = 768;
 
 pub struct Link {
     pub address: SocketAddr,
@@ -36,13 +38,14 @@ pub struct Link {
     newest: watch::Sender<Option<Connection>>,
     /// Held while dialling. It holds the earliest time for the next dial.
     dialling: Arc<Mutex<Instant>>,
-    lanes: [Semaphore; 3],
+    lanes: [Semaphore; LEAST_BYTES.len()],
     messages: AtomicU32,
 }
 
 /// A message, and the room that it takes until it is acknowledged.
 pub struct Parcel {
-    lane: Lane,
+    /// The first is the most urgent.
+    lane: usize,
     revocations: Fingerprint,
     message: bytes::Bytes,
     _room: OwnedSemaphorePermit,
@@ -56,12 +59,16 @@ impl Parcel {
         message: Bytes,
     ) -> Option<Self> {
         let length = u32::try_from(message.len()).ok()?;
+        let lane = if lane == Lane::Urgent && message.len() <= PACKET_BYTES { 0 } else { 1 + lane as usize };
+        if lane > 0 && room.available_permits() < message.len() + ROOM_FOR_VOTES {
+            return None;
+        }
         let room = room.clone().try_acquire_many_owned(length.max(4096)).ok()?;
         Some(Self { lane, revocations, message: bytes::Bytes::from_owner(message), _room: room })
     }
 
     fn bytes_in_lane(&self) -> u32 {
-        (self.message.len() as u32).clamp(LEAST_BYTES[self.lane as usize], LANE_BYTES)
+        (self.message.len() as u32).clamp(LEAST_BYTES[self.lane], LANE_BYTES)
     }
 
     /// Returns once the peer has acknowledged the whole message.
@@ -69,9 +76,7 @@ impl Parcel {
         let mut stream = connection.open_uni().await.ok()?;
         // A message is of no use until it is whole, so those of one lane go one after the other. Switching quinn's
         // fairness off would do that too, but then a solution could not interrupt a ledger that has begun.
-        let is_first = self.lane == Lane::Urgent && self.message.len() <= PACKET_BYTES;
-        let rank = if is_first { 0 } else { 1 + self.lane as u32 };
-        let place = rank * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
+        let place = self.lane as u32 * PRIORITIES_A_LANE + number % PRIORITIES_A_LANE;
         stream.set_priority(-(place as i32)).ok()?;
         stream.write_all_chunks(&mut [self.revocations.to_vec().into(), self.message.clone()]).await.ok()?;
         stream.finish().ok()?;
@@ -99,7 +104,7 @@ impl Link {
     /// restarted peer arrives.
     pub async fn deliver(self: &Arc<Self>, network: &Arc<Network>, parcel: Parcel) -> bool {
         let stale = Instant::now() + SHELF_LIFE;
-        let in_lane = self.lanes[parcel.lane as usize].acquire_many(parcel.bytes_in_lane());
+        let in_lane = self.lanes[parcel.lane].acquire_many(parcel.bytes_in_lane());
         let Ok(_in_lane) = tokio::time::timeout_at(stale, in_lane).await else { return false };
         let number = self.messages.fetch_add(1, Ordering::Relaxed);
         while Instant::now() < stale {
