@@ -10,12 +10,14 @@ const AT_ONCE: usize = 8;
 
 type Work = Box<dyn FnOnce() + Send>;
 
-/// Each piece of work gets a thread of its own, so an idle peer keeps only one.
+/// An idle peer keeps one thread, and work that finds it busy gets another. Each new thread may get a new heap from the
+/// allocator, which keeps what the work has freed.
 #[derive(Clone)]
 pub struct Background {
     turns: Arc<Semaphore>,
-    /// For when the machine has no more threads to give. A peer that cannot read jobs cannot pass their news on.
+    /// Also for when the machine has no more threads to give. A peer that cannot read jobs cannot pass their news on.
     standby: Sender<Work>,
+    standby_turn: Arc<Semaphore>,
     prepare: fn(),
 }
 
@@ -27,7 +29,8 @@ impl Background {
     /// Each thread begins with `prepare`.
     pub fn prepared(prepare: fn()) -> Self {
         let standby = thread(prepare).unwrap_or_else(|| channel().0);
-        Self { turns: Arc::new(Semaphore::new(AT_ONCE)), standby, prepare }
+        let [turns, standby_turn] = [AT_ONCE, 1].map(|count| Arc::new(Semaphore::new(count)));
+        Self { turns, standby, standby_turn, prepare }
     }
 
     /// Fails only if the work panics, or the process never had a thread for it.
@@ -37,9 +40,13 @@ impl Background {
     ) -> Result<T, Failure> {
         let turn = self.turns.clone().acquire_owned().await;
         let (sender, outcome) = oneshot::channel();
-        let hand_over = thread(self.prepare).unwrap_or_else(|| self.standby.clone());
+        let standby_turn = self.standby_turn.clone().try_acquire_owned();
+        let own = standby_turn.is_err().then(|| thread(self.prepare)).flatten();
+        let hand_over = own.unwrap_or_else(|| self.standby.clone());
         let _ = hand_over.send(Box::new(move || {
-            let _ = sender.send(catching(work));
+            let outcome = catching(work);
+            drop(standby_turn);
+            let _ = sender.send(outcome);
             drop(turn);
         }));
         drop(hand_over);
@@ -56,4 +63,15 @@ fn thread(prepare: fn()) -> Option<Sender<Work>> {
         queue.into_iter().for_each(|work| work());
     });
     spawned.inspect_err(|error| tracing::warn!(%error, "cannot start a thread")).ok().map(|_| sender)
+}
+
+#[tokio::test]
+async fn work_gets_a_new_thread_only_while_the_kept_one_is_busy() {
+    let (background, here) = (Background::new(), || std::thread::current().id());
+    let (kept, (release, held)) = (background.run(here).await.unwrap(), channel::<()>());
+    let (first, second) = tokio::join!(
+        background.run(move || (held.recv(), here()).1),
+        background.run(move || (release.send(()), here()).1)
+    );
+    assert!(first.unwrap() == kept && second.unwrap() != kept);
 }
