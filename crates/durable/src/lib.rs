@@ -39,10 +39,16 @@ impl Draft {
 
     /// On success the contents survive a power cut.
     pub fn commit(&mut self) -> io::Result<()> {
+        self.put_in_place()?;
+        sync_folder(folder_of(&self.path))
+    }
+
+    /// Until the folder is next synced, a power cut may bring the old contents back.
+    pub fn put_in_place(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
         self.own.iter().try_for_each(|own| fs::rename(own, &self.path))?;
         self.own = None;
-        sync_folder(folder_of(&self.path))
+        Ok(())
     }
 }
 

@@ -67,7 +67,9 @@ impl Store {
             }
         }
         // The last process may have died between a rename and its sync, and what is read now counts as stored.
-        store.directory.sync_all()?;
+        if !names.is_empty() {
+            store.directory.sync_all()?;
+        }
 
         let mut keys: Vec<Key> = names.iter().filter_map(|name| name.parse().ok()).collect();
         keys.retain(|key| key.is_read_at_boot());
@@ -143,6 +145,7 @@ impl Store {
     }
 
     /// `sites` are the fleet's. A directory from before 0.3 names no site, but its `records` do.
+    /// The next write of a record syncs the claim. A sync of its own would hold up the start, by a second on a slow disk.
     pub fn claim_for_site(&self, site: &str, sites: &[String], records: &[(Key, Bytes)]) -> Result<()> {
         self.claim_for_sites(sites, records)?;
         let mark = |site: &str| self.path.join(format!("{SITE}{site}"));
@@ -159,7 +162,7 @@ impl Store {
             );
         }
         // A full disk must not keep its peer from searching. Its records will name the site.
-        match File::create(mark(site)).and_then(|_| self.directory.sync_all()) {
+        match File::create(mark(site)) {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => {
                 Err(error).context("cannot mark the disk")
             }
@@ -187,7 +190,10 @@ impl Store {
         }
         if stored != sites {
             // As for the mark of its own site.
-            let _ = durable::replace(&path, &protocol::record_of_sites(sites), 0o600);
+            let _ = durable::Draft::new(&path, 0o600).and_then(|mut draft| {
+                draft.write_all(&protocol::record_of_sites(sites))?;
+                draft.put_in_place()
+            });
         }
         Ok(())
     }
