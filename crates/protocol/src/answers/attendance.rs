@@ -12,8 +12,6 @@ use std::collections::BTreeSet;
 /// One round of probes. Nothing is decided before it is over, or a fault that took many would be seen only in part.
 pub struct Attendance {
     started: Time,
-    /// When this peer found that it had stood still past the round's end.
-    woke: Option<Time>,
     asked: BTreeSet<PeerId>,
 }
 
@@ -25,7 +23,7 @@ impl Attendance {
         asked.extend(epochs.all().flat_map(Epoch::keepers).flat_map(|keeper| detector.addresses_of(keeper)));
         asked.insert(out.me());
         overlay.probes.ask(asked.iter().copied(), out);
-        Self { started: out.now(), woke: None, asked }
+        Self { started: out.now(), asked }
     }
 
     pub fn ask_too(&mut self, peers: impl Iterator<Item = PeerId>, overlay: &mut Overlay, out: &mut Outbox) {
@@ -37,7 +35,7 @@ impl Attendance {
     }
 
     /// Those that were waited for in vain the last time get only one more chance.
-    pub fn is_over(&mut self, overlay: &Overlay, out: &mut Outbox) -> bool {
+    pub fn is_over(&self, overlay: &Overlay, out: &mut Outbox) -> bool {
         let last_asked = self.asked.iter().filter_map(|&peer| {
             overlay
                 .probes
@@ -46,12 +44,7 @@ impl Attendance {
                 .then(|| overlay.probes.unanswered_since(peer))?
         });
         last_asked.max().is_none_or(|since| {
-            let end = (since + out.timing.probe()).max(self.started + out.timing.retry());
-            if out.since(end) > out.timing.moment() {
-                self.woke.get_or_insert(out.now());
-            }
-            // Answers may be waiting to be read.
-            out.is_due(self.woke.map_or(end, |woke| woke + out.timing.moment()))
+            out.is_due((since + out.timing.probe()).max(self.started + out.timing.retry()))
         })
     }
 

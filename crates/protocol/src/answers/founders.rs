@@ -69,7 +69,7 @@ impl Founders {
             *self = Self { most: self.most, ..Self::default() };
         }
         let round = self.round.take();
-        let mut round =
+        let round =
             round.unwrap_or_else(|| Attendance::new(KEEPERS_PER_SITE, &Epochs::default(), overlay, out));
         if round.is_over(overlay, out) {
             match self.judge(&round, is_new, overlay, out) {
