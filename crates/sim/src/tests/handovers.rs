@@ -186,6 +186,8 @@ fn a_job_of_which_only_the_floor_is_left_is_named_apart_until_a_holder_returns()
         disk.stalled = None;
         disk.set(Key::Job(cancelled), None);
     }
+    // A poll that is still on its way would bring the job back.
+    trial.fleet.wait(0.1);
     machines.into_iter().for_each(|machine| trial.fleet.world.boot(machine));
     trial.fleet.wait(20.0);
     let reply = trial.fleet.ask(6, Request::List);
