@@ -42,6 +42,7 @@ Read these five first:
 | [idle-fleets](idle-fleets.md) | A roll call, so that an idle fleet waits for no lease |
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |
 | [chain](chain.md) | Presolve in slices, raced by idle peers, and continued beside the search |
+| [asking-a-quorum](asking-a-quorum.md) | One header for every question to the keepers, and polls that outlast a change of them |
 | [short-waits](short-waits.md) | Jobs are pushed to idle machines, a dead link is gone round, and what a small job still waits for |
 | [fair-queue](fair-queue.md) | One weighted fair queue for threads and memory, and a machine of its own for a long job |
 | [standby](standby.md) | What racers and challengers still bought, and the one second copy that replaced them |

@@ -351,3 +351,5 @@ The test of a focused run now does as its second reader asked: it takes the solv
 | The three planted flaws of crossing plans have a scene of their own | The usual seeds still caught them, but only at the 402nd and the 1,263rd. So random runs change plans far less often than before |
 | `imports_go_only_downward` lets `Job`'s methods lie in `truth/job/`, and not only in one file | **Looser** by that folder, since the file was split |
 | `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` has plain endless searches | The same limit |
+`a_job_of_which_only_the_floor_is_left_is_named_apart_until_a_holder_returns` now waits 0.1 s between its crashes and its boots. The job that it means to lose was sometimes listed, most likely by a message still in flight.
+It demands the same, and holds on 31 sets of draws. Nobody else has read that change.

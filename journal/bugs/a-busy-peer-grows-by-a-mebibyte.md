@@ -1,16 +1,27 @@
 # On a busy machine, a peer grows by more than its test allows
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** `forgotten_jobs_take_no_memory` failed once, on a busy machine: over 700 jobs the peak "grew from 24 to 26 MiB". It cuts both peaks down to whole mebibytes, so that is between 1 and 3 MiB.
 
-**Cause.** Probably threads and pages of code, on top of [the jobs' records](forgotten-jobs-leave-their-records.md). Sixteen replays grew by 520 to 984 KiB. Six more, with syncs that stall or with busy cores, grew by 800 to 1,100.
+**Cause.** Threads and pages of code, on top of [the jobs' records](forgotten-jobs-leave-their-records.md). Sixteen replays grew by 520 to 984 KiB. Six more, with syncs that stall or with busy cores, grew by 800 to 1,100.
 Each of those had started one or two more threads, and had touched up to 192 KiB more of its code. The rounding puts the test's limit anywhere from 1 to 2 MiB, so 1,100 KiB is enough to fail it.
 
-**Fix.** None.
+The process's own map showed where. About 430 KiB are on the protocol's heap, and 128 are code. But two new heaps held about 140 KiB each. Every file was parsed on a new thread, whose heap keeps
+what the parse has freed. A new thread for the disk takes such a heap over for good, so the next parse fills another.
 
-**Test.** That assertion is unchanged, and may fail. A new one before it always demands less than 2,048 KiB. [The leak that the test was written for](forgotten-jobs-fill-the-memory.md) takes 3,908.
+**Fix.** Work goes to the one thread that is kept anyway, and gets a new one only while that is busy (`peer/background.rs`).
 
-**Cost.** Growth of 1 to 2 MiB no longer fails CI.
+| Growth over 700 jobs, on busy cores | KiB |
+|---|---|
+| Before | 956, 976, 1,020, 1,084 |
+| After | 752, 804, 888 |
+| Before, with the allocator held to two heaps | 620 |
+
+The last was not taken: the protocol's thread would then wait for a heap's lock while a solver's thread, at a low priority, held it.
+
+**Test.** The first assertion, unchanged, which no growth below 1,024 KiB can fail. [The leak that it was written for](forgotten-jobs-fill-the-memory.md) takes 3,908.
+
+**Cost.** None. It saves starting a thread for each file.
 
 **Tried.** To replace the assertion with the new one, and call the rounding the cause. Its reviewer refused that, since it is looser.

@@ -7,7 +7,7 @@ For one of Gridwise's files with no `EOF` it got 400, though the job was running
 
 **Cause.** A job's id is the hash of its ticket, its file and its options. The options hold what the peer made of the request, and several fixes changed that.
 
-**Fix.** A ticket now says which release issued it. With the ticket of an earlier one, a peer first hears of every job that a quorum lists (`protocol/retries.rs`). It then looks among all that it knows, even those that are forgotten or lack their file, for one with that ticket, that file and the parameters
+**Fix.** A ticket now says which release issued it. With the ticket of an earlier one, a peer first hears of every job that a quorum lists (`protocol/unheard.rs`). It then looks among all that it knows, even those that are forgotten or lack their file, for one with that ticket, that file and the parameters
 that a client chooses (`peer/http/retries.rs`). If there is one, it is submitted again as it stands, whatever this release would make of the file.
 
 One case cannot be fixed. A first attempt that was never acknowledged may lie only with peers that are out of reach.

@@ -18,7 +18,7 @@ No record can be dropped. Any disk may come back, however old, and offer a job. 
 The offers look alike, and ids are hashes, with no order or age. So the fleet must remember which of all its jobs were forgotten, and that grows with their number.
 Nor is the id enough: a peer takes a job's end only together with its spec, which it holds against the id. And a disk that goes back to 0.2 must have the file that 0.2 reads.
 
-**Fix.** In those copies a forgotten job's mark now takes one word, where it took 0.1 KB (`answers/surveys.rs`).
+**Fix.** In those copies a forgotten job's mark now takes one word, where it took 0.1 KB (`answers/holdings.rs`).
 
 The records still count against `--memory`. A peer of 96M was at half of that after 20,000 jobs, and one that they have filled refuses work until it is given more. Allow 0.7 GB for a million.
 
