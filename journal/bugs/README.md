@@ -284,10 +284,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [On a busy machine, a peer grows by more than its test allows](a-busy-peer-grows-by-a-mebibyte.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Open |
-| [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Open |
 | [After a restart of every peer, answers wait for files that one site holds](a-restart-makes-answers-wait-for-files.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [On slow disks, a wiped site can refuse for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Open |
@@ -298,11 +295,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [On a busy machine, a peer grows by more than its test allows](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
+| [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Fixed |
 | [A job that was handed on before its summary arrived waited for a rescue](a-gift-before-its-summary-was-dropped.md) | Fixed |
 | [A job of high priority got only about half of a small peer](a-heavy-job-gets-half-of-a-small-peer.md) | Fixed |
 | [Where jobs outnumbered a peer's threads, a job of high priority had only one of them](a-heavy-job-keeps-one-thread.md) | Fixed |
@@ -316,6 +315,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
+| [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Fixed |
+| [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
@@ -334,6 +335,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
