@@ -185,7 +185,7 @@ fn so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short() {
         fleet.answer_for(job).elapsed > Duration::from_secs(3)
     };
     let late = (0..100).filter(is_late).count();
-    known::may_fail("an-easy-job-meets-a-shortage", "it is late", || assert_eq!(late, 0, "it is late"));
+    known::fails("an-easy-job-meets-a-shortage", "it is late", || assert_eq!(late, 0, "it is late"));
 }
 
 #[test]
