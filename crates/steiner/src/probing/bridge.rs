@@ -9,6 +9,7 @@ use crate::graph::Vertex;
 use crate::tuning::{PROBE_BRIDGE_MOST_OUT, PROBE_MOST_GAP, PROBE_MOST_WALK};
 use proof::format::{Deduction, Probe};
 use smallvec::SmallVec;
+use std::cell::LazyCell;
 
 /// Each vertex with the cost of the edge to it.
 pub(super) type Walk = SmallVec<[(Vertex, Weight); PROBE_MOST_WALK]>;
@@ -60,15 +61,21 @@ impl Prober {
         let mut best: Option<Bridge> = None;
         for place in 0..self.frontier.len() {
             let near = self.frontier[place];
+            if self.is_out(near) {
+                continue;
+            }
             let walk = self.walk(model, near, |at| model[at].is_frozen);
-            if self.is_out(near) || walk.len() < 2 {
+            if walk.len() < 2 {
                 continue;
             }
             self.grow_twigs(model, near, Weight::MAX);
             // No bridge from here saves more, and few come near it.
             let ways_in = model[near].ways.iter().filter(|way| self.is_out(way.to));
             let dearest = ways_in.map(|way| way.cost).max().unwrap_or(0);
-            let most = best_gap(model, &walk, dearest, |vertex| self.is_out_or_beside(vertex)).0;
+            let length = |gap: &[(Vertex, Weight)]| gap.iter().map(|step| step.1).sum::<Weight>();
+            let span = walk.len().min(PROBE_MOST_GAP + 1);
+            let longest = walk.windows(span).map(length).fold(dearest + length(&walk[..span]), Weight::max);
+            let most = LazyCell::new(|| best_gap(model, &walk, dearest, |it| self.is_out_or_beside(it)).0);
             for last in 1..self.twigs.len() {
                 let earnings = self.gain_with(last);
                 for way in model[self.twigs[last].vertex]
@@ -76,7 +83,8 @@ impl Prober {
                     .iter()
                     .filter(|it| it.to != near && !self.is_out(it.to))
                 {
-                    if earnings - way.cost + most <= best.as_ref().map_or(0, |best| best.gain) {
+                    let lack = best.as_ref().map_or(0, |best| best.gain) + way.cost - earnings;
+                    if longest <= lack || *most <= lack {
                         continue;
                     }
                     let (branch, near_cost) = self.branch_to(model, last);
@@ -88,8 +96,9 @@ impl Prober {
                         best = Some(Bridge { gain, branch, near, far: way.to, walked: walked as u8, gap });
                     }
                 }
-                self.work += 30 * walk.len() as u64;
             }
+            drop(most);
+            self.work += (30 * walk.len() * (self.twigs.len() - 1)) as u64;
         }
         best
     }
@@ -131,6 +140,12 @@ fn best_gap(
     // By where a gap starts, what it would save if it ended here. Only those from `open` on are possible.
     let (mut savings, mut open) = ([0; PROBE_MOST_WALK], 0);
     savings[0] = first_cost;
+    // Most members are not on the walk, and this shows it without a search.
+    let mut earliest = [walk.len() as u8; 256];
+    walk.iter().enumerate().rev().for_each(|(place, step)| earliest[step.0 as usize % 256] = place as u8);
+    let place_of = |member: Vertex| {
+        (earliest[member as usize % 256].into()..walk.len()).find(|&place: &usize| walk[place].0 == member)
+    };
     for end in 1..walk.len() {
         let junction = &model[walk[end - 1].0];
         open = if junction.is_terminal { end } else { open.max(end.saturating_sub(PROBE_MOST_GAP)) };
@@ -138,13 +153,11 @@ fn best_gap(
         savings[open..end].iter_mut().for_each(|saving| *saving -= junction.prize);
         for clause in model.clauses_at(walk[end - 1].0) {
             // It counts at its last member, for the gaps that have its first.
-            let places =
-                clause.members.iter().map(|&member| match walk.iter().position(|step| step.0 == member) {
-                    None if stays(member) => None,
-                    None => Some(end - 1),
-                    Some(place) => (place < end).then_some(place),
-                });
-            if let Some(first) = places.min().flatten().filter(|&first| first >= open) {
+            let first = clause.members.iter().try_fold(end - 1, |first, &member| match place_of(member) {
+                None => (!stays(member)).then_some(first),
+                Some(place) => (open..end).contains(&place).then_some(first.min(place)),
+            });
+            if let Some(first) = first {
                 savings[open..=first].iter_mut().for_each(|it| *it = (*it - clause.weight).max(-HARD));
             }
         }

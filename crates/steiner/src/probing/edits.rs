@@ -86,8 +86,19 @@ impl Model {
         }
     }
 
-    /// Whether [`Edit::Remove`] may make this dead end part of the drops.
-    pub fn can_fold(&self, vertex: Vertex) -> bool {
+    /// Whether [`Edit::Remove`] applies.
+    pub fn can_remove(&self, vertex: Vertex) -> bool {
+        let junction = &self[vertex];
+        match junction.ways[..] {
+            _ if !self.is_open(vertex) => false,
+            [_] => self.can_fold(vertex),
+            [a, b] => junction.clauses.is_empty() && junction.prize <= a.cost.min(b.cost),
+            _ => false,
+        }
+    }
+
+    /// Whether this dead end may become part of the drops.
+    fn can_fold(&self, vertex: Vertex) -> bool {
         let net = self[vertex].ways[0].cost - self[vertex].prize;
         let worth = |clause: &Clause| if clause.is_sure { net } else { clause.weight };
         let is_nested =

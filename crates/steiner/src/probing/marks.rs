@@ -13,6 +13,7 @@ impl Default for Marks {
 
 impl Marks {
     /// Afterwards it can hold the numbers below `limit`.
+    #[inline]
     pub fn clear(&mut self, limit: usize) {
         if self.now == u32::MAX {
             *self = Self::default();
@@ -23,15 +24,18 @@ impl Marks {
         }
     }
 
+    #[inline]
     pub fn has(&self, number: u32) -> bool {
         self.stamps[number as usize] == self.now
     }
 
+    #[inline]
     pub fn remove(&mut self, number: u32) {
         self.stamps[number as usize] = 0;
     }
 
     /// Says whether it is new.
+    #[inline]
     pub fn add(&mut self, number: u32) -> bool {
         std::mem::replace(&mut self.stamps[number as usize], self.now) != self.now
     }

@@ -14,6 +14,7 @@ mod paths;
 mod probe;
 mod reducer;
 mod sites;
+mod wastes;
 mod window;
 mod witness;
 
@@ -33,7 +34,7 @@ use proof::format::Edit;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64Mcg;
-use reducer::Reducer;
+use reducer::{Reducer, WORK_PER_EDIT};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use window::Windows;
@@ -103,8 +104,7 @@ impl Rounds<'_> {
 
     /// `None` if it is stopped, or if the first few windows gain little.
     fn run(&mut self) -> Option<()> {
-        let windows = self.cut();
-        self.reduce(&windows, 0..windows.count(), 0)?;
+        self.tidy()?;
         for round in 0..PROBE_ROUNDS {
             self.spread_terminals();
             let (windows, reach) = (self.cut(), self.scale.reach);
@@ -119,6 +119,21 @@ impl Rounds<'_> {
                 self.work,
                 "probing"
             );
+        }
+        Some(())
+    }
+
+    /// Removes dead ends and paths. Finding such an edit in a window would take no longer than replaying it here.
+    fn tidy(&mut self) -> Option<()> {
+        for start in self.model.vertices().rev() {
+            (!self.stop.load(Relaxed)).then(|| self.model.touched.push(start))?;
+            while let Some(vertex) = self.model.touched.pop() {
+                if self.model.can_remove(vertex) {
+                    self.model.edit(&Edit::Remove { vertex }, &mut self.notes);
+                    self.edits.push(Edit::Remove { vertex });
+                    self.work += WORK_PER_EDIT;
+                }
+            }
         }
         Some(())
     }

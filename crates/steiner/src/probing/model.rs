@@ -60,12 +60,14 @@ pub(super) struct Model {
 impl std::ops::Index<Vertex> for Model {
     type Output = Junction;
 
+    #[inline]
     fn index(&self, vertex: Vertex) -> &Junction {
         &self.junctions[vertex as usize]
     }
 }
 
 impl std::ops::IndexMut<Vertex> for Model {
+    #[inline]
     fn index_mut(&mut self, vertex: Vertex) -> &mut Junction {
         &mut self.junctions[vertex as usize]
     }
@@ -86,10 +88,12 @@ impl Model {
     }
 
     /// Whether a tree that ends there has no reason to but what the window shows.
+    #[inline]
     pub fn is_open(&self, vertex: Vertex) -> bool {
         !self[vertex].is_terminal && !self[vertex].is_frozen
     }
 
+    #[inline]
     pub fn clause(&self, id: ClauseId) -> &Clause {
         &self.clauses[id as usize]
     }

@@ -6,6 +6,7 @@
 use super::bridge::Walk;
 use super::marks::Marks;
 use super::model::{ClauseId, HARD, MOST_TOTAL, Model, Weight};
+use super::wastes::Wastes;
 use super::witness::Need;
 use crate::graph::Vertex;
 use crate::tuning::{PROBE_MOST_ISLAND, PROBE_MOST_WALK};
@@ -70,6 +71,7 @@ pub(super) struct Prober {
     /// Their neighbours, of which some may be out by now.
     pub frontier: Vec<Vertex>,
     queued: Marks,
+    wastes: Wastes,
     seen: Marks,
     counted: Marks,
     pub twigs: Vec<Twig>,
@@ -86,16 +88,19 @@ impl Prober {
         self.entries.drain(..).for_each(|entry| self.ranks[entry.vertex as usize] = IN);
         self.ranks.resize(model.vertices().len(), IN);
         self.queued.clear(self.ranks.len());
+        self.wastes.clear(self.ranks.len());
         self.lost.clear(model.clauses.len());
         self.branches.clear();
         self.frontier.clear();
         (self.refuted, self.trial, self.at_stake, self.followed) = (None, trial.map(|id| (id, 0)), 0, 0);
     }
 
+    #[inline]
     pub fn rank(&self, vertex: Vertex) -> u32 {
         self.ranks[vertex as usize]
     }
 
+    #[inline]
     pub fn is_out(&self, vertex: Vertex) -> bool {
         self.rank(vertex) != IN
     }
@@ -139,6 +144,11 @@ impl Prober {
                 }
             }
         }
+        // It opens a way in for its neighbours, and if it joins two that are out, for any vertex.
+        if junction.ways.iter().filter(|way| self.is_out(way.to)).count() > 1 {
+            self.wastes.clear(self.ranks.len());
+        }
+        junction.ways.iter().for_each(|way| self.wastes.forget(way.to));
         self.work += 20 + 6 * junction.clauses.len() as u64;
         self.at_stake += own;
         self.refuted = self.refuted.or(is_refuted.then_some(rank));
@@ -157,6 +167,7 @@ impl Prober {
             model[vertex].clauses.iter().for_each(|&id| self.lost.remove(id));
         }
         self.needs.truncate(count);
+        self.wastes.clear(self.ranks.len());
         self.queued.clear(self.ranks.len());
         let ways = self.entries.iter().flat_map(|entry| &model[entry.vertex].ways).map(|way| way.to);
         self.frontier.clear();
@@ -208,7 +219,7 @@ impl Prober {
     }
 
     fn try_branches(&mut self, model: &Model, vertex: Vertex) {
-        if let Some((reason, gain)) = self.best_branch(model, vertex) {
+        if let Some((reason, gain)) = self.best_branch(model, vertex, 0) {
             self.leave_out(model, vertex, reason, gain);
         } else if let Some(reason) = self.retraction(model, vertex) {
             self.leave_out(model, vertex, reason, 0);
@@ -216,15 +227,19 @@ impl Prober {
     }
 
     /// A tree of the vertices that are out, breadth first from `root`, by edges that cost less than `limit`.
-    pub fn grow_twigs(&mut self, model: &Model, root: Vertex, limit: Weight) {
+    /// Returns the least cost of the others.
+    pub fn grow_twigs(&mut self, model: &Model, root: Vertex, limit: Weight) -> Weight {
         self.twigs.clear();
         self.twigs.push(Twig { vertex: root, parent: 0, gain: 0 });
         self.seen.clear(self.ranks.len());
         self.counted.clear(model.clauses.len());
-        let mut parent = 0;
+        let (mut parent, mut too_dear) = (0, HARD);
         while let Some(&Twig { vertex, .. }) = self.twigs.get(parent as usize) {
             for way in &model[vertex].ways {
-                if self.is_out(way.to) && way.cost < limit && self.seen.add(way.to) {
+                if !self.is_out(way.to) {
+                } else if way.cost >= limit {
+                    too_dear = too_dear.min(way.cost);
+                } else if self.seen.add(way.to) {
                     let mut gain = model[way.to].prize - way.cost;
                     for &id in &model[way.to].clauses {
                         if self.lost.has(id) && self.counted.add(id) {
@@ -241,15 +256,20 @@ impl Prober {
             let Twig { parent, gain, .. } = self.twigs[place];
             self.twigs[parent as usize].gain += gain.max(0);
         }
+        too_dear
     }
 
-    /// The branch into the vertices that are out by which a tree that has `root` would gain most, if any would.
-    fn best_branch(&mut self, model: &Model, root: Vertex) -> Option<(Reason, Weight)> {
+    /// The branch into the vertices that are out by which a tree that has `root` would gain most, if that is over `least`.
+    fn best_branch(&mut self, model: &Model, root: Vertex, least: Weight) -> Option<(Reason, Weight)> {
         self.work += 10 + 2 * model[root].ways.len() as u64;
-        model[root].ways.iter().find(|way| self.is_out(way.to) && way.cost < self.at_stake)?;
-        self.grow_twigs(model, root, self.at_stake);
+        let is_ample = self.at_stake >= 2 * MOST_TOTAL;
+        (self.at_stake - self.wastes.of(root, is_ample) > least).then_some(())?;
+        model[root].ways.iter().find(|way| self.is_out(way.to) && self.at_stake - way.cost > least)?;
+        let too_dear = self.grow_twigs(model, root, self.at_stake);
         let tops = self.twigs.iter().enumerate().skip(1).take_while(|(_, twig)| twig.parent == 0);
-        let (gain, top) = tops.map(|(place, twig)| (twig.gain, place)).max().filter(|best| best.0 > 0)?;
+        let (gain, top) = tops.map(|(place, twig)| (twig.gain, place)).max()?;
+        self.wastes.note(root, is_ample, too_dear.min(self.at_stake - gain));
+        (gain > least).then_some(())?;
         let start = self.branches.len() as u32;
         for place in top..self.twigs.len() {
             let Twig { vertex, parent, gain } = self.twigs[place];
@@ -329,24 +349,21 @@ impl Prober {
         let (id, mut weight) = self.trial?;
         while self.goes_on() {
             // With an ample weight, each branch shows what it lacks.
-            let (at_stake, branches) = (self.at_stake - weight, self.branches.len());
+            let at_stake = self.at_stake - weight;
             (self.trial, self.at_stake) = (Some((id, 2 * MOST_TOTAL)), at_stake + 2 * MOST_TOTAL);
+            let enough = (2 * MOST_TOTAL - most).max(MOST_TOTAL);
             let mut best: Option<(Weight, Vertex, Reason)> = None;
             for place in 0..self.frontier.len() {
                 let vertex = self.frontier[place];
                 if !self.is_out(vertex)
-                    && let Some((reason, gain)) = self.best_branch(model, vertex)
-                    && best.is_none_or(|best| gain > best.0)
+                    && let Some((reason, gain)) =
+                        self.best_branch(model, vertex, best.map_or(enough, |best| best.0))
                 {
                     best = Some((gain, vertex, reason));
                 }
             }
-            let (gain, vertex, reason) = best.filter(|best| best.0 > MOST_TOTAL)?;
+            let (gain, vertex, reason) = best?;
             weight = weight.max(2 * MOST_TOTAL + 1 - gain);
-            if weight > most {
-                self.branches.truncate(branches);
-                return None;
-            }
             (self.trial, self.at_stake) = (Some((id, weight)), at_stake + weight);
             self.leave_out(model, vertex, reason, gain + weight - 2 * MOST_TOTAL);
             self.spread(model);

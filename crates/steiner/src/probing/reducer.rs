@@ -9,6 +9,8 @@ use crate::graph::Vertex;
 use crate::tuning::{PROBE_GRACE, PROBE_LEAST_PASS_YIELD, PROBE_MOST_MEMBERS, PROBE_MOST_WORK_PER_EDIT};
 use proof::format::{Deduction, Edit, Probe};
 
+pub(super) const WORK_PER_EDIT: u64 = 300;
+
 #[derive(Default)]
 pub(super) struct Reducer {
     pub model: Model,
@@ -28,7 +30,7 @@ impl Reducer {
     }
 
     pub fn work(&self) -> u64 {
-        self.prober.work + self.walker.work + 300 * self.edits.len() as u64
+        self.prober.work + self.walker.work + WORK_PER_EDIT * self.edits.len() as u64
     }
 
     fn apply(&mut self, edit: Edit) {
@@ -40,14 +42,7 @@ impl Reducer {
     pub fn tidy(&mut self) {
         while let Some(vertex) = self.model.touched.pop() {
             self.changed.push(vertex);
-            let junction = &self.model[vertex];
-            let can_go = match junction.ways[..] {
-                _ if !self.model.is_open(vertex) => false,
-                [_] => self.model.can_fold(vertex),
-                [a, b] => junction.clauses.is_empty() && junction.prize <= a.cost.min(b.cost),
-                _ => false,
-            };
-            if can_go {
+            if self.model.can_remove(vertex) {
                 self.apply(Edit::Remove { vertex });
             }
         }

@@ -27,7 +27,7 @@ pub(super) struct Windows {
 pub(crate) struct Window {
     model: Model,
     due: Vec<Vertex>,
-    /// The most vertices that a probe rules out. With none, it makes only the tests by degree.
+    /// The most vertices that a probe rules out.
     reach: usize,
 }
 
@@ -46,15 +46,13 @@ impl Portable for Window {
     type Output = Found;
 
     fn run(self, _: Settings, stop: &AtomicBool) -> Found {
-        let Self { model, mut due, reach } = self;
+        let Self { model, due, reach } = self;
         let rim = Vec::from_iter(due.iter().copied().filter(|&vertex| model[vertex].is_frozen));
         let (size, mut reducer) = (model.size(), Reducer::new(model, reach));
         reducer.model.touched.clone_from(&due);
         reducer.tidy();
-        if reach > 0 {
-            let has_paid = reducer.reduce(due, &|| stop.load(Relaxed));
-            due = if has_paid { reducer.around(rim) } else { Vec::new() };
-        }
+        let has_paid = reducer.reduce(due, &|| stop.load(Relaxed));
+        let due = if has_paid { reducer.around(rim) } else { Vec::new() };
         Found { work: reducer.work(), sizes: [size, reducer.model.size()], edits: reducer.edits, due }
     }
 }
@@ -137,11 +135,7 @@ impl Windows {
         let mut windows: Vec<_> = homes.into_par_iter().filter_map(window).collect();
         windows.sort_by_key(|(_, window)| std::cmp::Reverse(window.due.len()));
         let (homes, windows): (Vec<_>, Vec<_>) = windows.into_iter().unzip();
-        let mut found = match reach {
-            // These take less time than sending them would.
-            0 => windows.into_par_iter().map(|window| window.run(settings, stop)).collect(),
-            _ => tasks::map(windows, settings, stop)?,
-        };
+        let mut found = tasks::map(windows, settings, stop)?;
         found.par_iter_mut().zip(homes).for_each(|(found, home)| {
             let rename = |vertex: &mut Vertex| *vertex = self.members[home][*vertex as usize];
             found.edits.iter_mut().for_each(|edit| rename_edit(edit, &rename));
