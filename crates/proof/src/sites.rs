@@ -100,8 +100,10 @@ impl Sites {
     pub fn as_plain(&self) -> Plain {
         let (mut lines, mut drops) =
             (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
+        let mut is_group = vec![false; self.vertex_count];
+        self.groups.iter().for_each(|&group| is_group[group as usize] = true);
         for &([a, b], cost) in &self.edges {
-            match [(a, b), (b, a)].into_iter().find(|(end, _)| self.groups.contains(end)) {
+            match [(a, b), (b, a)].into_iter().find(|&(end, _)| is_group[end as usize]) {
                 Some((group, place)) => drops.entry(group).or_default().push((place, cost)),
                 None => lines.push(([a, b], cost)),
             }

@@ -212,6 +212,10 @@ pub(crate) const BORDER_FORESIGHT: f64 = 2.0;
 pub(crate) const BORDER_WORK_PER_WEIGHT: f64 = 0.25;
 /// Within an elimination, the partitions that are not needed may make about this many pairs for each that is.
 pub(crate) const TREEWIDTH_SLACK: usize = 64;
+/// A block of so many streets among sites is too wide for a tree decomposition, and seeking one holds up all threads.
+pub(crate) const SITES_MOST_ORDERED_EDGES: usize = 50_000;
+/// Sites end no full component, so the listing gives up on such a map.
+pub(crate) const SITES_MOST_LISTED_EDGES: usize = 10_000;
 /// One join may make no more partitions than this.
 pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
 

@@ -200,6 +200,10 @@ impl<'a> std::iter::Sum<&'a Amount> for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Normalising takes several times as long, and an answer has an amount for each edge.
+        if self.0.fractional_digit_count() > 0 {
+            return formatter.pad(self.0.to_plain_string().trim_end_matches('0').trim_end_matches('.'));
+        }
         formatter.pad(&self.0.normalized().to_plain_string())
     }
 }

@@ -4,7 +4,7 @@ use super::extension::{self, Reach};
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links};
-use crate::tuning::{CHEAP_MOST_BLIND_EDGES, PASS_WORK_PER_EDGE};
+use crate::tuning::{CHEAP_MOST_BLIND_EDGES, PASS_WORK_PER_EDGE, SITES_MOST_LISTED_EDGES};
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +76,9 @@ impl Reduction {
                     apply(&mut piece.network, run, Technique::Degree, degree::reduce);
                 }
             }
+            Self::Components if edges > SITES_MOST_LISTED_EDGES && has_mostly_leaves(&piece.network) => {
+                return;
+            }
             Self::Components => apply(&mut piece.network, run, Technique::Components, components::reduce),
             Self::Light => extend(piece, LIGHT, run),
             Self::Shallow => extend(piece, SHALLOW, run),
@@ -92,6 +95,10 @@ impl Reduction {
             tidy(&mut piece.network, run);
         }
     }
+}
+
+fn has_mostly_leaves(network: &Network) -> bool {
+    2 * network.terminals().filter(|&terminal| network.is_leaf(terminal)).count() > network.terminal_count()
 }
 
 /// The degree tests alone, for a piece that is new.

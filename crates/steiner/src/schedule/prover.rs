@@ -9,7 +9,7 @@ use crate::evidence::Notes;
 use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::part::{Part, Size};
 use crate::separator::Regions;
-use crate::tuning::{GUESS_SUBSETS, GUESS_VIRTUAL_START};
+use crate::tuning::{GUESS_SUBSETS, GUESS_VIRTUAL_START, SITES_MOST_ORDERED_EDGES};
 use crate::virtual_edges::VirtualEdges;
 use crate::{Settings, Technique, ladder};
 use std::sync::Arc;
@@ -73,7 +73,14 @@ impl Prover {
     }
 
     pub fn may_win(self, part: &Part, stop: &dyn Fn() -> bool) -> bool {
-        !matches!(self, Self::Search(engine) if !engine.may_win(part, stop))
+        let graph = &part.graph;
+        match self {
+            Self::Search(engine) => engine.may_win(part, stop),
+            Self::Treewidth if graph.edges().len() > SITES_MOST_ORDERED_EDGES => {
+                2 * graph.leaves().count() <= graph.terminals().len()
+            }
+            _ => true,
+        }
     }
 
     pub fn start(self, part: &Arc<Part>, notes: Notes) -> State {
