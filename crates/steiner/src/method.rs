@@ -62,4 +62,11 @@ pub(crate) struct Witness<'a> {
 }
 
 /// It is told when to stop.
-type Notary<'a> = Box<dyn FnOnce(&dyn Fn() -> bool) -> Notes + 'a>;
+type Notary<'a> = Box<dyn FnOnce(&dyn Fn() -> bool) -> Rest + 'a>;
+
+/// What is left of making notes, which any thread can do while the method goes on.
+pub(crate) type Rest = Box<dyn FnOnce(&dyn Fn() -> bool) -> Notes + Send>;
+
+pub(crate) fn ready(notes: Notes) -> Rest {
+    Box::new(|_| notes)
+}

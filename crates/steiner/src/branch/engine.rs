@@ -59,6 +59,11 @@ pub(crate) trait Searcher: Send {
     /// Adds to a copy of the root's notes whatever they lack to show its bound. The last jump was to the root.
     fn note_root_bound(&self, _notes: &Notes, _stop: &dyn Fn() -> bool) {}
 
+    /// The same from a copy of the root, if copying takes far less.
+    fn note_root_bound_later(&self, _notes: &Notes) -> Option<crate::method::Rest> {
+        None
+    }
+
     /// About the work of making and checking those notes, where that is far more than a pass over the graph.
     fn root_bound_work(&self) -> u64 {
         0

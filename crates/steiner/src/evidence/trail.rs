@@ -201,7 +201,7 @@ impl Trail {
 
     /// Has the checker pass what the notes show of that optimum, up to `cutoff`. If it does not, only the bound is lost.
     pub fn check_bound(&mut self, cutoff: Cost, notes: &Notes, stop: Stop) {
-        let floor = self.bound_check(cutoff, notes).and_then(|check| check(stop));
+        let floor = self.bound_check(cutoff).and_then(|check| check(notes, stop));
         self.raise_floor(floor);
     }
 
@@ -209,12 +209,11 @@ impl Trail {
     pub fn bound_check(
         &self,
         cutoff: Cost,
-        notes: &Notes,
-    ) -> Option<impl FnOnce(Stop) -> Option<PassedBound> + use<>> {
+    ) -> Option<impl FnOnce(&Notes, Stop) -> Option<PassedBound> + use<>> {
         let log = self.0.as_ref().filter(|log| log.derivation.shows_bounds())?;
-        let (remainder, moves) = (log.piece.remainder(), notes.take());
-        Some(move |stop: Stop| {
-            let verdict = remainder.floor(cutoff, &moves, stop);
+        let remainder = log.piece.remainder();
+        Some(move |notes: &Notes, stop: Stop| {
+            let verdict = remainder.floor(cutoff, &notes.take(), stop);
             if let Some(why) = verdict.as_ref().err().filter(|_| !stop()) {
                 debug_assert!(false, "{why}");
                 tracing::warn!("a bound is not shown, since the checker rejected it: {why}");

@@ -41,7 +41,13 @@ impl Visits {
     ) {
         let (threads, stretch) =
             (effort.threads().min(sinks), effort.stretch(sinks).div_ceil(SINK_STRETCHES_PER_THREAD));
-        let all = || (0..sinks).step_by(stretch).map(|start| start..sinks.min(start + stretch)).collect();
+        // The first sinks have few sources to draw on, and may take half of the work.
+        let least = if threads > 1 { stretch.min(SINK_STRETCHES_PER_THREAD) } else { stretch };
+        let from = |start: usize| {
+            let length = (start / (2 * threads.max(1))).clamp(least, stretch);
+            (start < sinks).then(|| start..sinks.min(start + length))
+        };
+        let all = || std::iter::successors(from(0), |last| from(last.end)).collect();
         let queue = Mutex::new(self.left.take().unwrap_or_else(all).into_iter());
         let shares = effort.share(0..threads, |_, effort| {
             let (mut visit, mut found, mut passed, before) = (visitor(), Found::default(), 0, effort.spent());

@@ -19,6 +19,9 @@ pub(super) enum News {
     Bound(Cost),
 }
 
+/// One for each piece.
+type Trees = Vec<Arc<BestTree>>;
+
 pub(super) type CheckedBound<'a> = &'a (dyn Fn() -> Cost + Sync);
 
 pub(super) struct Progress<'a> {
@@ -70,41 +73,42 @@ impl<'a> Progress<'a> {
         lock(&self.tally).resting.push(scheduled);
     }
 
-    /// A step of so much `work` has turned the named piece into `pieces`. Returns those that should go on, and the
-    /// open edges of all.
+    /// A step of so much `work` has turned the named piece into `pieces`. Returns those that should go on, the
+    /// open edges of all, and their trees if those are due to be [offered](Self::offer_all).
     pub fn update(
         &self,
         name: u32,
         work: u64,
         pieces: Vec<Scheduled>,
         is_stopped: bool,
-    ) -> (Vec<Scheduled>, usize) {
+    ) -> (Vec<Scheduled>, usize, Option<Trees>) {
         let mut tally = lock(&self.tally);
         tally.forget(name);
         let unfinished =
             pieces.into_iter().filter_map(|scheduled| tally.enter(scheduled, is_stopped)).collect();
         let open_edges = tally.open_edges;
-        self.add_up(tally, work);
-        (unfinished, open_edges)
+        (unfinished, open_edges, self.add_up(tally, work))
     }
 
     /// A tree of the whole instance takes passes over it. The more of the gap it would close, the less it waits.
-    fn add_up(&self, mut tally: MutexGuard<Tally>, work: u64) {
+    fn add_up(&self, mut tally: MutexGuard<Tally>, work: u64) -> Option<Trees> {
         (tally.work_since_tree, tally.work_since_bound) =
             (tally.work_since_tree + work, tally.work_since_bound + work);
         let (is_over, bound, pieces) = (tally.all_finished(), tally.bound, tally.standings.len() as u64);
         if !is_over && tally.work_since_bound < pieces * WORK_PER_VISIT * UNPAID_RATIO {
-            return;
+            return None;
         }
         tally.work_since_bound = 0;
         let passes = (self.graph.edges().len() as u64 * WORK_PER_VISIT) as f64;
         let earned = if is_over { f64::INFINITY } else { tally.work_since_tree as f64 / passes };
         let trees = tally.better_trees(earned);
         drop(tally);
-        if let Some(tree) = trees.and_then(|trees| self.whole_tree(&trees)) {
-            self.offer(&tree);
-        }
         self.tell(News::Bound(self.checked.map_or(bound, |checked| checked())));
+        trees
+    }
+
+    pub fn offer_all(&self, trees: &Trees) {
+        self.whole_tree(trees).iter().for_each(|tree| self.offer(tree));
     }
 
     /// `tree` is a tree of the whole instance, as [`Tree::spanning`] makes them.
@@ -162,7 +166,7 @@ impl Tally {
     }
 
     /// A tree for every piece, if they all have one, and together gain enough for so many `earned` passes.
-    fn better_trees(&mut self, earned: f64) -> Option<Vec<Arc<BestTree>>> {
+    fn better_trees(&mut self, earned: f64) -> Option<Trees> {
         let trees: Vec<_> = self.standings.values().map(|(best, ..)| best.clone()).collect::<Option<_>>()?;
         let cost = capped_sum(trees.iter().map(|best| best.cost));
         let gap = |cost: Cost| cost.saturating_sub(self.bound).max(1) as f64;

@@ -157,7 +157,7 @@ impl<'a> Batch<'a> {
     fn work_on<'s>(&'s self, scheduled: Scheduled, scope: &rayon::ScopeFifo<'s>) {
         let (mut next, mut turn) = (Some(scheduled), 0);
         while let Some(scheduled) = next.take() {
-            let (work, mut pieces) = self.step(scheduled);
+            let (work, mut pieces) = self.step(scheduled, scope);
             turn += work;
             next = pieces.pop_if(|last| last.is_heavy() || turn < PIECE_TURN_WORK);
             for scheduled in pieces {
@@ -167,7 +167,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns its work, and the pieces that go on.
-    fn step(&self, mut scheduled: Scheduled) -> (u64, Vec<Scheduled>) {
+    fn step<'s>(&'s self, mut scheduled: Scheduled, scope: &rayon::ScopeFifo<'s>) -> (u64, Vec<Scheduled>) {
         let (name, subproblem) = (scheduled.name, scheduled.subproblem);
         if self.pause.load(Relaxed) && self.work.load(Relaxed) > 0 {
             self.progress.rest(scheduled);
@@ -181,7 +181,11 @@ impl<'a> Batch<'a> {
         let (work, mut pieces) = scheduled.advance(self.conditions);
         pieces.iter_mut().for_each(|scheduled| scheduled.subproblem = subproblem);
         pieces.iter_mut().take(1).for_each(|scheduled| scheduled.work = unbooked + work);
-        let (pieces, open_edges) = self.progress.update(name, work, pieces, self.conditions.stopped());
+        let (pieces, open_edges, trees) = self.progress.update(name, work, pieces, self.conditions.stopped());
+        match trees {
+            Some(trees) if share::threads() > 1 => scope.spawn_fifo(move |_| self.progress.offer_all(&trees)),
+            trees => trees.iter().for_each(|trees| self.progress.offer_all(trees)),
+        }
         let all = self.work.fetch_add(work, Relaxed) + work;
         self.pause.fetch_or((self.workers.is_enough)(all, open_edges), Relaxed);
         (work, pieces)

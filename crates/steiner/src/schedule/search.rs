@@ -7,8 +7,8 @@ use super::leader::Estimate;
 use crate::Assurance;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Searcher};
-use crate::evidence::{Condensing, Notes};
-use crate::method::{Gap, Method, Pruning, Turn, Witness};
+use crate::evidence::{Condensing, Notes, checks_beside};
+use crate::method::{Gap, Method, Pruning, Turn, Witness, ready};
 use crate::part::{Part, Size};
 use crate::tuning::{
     ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
@@ -91,6 +91,9 @@ impl Search {
         context.raise_bound(self.bound);
         let is_decisive = expansion.is_none() && self.searcher.is_nearly_decided();
         if is_decisive || matches!(expansion, Some(Expansion::Split(_))) {
+            if is_decisive {
+                self.condensing.finish(&self.notes, &|| context.interrupted());
+            }
             let useful = self.searcher.useful_edges();
             let share = useful.iter().filter(|&&useful| !useful).count() as f64 / useful.len() as f64;
             let (work, notes, technique) = (self.root_work(), self.notes.copy(), self.engine.technique());
@@ -156,7 +159,9 @@ impl Method for Search {
         let stop = || context.interrupted();
         if is_finished {
             self.condensing.finish(&self.notes, &stop);
-        } else if self.part.settings().assurance == Assurance::Verify {
+        } else if self.part.settings().assurance == Assurance::Verify
+            && self.pruning.as_ref().is_none_or(|it| !it.is_decisive)
+        {
             self.condensing.keep_up(&self.notes, self.part.graph(), context.cutoff(), &stop);
         }
         if is_finished { Turn::Proved(self.notes.clone()) } else { Turn::Paused }
@@ -176,8 +181,11 @@ impl Method for Search {
         let root = split.map_or(&self.notes, |pruning| &pruning.notes);
         let notes = Box::new(move |stop: &dyn Fn() -> bool| {
             let notes = root.copy();
-            self.searcher.note_root_bound(&notes, stop);
-            notes
+            let is_beside = checks_beside(self.part.graph().edges().len());
+            is_beside.then(|| self.searcher.note_root_bound_later(&notes)).flatten().unwrap_or_else(|| {
+                self.searcher.note_root_bound(&notes, stop);
+                ready(notes)
+            })
         });
         let work = WORK_PER_LOOKUP * root.size_from(0).1 as u64 + self.searcher.root_bound_work();
         Some(Witness { bound: self.bound, work, notes })

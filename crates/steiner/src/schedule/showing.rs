@@ -6,7 +6,7 @@
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::evidence::{Notes, PassedBound, Trail, checks_beside};
 use crate::graph::Graph;
-use crate::method::{Gap, Witness};
+use crate::method::{Gap, Rest, Witness};
 use crate::share::{self, Background};
 use crate::tuning::{
     ASCENT_WORK_PER_EDGE, CHECK_BESIDE_GAIN, CHECK_WORK_PER_EDGE, UNPAID_RATIO, WORK_PER_LOOKUP,
@@ -23,7 +23,7 @@ pub(super) struct Showing {
     /// About what the last check took. The cuts round sites hold far more vertices than their rows say.
     last_work: u64,
     has_ascended: bool,
-    check: Option<Background<Option<PassedBound>>>,
+    check: Option<Background<(Option<PassedBound>, u64)>>,
 }
 
 impl Showing {
@@ -36,10 +36,10 @@ impl Showing {
         stop: &(dyn Fn() -> bool + Sync),
     ) {
         let is_last = work == u64::MAX;
-        if let Some(floor) =
+        if let Some((floor, work)) =
             self.check.as_ref().and_then(|check| if is_last { check.wait(stop) } else { check.take() })
         {
-            self.check = None;
+            (self.check, self.last_work) = (None, work);
             let before = trail.checked_bound();
             trail.raise_floor(floor);
             // It is lost if a draft has begun a new trail meanwhile.
@@ -59,10 +59,19 @@ impl Showing {
         else {
             return;
         };
-        if !is_beside {
-            trail.check_bound(gap.cutoff, &notes, stop);
-        } else if let Some(check) = trail.bound_check(gap.cutoff, &notes) {
-            self.check = Some(Background::start(|stop| check(&|| stop.load(Relaxed))));
+        self.earned = 0;
+        let check = trail.bound_check(gap.cutoff);
+        let run = move |stop: &(dyn Fn() -> bool + Sync)| {
+            let notes = notes(stop);
+            let work = WORK_PER_LOOKUP * notes.size_from(0).1 as u64;
+            (check.filter(|_| !stop()).and_then(|check| check(&notes, stop)), work)
+        };
+        if is_beside {
+            self.check = Some(Background::start(|stop| run(&|| stop.load(Relaxed))));
+        } else {
+            let (floor, work) = run(stop);
+            self.last_work = work;
+            trail.raise_floor(floor);
         }
     }
 
@@ -73,7 +82,7 @@ impl Showing {
         gap: Gap,
         witnesses: impl Iterator<Item = Witness<'a>>,
         stop: &dyn Fn() -> bool,
-    ) -> Option<Notes> {
+    ) -> Option<Rest> {
         let known = checked.max(self.claimed);
         let is_due = |bound: Cost, work: u64| {
             let left =
@@ -85,20 +94,20 @@ impl Showing {
         // Some methods have no bound until they end, and some keep no witness for their first. An ascent stands in.
         let ascent =
             if 2 * known < gap.bound { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
-        let notes = match due.max_by_key(|witness| witness.bound) {
+        Some(match due.max_by_key(|witness| witness.bound) {
             Some(witness) => {
                 self.claimed = witness.bound;
                 (witness.notes)(stop)
             }
             None if !self.has_ascended && is_due(gap.cutoff / 2 + 1, ascent as u64) => {
                 self.has_ascended = true;
-                let notes = Notes::new(true);
-                noted_dual_ascent(graph, crate::hub::roots(graph)[0], stop, &notes);
-                notes
+                let (graph, notes) = (graph.clone(), Notes::new(true));
+                Box::new(move |stop| {
+                    noted_dual_ascent(&graph, crate::hub::roots(&graph)[0], stop, &notes);
+                    notes
+                })
             }
             None => return None,
-        };
-        (self.earned, self.last_work) = (0, WORK_PER_LOOKUP * notes.size_from(0).1 as u64);
-        Some(notes).filter(|_| !stop())
+        })
     }
 }

@@ -10,6 +10,7 @@ use super::Searcher;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::heuristic::Tree;
+use crate::method::Rest;
 use crate::part::Part;
 use crate::tuning::CHAINS_CHECK_WORK_PER_EDGE;
 use search::{Context, Cost, Decision, Expansion};
@@ -116,12 +117,19 @@ impl Searcher for CutCursor {
     }
 
     fn note_root_bound(&self, notes: &Notes, stop: &dyn Fn() -> bool) {
-        self.search.note_top_bound(
-            self.part.graph(),
-            self.part.first.cost,
-            notes,
-            &mut Effort::new(u64::MAX, stop),
-        );
+        let effort = &mut Effort::new(u64::MAX, stop);
+        self.search
+            .top()
+            .inspect(|top| top.note_dual(self.part.graph(), self.part.first.cost, notes, effort));
+    }
+
+    fn note_root_bound_later(&self, notes: &Notes) -> Option<Rest> {
+        let (top, part, notes) = (self.search.top()?.clone(), self.part.clone(), notes.clone());
+        Some(Box::new(move |stop| {
+            let effort = &mut Effort::new(u64::MAX, stop).on_threads(crate::share::threads().div_ceil(4));
+            top.note_dual(part.graph(), part.first.cost, &notes, effort);
+            notes
+        }))
     }
 
     fn work(&self) -> u64 {

@@ -127,9 +127,9 @@ impl BranchAndCut {
         &self.path[self.path.len() - 1].relaxation.digraph
     }
 
-    /// Notes the present dual of the node of the last jump.
-    pub fn note_top_bound(&self, graph: &Graph, dearest: Cost, notes: &Notes, effort: &mut Effort) {
-        self.path.first().inspect(|top| top.relaxation.note_dual(graph, dearest, notes, effort));
+    /// The LP of the node of the last jump.
+    pub fn top(&self) -> Option<&CutLp> {
+        self.path.first().map(|top| &top.relaxation)
     }
 
     /// `None` if the effort runs out. The next call then goes on from there.

@@ -14,7 +14,7 @@ use super::table::Table;
 use crate::effort::Effort;
 use crate::evidence::{Notes, argument};
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
-use crate::method::{Gap, Method, Turn, Witness};
+use crate::method::{Gap, Method, Turn, Witness, ready};
 use crate::nested::NestedSolver;
 use crate::part::Part;
 use crate::partition::Partition;
@@ -247,8 +247,9 @@ impl Method for Regions {
 
     /// Every case is checked again each time, so it is charged in proportion to all its work.
     fn witness(&self) -> Option<Witness<'_>> {
-        let notes =
-            Box::new(|_: &dyn Fn() -> bool| self.notes(self.bound.min(self.cutoff), Assurance::Verify));
+        let notes = Box::new(|_: &dyn Fn() -> bool| {
+            ready(self.notes(self.bound.min(self.cutoff), Assurance::Verify))
+        });
         Some(Witness { bound: self.bound.min(self.cutoff), work: self.work / UNPAID_RATIO, notes })
     }
 
