@@ -97,7 +97,6 @@ impl Prober {
                     }
                 }
             }
-            drop(most);
             self.work += (30 * walk.len() * (self.twigs.len() - 1)) as u64;
         }
         best

@@ -92,7 +92,7 @@ fn seeds(count: u64) -> std::ops::Range<u64> {
 #[test]
 fn a_kernel_keeps_the_optimum_and_each_of_its_trees_maps_back_for_no_more() {
     let (mut open, mut folded) = (0, 0);
-    for seed in seeds(13_000) {
+    for seed in seeds(21_000) {
         let random = &mut Pcg64Mcg::seed_from_u64(seed);
         let graph = town(random, 4 + (seed % 9) as Vertex);
         let Some(mut network) = probed(&graph, random) else { continue };
