@@ -421,6 +421,24 @@ pub(crate) const MOST_NEW_PROBES: usize = 4;
 /// A vertex is taken at once if it scores this share of the gap.
 pub(crate) const PROBE_GOOD_ENOUGH: f64 = 0.2;
 
+// ---- the cut LP on the fleet
+
+/// A smaller LP's rounds are over before another machine could answer.
+pub(crate) const ABROAD_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 30_000 };
+/// What the flows are taken to need, until a round has measured it.
+pub(crate) const FIRST_FLOW_WORK_PER_EDGE: u64 = 2000;
+/// The work that one thread does while the values reach the helpers of its site: in all, and for each edge.
+pub(crate) const FLOW_TRIP_WORK: [u64; 2] = if cfg!(test) { [0, 0] } else { [40_000_000, 300] };
+/// A stretch gets this much work for each edge of the graph, which is a few times what its empty flow takes.
+pub(crate) const FLOW_TASK_WORK_PER_EDGE: u64 = 100;
+/// A few sinks take most of the work. But each stretch starts with no flow, and 256 of them double the work.
+pub(crate) const FLOW_TASKS_PER_WORKER: usize = 3;
+pub(crate) const FLOW_TASKS: [usize; 2] = [12, 128];
+/// With more threads than these, heuristics run on the LP's own machine.
+pub(crate) const ERRAND_MOST_THREADS: usize = 3;
+/// The LP runs one that it has sent away itself, after so many times the work that had earned it.
+pub(crate) const ERRAND_PATIENCE: u64 = 6;
+
 // ---- the cut LP: its gradient steps
 
 /// The iterations of one run. Between these, they get about this much work for each unit of the rest of a round.

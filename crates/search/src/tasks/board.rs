@@ -131,8 +131,13 @@ impl Batch {
                 board.tell(&mut board.lock(), Notice::Finished(task.name(), output));
             }
         }
+        Ok(self.outputs())
+    }
+
+    /// In the order of the tasks, once all have theirs.
+    pub fn outputs(&mut self) -> Option<Vec<Output>> {
         let is_over = self.last_missing().is_none();
-        Ok(is_over.then(|| self.tasks.iter().filter_map(|task| self.board.output(task)).collect()))
+        is_over.then(|| self.tasks.iter().filter_map(|task| self.board.output(task)).collect())
     }
 
     fn last_missing(&mut self) -> Option<Task> {

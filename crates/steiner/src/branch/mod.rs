@@ -25,6 +25,7 @@ mod shared;
 mod side_cursor;
 mod trial;
 
+pub(crate) use cuts::{ERRANDS, run_errand};
 pub(crate) use depth_first::DepthFirst;
 pub(crate) use engine::{Engine, Searcher};
 pub(crate) use improver::Improver;

@@ -38,5 +38,6 @@ mod witness;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;
+pub(crate) use cut_lp::Stretch;
 pub use cut_lp::{CutLp, threads_for};
 pub use saved::Saved;

@@ -8,7 +8,7 @@ use super::carry::{Flow, NEARLY_WHOLE};
 use super::chains::{Chain, Chains, Inlet};
 use super::digraph::Digraph;
 use super::row::{Kind, Row, reduced_costs};
-use super::visits::Visits;
+use super::visits::{Found, Visits};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
@@ -16,7 +16,9 @@ use crate::tuning::{
     LEAST_PLEDGE, SKIM_PRIZE_SHARE, SKIM_SINK_SHARE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN,
 };
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::ops::Range;
 
 pub(super) struct Tour<'a> {
     pub digraph: &'a Digraph,
@@ -33,12 +35,16 @@ pub(super) struct Tour<'a> {
     pub skims: bool,
 }
 
-struct Stop {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stop {
     sink: Vertex,
     is_spare: bool,
+    #[serde(skip)]
     rank: u32,
     /// The junction that stands in for it, once another thread has served it.
     source: Option<Vertex>,
+    /// What is left of its prize.
+    surplus: Option<f64>,
 }
 
 /// The vertices in the order of a walk round a tree of shortest paths. Those that it cannot reach come last.
@@ -89,49 +95,62 @@ impl Tour<'_> {
         (visits, quota): (&mut Visits, u64),
         effort: &mut Effort,
     ) {
-        let Self { digraph, chains, values, creep, is_first, .. } = *self;
-        let (stops, empty) =
-            effort.beside(|_| self.stops(random), |_| Flow::new(digraph, chains, values, creep, self.skims));
-        effort.spend(40 * chains.count() as u64 + 10 * digraph.edge_count() as u64);
+        let (stops, empty) = effort.beside(|_| self.stops(random), |_| self.flow());
+        effort.spend(40 * self.chains.count() as u64 + 10 * self.digraph.edge_count() as u64);
+        visits.go_on(stops.len(), quota, effort, || self.visitor(empty.clone(), &stops));
+        self.conclude(visits);
+    }
+
+    pub fn flow(&self) -> Flow<'_> {
+        Flow::new(self.digraph, self.chains, self.values, self.creep, self.skims)
+    }
+
+    /// For [`Visits::go_on`].
+    pub fn visitor(
+        &self,
+        mut flow: Flow,
+        stops: &[Stop],
+    ) -> impl FnMut(Range<usize>, usize, &mut Found) -> u64 {
+        let Self { digraph, chains, creep, is_first, .. } = *self;
         let reach = (SPARE_JUNCTIONS_PER_INLET / (1.0 - self.enough_for_spare)) as usize;
-        let reduced = digraph.with_prizes.as_ref().map(|_| reduced_costs(&digraph.costs, self.rows));
-        let surplus = &|sink: Vertex| {
-            let prize = digraph.incoming(sink).find(|way| way.0 == digraph.root && digraph.is_leaf(sink))?.1;
-            Some(
-                reduced.as_ref()?[prize as usize]
-                    .max(LEAST_PLEDGE * digraph.costs[prize as usize / 2] as f64),
-            )
-        };
-        visits.go_on(stops.len(), quota, effort, || {
-            let (mut flow, stops) = (empty.clone(), &stops);
-            move |passed, place, found| {
-                // Otherwise each stretch would draw its first flow all the way from the root.
-                stops[passed]
-                    .iter()
-                    .filter_map(|stop| stop.source)
-                    .for_each(|source| flow.make_source(source));
-                let Stop { sink, is_spare, .. } = stops[place];
-                match is_spare {
-                    true => found.missed.extend(flow.test(sink, self.enough_for_spare, reach)),
-                    false if is_first && digraph.is_leaf(sink) => {
-                        let inlets = chains.inlets(digraph, sink);
-                        found.cuts.push(Row::new(
-                            Kind::Cut(sink),
-                            inlets.iter().filter_map(|inlet| inlet.arc),
-                            [],
-                        ));
-                    }
-                    false => found.cuts.extend(flow.serve(sink, 1.0 - creep.max(1e-5), surplus(sink))),
+        move |passed, place, found| {
+            // Otherwise each stretch would draw its first flow all the way from the root.
+            stops[passed].iter().filter_map(|stop| stop.source).for_each(|source| flow.make_source(source));
+            let Stop { sink, is_spare, surplus, .. } = stops[place];
+            match is_spare {
+                true => found.missed.extend(flow.test(sink, self.enough_for_spare, reach)),
+                false if is_first && digraph.is_leaf(sink) => {
+                    let inlets = chains.inlets(digraph, sink);
+                    found.cuts.push(Row::new(
+                        Kind::Cut(sink),
+                        inlets.iter().filter_map(|inlet| inlet.arc),
+                        [],
+                    ));
                 }
-                flow.take_work()
+                false => found.cuts.extend(flow.serve(sink, 1.0 - creep.max(1e-5), surplus)),
             }
-        });
+            flow.take_work()
+        }
+    }
+
+    pub fn conclude(&self, visits: &mut Visits) {
         if visits.are_over() {
             visits.found.cuts.extend(self.farthest(std::mem::take(&mut visits.found.missed)));
         }
     }
 
-    fn stops(&self, random: &mut impl Rng) -> Vec<Stop> {
+    fn add_surpluses(&self, stops: &mut [Stop]) {
+        let digraph = self.digraph;
+        let reduced = reduced_costs(&digraph.costs, self.rows);
+        for stop in stops.iter_mut().filter(|stop| digraph.is_leaf(stop.sink)) {
+            let prize =
+                digraph.incoming(stop.sink).find(|way| way.0 == digraph.root).map(|way| way.1 as usize);
+            stop.surplus =
+                prize.map(|prize| reduced[prize].max(LEAST_PLEDGE * digraph.costs[prize / 2] as f64));
+        }
+    }
+
+    pub fn stops(&self, random: &mut impl Rng) -> Vec<Stop> {
         let Self { digraph, chains, values, .. } = *self;
         let junctions = &chains.junctions;
         let lasts = || (0..chains.count() as Chain).map(|chain| chains.last(chain) as usize);
@@ -167,7 +186,7 @@ impl Tour<'_> {
             let source =
                 best.filter(|best| is_apart || share(best) >= NEARLY_WHOLE).map(|best| best.junction);
             let is_served = is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare);
-            (!is_served).then_some(Stop { sink, is_spare, rank, source })
+            (!is_served).then_some(Stop { sink, is_spare, rank, source, surplus: None })
         };
         let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };
         let sample = digraph.sinks.iter().filter(|_| !self.skims || random.random_bool(share));
@@ -182,6 +201,9 @@ impl Tour<'_> {
         );
         stops.extend(self.farthest(far_off));
         stops.sort_by_key(|stop| stop.rank);
+        if digraph.with_prizes.is_some() {
+            self.add_surpluses(&mut stops);
+        }
         stops
     }
 

@@ -26,6 +26,14 @@ pub(super) struct Found {
 }
 
 impl Visits {
+    pub fn ended_with(found: Found) -> Self {
+        Self { left: Some(vec![]), found }
+    }
+
+    pub fn have_begun(&self) -> bool {
+        self.left.is_some()
+    }
+
     pub fn are_over(&self) -> bool {
         self.left.as_ref().is_some_and(Vec::is_empty)
     }

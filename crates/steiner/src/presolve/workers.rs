@@ -87,7 +87,11 @@ impl Workers<'_> {
         threads: usize,
         context: &mut dyn Context,
     ) -> Result<(Vec<Scheduled>, bool), Failure> {
-        let fleet = share::Fleet { board: context.board(), helpers: context.helpers() };
+        let fleet = share::Fleet {
+            board: context.board(),
+            helpers: context.helpers(),
+            runner: crate::kinds::run_task,
+        };
         let (pool, mut reserve) =
             share::growing_pool(threads.max(*context.threads().start()), *context.threads().end(), fleet)
                 .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;

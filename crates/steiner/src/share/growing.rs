@@ -71,7 +71,9 @@ mod tests {
 
     #[test]
     fn threads_that_come_later_join_a_loop_that_is_under_way() {
-        let (pool, mut reserve) = growing_pool(1, 8, Fleet { board: Arc::default(), helpers: 0 }).unwrap();
+        let (pool, mut reserve) =
+            growing_pool(1, 8, Fleet { board: Arc::default(), helpers: 0, runner: search::tasks::no_tasks })
+                .unwrap();
         let ((counts, counted), all_three) = (mpsc::channel(), Barrier::new(3));
         let task = |_| {
             counts.send(crate::share::threads()).unwrap();

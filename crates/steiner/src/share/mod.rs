@@ -13,7 +13,7 @@ pub(crate) use later::Later;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use search::WORKER_STACK_BYTES;
-use search::tasks::Board;
+use search::tasks::{Board, Runner};
 use std::cell::{Cell, OnceCell};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -31,6 +31,8 @@ pub(crate) struct Fleet {
     pub board: Arc<Board>,
     /// About how many of their threads would take tasks.
     pub helpers: usize,
+    /// For every kind of task.
+    pub runner: Runner,
 }
 
 thread_local!(static FLEET: OnceCell<Fleet> = const { OnceCell::new() });

@@ -6,6 +6,8 @@ mod root;
 mod rounding;
 mod tree;
 
+pub(crate) use rounding::{ERRANDS, run_errand};
+
 use super::Searcher;
 use crate::effort::Effort;
 use crate::evidence::Notes;

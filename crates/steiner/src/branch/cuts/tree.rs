@@ -223,6 +223,7 @@ impl BranchAndCut {
             }
             let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
             relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
+            relaxation.open_to_fleet(graph, self.settings.uses(Technique::Leaves));
             let is_over = effort.to_the_end(|effort| relaxation.go_on(effort));
             *work += effort.spent() - before;
             if !is_over {

@@ -1,11 +1,15 @@
 //! The LP of one node, and the decisions that narrow it.
 
+mod abroad;
 mod evaluation;
 mod invariants;
 mod round;
 mod separation;
 mod start;
+mod stretches;
 mod sweeping;
+
+pub(crate) use stretches::Stretch;
 
 use crate::effort::Effort;
 use crate::graph::Vertex;
@@ -53,6 +57,7 @@ pub struct CutLp {
     /// Those of the focused runs, once there have been any, and how far this round has come with them.
     focused_steps: Option<Steps>,
     spell: Option<Spell>,
+    abroad: Option<std::sync::Arc<abroad::Abroad>>,
     inequalities: Inequalities,
     feeds: bool,
     /// The gap when it last looked for arcs to rule out.
@@ -68,6 +73,7 @@ impl CutLp {
         Self {
             digraph,
             chains: self.chains.clone(),
+            abroad: None,
             rows: vec![],
             values,
             round: Round::Due,

@@ -100,8 +100,17 @@ impl CutLp {
             let is_first = self.rounds == 0 && chains.are_long() && digraph.with_prizes.is_some();
             let (widened, skims) = (self.widened_values(), self.is_sweeping());
             let (values, creep) = widened.as_ref().map_or((values, creep), |widened| (widened, &0.0));
-            tour::Tour { digraph, chains, rows, values, creep: *creep, enough_for_spare, is_first, skims }
-                .seek_cuts(random, visits, effort)
+            let tour = tour::Tour {
+                digraph,
+                chains,
+                rows,
+                values,
+                creep: *creep,
+                enough_for_spare,
+                is_first,
+                skims,
+            };
+            self.take_tour(&tour, random, visits, effort)
         } else {
             let order = |_: &mut Effort| {
                 let lengths: Vec<_> = values.iter().map(|&value| tour::length(value, random)).collect();

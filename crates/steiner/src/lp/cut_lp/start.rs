@@ -17,7 +17,7 @@ use crate::tuning::{COLD_TYPICAL_DUAL, FIRST_CREEP_PER_CUT, JUNCTION_ROW_BYTES_P
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
-fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
+pub(super) fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
     (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
         .then(|| Chains::new(digraph, feeds))
 }
@@ -62,7 +62,12 @@ impl CutLp {
         Saved::new(graph, &self.digraph, &self.rows, &self.values, self.rounds, pace)
     }
 
-    fn with_rows(digraph: Digraph, chains: Option<Chains>, feeds: bool, mut rows: Vec<Row>) -> Self {
+    pub(super) fn with_rows(
+        digraph: Digraph,
+        chains: Option<Chains>,
+        feeds: bool,
+        mut rows: Vec<Row>,
+    ) -> Self {
         let is_free = |arc: usize| f64::from(digraph.alive[arc] && digraph.costs[arc / 2] == 0);
         let (values, steps) = ((0..digraph.alive.len()).map(is_free).collect(), Steps::new(&rows));
         let mean_length =
@@ -89,6 +94,7 @@ impl CutLp {
             steps,
             focused_steps: None,
             spell: None,
+            abroad: None,
             inequalities: Inequalities::default(),
             feeds,
             last_gap: f64::INFINITY,

@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use search::Cost;
 use std::collections::VecDeque;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Dive {
     settings: Settings,
     /// The LP's work until the next one. Each failure doubles it.
@@ -31,6 +31,7 @@ impl Dive {
 }
 
 impl Heuristic for Dive {
+    const KIND: &'static str = "dive";
     const NEEDS_ROWS: bool = true;
 
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {

@@ -2,6 +2,7 @@
 
 mod dispute;
 mod dive;
+mod errand;
 mod paths;
 mod support;
 
@@ -13,15 +14,36 @@ use crate::heuristic::Tree;
 use crate::lp::CutLp;
 use crate::nested::NewSolver;
 use crate::share::{Background, lock};
-use crate::tuning::ROUNDING_WAIT_SHARE;
+use crate::tasks;
+use crate::tuning::{ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
 use dive::Dive;
+use errand::{Errand, Sent};
 use paths::Paths;
 use search::Cost;
+use search::Failure;
+use search::tasks::{Output, Task};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use support::Support;
 
+/// The kinds of task that [`run_errand`] takes.
+pub(crate) const ERRANDS: [&str; 2] = [Paths::KIND, Support::KIND];
+
+pub(crate) fn run_errand(
+    task: &Task,
+    interrupted: &dyn Fn() -> bool,
+    solver: NewSolver,
+) -> Result<Option<Output>, Failure> {
+    match task.kind() {
+        Paths::KIND => {
+            tasks::read(task, interrupted, |it: Errand<Paths>, blocks, stop| it.run(solver, blocks, stop))
+        }
+        _ => tasks::read(task, interrupted, |it: Errand<Support>, blocks, stop| it.run(solver, blocks, stop)),
+    }
+}
+
 pub struct Rounding {
+    solver: NewSolver,
     paths: Turns<Paths>,
     dive: Turns<Dive>,
     support: Turns<Support>,
@@ -32,19 +54,26 @@ pub struct Rounding {
     waited_at: Cost,
 }
 
-trait Heuristic: Copy + Send + 'static {
+trait Heuristic: Copy + Send + serde::Serialize + serde::de::DeserializeOwned + 'static {
+    const KIND: &'static str;
     /// Whether it reads more of the LP than its values.
     const NEEDS_ROWS: bool = false;
 
     fn is_due(&self, input: Input, cutoff: Cost) -> bool;
 
     fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort);
+
+    /// Whether it is better run on another machine, whose tree comes a round late.
+    fn can_wait(_: Input) -> bool {
+        !Self::NEEDS_ROWS
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Input<'a> {
     graph: &'a Graph,
     relaxation: &'a CutLp,
+    solver: NewSolver,
     /// The LP's work since the heuristic last began.
     earned: u64,
     /// If it has a thread of its own.
@@ -55,6 +84,7 @@ struct Turns<H> {
     heuristic: H,
     earned: u64,
     running: Option<Background<H>>,
+    sent: Option<Sent<H>>,
 }
 
 /// The best tree and the cutoff.
@@ -64,9 +94,10 @@ struct Found(Arc<Mutex<(Tree, Cost)>>);
 impl Rounding {
     pub fn new(settings: Settings, solver: NewSolver) -> Self {
         Self {
+            solver,
             paths: Turns::new(Paths::new(settings)),
             dive: Turns::new(Dive::new(settings)),
-            support: Turns::new(Support::new(settings, solver)),
+            support: Turns::new(Support::new(settings)),
             beside: None,
             last_value: 0.0,
             waited_at: Cost::MAX,
@@ -87,19 +118,23 @@ impl Rounding {
                 Some((graph.clone().into(), Found(Arc::new(Mutex::new((held.tree(), held.cutoff()))))));
         }
         self.beside.iter().for_each(|(_, found)| found.exchange(held));
-        let (input, beside) = (Input { graph, relaxation, earned: work, stop: None }, self.beside.as_ref());
+        let (input, beside) = (
+            Input { graph, relaxation, solver: self.solver, earned: work, stop: None },
+            self.beside.as_ref(),
+        );
         self.paths.take(input, beside, held, effort);
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
         let gain = relaxation.saddle_value - std::mem::replace(&mut self.last_value, relaxation.saddle_value);
         if gain.abs() < ROUNDING_WAIT_SHARE * (held.cutoff() as f64 - relaxation.saddle_value) {
-            self.catch_up(held, effort);
+            self.catch_up(graph, held, effort);
         }
     }
 
     /// Waits for a better tree, or for the end of those that seek one. An LP that has outrun them would take their lag
     /// for a gap of its own, and be split.
-    fn catch_up(&mut self, held: &mut dyn Incumbent, effort: &Effort) {
+    fn catch_up(&mut self, graph: &Graph, held: &mut dyn Incumbent, effort: &Effort) {
+        self.support.hear(graph, held, Some(&|| effort.interrupted()));
         let cutoff = held.cutoff();
         let Some((_, found)) = self.beside.as_ref().filter(|_| cutoff < self.waited_at) else { return };
         let stop = || found.cutoff() < cutoff || effort.interrupted();
@@ -117,7 +152,14 @@ impl Rounding {
 
 impl<H: Heuristic> Turns<H> {
     fn new(heuristic: H) -> Self {
-        Self { heuristic, earned: 0, running: None }
+        Self { heuristic, earned: 0, running: None, sent: None }
+    }
+
+    /// Takes what another machine has found. Until any `stop`, this thread seeks it too.
+    fn hear(&mut self, graph: &Graph, held: &mut dyn Incumbent, stop: Option<&dyn Fn() -> bool>) {
+        if let Some(heuristic) = self.sent.as_mut().and_then(|sent| sent.take(graph, held, stop)) {
+            (self.heuristic, self.sent) = (heuristic, None);
+        }
     }
 
     fn wait(&mut self, stop: &dyn Fn() -> bool) {
@@ -135,20 +177,27 @@ impl<H: Heuristic> Turns<H> {
     ) {
         self.earned += input.earned;
         let input = Input { earned: self.earned, ..input };
-        if !Background::is_over(&mut self.running, &mut self.heuristic)
+        let is_overdue = self.sent.as_ref().is_some_and(|sent| sent.is_overdue(self.earned));
+        self.hear(input.graph, held, is_overdue.then_some(&|| effort.interrupted()));
+        if self.sent.is_some()
+            || !Background::is_over(&mut self.running, &mut self.heuristic)
             || !self.heuristic.is_due(input, held.cutoff())
         {
             return;
         }
         let earned = std::mem::take(&mut self.earned);
+        if effort.threads() <= ERRAND_MOST_THREADS && input.relaxation.has_helpers() && H::can_wait(input) {
+            self.sent = Sent::new(self.heuristic, input, held);
+            return;
+        }
         let Some((graph, mut found)) = beside.cloned() else {
             return self.heuristic.run(input, held, effort);
         };
         let relaxation =
             if H::NEEDS_ROWS { input.relaxation.clone() } else { input.relaxation.without_rows() };
-        let (mut heuristic, threads) = (self.heuristic, effort.threads().div_ceil(4));
+        let (mut heuristic, solver, threads) = (self.heuristic, input.solver, effort.threads().div_ceil(4));
         self.running = Some(Background::start(move |stop| {
-            let input = Input { graph: &graph, relaxation: &relaxation, earned, stop: Some(stop) };
+            let input = Input { graph: &graph, relaxation: &relaxation, solver, earned, stop: Some(stop) };
             let stopped = || stop.load(Ordering::Relaxed);
             heuristic.run(input, &mut found, &mut Effort::new(u64::MAX, &stopped).on_threads(threads));
             heuristic

@@ -11,7 +11,7 @@ use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, WORK_PER_V
 use crate::{Settings, Technique};
 use search::Cost;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Paths {
     settings: Settings,
     calls: usize,
@@ -27,6 +27,8 @@ impl Paths {
 }
 
 impl Heuristic for Paths {
+    const KIND: &'static str = "paths";
+
     /// A round takes so little on some graphs that it cannot afford this each time.
     fn is_due(&self, input: Input, _: Cost) -> bool {
         input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64

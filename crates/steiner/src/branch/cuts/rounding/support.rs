@@ -5,7 +5,6 @@ use super::dispute::Dispute;
 use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
-use crate::nested::NewSolver;
 use crate::tuning::{
     LP_WORK_PER_ROUNDING, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE,
     WORK_PER_VISIT,
@@ -13,22 +12,23 @@ use crate::tuning::{
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Support {
     settings: Settings,
-    solver: NewSolver,
     pause: u64,
     /// The LP's work since the last search.
     saved: u64,
 }
 
 impl Support {
-    pub fn new(settings: Settings, solver: NewSolver) -> Self {
-        Self { settings, solver, pause: SUPPORT_FIRST_PAUSE, saved: 0 }
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0 }
     }
 }
 
 impl Heuristic for Support {
+    const KIND: &'static str = "support";
+
     fn is_due(&self, Input { graph, relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
@@ -38,10 +38,15 @@ impl Heuristic for Support {
             && (relaxation.has_focused() || relaxation.is_well_swept() || relaxation.saddle_value + 0.5 < cutoff as f64)
     }
 
+    /// A focused round is long, its dispute is small, and the tree decides how much it rules out. Sweeps pace it their own way.
+    fn can_wait(input: Input) -> bool {
+        !input.relaxation.has_focused() && !input.relaxation.is_sweeping()
+    }
+
     /// Solves ever wider neighbourhoods, for as long as that gains and the budget lasts.
     fn run(
         &mut self,
-        Input { graph, relaxation, earned, stop }: Input,
+        Input { graph, relaxation, solver, earned, stop }: Input,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
@@ -69,7 +74,7 @@ impl Heuristic for Support {
                 let share = if stop.is_some() { 1.0 } else { SUPPORT_SHARE };
                 left = (share * std::mem::take(&mut self.saved) as f64) as u64;
             }
-            let mut solver = (self.solver)(&dispute.graph, Cost::MAX, settings, relaxation.rounds.into());
+            let mut solver = solver(&dispute.graph, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&dispute.in_tree);
             match stop {
                 Some(stop) => solver.run_in_pool(left, stop),

@@ -1,7 +1,12 @@
 //! A parallel map that reaches the fleet, from anywhere in presolve.
 
+mod posted;
+
+pub use posted::{Posted, Reader, read};
+
 use crate::Settings;
 use crate::share;
+use posted::or_panic;
 use rayon::prelude::*;
 use search::Failure;
 use search::tasks::{Block, Output, Task};
@@ -26,7 +31,12 @@ pub trait Portable: Serialize + DeserializeOwned + Send {
 
 /// About how many threads a [`map`] from this thread would have, on all machines.
 pub fn workers() -> usize {
-    share::threads() + share::fleet().map_or(0, |fleet| fleet.helpers)
+    share::threads() + helpers()
+}
+
+/// Those of other machines.
+pub fn helpers() -> usize {
+    share::fleet().map_or(0, |fleet| fleet.helpers)
 }
 
 /// The outputs, in the order of the tasks. The longest should come first. `None` if it was stopped.
@@ -40,7 +50,9 @@ pub fn map<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBool) ->
 fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBool) -> Option<Vec<T::Output>> {
     let stopped = || stop.load(Relaxed);
     let Some(fleet) = share::fleet().filter(|fleet| fleet.helpers > 0 && tasks.len() > 1) else {
-        let next = |(place, task): (usize, T)| (!stopped()).then(|| (place, timed(task, settings, stop)));
+        let next = |(place, task): (usize, T)| {
+            (!stopped()).then(|| (place, timed(T::KIND, stop, || task.run(settings, stop))))
+        };
         // A bridge takes them in their order, one at a time.
         let mut outputs: Vec<_> = tasks.into_iter().enumerate().par_bridge().filter_map(next).collect();
         outputs.sort_unstable_by_key(|&(place, _)| place);
@@ -50,10 +62,8 @@ fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBoo
     let task = |task: T| Task::new(T::KIND, vec![options.clone(), block(&task)]);
     let mut batch = fleet.board.post(tasks.into_par_iter().map(task).collect());
     while !stopped() {
-        // Like any panic of the solver's, this is the presolve's failure.
-        if let Some(outputs) = batch.advance(run::<T>, &stopped).unwrap_or_else(|failure| panic!("{failure}"))
-        {
-            let read = |output: &Output| decode(output).unwrap_or_else(|failure| panic!("{failure}"));
+        if let Some(outputs) = or_panic(batch.advance(run::<T>, &stopped)) {
+            let read = |output: &Output| or_panic(decode(output));
             return Some(outputs.par_iter().map(read).collect());
         }
     }
@@ -64,14 +74,14 @@ fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBoo
 pub fn run<T: Portable>(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
     let [settings, work] = task.inputs() else { return Err(foreign()) };
     let (settings, work) = (decode(settings.bytes())?, decode::<T>(work.bytes())?);
-    on_one_thread(|stop| timed(work, settings, stop), interrupted)
+    on_one_thread(|stop| timed(T::KIND, stop, || work.run(settings, stop)), interrupted)
 }
 
 /// These lines of the log add up to the total work, and the longest of each map to the critical path.
-fn timed<T: Portable>(task: T, settings: Settings, stop: &AtomicBool) -> T::Output {
+fn timed<T>(kind: &str, stop: &AtomicBool, task: impl FnOnce() -> T) -> T {
     let started = Instant::now();
-    let output = task.run(settings, stop);
-    tracing::trace!(kind = T::KIND, took = ?started.elapsed(), was_stopped = stop.load(Relaxed), "task");
+    let output = task();
+    tracing::trace!(kind, took = ?started.elapsed(), was_stopped = stop.load(Relaxed), "task");
     output
 }
 
@@ -128,8 +138,12 @@ mod tests {
         for helpers in [0, 5] {
             let board = Arc::new(Board::default());
             board.attend();
-            let (pool, _) =
-                share::growing_pool(2, 2, share::Fleet { board: board.clone(), helpers }).unwrap();
+            let (pool, _) = share::growing_pool(
+                2,
+                2,
+                share::Fleet { board: board.clone(), helpers, runner: run::<Square> },
+            )
+            .unwrap();
             let squares =
                 |stop| map((0..50).map(Square).collect(), Settings::default(), &AtomicBool::new(stop));
             assert_eq!(pool.install(|| squares(false)), Some((0..50).map(|it| it * it).collect()));
