@@ -175,7 +175,8 @@ impl BranchAndCut {
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
         let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
-        let mut digraph = self.orient(graph, saved.as_ref().map(|saved| saved.root), effort);
+        let tree = held.tree();
+        let mut digraph = self.orient(graph, &tree, saved.as_ref().map(|saved| saved.root), effort);
         let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
         digraph.thins_nests = is_swept;
         let mut relaxation = match &saved {
@@ -183,7 +184,7 @@ impl BranchAndCut {
             None => CutLp::new(digraph, feeds, effort),
         };
         if saved.is_none() {
-            relaxation.start_from(graph, &held.tree());
+            relaxation.start_from(graph, &tree);
         }
         if is_swept {
             relaxation.begin_sweeping();
@@ -191,10 +192,10 @@ impl BranchAndCut {
         relaxation
     }
 
-    fn orient(&self, graph: &Graph, saved: Option<Vertex>, effort: &mut Effort) -> Digraph {
+    fn orient(&self, graph: &Graph, tree: &Tree, saved: Option<Vertex>, effort: &mut Effort) -> Digraph {
         let uses_leaves = self.settings.uses(Technique::Leaves);
         let given = Hub::of(graph).map(|hub| hub.vertex).or(saved);
-        let root = given.unwrap_or_else(|| root::choose(graph, uses_leaves, effort));
+        let root = given.unwrap_or_else(|| root::choose(graph, tree, uses_leaves, effort));
         let digraph = Digraph::new(graph, root);
         if uses_leaves { digraph.with_leaves(graph) } else { digraph }
     }
