@@ -41,6 +41,7 @@ pub(super) struct Run {
     owners: Vec<u16>,
     costs: Vec<f64>,
     left: Range<usize>,
+    threads: usize,
 }
 
 impl Run {
@@ -95,35 +96,45 @@ impl Steps {
         effort: &mut Effort,
     ) -> Option<Run> {
         let (mut shards, owners, costs) = self.shards(graph, (rows, focus), values, thin, effort)?;
-        let board = Board::new(&mut shards, values.len())?;
+        let board = Board::new(&mut shards, values.len(), effort)?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
         effort.spend(first_work);
-        Some(Run { shards, board, owners, costs, left: 0..count })
+        Some(Run { shards, board, owners, costs, left: 0..count, threads: effort.threads() })
     }
 
     /// Moves `values` and the rows' duals to where the run has come.
     pub(super) fn end(
         &mut self,
-        Run { shards, owners, costs, .. }: Run,
+        Run { shards, owners, costs, threads, .. }: Run,
         (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &mut [Row],
         values: &mut [f64],
     ) {
-        let (mut primal_squares, mut dual_squares) = (0.0, 0.0);
-        for (index, shard) in (0..).zip(&shards) {
-            for (line, arc) in shard.arcs().filter(|&(_, arc)| owners[arc] == index) {
-                let (value, (change, square)) = (&mut values[arc], shard.change(line));
-                (*value, primal_squares) =
-                    ((*value + change).clamp(0.0, digraph.highest_value()), primal_squares + square);
-            }
-            for (line, &row) in shard.rows.iter().enumerate() {
-                let (dual, (change, square)) = (&mut rows[row as usize].dual, shard.dual.change(line));
-                (*dual, dual_squares) = ((*dual + change).max(0.0), dual_squares + square);
-            }
+        let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
+        let read = |(index, shard): (u16, Shard), _: &mut Effort| {
+            let (mut primal_squares, mut dual_squares) = (0.0, 0.0);
+            let arcs = shard.arcs().filter(|&(_, arc)| owners[arc] == index).filter_map(|(line, arc)| {
+                let (change, square) = shard.change(line);
+                primal_squares += square;
+                let value = (values[arc] + change).clamp(0.0, digraph.highest_value());
+                (value != values[arc]).then_some((arc, value))
+            });
+            let duals = shard.rows.iter().enumerate().filter_map(|(line, &row)| {
+                let (change, square) = shard.dual.change(line);
+                dual_squares += square;
+                (change != 0.0).then(|| (row as usize, (rows[row as usize].dual + change).max(0.0)))
+            });
+            (Vec::from_iter(arcs), Vec::from_iter(duals), primal_squares, dual_squares)
+        };
+        let (mut primal_squares, mut dual_squares) = (0.0, 0.0f64);
+        for (arcs, duals, primal, dual) in effort.share((0..).zip(shards), read) {
+            arcs.into_iter().for_each(|(arc, value)| values[arc] = value);
+            duals.into_iter().for_each(|(row, dual)| rows[row].dual = dual);
+            (primal_squares, dual_squares) = (primal_squares + primal, dual_squares + dual);
         }
         chains.into_iter().for_each(|chains| Variables::spread(chains, &costs, values));
         if primal_squares > 0.0 && dual_squares > 0.0 {

@@ -11,6 +11,7 @@ use super::row::Row;
 use super::side::Side;
 use super::variables::Variables;
 use crate::bound::lanes::once;
+use crate::effort::Effort;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 const NOWHERE: u32 = u32::MAX;
@@ -173,31 +174,40 @@ impl Shard {
 
 impl Board {
     /// Introduces the shards that hold the same arc to each other, if there is room for every such pair.
-    pub fn new(shards: &mut [Shard], arc_count: usize) -> Option<Self> {
-        let mut holders = vec![0u16; arc_count];
-        shards.iter().flat_map(Shard::arcs).for_each(|(_, arc)| holders[arc] += 1);
-        let pairs: usize = holders.iter().map(|&count| usize::from(count).pow(2) - usize::from(count)).sum();
-        search::with_room(pairs * size_of::<(u32, u32)>(), || Self::between(shards, &holders))
+    pub fn new(shards: &mut [Shard], arc_count: usize, effort: &mut Effort) -> Option<Self> {
+        if shards.len() < 2 {
+            return Some(Self(Default::default()));
+        }
+        let (mut holders, mut pairs) = (vec![0u16; arc_count], 0);
+        for (_, arc) in shards.iter().flat_map(Shard::arcs) {
+            pairs += 2 * usize::from(holders[arc]);
+            holders[arc] += 1;
+        }
+        search::with_room(pairs * size_of::<(u32, u32)>(), || Self::between(shards, &holders, effort))
     }
 
-    fn between(shards: &mut [Shard], holders: &[u16]) -> Self {
-        // Each post's shard and line, and the last post about the same arc.
-        let (mut posts, mut latest) = (Vec::<(usize, u32, u32)>::new(), vec![NOWHERE; holders.len()]);
-        for index in 0..shards.len() {
-            let (earlier, [shard, ..]) = shards.split_at_mut(index) else { break };
+    fn between(shards: &mut [Shard], holders: &[u16], effort: &mut Effort) -> Self {
+        effort.share(&mut *shards, |shard, _| {
+            shard.posted =
+                shard.arcs().filter(|&(_, arc)| holders[arc] > 1).map(|(line, _)| line as u32).collect();
+        });
+        // For each post, the last before it about the same arc.
+        let (mut posts, mut latest) = (Vec::new(), vec![NOWHERE; holders.len()]);
+        for shard in &mut *shards {
             shard.first_post = posts.len();
-            for (line, arc) in lines(&shard.arcs).filter(|&(_, arc)| holders[arc] > 1) {
-                let (line, own) = (line as u32, posts.len() as u32);
-                let mut other = std::mem::replace(&mut latest[arc], own);
-                posts.push((index, line, other));
-                shard.posted.push(line);
-                while let Some(&(holder, their_line, before)) = posts.get(other as usize) {
-                    shard.read.push((line, other));
-                    earlier[holder].read.push((their_line, own));
-                    other = before;
-                }
+            for arc in shard.posted.iter().map(|&line| shard.arcs[line as usize]) {
+                posts.push(std::mem::replace(&mut latest[arc as usize], posts.len() as u32));
             }
         }
+        effort.share(shards, |shard, _| {
+            for (own, &line) in (shard.first_post as u32..).zip(&shard.posted) {
+                let mut post = latest[shard.arcs[line as usize] as usize];
+                while let Some(&before) = posts.get(post as usize) {
+                    shard.read.extend((post != own).then_some((line, post)));
+                    post = before;
+                }
+            }
+        });
         Self([(); 2].map(|_| posts.iter().map(|_| AtomicU32::new(0)).collect()))
     }
 }

@@ -95,7 +95,7 @@ fn runner_up(race: &Race, leader: Option<Prover>) -> (Prover, f64) {
         Prover::Search(Engine::Flow)
             if leader == Some(Prover::Search(Engine::Parents)) && race.is_untried(prover) =>
         {
-            TRAILING_UNBEGUN * Engine::Flow.guess_for_sinks(Size::of(race.graph()))
+            TRAILING_UNBEGUN * Engine::Flow.guess_for_sinks(race.size)
         }
         Prover::Search(_) => UNPAID_RATIO as f64 * race.forecast(prover),
         _ => race.forecast(prover),

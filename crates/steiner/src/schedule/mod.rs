@@ -223,7 +223,7 @@ impl Scheduled {
             }
             return Vec::new();
         }
-        let size = self.piece.network.size();
+        let size = self.race.as_ref().map_or_else(|| self.piece.network.size(), |race| race.size);
         match choice::next(size, &self.forecasts, self.race.as_deref(), conditions.sharing, run.settings) {
             Task::Reduce(reduction, patience) => {
                 self.reduce(reduction, Run { patience, ..run });

@@ -42,6 +42,7 @@ impl State {
 
 pub(super) struct Race {
     part: Arc<Part>,
+    pub size: Size,
     held: Held,
     /// In the order of [`Prover::ALL`].
     states: [State; Prover::ALL.len()],
@@ -58,6 +59,7 @@ impl Race {
     pub fn new(part: Part, bound: Cost, last: LastRace, wants_notes: bool) -> Self {
         let size = Size::of(&part.graph);
         Self {
+            size,
             held: Held::new(&part, bound),
             states: Prover::ALL
                 .map(|prover| State::Waiting { forecast: last.forecast(prover, size, part.settings) }),
@@ -172,7 +174,7 @@ impl Race {
 
     /// What the next race should know.
     pub fn summary(&self) -> LastRace {
-        let (size, leader) = (Size::of(self.graph()), self.leader());
+        let (size, leader) = (self.size, self.leader());
         let least_gap = self.estimates().map(|own| own.gap).fold(f64::MAX, f64::min);
         let forecast = |prover: Prover| match &self.states[prover.index()] {
             State::Waiting { forecast } => self.last.forecasts[prover.index()].and(Some(*forecast)),
