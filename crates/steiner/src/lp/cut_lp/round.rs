@@ -153,25 +153,36 @@ impl CutLp {
     /// Drops idle rows and merges equal ones.
     pub(super) fn purge(&mut self, effort: &mut Effort) {
         let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
-        effort.share(self.rows.chunks_mut(stretch), |rows, _| {
-            for row in rows {
+        let threads = effort.threads();
+        let stays = |row: &crate::lp::row::Row| {
+            row.idle < ROW_MOST_IDLE_ROUNDS && row.minus().len() as i32 + row.least() > 0
+        };
+        // Equal rows go to the same thread.
+        let lots = effort.share(self.rows.chunks_mut(stretch).enumerate(), |(index, rows), _| {
+            let mut lots = vec![Vec::new(); threads];
+            for (place, row) in (index * stretch..).zip(rows) {
                 row.idle = if row.dual == 0.0 && row.slack(values) > 1e-3 { row.idle + 1 } else { 0 };
+                lots[row.fingerprint as usize % threads]
+                    .extend(stays(row).then_some((row.fingerprint, place)));
             }
+            lots
         });
-        let mut places =
-            FxHashMap::<u64, usize>::with_capacity_and_hasher(self.rows.len(), Default::default());
-        let room = Vec::with_capacity(self.rows.len());
-        for row in std::mem::replace(&mut self.rows, room) {
-            let always_holds = row.minus().len() as i32 + row.least() <= 0;
-            match places.entry(row.fingerprint) {
-                _ if row.idle >= ROW_MOST_IDLE_ROUNDS || always_holds => {}
-                Entry::Occupied(place) => self.rows[*place.get()].dual += row.dual,
-                Entry::Vacant(place) => {
-                    place.insert(self.rows.len());
-                    self.rows.push(row);
+        let repeats = effort.share(0..threads, |own, _| {
+            let mut firsts = FxHashMap::<u64, usize>::with_capacity_and_hasher(stretch, Default::default());
+            let repeat = |&(fingerprint, place): &(u64, usize)| match firsts.entry(fingerprint) {
+                Entry::Occupied(first) => Some((*first.get(), place)),
+                Entry::Vacant(first) => {
+                    first.insert(place);
+                    None
                 }
-            }
+            };
+            Vec::from_iter(lots.iter().flat_map(|lots| &lots[own]).filter_map(repeat))
+        });
+        for (first, repeat) in repeats.into_iter().flatten() {
+            self.rows[first].dual += self.rows[repeat].dual;
+            self.rows[repeat].idle = ROW_MOST_IDLE_ROUNDS;
         }
+        self.rows.retain(stays);
     }
 
     pub(super) fn lagrangian(&self, effort: &mut Effort) -> f64 {
