@@ -353,3 +353,6 @@ The test of a focused run now does as its second reader asked: it takes the solv
 | `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` has plain endless searches | The same limit |
 `a_job_of_which_only_the_floor_is_left_is_named_apart_until_a_holder_returns` now waits 0.1 s between its crashes and its boots. The job that it means to lose was sometimes listed, most likely by a message still in flight.
 It demands the same, and holds on 31 sets of draws. Nobody else has read that change.
+
+`no_promise_is_broken` demanded 1,000 changes of plan in its 2,000 seeds, nearly all of which challengers made. Without them it had 138. One seed in ten now parts its fleet during a presolve,
+and `nor_in_a_thousand_changes_of_plan` plays such seeds until it has as many.

@@ -111,6 +111,11 @@ impl Onlooker for Counter<'_> {
     }
 }
 
+/// One seed in ten parts its fleet during a presolve. Chance alone seldom makes two plans.
+pub fn has_rival_plans(seed: u64) -> bool {
+    mix(seed ^ 1 << 55).is_multiple_of(10)
+}
+
 /// Plays one seed. The same seed always gives the same run, and the same transcript.
 pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
     let mut counter = Counter { tally: Tally::default(), transcript };
@@ -119,6 +124,7 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
         let setup = Setup::random(&mut dice)
             .with_sick_peers(Dice::new(!seed))
             .with_turnover(Dice::new(mix(seed)))
+            .with_rival_plans(has_rival_plans(seed), Dice::new(mix(seed ^ 1 << 56)))
             .with_blows(Dice::new(mix(seed ^ 1 << 63)))
             .with_rounding(Dice::new(mix(!seed)))
             .with_tiles(Dice::new(!mix(mix(seed))))

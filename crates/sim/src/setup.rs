@@ -3,8 +3,8 @@
 use crate::clients::Intent;
 use crate::dice::Dice;
 use crate::faults::{
-    Fault, blows, failing_disks, keeper_trial, long_cut, power_cuts, random_faults, sick_peers, split_brain,
-    turnover,
+    Fault, blows, failing_disks, keeper_trial, long_cut, parting, power_cuts, random_faults, sick_peers,
+    split_brain, turnover,
 };
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Physics};
@@ -80,13 +80,24 @@ impl Setup {
         self
     }
 
-    /// In one run in three presolve comes in slices, and lasts long enough to be raced and to meet the faults.
+    /// In one run in three presolve comes in slices, and lasts long enough to meet the faults.
     pub fn with_long_presolves(mut self, mut dice: Dice) -> Self {
         let most = (self.calm_at / 4).div_duration_f64(self.physics.node_time) as usize / self.subjects.len();
         let is_on = dice.percent(33);
         for subject in self.subjects.iter_mut().filter(|_| is_on) {
             let steps = dice.within(1..=most.clamp(1, 400));
             subject.slow_presolve(steps as u32, dice.within(1..=steps.div_ceil(3)) as u32);
+        }
+        self
+    }
+
+    /// The fleet is parted while it presolves its first job, so that each side makes a plan of its own.
+    pub fn with_rival_plans(mut self, is_on: bool, mut dice: Dice) -> Self {
+        if is_on && !self.intents[0].endless {
+            self = self.with_subjects(|| Subject::tables(&mut dice));
+            let steps = Duration::from_secs(2).div_duration_f64(self.physics.node_time).min(400.0) as u32;
+            self.subjects[0].slow_presolve(steps, steps);
+            self.faults.extend(parting(self.calm_at, &mut dice));
         }
         self
     }
@@ -159,7 +170,6 @@ impl Setup {
     }
 
     /// Other instances, whose searches last as long as before. An endless one becomes like the others.
-    #[cfg(test)]
     pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
         let nodes = |setup: &Self| setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() as f64;
         let before = nodes(&self);

@@ -1,6 +1,6 @@
 //! The promises hold on 2,000 seeds, and a seed replays exactly.
 
-use gridwise_sim::{campaign, play};
+use gridwise_sim::{campaign, has_rival_plans, play};
 
 #[test]
 fn no_promise_is_broken() {
@@ -12,11 +12,20 @@ fn no_promise_is_broken() {
     // Runs in which nothing happens would pass too.
     assert!(tally.faults > 4 * tally.runs && tally.nodes > 50 * tally.runs, "{tally:?}");
     assert!(tally.steals > tally.runs && tally.rescues > tally.runs, "{tally:?}");
-    assert!(tally.changes_of_plan * 2 > tally.runs, "{tally:?}");
     assert!(tally.jobs_resumed * 10 > tally.runs, "{tally:?}");
     assert!(tally.runs_with_moves.min(tally.runs_with_replacements) * 20 > tally.runs, "{tally:?}");
     assert!(tally.runs_with_large_sites * 50 > tally.runs, "{tally:?}");
     assert!(tally.jobs_destroyed * 10 < tally.jobs, "{tally:?}");
+}
+
+#[test]
+fn nor_in_a_thousand_changes_of_plan() {
+    let (mut seeds, mut changes) = ((2000..22_000).filter(|&seed| has_rival_plans(seed)), 0);
+    while changes <= 1000 {
+        let tally = play(seeds.next().expect("plans change too seldom"), None);
+        assert_eq!(Vec::from_iter(tally.promises_broken.iter().map(ToString::to_string)), [""; 0]);
+        changes += tally.changes_of_plan;
+    }
 }
 
 #[test]

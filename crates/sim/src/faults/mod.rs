@@ -5,8 +5,8 @@ mod schedule;
 
 pub(crate) use nemesis::Nemesis;
 pub(crate) use schedule::{
-    blows, failing_disks, keeper_trial, long_cut, power_cuts, random_faults, sick_peers, split_brain,
-    turnover,
+    blows, failing_disks, keeper_trial, long_cut, parting, power_cuts, random_faults, sick_peers,
+    split_brain, turnover,
 };
 
 use crate::world::{Damage, Sickness, Weather};

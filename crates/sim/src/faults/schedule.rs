@@ -285,3 +285,13 @@ fn partition(cut: Cut, dice: &mut Dice) -> Harm {
     let flapping = dice.percent(25).then(|| dice.millis(100.0, 8000.0));
     Harm::Partition { cut, one_way: dice.percent(30), flapping }
 }
+
+/// Sites, and halves of them, lose each other as soon as a job is acknowledged.
+pub(crate) fn parting(calm_at: Time, dice: &mut Dice) -> [Fault; 2] {
+    [Cut::BetweenAllSites, Cut::AroundVictims].map(|cut| Fault {
+        trigger: Trigger::On { moment: Moment::Acknowledgement, skip: 0, delay: dice.millis(50.0, 500.0) },
+        victims: Victims::Share(40),
+        harm: Harm::Partition { cut, one_way: false, flapping: None },
+        lasts: calm_at / 2 + dice.up_to(calm_at / 2),
+    })
+}
