@@ -1,6 +1,6 @@
 # On a busy machine, a peer grows by more than its test allows
 
-Class 5. Fixed.
+Class 5. Open.
 
 **Seen.** `forgotten_jobs_take_no_memory` failed once, on a busy machine: over 700 jobs the peak "grew from 24 to 26 MiB". It cuts both peaks down to whole mebibytes, so that is between 1 and 3 MiB.
 
@@ -10,7 +10,7 @@ Each of those had started one or two more threads, and had touched up to 192 KiB
 The process's own map showed where. About 430 KiB are on the protocol's heap, and 128 are code. But two new heaps held about 140 KiB each. Every file was parsed on a new thread, whose heap keeps
 what the parse has freed. A new thread for the disk takes such a heap over for good, so the next parse fills another.
 
-**Fix.** Work goes to the one thread that is kept anyway, and gets a new one only while that is busy (`peer/background.rs`).
+**Fix.** Only in part: after it, one run on an overloaded machine still grew by 1,296 KiB. Work goes to the one thread that is kept anyway, and gets a new one only while that is busy (`peer/background.rs`).
 
 | Growth over 700 jobs, on busy cores | KiB |
 |---|---|
@@ -20,7 +20,7 @@ what the parse has freed. A new thread for the disk takes such a heap over for g
 
 The last was not taken: the protocol's thread would then wait for a heap's lock while a solver's thread, at a low priority, held it.
 
-**Test.** The first assertion, unchanged, which no growth below 1,024 KiB can fail. [The leak that it was written for](forgotten-jobs-fill-the-memory.md) takes 3,908.
+**Test.** The first assertion, unchanged, which may fail. [The leak that it was written for](forgotten-jobs-fill-the-memory.md) takes 3,908.
 
 **Cost.** None. It saves starting a thread for each file.
 
