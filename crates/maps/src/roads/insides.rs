@@ -10,6 +10,7 @@ use crate::join::Index;
 use crate::legend::{Entry, Stretch};
 use crate::{Budget, ImportError};
 use pathfinding::directed::dijkstra::dijkstra_all;
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
 use steiner::format::Amount;
 
@@ -118,6 +119,8 @@ impl<'a> Map<'a> {
             |&from: &usize| required.iter().copied().max_by_key(|&site| self.apart(from, site) as u64);
         let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
         let outposts: Vec<_> = outposts.map(|site| self.anchor(site)).collect();
+        // The outposts rule out all but a few sites in the middle.
+        let others = LazyCell::new(|| Vec::from_iter(required.iter().map(|&site| self.anchor(site))));
         let roots: Vec<_> = roots.into_iter().map(|root| self.anchor(root)).collect();
         let rich =
             if roots.is_empty() && required.is_empty() { self.rich_enough(budget)? } else { HashSet::new() };
@@ -125,7 +128,7 @@ impl<'a> Map<'a> {
             let is_near = |&(anchor, metres): &(usize, f64)| self.apart(site, anchor) <= metres;
             match (&roots[..], &outposts[..]) {
                 ([], []) => rich.contains(&site),
-                ([], _) => outposts.iter().all(is_near),
+                ([], _) => outposts.iter().all(is_near) && others.iter().all(is_near),
                 _ => roots.iter().any(is_near),
             }
         };
