@@ -1,7 +1,7 @@
 //! A graph's prizes, as bounds and heuristics see them: the edges from the hub to its sites.
 
-use crate::graph::{Graph, Neighbour, Role, Vertex};
-use crate::tuning::HUB_MOST_TERMINALS_PER_SITE;
+use crate::graph::{EdgeId, Graph, Neighbour, Role, Vertex};
+use crate::tuning::{HUB_MOST_TERMINALS_PER_SITE, REACH_PRIZES_PER_FORGONE};
 use search::Cost;
 
 #[derive(Clone, Copy)]
@@ -39,6 +39,14 @@ impl<'a> Hub<'a> {
     /// The edges that forgo a prize.
     pub fn prizes(self) -> impl Iterator<Item = &'a Neighbour> {
         self.graph.neighbours(self.vertex).iter().filter(move |link| self.is_site(link.vertex))
+    }
+
+    /// Whether much of the map does not pay, going by this tree.
+    pub fn forgoes_many(self, tree: &[EdgeId]) -> bool {
+        let ends = tree.iter().map(|&edge| self.graph.edges()[edge as usize].ends);
+        let forgone =
+            ends.filter(|ends| ends.contains(&self.vertex) && ends.iter().any(|&end| self.is_site(end)));
+        REACH_PRIZES_PER_FORGONE * forgone.count() >= self.prizes().count()
     }
 
     /// Its other edges.

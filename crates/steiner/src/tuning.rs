@@ -89,6 +89,8 @@ pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
 pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
 /// It has an ascent first if its tree forgoes one in so many prizes, since what that rules out is what does not pay.
 pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
+/// A group with so many edges has more than its rim.
+pub(crate) const GIANT_GROUP_EDGES: usize = if cfg!(test) { 4 } else { 1000 };
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
 pub(crate) const GUESS_FLOW: [f64; 3] = [1_000.0, 48.0, 16.0];
 /// The parents' root is quick, but their bound nears the flow's only with this many edges for each vertex.
@@ -506,9 +508,21 @@ pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
 pub(crate) const TOUR_RELABELS_PER_JUNCTION: f64 = 0.3;
 /// A vertex has its feeds from the start if at most so many arcs enter it.
 pub(crate) const PLAIN_JUNCTION_MOST_WAYS: usize = 6;
+/// A search goes on until this share of the missing flow is in reach. The second is for long chains.
+pub(crate) const TOUR_SOUGHT_SHARES: [f64; 2] = [0.75, 0.4];
+/// Among long chains, a junction becomes a source if it falls short of a whole tree by only so many times the creep.
+pub(crate) const SOURCE_CREEPS: f64 = 10.0;
+/// Each time that wide cuts have enclosed the map so often, one more site in turn may search only so many junctions.
+pub(crate) const WIDE_CUTS_FREE_PASSES: usize = 4;
+pub(crate) const WIDE_CUT_RATIONED_JUNCTIONS: usize = 200;
+/// The inside of a rim is looked for among so many junctions for each way across it.
+pub(crate) const RIM_MOST_JUNCTIONS_PER_INLET: usize = 20;
 /// A group with no row gets one if it falls short by this many times what the others do, within these limits.
 pub(crate) const SPARE_MARGIN: f64 = 0.5;
 pub(crate) const SPARE_SHORTFALLS: [f64; 2] = [0.02, 0.5];
+/// A round tests so many of them for each sink that has rows, and at least so many.
+pub(crate) const SPARE_TESTS_PER_SERVED: f64 = 1.0;
+pub(crate) const SPARE_FEWEST_TESTS: f64 = 1000.0;
 /// Its test gives up after so many junctions, over the share by which it may fall short.
 pub(crate) const SPARE_JUNCTIONS_PER_INLET: f64 = 2.0;
 /// The most groups along one chain that get their first row in one round.
@@ -669,6 +683,8 @@ pub(crate) const SUPPORT_SHARE: f64 = 0.3;
 /// A dive begins once the cuts fall short by less than this.
 pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
 pub(crate) const DIVE_MOST_STEPS: usize = 30;
+/// Once the cuts are in, it keeps to the edges with this value.
+pub(crate) const DIVE_LEAST_VALUE: f64 = 0.01;
 /// A fork is in doubt if so much of a tree enters it. It is taken from this much on, or if none has far more.
 pub(crate) const DIVE_DOUBTS: std::ops::Range<f64> = 0.1..0.97;
 pub(crate) const DIVE_LEAST_INFLOW: f64 = 0.45;

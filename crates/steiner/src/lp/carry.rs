@@ -13,8 +13,9 @@ use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
-    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, TOUR_MOST_CUTS_PER_SINK,
-    TOUR_RELABELS_PER_JUNCTION, WIDE_CUT_LEAST_JUNCTIONS,
+    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS, TOUR_MOST_CUTS_PER_SINK,
+    TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS,
+    WIDE_CUTS_FREE_PASSES,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,6 +26,11 @@ const WHOLE: i32 = 1 << 20;
 /// A neighbour that sent a leaf this much becomes a source, which spares long hauls when the walk turns back.
 /// It can hide only cuts that are violated by less than the rest.
 pub(super) const NEARLY_WHOLE: f64 = 0.9;
+
+/// With a long reach the LP would save that rest on every trunk, and stay a percent short.
+pub(super) fn nearly_whole(chains: &Chains, creep: f64) -> f64 {
+    if chains.are_long() { (1.0 - SOURCE_CREEPS * creep).clamp(NEARLY_WHOLE, 0.999) } else { NEARLY_WHOLE }
+}
 
 fn units(share: f64) -> i32 {
     (share * f64::from(WHOLE)) as i32
@@ -37,6 +43,7 @@ struct Link {
     /// The arc at which a cut crosses it, unless it is dead, or is cut in two for the present sink.
     arc: Option<Arc>,
     residual: i32,
+    flow: i32,
     /// Where its reverse is.
     twin: u32,
 }
@@ -86,6 +93,9 @@ pub(super) struct Flow<'a> {
     widened: Vec<usize>,
     /// For each link, what the sites that have got a wide cut across it can still pay.
     pledged: Vec<f32>,
+    /// The junctions inside those cuts, and the sites since the last that might search the whole map.
+    enclosed: usize,
+    turns: usize,
     work: u64,
 }
 
@@ -100,7 +110,7 @@ impl<'a> Flow<'a> {
         let link = |&(tail, chain): &(Vertex, Chain)| {
             let arc = Some(chains.last(chain)).filter(|&arc| digraph.alive[arc as usize]);
             let residual = arc.map_or(0, |arc| units(values[arc as usize] + creep));
-            Link { tail, arc, residual, twin: slots[chain as usize ^ 1] }
+            Link { tail, arc, residual, flow: 0, twin: slots[chain as usize ^ 1] }
         };
         let (links, mut states) =
             (ways().map(link).collect(), vec![State::default(); junctions.vertex_count()]);
@@ -125,6 +135,8 @@ impl<'a> Flow<'a> {
             arrived: 0,
             widened,
             pledged: vec![0.0; chains.count()],
+            enclosed: 0,
+            turns: 0,
             work: 0,
         }
     }
@@ -141,8 +153,9 @@ impl<'a> Flow<'a> {
     pub fn serve(&mut self, sink: Vertex, enough: f64, surplus: Option<f64>) -> Vec<Row> {
         self.open(sink);
         let mut rows = vec![];
+        let range = if surplus.is_some() { self.range() } else { usize::MAX };
         let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
-        while rows.len() < most && self.fill(enough, usize::MAX) {
+        while rows.len() < most && self.fill(enough, range) {
             rows.push(self.cut(sink));
             surplus.into_iter().for_each(|surplus| self.pledge(surplus));
             self.widen();
@@ -151,10 +164,18 @@ impl<'a> Flow<'a> {
         for slot in self.widened.drain(..) {
             self.links[slot].residual = (self.links[slot].residual - WHOLE).max(0);
         }
-        let missing = if self.arrived < units(enough) { WHOLE - self.arrived } else { 0 };
+        let missing = if self.arrived < units(enough) { WHOLE - self.arrived.max(0) } else { 0 };
         self.close(missing, rows.is_empty());
         self.chains.junction(sink).into_iter().for_each(|junction| self.make_source(junction));
         rows
+    }
+
+    /// How many junctions the search for a site with a prize may reach. No pledge hides a cut at the root, so every site
+    /// would search the whole map for its own copy. The more of that there has been, the fewer do.
+    fn range(&mut self) -> usize {
+        let rarity = self.enclosed / (WIDE_CUTS_FREE_PASSES * self.states.len());
+        self.turns = if self.turns >= rarity { 0 } else { self.turns + 1 };
+        if self.turns == 0 || !self.chains.are_long() { usize::MAX } else { WIDE_CUT_RATIONED_JUNCTIONS }
     }
 
     /// The first of those cuts, if it lies within `reach` junctions for each inlet. Later sinks may find the same.
@@ -184,20 +205,30 @@ impl<'a> Flow<'a> {
             self.states[inlet.junction as usize].room += i64::from(room);
         }
         self.work += 30 * self.inlets.len() as u64;
-        self.arrived = 0;
+        // The inside of a rim is shut off, and what has flowed into it has arrived.
+        self.arrived = self.parted.iter().map(|(_, link)| link.flow).fold(0, i32::saturating_add);
+        for place in 0..self.parted.len() {
+            let twin = self.parted[place].1.twin as usize;
+            self.parted.push((twin, self.links[twin]));
+            self.links[twin] = Link { arc: None, residual: 0, ..self.links[twin] };
+        }
     }
 
     /// What the sink has taken goes back to where it came from.
     fn close(&mut self, mut missing: i32, makes_sources: bool) {
-        self.parted.drain(..).for_each(|(slot, link)| self.links[slot] = link);
+        self.parted.drain(..).rev().for_each(|(slot, link)| self.links[slot] = link);
         self.inlets
             .iter()
             .for_each(|inlet| self.states[inlet.vertex as usize].room -= i64::from(inlet.capacity));
+        let nearly_whole = nearly_whole(self.chains, self.creep);
         for inlet in self.inlets.drain(..) {
             let state = &mut self.states[inlet.vertex as usize];
             let taken = (-std::mem::take(&mut state.room)).min(i32::MAX.into()) as i32;
             state.excess = state.excess.saturating_add(taken).saturating_add(std::mem::take(&mut missing));
-            state.is_source |= taken >= units(NEARLY_WHOLE) && makes_sources
+            // What it sent may be flow that only turned back.
+            let is_entered =
+                || !self.chains.are_long() || self.chains.inflow(inlet.vertex, self.values) >= nearly_whole;
+            state.is_source |= makes_sources && taken >= units(nearly_whole) && is_entered()
                 || self.skims && taken >= units(SKIM_SOURCE_SHARE);
         }
     }
@@ -208,6 +239,10 @@ impl<'a> Flow<'a> {
             self.discharge(units(enough));
         }
         self.arrived < units(enough) && self.reached.len() <= most
+    }
+
+    fn missing(&self) -> f64 {
+        f64::from(WHOLE) - f64::from(self.arrived)
     }
 
     fn slots(&self, head: Vertex) -> Range<usize> {
@@ -237,6 +272,7 @@ impl<'a> Flow<'a> {
         if self.reached.len() < WIDE_CUT_LEAST_JUNCTIONS {
             return;
         }
+        self.enclosed += self.reached.len();
         for slot in Vec::from_iter(self.crossing()) {
             let link = &mut self.links[slot];
             // There is no next cut beyond a source. And a hub's edge is short, but only one of them may be used.
@@ -265,11 +301,12 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// Searches against the residual arcs until most of the missing flow is in reach. False if none is.
+    /// Searches against the residual arcs until much of the missing flow is in reach. False if none is.
     fn search(&mut self, most: usize) -> bool {
         self.search += 1;
         self.reached.clear();
-        let (wanted, mut scanned, mut found) = (i64::from(WHOLE - self.arrived) * 3 / 4, 0, 0);
+        let (wanted, mut scanned, mut found) =
+            ((TOUR_SOUGHT_SHARES[usize::from(self.chains.are_long())] * self.missing()) as i64, 0, 0);
         for index in 0..self.inlets.len() {
             let vertex = self.inlets[index].vertex;
             let state = &mut self.states[vertex as usize];
@@ -349,6 +386,8 @@ impl<'a> Flow<'a> {
         let twin = self.links[slot].twin as usize;
         self.links[slot].residual -= amount;
         self.links[twin].residual += amount;
+        self.links[slot].flow += amount;
+        self.links[twin].flow -= amount;
         let excess = &mut self.states[head as usize].excess;
         *excess = excess.saturating_add(amount);
     }

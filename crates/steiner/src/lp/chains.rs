@@ -6,6 +6,7 @@
 //! So flows can run on the junctions alone, and an arc that is in no row needs no variable.
 
 use super::digraph::{Arc, Digraph};
+use super::rims::Rims;
 use crate::graph::{Edge, Graph, Vertex};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -58,9 +59,12 @@ impl Chains {
         };
         let is_junction = |vertex| !(digraph.is_leaf(vertex) || may_join && is_inner(vertex));
         let mut own = Self::between(digraph, digraph.vertices().map(is_junction).collect());
+        let mut rims = own.are_long().then(|| Rims::new(&own.junctions));
         for vertex in digraph.vertices() {
             let ways = digraph.incoming(vertex).filter(|_| digraph.is_leaf(vertex));
-            own.inlets.extend(own.inlets_by(digraph, ways.map(|(tail, arc)| (tail, Some(arc)))));
+            let mut inlets = own.inlets_by(digraph, ways.map(|(tail, arc)| (tail, Some(arc))));
+            rims.iter_mut().for_each(|rims| rims.keep_outer(&mut inlets));
+            own.inlets.extend(inlets);
             own.first_inlets.push(own.inlets.len() as u32);
         }
         own
@@ -174,6 +178,11 @@ impl Chains {
     }
 
     #[inline]
+    /// How much of a tree enters the junction.
+    pub fn inflow(&self, junction: Vertex, values: &[f64]) -> f64 {
+        self.junctions.incoming(junction).map(|link| values[self.last(link.1) as usize]).sum()
+    }
+
     pub fn tail(&self, chain: Chain) -> Vertex {
         self.tails[chain as usize]
     }

@@ -98,6 +98,19 @@ impl Digraph {
         Self { costs: costs.into(), sizes: sizes.into(), root_toll, with_prizes, tolls: tolls.into(), ..self }
     }
 
+    /// Closes each arc whose tail can be entered only from its head, as the checker does before every dual.
+    pub fn close_dead_ends(&mut self) {
+        let mut pending = Vec::from_iter(self.vertices().filter(|&vertex| vertex != self.root));
+        while let Some(tail) = pending.pop() {
+            let only = self.incoming(tail).next().filter(|_| self.incoming(tail).nth(1).is_none());
+            if let Some((head, arc)) = only
+                && std::mem::take(&mut self.alive[arc as usize ^ 1])
+            {
+                pending.push(head);
+            }
+        }
+    }
+
     /// For distances between any two vertices.
     #[must_use]
     pub fn with_arcs_into_root(mut self) -> Self {

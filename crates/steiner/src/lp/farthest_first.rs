@@ -224,7 +224,7 @@ fn served_at(digraph: &Digraph, point: Vertex) -> impl Iterator<Item = Vertex> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::graph::{Edge, Graph, Role};
     use crate::heuristic::{self, Tree};
@@ -232,7 +232,7 @@ mod tests {
     const TOLL: u64 = 1 << 30;
 
     /// A grid of streets with a point every metre, and sites that each have a square rim.
-    fn town(random: &mut Pcg64Mcg) -> Graph {
+    pub fn town(random: &mut Pcg64Mcg) -> Graph {
         let (side, sites, reach) = (61, 300, 7);
         let at = |[x, y]: [u32; 2]| (x % 6 == 0 || y % 6 == 0).then_some(x * side + y);
         let places = || (0..side * side).map(|place| [place / side, place % side]);

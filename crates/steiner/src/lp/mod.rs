@@ -23,6 +23,7 @@ mod mending;
 mod parity;
 mod places;
 mod projection;
+mod rims;
 pub(crate) mod row;
 mod saved;
 mod separate;

@@ -4,7 +4,7 @@
 //! *spare* group is only tested. Neighbours are mostly missed together, and serving the farthest mostly serves the
 //! rest, so only the farthest few get cuts.
 
-use super::carry::{Flow, NEARLY_WHOLE};
+use super::carry::{Flow, NEARLY_WHOLE, nearly_whole};
 use super::chains::{Chain, Chains, Inlet};
 use super::digraph::Digraph;
 use super::row::{Kind, Row, reduced_costs};
@@ -13,7 +13,8 @@ use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::tuning::{
-    LEAST_PLEDGE, SKIM_PRIZE_SHARE, SKIM_SINK_SHARE, SPARE_JUNCTIONS_PER_INLET, SPARE_MOST_PER_CHAIN,
+    LEAST_PLEDGE, SKIM_PRIZE_SHARE, SKIM_SINK_SHARE, SPARE_FEWEST_TESTS, SPARE_JUNCTIONS_PER_INLET,
+    SPARE_MOST_PER_CHAIN, SPARE_TESTS_PER_SERVED,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -160,8 +161,7 @@ impl Tour<'_> {
         let (mut ranks, mut inflows) = (vec![0; walk.len()], vec![1.0; walk.len()]);
         for (rank, &junction) in (0..).zip(&walk).skip(1) {
             ranks[junction as usize] = rank;
-            inflows[junction as usize] =
-                junctions.incoming(junction).map(|link| values[chains.last(link.1) as usize]).sum();
+            inflows[junction as usize] = chains.inflow(junction, values);
         }
         let mut has_rows = vec![false; digraph.vertex_count()];
         for row in self.rows {
@@ -172,8 +172,10 @@ impl Tour<'_> {
         let value = |inlet: &Inlet| inlet.arc.map_or(1.0, |arc| values[arc as usize]);
         let stop = |&sink: &Vertex| {
             let inlets = chains.inlets(digraph, sink);
-            let is_spare =
-                !has_rows[sink as usize] && inlets.len() > 1 && digraph.is_leaf(sink) && chains.are_long();
+            let is_spare = !has_rows[sink as usize]
+                && !matches!(inlets[..], [] | [Inlet { chain: None, .. }])
+                && digraph.is_leaf(sink)
+                && chains.are_long();
             let share = |inlet: &Inlet| value(inlet).min(inflows[inlet.junction as usize]);
             // Sites that the root serves for their prizes are no neighbours for that.
             let merit = |inlet: &Inlet| if inlet.junction == junctions.root { -1.0 } else { share(inlet) };
@@ -183,8 +185,9 @@ impl Tour<'_> {
             let is_forgone =
                 |inlet: &Inlet| inlet.junction == junctions.root && value(inlet) > 1.0 - NEARLY_WHOLE;
             let is_apart = !chains.are_long() && !inlets.iter().any(is_forgone);
-            let source =
-                best.filter(|best| is_apart || share(best) >= NEARLY_WHOLE).map(|best| best.junction);
+            let source = best
+                .filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep))
+                .map(|best| best.junction);
             let is_served = is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare);
             (!is_served).then_some(Stop { sink, is_spare, rank, source, surplus: None })
         };
@@ -199,6 +202,11 @@ impl Tour<'_> {
         let far_off = Vec::from_iter(
             stops.extract_if(.., is_far_off).map(|stop| (stop.sink, Stop { is_spare: false, ..stop })),
         );
+        // Neighbours are missed together, so a sample finds them.
+        let spare = stops.iter().filter(|stop| stop.is_spare).count();
+        let tests = SPARE_TESTS_PER_SERVED * (stops.len() - spare) as f64;
+        let sample = (tests.max(SPARE_FEWEST_TESTS) / spare as f64).min(1.0);
+        stops.retain(|stop| !stop.is_spare || random.random_bool(sample));
         stops.extend(self.farthest(far_off));
         stops.sort_by_key(|stop| stop.rank);
         if digraph.with_prizes.is_some() {

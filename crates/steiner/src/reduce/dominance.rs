@@ -6,14 +6,11 @@
 use super::Run;
 use super::network::Network;
 use crate::graph::{Neighbour, TOO_DEAR, Vertex};
+use crate::tuning::GIANT_GROUP_EDGES;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
-    let (mut order, inner): (Vec<_>, Vec<_>) =
-        network.terminals().partition(|&terminal| network.is_leaf(terminal));
-    order.sort_by_key(|&leaf| network.links(leaf).len());
-    let costs = vec![Cost::MAX; network.vertex_limit()];
-    let mut tests = Tests { network, costs, work: 0 };
+    let (order, mut tests) = (leaves_and_others(network).0, Tests::new(network));
     // The last test deletes the very edges that show the first one's dominance.
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| tests.merge_others_into(leaf));
@@ -23,7 +20,27 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
             tests.with_costs_of(vertex, |tests| tests.delete_if_dominated(vertex));
         }
     }
-    for &leaf in order.iter().take_while(|_| !run.stopped()) {
+    run.count(tests.work);
+    trim_those_with(0, network, run);
+}
+
+/// Only the last test, and only for the few groups that list all that lies within their reach. With 500 m, twenty of
+/// those have two thirds of a city's edges.
+pub(super) fn trim_giants(network: &mut Network, run: Run) {
+    trim_those_with(GIANT_GROUP_EDGES, network, run);
+}
+
+/// Whether they have a quarter of the edges. One alone may be the anchor of a plan that can start anywhere.
+pub(super) fn has_giants(network: &Network) -> bool {
+    let degrees = network.terminals().filter(|&at| network.is_leaf(at)).map(|leaf| network.links(leaf).len());
+    4 * degrees.filter(|&edges| edges >= GIANT_GROUP_EDGES).skip(1).sum::<usize>() > network.edge_count()
+}
+
+fn trim_those_with(edges: usize, network: &mut Network, run: Run) {
+    let (order, inner) = leaves_and_others(network);
+    let wide = &order[order.partition_point(|&leaf| network.links(leaf).len() < edges)..];
+    let mut tests = Tests::new(network);
+    for &leaf in wide.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| {
             if let Some(&anchor) =
                 inner.first().or_else(|| order.iter().find(|&&other| tests.hangs_elsewhere(other)))
@@ -35,6 +52,13 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
     run.count(tests.work);
 }
 
+/// Of the terminals. The leaves with the fewest edges come first.
+fn leaves_and_others(network: &Network) -> (Vec<Vertex>, Vec<Vertex>) {
+    let (mut leaves, others): (Vec<_>, _) = network.terminals().partition(|&at| network.is_leaf(at));
+    leaves.sort_by_key(|&leaf| network.links(leaf).len());
+    (leaves, others)
+}
+
 struct Tests<'a> {
     network: &'a mut Network,
     /// Of each vertex's edge to the one that is being tested.
@@ -42,7 +66,11 @@ struct Tests<'a> {
     work: u64,
 }
 
-impl Tests<'_> {
+impl<'a> Tests<'a> {
+    fn new(network: &'a mut Network) -> Self {
+        Self { costs: vec![Cost::MAX; network.vertex_limit()], network, work: 0 }
+    }
+
     /// Skips a vertex that is gone.
     fn with_costs_of(&mut self, vertex: Vertex, test: impl FnOnce(&mut Self)) {
         let links = self.network.links(vertex).to_vec();

@@ -12,10 +12,9 @@ use crate::Technique;
 use crate::bound::dual_ascent::{Dual, follow_dual, noted_dual_ascent};
 use crate::bound::reduced_cost::Detours;
 use crate::graph::{EdgeId, Graph, Role};
-use crate::heuristic::{self, Tree, local_search_work, pass_work};
+use crate::heuristic::{self, local_search_work, pass_work};
 use crate::hub::Hub;
 use crate::part::Size;
-use crate::tuning::REACH_PRIZES_PER_FORGONE;
 use search::Cost;
 
 /// `None` if there is no hub.
@@ -40,7 +39,7 @@ fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()>
     let (graph, held) = piece.snapshot()?;
     let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
     if Size::of(&graph).is_left_to_the_lp()
-        && serves_most(&graph, hub, &held)
+        && !hub.forgoes_many(&held.edges)
         && !may_start_anywhere(&piece.network)
     {
         return Some(());
@@ -71,12 +70,6 @@ fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()>
         None => None,
     };
     Some(())
-}
-
-fn serves_most(graph: &Graph, hub: Hub, tree: &Tree) -> bool {
-    let links = tree.as_graph(graph);
-    let forgone = links.neighbours(hub.vertex).iter().filter(|link| hub.is_site(link.vertex));
-    REACH_PRIZES_PER_FORGONE * forgone.count() < hub.prizes().count()
 }
 
 fn rules_out_most(graph: &Graph, dual: &Dual, cutoff: Cost) -> bool {

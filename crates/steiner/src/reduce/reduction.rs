@@ -101,9 +101,12 @@ fn has_mostly_leaves(network: &Network) -> bool {
     2 * network.terminals().filter(|&terminal| network.is_leaf(terminal)).count() > network.terminal_count()
 }
 
-/// The degree tests alone, for a piece that is new.
+/// Little but the degree tests, for a piece that is new.
 pub(crate) fn first_pass(network: &mut Network, run: Run) {
     network.is_the_instance = false;
+    if dominance::has_giants(network) {
+        apply(network, run, Technique::Dominance, dominance::trim_giants);
+    }
     apply(network, run, Technique::Degree, degree::reduce);
 }
 

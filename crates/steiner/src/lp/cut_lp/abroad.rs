@@ -91,8 +91,8 @@ impl CutLp {
         let graph = Graph::new(vertex_count, edges, terminals.iter().map(|terminal| terminal.0).collect());
         let graph = graph.with_roles(terminals);
         let digraph = Digraph::new(&graph, root);
-        let digraph = if has_leaves { digraph.with_leaves(&graph) } else { digraph };
-        let chains = chains_of(&digraph, feeds).map(Into::into);
+        let mut digraph = if has_leaves { digraph.with_leaves(&graph) } else { digraph };
+        let chains = chains_of(&mut digraph, feeds).map(Into::into);
         (graph, Self { chains, ..Self::with_rows(digraph, None, feeds, vec![]) })
     }
 

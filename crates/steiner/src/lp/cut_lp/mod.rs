@@ -105,6 +105,17 @@ impl CutLp {
         self.steps.loosen();
     }
 
+    /// Makes this a heuristic's LP, on the edges that have at least this value.
+    pub fn keep_support(&mut self, least: f64, effort: &mut Effort) {
+        let Self { digraph, values, .. } = &*self;
+        // Even a thin arc of the root's bears a share of its toll that dwarfs all other costs.
+        let ways =
+            digraph.vertices().flat_map(|head| digraph.incoming(head)).filter(|way| way.0 != digraph.root);
+        let is_idle = |&arc: &Arc| values[arc as usize] + values[arc as usize ^ 1] < least;
+        self.kill(ways.map(|way| way.1).filter(is_idle).collect(), effort);
+        self.allows_zero_half = false;
+    }
+
     fn kill(&mut self, arcs: Vec<Arc>, effort: &mut Effort) {
         if arcs.is_empty() {
             return;

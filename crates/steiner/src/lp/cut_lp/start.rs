@@ -17,15 +17,20 @@ use crate::tuning::{COLD_TYPICAL_DUAL, FIRST_CREEP_PER_CUT, JUNCTION_ROW_BYTES_P
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
-pub(super) fn chains_of(digraph: &Digraph, feeds: bool) -> Option<Chains> {
-    (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
-        .then(|| Chains::new(digraph, feeds))
+pub(super) fn chains_of(digraph: &mut Digraph, feeds: bool) -> Option<Chains> {
+    let chains = (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
+        .then(|| Chains::new(digraph, feeds))?;
+    // The reductions leave each dead end that crosses a rim.
+    if chains.are_long() {
+        digraph.close_dead_ends();
+    }
+    Some(chains)
 }
 
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
-    pub fn new(digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
-        let chains = chains_of(&digraph, feeds);
+    pub fn new(mut digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
+        let chains = chains_of(&mut digraph, feeds);
         let toll = ascent::toll_cut(&digraph);
         // Most sites with a reach never need a row, and an ascent would give each one several.
         let is_paid = 2.0 * toll.as_ref().map_or(0.0, |row| row.dual) >= digraph.root_toll as f64;
@@ -42,8 +47,14 @@ impl CutLp {
     }
 
     /// The digraph must have the saved root.
-    pub fn restore(graph: &Graph, digraph: Digraph, feeds: bool, saved: &Saved, effort: &mut Effort) -> Self {
-        let chains = chains_of(&digraph, feeds);
+    pub fn restore(
+        graph: &Graph,
+        mut digraph: Digraph,
+        feeds: bool,
+        saved: &Saved,
+        effort: &mut Effort,
+    ) -> Self {
+        let chains = chains_of(&mut digraph, feeds);
         let (mut rows, values) = saved.restore(graph, &digraph, effort);
         rows.retain(|row| feeds || !matches!(row.kind, Kind::Feed(_)));
         let Pace { creep, shortfall, typical_dual, dual_share } = saved.pace;

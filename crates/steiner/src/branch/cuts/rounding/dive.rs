@@ -1,13 +1,15 @@
 //! Rounds the LP's values in all places at once, a little at a time, and lets the LP make good what that upsets.
 //!
-//! Each step is a whole round. So it is left to the search of the LP's support, whose graph is far smaller.
+//! Each step is a whole round. So it waits until the cuts are in, except in the far smaller search of the support.
 
 use super::paths::follow_values;
 use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::CutLp;
-use crate::tuning::{DIVE_DOUBTS, DIVE_FORKS_PER_PLACE, DIVE_LEAST_INFLOW, DIVE_MOST_STEPS, DIVE_SHORTFALL};
+use crate::tuning::{
+    DIVE_DOUBTS, DIVE_FORKS_PER_PLACE, DIVE_LEAST_INFLOW, DIVE_LEAST_VALUE, DIVE_MOST_STEPS, DIVE_SHORTFALL,
+};
 use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -37,7 +39,7 @@ impl Heuristic for Dive {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::Diving)
-            && !self.settings.uses(Technique::LpSupport)
+            && (!self.settings.uses(Technique::LpSupport) || relaxation.has_its_cuts())
             && relaxation.has_long_chains()
             && (earned >= self.pause || relaxation.has_its_cuts() && !self.has_followed_cuts)
             && relaxation.shortfall < DIVE_SHORTFALL
@@ -47,6 +49,9 @@ impl Heuristic for Dive {
     fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
         let (mut relaxation, before, cutoff) = (input.relaxation.clone(), effort.spent(), held.cutoff());
         self.has_followed_cuts |= relaxation.has_its_cuts();
+        if relaxation.has_its_cuts() {
+            relaxation.keep_support(DIVE_LEAST_VALUE, effort);
+        }
         let random = &mut Pcg64Mcg::seed_from_u64(relaxation.rounds.into());
         for step in 0..DIVE_MOST_STEPS {
             let chosen = choose(&relaxation, random);
