@@ -485,6 +485,8 @@ pub const TASKS_PER_THREAD: usize = 3;
 pub const SLOW_TASK_FACTOR: u32 = 2;
 /// A task goes abroad if its own blocks come to no more than this for each second that it takes. So a dozen threads fill 100 Mbit/s.
 pub const ABROAD_BYTES_PER_SECOND: f64 = 1e6;
+/// And if those that its site lacks come to no more than this for each second of the batch. So an LP's short batches stay at home.
+pub const ABROAD_BLOCK_BYTES_PER_SECOND: f64 = 5e6;
 /// A helper takes no task unless it has so many times the memory of its blocks. A graph grows about that much as it is decoded.
 pub const MEMORY_PER_TASK_BYTE: u64 = 16;
 /// One more thread of a presolve takes up to a ninth of the job's needs at once, and the host's margin is a third of the memory.

@@ -7,8 +7,8 @@ use super::blocks::Blocks;
 use crate::base::message::{Body, Input, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    ABROAD_BYTES_PER_SECOND, GATEWAYS, LARGEST_ENCLOSED_BLOCK, OFFERS_PER_TASK, SLOW_TASK_FACTOR,
-    SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
+    ABROAD_BLOCK_BYTES_PER_SECOND, ABROAD_BYTES_PER_SECOND, GATEWAYS, LARGEST_ENCLOSED_BLOCK,
+    OFFERS_PER_TASK, SLOW_TASK_FACTOR, SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
 };
 use crate::overlay::Overlay;
 use crate::{JobId, MAX_BLOB_BYTES, PeerId, Time};
@@ -37,6 +37,7 @@ pub struct Dispatch {
 struct Open {
     task: Task,
     serial: u64,
+    posted: Time,
     /// Which of its inputs travel with it.
     is_enclosed: Vec<bool>,
     holders: Vec<PeerId>,
@@ -91,7 +92,7 @@ impl Dispatch {
                 let is_enclosed = task.inputs().iter().map(is_enclosed).collect();
                 self.open.insert(
                     task.name(),
-                    Open { task, serial: self.serial, is_enclosed, holders: Vec::new() },
+                    Open { task, serial: self.serial, posted: out.now(), is_enclosed, holders: Vec::new() },
                 );
             }
         }
@@ -230,12 +231,19 @@ impl Dispatch {
     }
 
     fn is_worth_sending(&self, name: &Name, peer: PeerId, out: &Outbox) -> bool {
-        let Open { task, is_enclosed, .. } = &self.open[name];
+        let Open { task, is_enclosed, posted, .. } = &self.open[name];
         let sizes = task.inputs().iter().map(|block| block.bytes().len());
         let enclosed: usize = sizes.clone().zip(is_enclosed).filter(|it| *it.1).map(|it| it.0).sum();
         let time = self.usual.unwrap_or(out.since(self.began)).max(out.timing.moment());
-        sizes.max() <= Some(MAX_BLOB_BYTES)
-            && (!out.is_abroad(peer) || enclosed as f64 <= ABROAD_BYTES_PER_SECOND * time.as_secs_f64())
+        // A named block crosses once for the whole site, so it may take as long as the batch has.
+        let is_there = |block: &&Block| {
+            self.receivers.get(&block.name()).is_some_and(|all| all.iter().any(|it| it.site == peer.site))
+        };
+        let missing: usize = task.inputs().iter().filter(|it| !is_there(it)).map(|it| it.bytes().len()).sum();
+        let so_far = time.max(out.since(*posted));
+        let repays = enclosed as f64 <= ABROAD_BYTES_PER_SECOND * time.as_secs_f64()
+            && missing as f64 <= ABROAD_BLOCK_BYTES_PER_SECOND * so_far.as_secs_f64();
+        sizes.max() <= Some(MAX_BLOB_BYTES) && (!out.is_abroad(peer) || repays)
     }
 
     fn give(&mut self, name: Name, peer: PeerId, blocks: &mut Blocks, out: &mut Outbox) {
