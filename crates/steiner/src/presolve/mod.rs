@@ -20,7 +20,7 @@ use crate::schedule::Scheduled;
 use crate::tiles::{Round, Shelf, Tiling};
 use crate::tuning::{
     DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FIRST_TREE_BESIDE_EDGES,
-    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    LONE_PLANNER_SAVING_HASTE, NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
 };
 use crate::{Settings, Technique, bitmap};
 use progress::Progress;
@@ -115,6 +115,7 @@ pub(crate) struct Presolver {
     unsaved: u64,
     /// Of its latest slice.
     threads: usize,
+    has_helpers: bool,
 }
 
 impl Presolver {
@@ -134,6 +135,7 @@ impl Presolver {
             undrafted: 0,
             unsaved: 0,
             threads: 1,
+            has_helpers: false,
         }
     }
 
@@ -225,7 +227,8 @@ impl Presolver {
     }
 
     fn saving_work(&self, threads: usize) -> u64 {
-        self.least_work().max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
+        let haste = if self.has_helpers && threads == 1 { LONE_PLANNER_SAVING_HASTE } else { 1 };
+        (self.least_work() / haste).max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
     }
 
     /// Whether it is time for a draft that is no smaller, but saves a root.
@@ -322,7 +325,7 @@ fn reuses(parts: &[PartBlueprint], subproblems: &mut [Subproblem]) -> Vec<Reuse>
 
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
-        self.threads = threads.max(1);
+        (self.threads, self.has_helpers) = (threads.max(1), context.helpers() > 0);
         self.source.start.take().into_iter().for_each(|start| context.offer(start));
         if self.subproblems.is_none() && self.tiled.is_none() {
             let homes = tiled::homes(&self.source, threads + context.helpers());
