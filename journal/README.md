@@ -73,6 +73,7 @@ Read these five first:
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
 | [prizes](prizes.md) | Groups and prizes are roles in one graph, kept from the file to the checker. Sites that surely pay become terminals |
+| [dividing-the-lp](dividing-the-lp.md) | Windows of the dual lost to the long cuts. Flows and heuristics go to the fleet, and the steps stay |
 | [doubt](doubt.md) | A city's LP steps and searches only where it is in doubt, and then gives way to the reductions |
 | [rounds-of-cuts](rounds-of-cuts.md) | A root with sites gets all its feeds at once, and finds its cuts by push and relabel |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |

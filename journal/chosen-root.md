@@ -15,7 +15,7 @@ In the middle of a map the parts go round it both ways, and no street has a dire
 | **Mark the hub as one more group** (41c21540) | The `Leaves` step does that, as for a plain file. The graph is the same, and the LP may start at any group |
 
 The root is then the narrower of two groups that are farthest from each other, by three sweeps of Dijkstra (`branch/cuts/root.rs`). Among plain terminals, where most sinks are
-sites, the same rule replaces "the first", so that the order of the lines does not matter there either. We did not measure whether a plain root in the middle would converge sooner.
+sites, the same rule replaces "the first", so that the order of the lines does not matter there either. That was a mistake: see [below](#a-plain-root-belongs-in-the-middle).
 
 | `aachen-reach200`, one thread | The LP's gap | Proved |
 |---|---|---|
@@ -33,3 +33,20 @@ A hanging hub is now always the root, and that file took 6.4 s.
 
 **Not done.** With prizes the hub must be the root, and it hangs from the places of the richest site, or of the exchange. That is mostly in the middle, with 60 to 570 places.
 Once a good plan is held, rooting again towards a site at its edge should give those requests the same gain.
+
+## A plain root belongs in the middle
+
+When [a round's flows were cut into tasks](dividing-the-lp.md), the first 3% of the sinks had 60% of the work. They lay on the way from the root, at the map's edge, into the city, and their cuts went round the whole city.
+A cut holds what is joined cheaply and lacks the root. So with the root in the largest such district, the longest cuts are never needed.
+
+Probing leaves a city thousands of plain terminals. The root is now one in the first district that has half of the best tree, as its streets are joined from the cheapest up.
+These are single runs of the LP alone, on the same kernels, in 10^9 units of counted work.
+
+| | Nonzeros at the start | Seven rounds | To the end of the first focused round, and its gap |
+|---|---|---|---|
+| `utrecht-drops`, from the edge | 1.74 million | | 4.7, and 3,200 |
+| From the middle | 1.53 million | | 3.3, and 4,800 |
+| `leipzig-drops`, from the edge | 3.72 million | 4.8 | |
+| From the middle | 2.73 million | 3.4 | 6.4, and 95,000 |
+
+Utrecht came within 1,000 after 6.0 and 4.1. In whole solves beside an earlier build, with other changes mixed in, three towns took 0.7 to 1.0 of the time, and `drops-moderate` 1.2 times it.

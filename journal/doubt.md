@@ -108,6 +108,6 @@ Wherever it and the build before both ended, they agreed, and the checker reject
   its *bound* comes only from the whole map. With many such places the gap would stay too wide to rule anything out. The next design to try is a rule for cases: each place brings a small
   dual for either side of a vertex, each arc is charged the larger of the two, and the bound gains the smaller. Focused runs after a decision already find those duals. It was not built.
 - **It is not divided among machines.** Focused runs share a machine's threads by region, as whole ones do. On four threads `utrechtreg-drops` kept only two busy: a quarter of its time was presolve
-  before the LP, and the passes around each run are serial. Windows of the dual as tasks were not built. They could replace only the first seven rounds, which are a third of the time.
+  before the LP, and the passes around each run are serial. Windows of the dual as tasks [were built later, and lost](dividing-the-lp.md).
 - **Fine meshes gain nothing from focus.** On `drops-demanding` a quarter of the rows and more stay in doubt for 12 rounds, since the duals of the idle mesh converge slowly everywhere. On `optional-demanding`
   a discount of 0.03, a tenth of the thin values, and a creep that shrinks at four times the shortfall all gave the same gap for the same work, within the noise.

@@ -23,7 +23,7 @@ other reductions, so the rest of the solver sees only a smaller graph of the kin
 | Windows are Voronoi cells by count of streets and clauses | Coordinates | Many files have none. Each round draws its seeds from the last one's rims |
 | One branch grows by Prim's rule, for far probes | The sketch's best branch from every root | Its witness is linear in what it rules out, and not quadratic. On Utrecht it takes 0.4 s, where the sketch's far probes and the passes after them took 9 |
 
-The windows are [tasks](../crates/steiner/src/tasks.rs), and have no seed of the run in them. So the kernel is the same on any number of threads or machines.
+The windows are [tasks](../crates/steiner/src/tasks/mod.rs), and have no seed of the run in them. So the kernel is the same on any number of threads or machines.
 
 ### The way back
 

@@ -81,7 +81,7 @@ Probing's windows, on 3 sites of 3 with shaped links. **All nine peers shared fo
 
 The planner's presolve was rescued after 0.9 s. Its successor took 2.4 s to parse the file and come to the first map, which took 43 ms and ran nothing. Of the 103 windows of the next, 6 were still to do. The kernel was the same.
 
-**Probing is no longer the long part.** After it one thread works on the kernel, and no task helps. Then racers begin: on those four cores eight of them used 410 processor seconds beside the planner's 88,
+**Probing is no longer the long part.** After it one thread works on the kernel, and no task helped [at that time](dividing-the-lp.md). Then racers begin: on those four cores eight of them used 410 processor seconds beside the planner's 88,
 and `leipzig-drops` was unproved after 150 s. On cores of their own they would cost only memory.
 
 ## Threads that fall idle
