@@ -32,6 +32,7 @@ pub(crate) const BACKOFF_NAPS: u32 = 10;
 
 // ---- steps that ask for room: about what each keeps, and no more, since a refusal may fail the job
 
+pub(crate) const SWEEP_BYTES_PER_ROW: usize = 40;
 /// For each unit of [`SHARD_SIZES`].
 pub(crate) const SHARD_BYTES_PER_SIZE: usize = 24;
 /// The beginning of a presolve, for each vertex and edge.
@@ -557,11 +558,14 @@ pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 2.5;
 pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
 /// Below this creep the long cuts have their prices, and it goes with this power more.
 pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
-pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.5;
+pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.3;
 /// Zero-half cuts are then sought before one run in so many.
 pub(crate) const SWEEP_ZERO_HALF_PERIOD: u32 = 2;
 /// A supple run has this share of it.
-pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.08;
+pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.06;
+/// In one run of a late round, an arc of less than this value is cheaper by this share, so that it is left some reduced cost.
+pub(crate) const SWEEP_IDLE_VALUE: f64 = 0.01;
+pub(crate) const SWEEP_IDLE_DISCOUNT: f64 = 0.0;
 /// A step is so many times what would make its row hold, and a centre goes this share of the way to its value.
 pub(crate) const SWEEP_STRIDE: f32 = 1.4;
 pub(crate) const SWEEP_CENTRE_SHARE: f32 = 0.7;
@@ -572,8 +576,10 @@ pub(crate) const SWEEP_HOPELESS_COST: f64 = 1.0;
 /// A row with no price has one turn in so many, if all that counts against it has less than this value.
 pub(crate) const SWEEP_DORMANT_PERIOD: usize = 4;
 pub(crate) const SWEEP_DORMANT_VALUE: f64 = 0.003;
+/// So has one that was last off by less than so many times what is negligible.
+pub(crate) const SWEEP_CALM_FACTOR: f32 = 10.0;
 /// A long row that was off by less than this rests a turn for each so many arcs, up to this period.
-pub(crate) const SWEEP_CALM_LACK: f32 = 0.05;
+pub(crate) const SWEEP_CALM_LACK: f32 = 0.02;
 pub(crate) const SWEEP_ARCS_PER_REST: usize = 48;
 pub(crate) const SWEEP_LONGEST_PERIOD: usize = 8;
 /// Flows and growths let a cut fall short by so many times the root of the creep.
@@ -586,7 +592,7 @@ pub(crate) const SWEEP_TIGHT_COST: f64 = 0.4;
 /// Flows need find only the cuts round districts. So they visit this share of the sinks, for so many cuts each, and a
 /// junction that sends a sink this much becomes a source.
 pub(crate) const SKIM_SINK_SHARE: f64 = 0.1;
-pub(crate) const SKIM_CUTS_PER_SINK: usize = 4;
+pub(crate) const SKIM_CUTS_PER_SINK: usize = 3;
 pub(crate) const SKIM_SOURCE_SHARE: f64 = 0.6;
 /// A district's cut needs a row for each prize that pays for it, so with prizes they visit this share.
 pub(crate) const SKIM_PRIZE_SHARE: f64 = 1.0;
@@ -606,12 +612,14 @@ pub(crate) const MENDING_FEWEST_ARCS: usize = if cfg!(test) { 4 } else { 100 };
 pub(crate) const MENDING_LEAST_VALUE: f64 = 0.003;
 pub(crate) const MENDING_VERTICES: usize = 30;
 /// For each edge, its work before a run, and the words that it keeps of the cuts' insides.
-pub(crate) const MENDING_WORK_PER_EDGE: u64 = 300;
+pub(crate) const MENDING_WORK_PER_EDGE: u64 = 400;
 pub(crate) const MENDING_WORDS_PER_EDGE: usize = 16;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.
 pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 /// It gives way to the reductions once only this share of the idle edges is left. The next root starts cold.
-pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.3;
+pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.35;
+/// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
+pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
 /// The support is searched after each late round, for this share of its work.
 pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;
 

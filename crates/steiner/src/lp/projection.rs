@@ -8,7 +8,10 @@ use super::places::halve;
 use super::row::{Kind, Row};
 use super::sweep::{Bundler, Levels, OUT_OF_REACH, Sweep, Terms};
 use crate::effort::{Effort, lockstep};
-use crate::tuning::{PLACE_HALVINGS, SHARD_SIZES, SWEEP_DORMANT_VALUE, SWEEP_HOPELESS_COST, SWEEP_STRIDE};
+use crate::tuning::{
+    PLACE_HALVINGS, SHARD_SIZES, SWEEP_BYTES_PER_ROW, SWEEP_DORMANT_VALUE, SWEEP_HOPELESS_COST,
+    SWEEP_IDLE_VALUE, SWEEP_STRIDE,
+};
 
 const NOWHERE: u32 = u32::MAX;
 /// In place of the line of an arc that costs nothing.
@@ -29,6 +32,8 @@ pub(super) struct Projection<'a> {
     pub stiffness: f64,
     /// A row that would move its arcs by less stays.
     pub negligible: f64,
+    /// Idle arcs are cheaper by this share.
+    pub discount: f64,
 }
 
 /// One thread's share.
@@ -43,6 +48,11 @@ impl Projection<'_> {
     /// Moves the `values` and the rows' duals. Returns the arcs' reduced costs, roughly.
     pub fn run(&self, sweeps: usize, rows: &mut [Row], values: &mut [f64], effort: &mut Effort) -> Vec<f64> {
         let mut reduced = self.reduced_costs(rows, effort);
+        for arc in (0..values.len())
+            .filter(|&arc| self.discount > 0.0 && values[arc] + values[arc ^ 1] < SWEEP_IDLE_VALUE)
+        {
+            reduced[arc] -= self.discount * self.digraph.sizes[arc / 2] as f64;
+        }
         let (arcs, lines) = self.lines(&reduced, values);
         let centre = |arc: Arc| values.get(arc as usize).map_or(0.0, |&value| value as f32);
         let mut centres = Vec::from_iter(arcs.iter().map(|&arc| centre(arc)));
@@ -58,32 +68,50 @@ impl Projection<'_> {
             first_line += count;
             (first_line - count, centres, own)
         });
-        let mut regions = effort.share(shares, |(first_line, centres, own), _| {
-            let (mut bundler, mut work, scratch) = (Bundler::new(first_line as u32), 0, &mut vec![]);
-            for row in own {
-                work += 20 + rows[row as usize].arcs().len() as u64;
-                enter((row, &rows[row as usize]), self.stiffness, (&lines, values), scratch, &mut bundler);
-            }
-            Region { sweep: bundler.finish(), first_line, centres, work }
+        let regions = effort.share(shares, |(first_line, centres, own), effort| {
+            let sweep = self.sweep_of((rows, &own), (&lines, values), first_line as u32, effort)?;
+            Some(Region { sweep, first_line, centres, work: 0 })
         });
+        let Some(mut regions) = regions.into_iter().collect::<Option<Vec<_>>>() else { return reduced };
         lockstep(&mut regions, sweeps, effort, |region, turn| {
             region.work +=
                 region.sweep.pass(turn, &levels, self.negligible as f32) + region.centres.len() as u64;
             levels.recentre(region.first_line, region.centres);
         });
-        for Region { sweep, work, .. } in regions {
-            effort.spend(work);
-            for (row, change) in sweep.changes() {
+        effort.spend(regions.iter().map(|region| region.work).sum());
+        let sweeps = Vec::from_iter(regions.into_iter().map(|region| region.sweep));
+        let set_duals = |_: &mut Effort| {
+            for (row, change) in sweeps.iter().flat_map(Sweep::changes) {
                 let dual = &mut rows[row as usize].dual;
                 *dual = change.map_or(0.0, |change| (*dual + self.stiffness * f64::from(change)).max(0.0));
             }
-        }
-        for (line, (&arc, centre)) in arcs.iter().zip(centres).enumerate().filter(|line| *line.1.0 != NOWHERE)
-        {
-            reduced[arc as usize] = self.stiffness * f64::from(centre - levels.of(line));
-            values[arc as usize] = f64::from(centre).clamp(0.0, self.digraph.highest_value());
-        }
+        };
+        effort.beside(set_duals, |_| {
+            for (line, &arc) in arcs.iter().enumerate().filter(|line| *line.1 != NOWHERE) {
+                reduced[arc as usize] = self.stiffness * f64::from(centres[line] - levels.of(line));
+                values[arc as usize] = f64::from(centres[line]).clamp(0.0, self.digraph.highest_value());
+            }
+        });
         reduced
+    }
+
+    /// `None` if it is interrupted, or there is no room.
+    fn sweep_of(
+        &self,
+        (rows, own): (&[Row], &[u32]),
+        arcs: (&[u32], &[f64]),
+        padding: u32,
+        effort: &mut Effort,
+    ) -> Option<Sweep> {
+        search::with_room(SWEEP_BYTES_PER_ROW * own.len(), || {
+            let (mut bundler, scratch) = (Bundler::new(padding), &mut vec![]);
+            for &index in own {
+                let row = &rows[index as usize];
+                effort.spend(20 + row.arcs().len() as u64).then_some(())?;
+                enter((index, row), self.stiffness, arcs, scratch, &mut bundler);
+            }
+            Some(bundler.finish())
+        })?
     }
 
     fn reduced_costs(&self, rows: &[Row], effort: &mut Effort) -> Vec<f64> {
@@ -180,7 +208,8 @@ fn enter(
         count
     });
     // A rounded row may have an arc several times, which a sweep takes for several arcs.
-    let stride = if matches!(row.kind, Kind::Rounded(_)) { 0.5 } else { SWEEP_STRIDE };
+    let repeats = || row.arcs().chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(1);
+    let stride = if let Kind::Rounded(_) = row.kind { 1.0 / repeats() as f32 } else { SWEEP_STRIDE };
     let is_dormant = row.dual == 0.0
         && row.least() <= 0
         && row.minus().iter().all(|&arc| values[arc as usize] < SWEEP_DORMANT_VALUE);

@@ -5,7 +5,8 @@
 
 use crate::bound::lanes::once;
 use crate::tuning::{
-    SWEEP_ARCS_PER_REST, SWEEP_CALM_LACK, SWEEP_CENTRE_SHARE, SWEEP_DORMANT_PERIOD, SWEEP_LONGEST_PERIOD,
+    SWEEP_ARCS_PER_REST, SWEEP_CALM_FACTOR, SWEEP_CALM_LACK, SWEEP_CENTRE_SHARE, SWEEP_DORMANT_PERIOD,
+    SWEEP_LONGEST_PERIOD,
 };
 use std::array::from_fn;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -81,6 +82,7 @@ struct Bundle {
     stride: f32,
     /// Whether it may sit out some turns.
     is_calm: bool,
+    is_dormant: bool,
     change: Block,
 }
 
@@ -182,6 +184,7 @@ impl Sweep {
             room: from_fn(|lane| terms.get(lane).map_or(0.0, |terms| terms.dual)),
             stride: terms[0].stride,
             is_calm: terms[0].is_dormant,
+            is_dormant: terms[0].is_dormant,
             change: [0.0; LANES],
         });
         self.rows[0].push(from_fn(|lane| terms.get(lane).map_or(NO_ROW, |terms| terms.row)));
@@ -190,7 +193,7 @@ impl Sweep {
         terms.clear();
     }
 
-    fn push_alone(&mut self, Terms { row, least, dual, stride, .. }: Terms, lines: (&[u32], &[u32])) {
+    fn push_alone(&mut self, Terms { row, least, dual, stride, is_dormant }: Terms, lines: (&[u32], &[u32])) {
         let [plus, minus] = [lines.0, lines.1].map(|lines| {
             let (whole, rest) = lines.as_chunks();
             self.lines[1].extend(whole);
@@ -199,13 +202,23 @@ impl Sweep {
             lines.len().div_ceil(LANES) as u32
         });
         let [least, room, change] = [least, dual, 0.0].map(|term| [term; LANES]);
-        self.bundles[1].push(Bundle { plus, minus, least, room, stride, is_calm: dual > 0.0, change });
+        self.bundles[1].push(Bundle {
+            plus,
+            minus,
+            least,
+            room,
+            stride,
+            is_calm: dual > 0.0,
+            is_dormant,
+            change,
+        });
         self.rows[1].push(from_fn(|lane| if lane == 0 { row } else { NO_ROW }));
     }
 
     /// Each row, and the change of its dual. That is `None` if it ends at 0.
     pub fn changes(&self) -> impl Iterator<Item = (u32, Option<f32>)> {
         let bundles = self.rows.iter().flatten().zip(self.bundles.iter().flatten());
+        let bundles = bundles.filter(|(_, bundle)| !bundle.is_dormant || bundle.room != [0.0; LANES]);
         let lanes = bundles.flat_map(|(rows, bundle)| {
             (0..LANES).map(|lane| (rows[lane], (bundle.room[lane] > 0.0).then_some(bundle.change[lane])))
         });
@@ -256,11 +269,14 @@ impl Bundle {
         let levels = levels.split_at(self.plus as usize);
         let (lack, in_use) = self.lack::<IS_ALONE>(levels, [0.0; LANES]);
         let mut step = each(|lane| greater(lack[lane] / greater(in_use[lane], 1.0), -self.room[lane]));
-        if IS_ALONE {
-            self.is_calm = step[0].abs() * greater(in_use[0], 1.0) < SWEEP_CALM_LACK;
-        }
         let moves = each(|lane| step[lane].abs() * greater(in_use[lane], 1.0));
-        if moves.iter().fold(true, |is_small, &moved| is_small & (moved < negligible)) {
+        let are_below = |most: f32| moves.iter().fold(true, |is_small, &moved| is_small & (moved < most));
+        self.is_calm = are_below(if IS_ALONE || self.is_dormant {
+            SWEEP_CALM_LACK
+        } else {
+            SWEEP_CALM_FACTOR * negligible
+        });
+        if are_below(negligible) {
             return 1 + lines.len();
         }
         // The step may bring more arcs into use, and so go too far. Newton's method comes back.

@@ -19,7 +19,7 @@ use crate::lp::{CutLp, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
     LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS,
-    SWEEP_DECIDED_IDLE_SHARE,
+    SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -272,8 +272,9 @@ impl BranchAndCut {
             convergence.record(dual.estimate(), relaxation.saddle_value);
         }
         if self.path.is_empty() && relaxation.is_well_swept() {
-            node.is_nearly_decided =
-                idle_share(graph, &relaxation.digraph, &held.tree()) < SWEEP_DECIDED_IDLE_SHARE;
+            let most =
+                if relaxation.is_swept_out() { SWEEP_LAST_IDLE_SHARE } else { SWEEP_DECIDED_IDLE_SHARE };
+            node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         } else if self.path.is_empty() && relaxation.has_focused() {
             let most = LP_DECIDED_IDLE_SHARES[usize::from(convergence.is_tailing(dearest))];
             node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;

@@ -18,9 +18,10 @@ use crate::lp::projection::{Projection, arcs_by_place};
 use crate::lp::row::{Kind, Row, at_plain_junctions};
 use crate::tuning::{
     GROWTH_RETRY_CHANCE, LEAST_DUAL_SHARE, SWEEP_CREEP_FACTOR, SWEEP_FIRST_CREEP, SWEEP_FIRST_STIFFNESS,
-    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING, SWEEP_LAST_CREEP,
-    SWEEP_LATE_CREEP, SWEEP_NEGLIGIBLE, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_SETTLED_POWER,
-    SWEEP_STIFFNESS_POWER, SWEEP_SUPPLE_SHARE, SWEEP_TIGHT_COST, SWEEP_ZERO_HALF_PERIOD, SWEEPS_PER_RUN,
+    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING, SWEEP_IDLE_DISCOUNT,
+    SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_NEGLIGIBLE, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP,
+    SWEEP_SETTLED_POWER, SWEEP_STIFFNESS_POWER, SWEEP_SUPPLE_SHARE, SWEEP_TIGHT_COST, SWEEP_ZERO_HALF_PERIOD,
+    SWEEPS_PER_RUN,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -66,6 +67,11 @@ impl CutLp {
         self.is_sweeping() && self.creep < SWEEP_LATE_CREEP
     }
 
+    /// Whether their clock has run out.
+    pub fn is_swept_out(&self) -> bool {
+        self.sweeping.as_ref().is_some_and(|sweeping| sweeping.runs == 0) && self.creep < SWEEP_LAST_CREEP
+    }
+
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
     pub(super) fn widened_values(&self) -> Option<Vec<f64>> {
         let stretch = 1.0 + SWEEP_FLOW_LEEWAY * self.creep.sqrt();
@@ -87,6 +93,11 @@ impl CutLp {
     /// A round, or the rest of one: flows, some runs with cheaper searches between them, and a supple run, in which the
     /// bound catches up. Returns false if it has paused.
     pub(super) fn seek_and_sweep(&mut self, effort: &mut Effort) -> bool {
+        if self.is_swept_out() {
+            // Steps of the usual size would throw the duals far off.
+            (self.sweeping, self.steps.dual_share) = (None, LEAST_DUAL_SHARE);
+            return self.go_on(effort);
+        }
         let until = effort.spent().saturating_add(self.quota);
         let all = SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0);
         while let Some(Sweeping { runs, .. }) = self.sweeping
@@ -96,18 +107,16 @@ impl CutLp {
             if effort.spent() > until || !self.seek_for_run(runs, effort) {
                 return false;
             }
-            self.sweep(1.0, effort);
+            self.sweep(1.0, runs == 1 && self.is_well_swept(), effort);
             self.creep *= SWEEP_CREEP_FACTOR;
             self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs += 1);
         }
         if self.is_well_swept() {
-            self.sweep(SWEEP_SUPPLE_SHARE, effort);
+            self.sweep(SWEEP_SUPPLE_SHARE, false, effort);
         }
         self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs = 0);
-        if self.creep < SWEEP_LAST_CREEP {
-            // Steps of the usual size would throw the duals far off.
-            (self.sweeping, self.steps.dual_share) = (None, LEAST_DUAL_SHARE);
-        }
+        // Each round leaves other reduced costs, which rule out other arcs at the same gap.
+        self.last_gap = f64::INFINITY;
         (self.rounds, self.saddle_value, self.round) = (self.rounds + 1, self.lagrangian(effort), Round::Due);
         self.assert_invariants();
         true
@@ -149,20 +158,23 @@ impl CutLp {
             return;
         };
         let mended = districts.mend((&widths, values), rows, enough, &mut self.random, effort);
-        rows.retain_mut(|row| {
-            let Kind::Cut(_) = row.kind else { return true };
-            row.idle = if row.dual == 0.0 { row.idle + 1 } else { 0 };
-            row.idle < 2
-        });
         let sinks =
             digraph.sinks.iter().filter(|sink| restless.contains(sink) || self.random.random_bool(chance));
-        let grown = widths.narrow_cuts(&Vec::from_iter(sinks.copied()), enough, effort);
+        let sinks = Vec::from_iter(sinks.copied());
+        let drop_idle = |_: &mut Effort| {
+            rows.retain_mut(|row| {
+                let Kind::Cut(_) = row.kind else { return true };
+                row.idle = if row.dual == 0.0 { row.idle + 1 } else { 0 };
+                row.idle < 2
+            });
+        };
+        let (grown, ()) = effort.beside(|effort| widths.narrow_cuts(&sinks, enough, effort), drop_idle);
         *restless = grown.iter().filter_map(Row::sink).collect();
         rows.extend(grown.into_iter().chain(mended));
     }
 
     /// A run with this share of the stiffness. A stiff one moves the duals quickly, and leaves noise in them.
-    fn sweep(&mut self, share: f64, effort: &mut Effort) {
+    fn sweep(&mut self, share: f64, is_discounted: bool, effort: &mut Effort) {
         let decay = (self.creep / SWEEP_FIRST_CREEP).powf(SWEEP_STIFFNESS_POWER)
             * (self.creep / SWEEP_SETTLED_CREEP).min(1.0).powf(SWEEP_SETTLED_POWER);
         let (stiffness, negligible) =
@@ -172,8 +184,13 @@ impl CutLp {
         else {
             return;
         };
-        let projection =
-            Projection { digraph: &self.digraph, order, stiffness: share * stiffness, negligible };
+        let projection = Projection {
+            digraph: &self.digraph,
+            order,
+            stiffness: share * stiffness,
+            negligible,
+            discount: if is_discounted { SWEEP_IDLE_DISCOUNT } else { 0.0 },
+        };
         let reduced = projection.run(SWEEPS_PER_RUN, &mut self.rows, &mut self.values, effort);
         let of = |reduced: &f64| (1.0 - reduced / (SWEEP_TIGHT_COST * stiffness)).clamp(0.0, 1.0) as f32;
         *tightness = reduced.iter().map(of).collect();
