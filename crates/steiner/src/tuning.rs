@@ -547,7 +547,7 @@ pub(crate) const MESH_WIDEST_SITE: usize = 8;
 /// The creep at first, its factor after each run, and where the gradient steps take over.
 pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
 pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
-pub(crate) const SWEEP_LAST_CREEP: f64 = 3e-6;
+pub(crate) const SWEEP_LAST_CREEP: f64 = 5e-6;
 /// Below this, a round ends with a supple run, and the next begins with zero-half cuts.
 pub(crate) const SWEEP_LATE_CREEP: f64 = 1e-3;
 /// The sweeps of a run, and the runs of a round. The first round has twice as many, since it needs no flows.
@@ -558,14 +558,11 @@ pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 2.5;
 pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
 /// Below this creep the long cuts have their prices, and it goes with this power more.
 pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
-pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.3;
+pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.45;
 /// Zero-half cuts are then sought before one run in so many.
 pub(crate) const SWEEP_ZERO_HALF_PERIOD: u32 = 2;
 /// A supple run has this share of it.
-pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.06;
-/// In one run of a late round, an arc of less than this value is cheaper by this share, so that it is left some reduced cost.
-pub(crate) const SWEEP_IDLE_VALUE: f64 = 0.01;
-pub(crate) const SWEEP_IDLE_DISCOUNT: f64 = 0.0;
+pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.07;
 /// A step is so many times what would make its row hold, and a centre goes this share of the way to its value.
 pub(crate) const SWEEP_STRIDE: f32 = 1.4;
 pub(crate) const SWEEP_CENTRE_SHARE: f32 = 0.7;
@@ -577,7 +574,7 @@ pub(crate) const SWEEP_HOPELESS_COST: f64 = 1.0;
 pub(crate) const SWEEP_DORMANT_PERIOD: usize = 4;
 pub(crate) const SWEEP_DORMANT_VALUE: f64 = 0.003;
 /// So has one that was last off by less than so many times what is negligible.
-pub(crate) const SWEEP_CALM_FACTOR: f32 = 10.0;
+pub(crate) const SWEEP_CALM_FACTOR: f32 = 5.0;
 /// A long row that was off by less than this rests a turn for each so many arcs, up to this period.
 pub(crate) const SWEEP_CALM_LACK: f32 = 0.02;
 pub(crate) const SWEEP_ARCS_PER_REST: usize = 48;
@@ -617,7 +614,7 @@ pub(crate) const MENDING_WORDS_PER_EDGE: usize = 16;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.
 pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 /// It gives way to the reductions once only this share of the idle edges is left. The next root starts cold.
-pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.35;
+pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.3;
 /// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
 /// The support is searched after each late round, for this share of its work.

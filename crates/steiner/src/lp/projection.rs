@@ -9,8 +9,7 @@ use super::row::{Kind, Row};
 use super::sweep::{Bundler, Levels, OUT_OF_REACH, Sweep, Terms};
 use crate::effort::{Effort, lockstep};
 use crate::tuning::{
-    PLACE_HALVINGS, SHARD_SIZES, SWEEP_BYTES_PER_ROW, SWEEP_DORMANT_VALUE, SWEEP_HOPELESS_COST,
-    SWEEP_IDLE_VALUE, SWEEP_STRIDE,
+    PLACE_HALVINGS, SHARD_SIZES, SWEEP_BYTES_PER_ROW, SWEEP_DORMANT_VALUE, SWEEP_HOPELESS_COST, SWEEP_STRIDE,
 };
 
 const NOWHERE: u32 = u32::MAX;
@@ -32,8 +31,6 @@ pub(super) struct Projection<'a> {
     pub stiffness: f64,
     /// A row that would move its arcs by less stays.
     pub negligible: f64,
-    /// Idle arcs are cheaper by this share.
-    pub discount: f64,
 }
 
 /// One thread's share.
@@ -48,11 +45,6 @@ impl Projection<'_> {
     /// Moves the `values` and the rows' duals. Returns the arcs' reduced costs, roughly.
     pub fn run(&self, sweeps: usize, rows: &mut [Row], values: &mut [f64], effort: &mut Effort) -> Vec<f64> {
         let mut reduced = self.reduced_costs(rows, effort);
-        for arc in (0..values.len())
-            .filter(|&arc| self.discount > 0.0 && values[arc] + values[arc ^ 1] < SWEEP_IDLE_VALUE)
-        {
-            reduced[arc] -= self.discount * self.digraph.sizes[arc / 2] as f64;
-        }
         let (arcs, lines) = self.lines(&reduced, values);
         let centre = |arc: Arc| values.get(arc as usize).map_or(0.0, |&value| value as f32);
         let mut centres = Vec::from_iter(arcs.iter().map(|&arc| centre(arc)));

@@ -1,7 +1,7 @@
 //! The rounds of a fine mesh's root, in which sweeps of projections stand in for the gradient steps.
 //!
 //! The creep is their clock. It shrinks with each run, and the stiffness and all tolerances follow it. Should it run out
-//! before the root has ruled out most of the mesh, the gradient steps take over. See `journal/sweeps.md`.
+//! before the root has ruled out much of the mesh, the gradient steps take over. See `journal/sweeps.md`.
 
 #[cfg(test)]
 mod tests;
@@ -18,10 +18,9 @@ use crate::lp::projection::{Projection, arcs_by_place};
 use crate::lp::row::{Kind, Row, at_plain_junctions};
 use crate::tuning::{
     GROWTH_RETRY_CHANCE, LEAST_DUAL_SHARE, SWEEP_CREEP_FACTOR, SWEEP_FIRST_CREEP, SWEEP_FIRST_STIFFNESS,
-    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING, SWEEP_IDLE_DISCOUNT,
-    SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_NEGLIGIBLE, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP,
-    SWEEP_SETTLED_POWER, SWEEP_STIFFNESS_POWER, SWEEP_SUPPLE_SHARE, SWEEP_TIGHT_COST, SWEEP_ZERO_HALF_PERIOD,
-    SWEEPS_PER_RUN,
+    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING, SWEEP_LAST_CREEP,
+    SWEEP_LATE_CREEP, SWEEP_NEGLIGIBLE, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_SETTLED_POWER,
+    SWEEP_STIFFNESS_POWER, SWEEP_SUPPLE_SHARE, SWEEP_TIGHT_COST, SWEEP_ZERO_HALF_PERIOD, SWEEPS_PER_RUN,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -107,12 +106,12 @@ impl CutLp {
             if effort.spent() > until || !self.seek_for_run(runs, effort) {
                 return false;
             }
-            self.sweep(1.0, runs == 1 && self.is_well_swept(), effort);
+            self.sweep(1.0, effort);
             self.creep *= SWEEP_CREEP_FACTOR;
             self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs += 1);
         }
         if self.is_well_swept() {
-            self.sweep(SWEEP_SUPPLE_SHARE, false, effort);
+            self.sweep(SWEEP_SUPPLE_SHARE, effort);
         }
         self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs = 0);
         // Each round leaves other reduced costs, which rule out other arcs at the same gap.
@@ -174,7 +173,7 @@ impl CutLp {
     }
 
     /// A run with this share of the stiffness. A stiff one moves the duals quickly, and leaves noise in them.
-    fn sweep(&mut self, share: f64, is_discounted: bool, effort: &mut Effort) {
+    fn sweep(&mut self, share: f64, effort: &mut Effort) {
         let decay = (self.creep / SWEEP_FIRST_CREEP).powf(SWEEP_STIFFNESS_POWER)
             * (self.creep / SWEEP_SETTLED_CREEP).min(1.0).powf(SWEEP_SETTLED_POWER);
         let (stiffness, negligible) =
@@ -184,13 +183,8 @@ impl CutLp {
         else {
             return;
         };
-        let projection = Projection {
-            digraph: &self.digraph,
-            order,
-            stiffness: share * stiffness,
-            negligible,
-            discount: if is_discounted { SWEEP_IDLE_DISCOUNT } else { 0.0 },
-        };
+        let projection =
+            Projection { digraph: &self.digraph, order, stiffness: share * stiffness, negligible };
         let reduced = projection.run(SWEEPS_PER_RUN, &mut self.rows, &mut self.values, effort);
         let of = |reduced: &f64| (1.0 - reduced / (SWEEP_TIGHT_COST * stiffness)).clamp(0.0, 1.0) as f32;
         *tightness = reduced.iter().map(of).collect();
