@@ -6,7 +6,6 @@
 use super::forecasts::Forecasts;
 use super::prover::Prover;
 use super::race::Race;
-use super::scout::Scout;
 use crate::Settings;
 use crate::branch::Engine;
 use crate::part::Size;
@@ -17,10 +16,6 @@ use crate::tuning::{SWITCH_MARGIN, TRAILING_UNBEGUN, UNPAID_RATIO};
 pub(super) enum Task {
     /// It may go on for as long as it pays against this forecast of the provers.
     Reduce(Reduction, f64),
-    /// The same on the [`Scout`]'s copy, so that the race goes on.
-    Scout(Reduction, f64),
-    /// The race ends, and the reductions go on against its forecast.
-    FollowScout(f64),
     Prove(Prover),
     /// The best that is left is a long search with the leader's bound.
     HandOver,
@@ -38,7 +33,6 @@ pub(super) fn next(
     size: Size,
     known: &Forecasts,
     race: Option<&Race>,
-    scout: Option<&Scout>,
     sharing: Sharing,
     settings: Settings,
 ) -> Task {
@@ -50,47 +44,24 @@ pub(super) fn next(
         None => {
             let (prover, forecast) =
                 least(Prover::ALL, |prover| known.last_race.forecast(prover, size, settings));
-            (Task::Prove(prover), forecast.max(known.least_patience_per_edge * size.edges as f64))
+            (Task::Prove(prover), forecast)
         }
     };
     // A change loses the work of the searches. That of a program counts only for as long as it is the favourite,
     // since some start before the reductions, and must not keep those from the other provers.
-    let counts = |_: &Prover| true;
+    let counts = |&prover: &Prover| matches!(prover, Prover::Search(_)) || proof == Task::Prove(prover);
     let lost: u64 = race
         .map_or(0, |race| Prover::ALL.into_iter().filter(counts).map(|prover| race.work_of(prover)).sum());
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
     let forecast = |reduction: Reduction| {
-        let known = scout.map_or(known, |scout| &scout.forecasts).yields[reduction as usize];
+        let known = known.yields[reduction as usize];
         (known.work(size.edges) + lost as f64) / known.share(pruned) / size.plain_share().powi(2)
     };
     let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
-    match least(allowed.clone(), forecast) {
+    match least(allowed, forecast) {
         (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
-        _ => scouting(allowed, size, known, scout, lost as f64, patience).unwrap_or(proof),
+        _ => proof,
     }
-}
-
-/// For the reductions that only the `lost` work keeps out. They have not yet paid, and earn more by what they remove.
-fn scouting(
-    allowed: impl Iterator<Item = Reduction>,
-    size: Size,
-    known: &Forecasts,
-    scout: Option<&Scout>,
-    lost: f64,
-    patience: f64,
-) -> Option<Task> {
-    let (known, edges, work) =
-        scout.map_or((known, size.edges, 0), |scout| (&scout.forecasts, scout.edges(), scout.work));
-    let removed = 1.0 - edges as f64 / size.edges as f64;
-    if removed >= 0.2 {
-        return Some(Task::FollowScout(scout?.patience));
-    }
-    let due = lost * (1.0 / 32.0 + removed) - work as f64;
-    let (reduction, forecast) = least(allowed, |reduction| match known.yields[reduction as usize] {
-        own if own.work(edges) < due => own.work(edges) / own.share(0.0) / size.plain_share().powi(2),
-        _ => f64::INFINITY,
-    });
-    (forecast < patience).then_some(Task::Scout(reduction, patience))
 }
 
 /// With the forecast that a reduction has to beat.
@@ -106,10 +77,7 @@ fn next_in_race(race: &Race, sharing: Sharing) -> (Task, f64) {
     };
     let task = match sharing {
         // The shared search can take up nobody's work on the root, so the longer it looks, the more they may do.
-        _ if others_work < (search.work * race.forecast(favourite)).sqrt() => {
-            // An early estimate may be absurd, or the search may lack only a better tree. So it is not starved.
-            Task::Prove(if race.work_of(other) as f64 > patience { favourite } else { other })
-        }
+        _ if others_work < (search.work * race.forecast(favourite)).sqrt() => Task::Prove(other),
         _ if others_work.is_finite() && search.is_diving => Task::Prove(favourite),
         Sharing::Refused => Task::Prove(favourite),
         Sharing::Offered => Task::HandOver,
@@ -140,17 +108,10 @@ fn handicap(race: &Race, prover: Prover, leader: Option<Prover>) -> f64 {
     match race.estimate(prover) {
         _ if Some(prover) == leader => 1.0,
         Some(own) if own.nodes > 0 => SWITCH_MARGIN as f64,
-        Some(_) if leader.is_some_and(|leader| will_overtake(race, prover, leader)) => 1.0,
         Some(_) => UNPAID_RATIO as f64,
         None if leader.is_some() && race.work_of(prover) == 0 => TRAILING_UNBEGUN,
         None => 1.0,
     }
-}
-
-/// Whether a root has yet to pass the leader, as it did in the last race.
-fn will_overtake(race: &Race, prover: Prover, leader: Prover) -> bool {
-    let gap = |prover| race.estimate(prover).map(|own| own.gap);
-    gap(prover) >= gap(leader) && race.shortfall(prover) < race.shortfall(leader)
 }
 
 fn least<T: Copy>(methods: impl IntoIterator<Item = T>, forecast: impl Fn(T) -> f64) -> (T, f64) {

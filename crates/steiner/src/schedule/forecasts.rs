@@ -19,9 +19,6 @@ pub(super) struct Forecasts {
     pub knows_first_tree: bool,
     /// Until bounds are in use, mending the tree after every step would only cost time.
     pub keeps_a_tree: bool,
-    /// From a race that a scout has ended. The guesses of provers that never began must not cut the reductions short again.
-    #[serde(skip)]
-    pub least_patience_per_edge: f64,
 }
 
 /// What the last race has shown of each prover.
@@ -43,7 +40,6 @@ impl Forecasts {
             has_begun: false,
             knows_first_tree: false,
             keeps_a_tree: false,
-            least_patience_per_edge: 0.0,
         }
     }
 

@@ -10,7 +10,6 @@ mod leader;
 mod pace;
 mod prover;
 mod race;
-mod scout;
 mod search;
 mod showing;
 mod solver;
@@ -37,7 +36,6 @@ use choice::Task;
 use forecasts::Forecasts;
 use prover::Prover;
 use race::Race;
-use scout::Scout;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -63,8 +61,6 @@ pub(crate) struct Scheduled {
     forecasts: Forecasts,
     /// On the latest snapshot, for as long as the network stays as it was.
     race: Option<Box<Race>>,
-    /// Of that race.
-    scout: Option<Box<Scout>>,
     /// The bound that led the last race.
     engine: Option<Engine>,
     /// The cut LP of a race that has ended, for the next one on the same graph.
@@ -84,7 +80,6 @@ impl Scheduled {
             piece,
             forecasts,
             race: None,
-            scout: None,
             engine: None,
             saved_root: [].into(),
             is_handed_over: false,
@@ -229,8 +224,7 @@ impl Scheduled {
             return Vec::new();
         }
         let size = self.race.as_ref().map_or_else(|| self.piece.network.size(), |race| race.size);
-        let (race, scout) = (self.race.as_deref(), self.scout.as_deref());
-        match choice::next(size, &self.forecasts, race, scout, conditions.sharing, run.settings) {
+        match choice::next(size, &self.forecasts, self.race.as_deref(), conditions.sharing, run.settings) {
             Task::Reduce(reduction, patience) => {
                 self.reduce(reduction, Run { patience, ..run });
                 if self.piece.network.edge_count() < size.edges || reduction == Reduction::Cheap {
@@ -239,15 +233,6 @@ impl Scheduled {
                         return self.piece.split();
                     }
                 }
-            }
-            Task::Scout(reduction, patience) => {
-                let race = race.expect("only a race keeps a reduction out");
-                let scout = self.scout.get_or_insert_with(|| Scout::new(race, self.forecasts).into());
-                scout.try_out(reduction, Run { patience, ..run });
-            }
-            Task::FollowScout(patience) => {
-                self.forecasts.least_patience_per_edge = patience / size.edges as f64;
-                self.end_race(run);
             }
             Task::Prove(prover) => self.prove(prover, run),
             Task::HandOver => {
@@ -290,7 +275,6 @@ impl Scheduled {
             self.race = Some(race);
             return self.show_bound(work, run);
         };
-        self.scout = None;
         #[cfg(test)]
         reduce::flaws::in_proof(&notes, prover.technique(), run);
         if let Err(failure) = piece.settle(&race.tree(), &notes, run) {
@@ -325,7 +309,6 @@ impl Scheduled {
     /// Keeps what the race has shown of its provers.
     fn leave_race(&mut self) -> Option<Box<Race>> {
         let race = self.race.take()?;
-        self.scout = None;
         (self.forecasts.last_race, self.engine) = (race.summary(), race.leader());
         Some(race)
     }

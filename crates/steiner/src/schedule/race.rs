@@ -279,7 +279,7 @@ impl Race {
     }
 
     /// How far a search's root is expected to stay below the best bound.
-    pub fn shortfall(&self, prover: Prover) -> Option<Cost> {
+    fn shortfall(&self, prover: Prover) -> Option<Cost> {
         let (gap, last) = (self.gap(), self.last.shortfalls[prover.index()]);
         let Some(own) = self.estimate(prover) else { return last };
         let now = (own.gap as Cost).saturating_sub((gap.cutoff - gap.bound).max(1));
