@@ -71,7 +71,7 @@ pub(super) fn name_of(graph: &Graph) -> u64 {
 }
 
 impl Atlas {
-    fn new(graph: Graph, settings: Settings) -> Arc<Self> {
+    pub fn new(graph: Graph, settings: Settings) -> Arc<Self> {
         let ((cells, tree), name) = (Cells::new(&graph), name_of(&graph));
         Arc::new(Self { part: Part::new(graph, tree.edges, settings, new_solver).into(), cells, name })
     }

@@ -52,3 +52,18 @@ fn bad_advice_costs_only_rounds() {
     }
     assert!(widened >= 5 && repriced >= 2, "{widened} rounds had wider windows, and {repriced} new prices");
 }
+
+#[test]
+fn each_part_of_a_home_gets_advice() {
+    // A ladder whose rungs have a junction in the middle. Its first and last rungs are one home.
+    let rungs = 60;
+    let rails = (0..3 * (rungs - 1)).map(|vertex| Edge { ends: [vertex, vertex + 3], cost: 10 });
+    let across = (0..3 * rungs).filter(|vertex| vertex % 3 < 2);
+    let edges = rails.chain(across.map(|vertex| Edge { ends: [vertex, vertex + 1], cost: 7 })).collect();
+    let terminals = Vec::from_iter((0..3 * rungs).filter(|vertex| vertex % 3 != 1));
+    let homes = Vec::from_iter(terminals.iter().map(|vertex| u8::from((15..165).contains(vertex))));
+    let atlas = &Atlas::new(Graph::new(3 * rungs as usize, edges, terminals), Settings::default());
+    let sheet = Home { atlas, homes: &homes, number: 0 }.advise(&AtomicBool::new(false)).unwrap();
+    let listed = atlas.graph().with_edges(sheet.edges);
+    assert_eq!([0, 90, 179].map(|vertex| !listed.neighbours(vertex).is_empty()), [true, false, true]);
+}

@@ -57,14 +57,27 @@ impl Home<'_> {
         self.atlas.cells.of.iter().map(|&cell| self.homes[cell as usize]).collect()
     }
 
-    /// The window is a graph of its own here, as if the map ended at its rim.
-    fn advise(&self, stop: &AtomicBool) -> Option<Sheet> {
-        let (cells, whole, home) = (&self.atlas.cells, self.atlas.graph(), Vec::from_iter(self.cells()));
-        let Some(&middle) = home.get(home.len() / 2) else { return Some(Sheet::default()) };
-        let window = cells.connected(&cells.widened(self.cells(), TILE_ADVICE_RINGS), middle);
+    /// A home may lie in several parts. One that had no prices would make its listing endless.
+    pub fn advise(&self, stop: &AtomicBool) -> Option<Sheet> {
+        let (cells, mut all) = (&self.atlas.cells, Sheet::default());
+        let mut left = cells.widened(self.cells(), TILE_ADVICE_RINGS);
         // Long links make every place near to all others.
-        (window.len() <= TILE_MOST_WIDENING * home.len().max(TILE_LEAST_SIZE.0)).then_some(())?;
-        let vertices = cells.vertices(&window);
+        (left.len() <= TILE_MOST_WIDENING * self.cells().count().max(TILE_LEAST_SIZE.0)).then_some(())?;
+        while let Some(&first) = left.first() {
+            let part = cells.connected(&left, first);
+            left.retain(|cell| part.binary_search(cell).is_err());
+            let sheet = self.advise_within(&part, stop)?;
+            all.edges.extend(sheet.edges);
+            all.shared.extend(sheet.shared);
+            all.added.extend(sheet.added);
+        }
+        Some(all)
+    }
+
+    /// The connected `window` is a graph of its own here, as if the map ended at its rim.
+    fn advise_within(&self, window: &[Cell], stop: &AtomicBool) -> Option<Sheet> {
+        let (cells, whole) = (&self.atlas.cells, self.atlas.graph());
+        let vertices = cells.vertices(window);
         let (graph, origins) = self.with_room(&vertices, stop, || whole.induced(&vertices))?;
         let mut sheet = Sheet::default();
         let mut note = |listing: &Listing| sheet.shared = self.shared(listing, &vertices);
@@ -100,9 +113,10 @@ impl Home<'_> {
         let mut listing =
             self.with_room(&vertices, stop, || Listing::within(graph, added, vertices.clone()))??;
         let stop = || stop.load(Relaxed);
-        VirtualEdges::complete(&mut listing, &stop).then_some(())?;
-        let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
+        let is_complete = VirtualEdges::complete(&mut listing, &stop);
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
+        is_complete.then_some(())?;
+        let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
         let mut sheet = Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() };
         drop(listing);
         if self.atlas.part.settings().assurance != Assurance::Plain {
