@@ -170,13 +170,17 @@ pub(crate) const TILE_SPARE_RINGS: u32 = 2;
 
 /// The LP gets the components whose subtrees have up to so many terminals. Their union holds most larger ones too.
 pub(crate) const VIRTUAL_SAMPLE_SIZE: usize = 3;
+/// With good prices each size has 0.6 to 0.85 of the last one's labels. With more, the LP is shown the larger components.
+pub(crate) const VIRTUAL_STALLED_SHRINKING: f64 = 0.88;
+/// So it is after a whole listing that took so many times the work of all LPs and trials. On roads they are about equal.
+pub(crate) const VIRTUAL_DEAR_LISTING: u64 = 3;
 /// The LP is ended once its value is known to within this share, which is below the first margin.
 pub(crate) const VIRTUAL_LP_ERROR: f64 = 2e-4;
 pub(crate) const VIRTUAL_LP_MOST_ROUNDS: u32 = 30;
 /// What a virtual edge costs beyond its price at first, as a share of the mean price.
 pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.0005;
-/// The margin of one that an optimum has used is doubled, and gains this.
-pub(crate) const VIRTUAL_LEAST_RAISE: f64 = 0.05;
+/// The margin of one that an optimum has used is doubled, and gains up to this.
+pub(crate) const VIRTUAL_RAISE: f64 = 0.05;
 /// After a raise, prices are first tried within so many edges of the places where the tree has to change.
 pub(crate) const VIRTUAL_TRIAL_RADIUS: usize = 14;
 
@@ -784,6 +788,12 @@ pub(crate) const PROBE_MOST_MEMBERS: usize = 32;
 pub(crate) const PROBE_MOST_MEMBERS_PER_EDGE: usize = 8;
 /// With fewer leaves than this share of the terminals, the classical tests have their hold.
 pub(crate) const PROBE_MOST_TERMINALS_PER_LEAF: usize = 4;
+/// Streets have about three at a junction, and a grid four. With fifty, probing takes thirty times as long as a solve.
+pub(crate) const PROBE_MOST_MEAN_DEGREE: usize = 5;
+/// If one dual ascent leaves a smaller share of the edges, the next few finish the job. Real maps keep 0.4 and more.
+pub(crate) const PROBE_LEAST_LEFT_BY_ASCENT: f64 = 0.2;
+/// A kernel keeps more than one of so many sites.
+pub(crate) const PROBE_MOST_SITES_PER_KEPT: u128 = 8;
 /// A plan with no root is probed only once it has so many edges for each place at which it may start.
 pub(crate) const PROBE_LEAST_EDGES_PER_PLACE: usize = 100;
 /// The mean count of a window's vertices. It fits a core's own cache, and a town has one for each of several threads.

@@ -15,6 +15,7 @@ use crate::graph::{EdgeId, Graph, Role};
 use crate::heuristic::{self, local_search_work, pass_work};
 use crate::hub::Hub;
 use crate::part::Size;
+use crate::tuning::PROBE_LEAST_LEFT_BY_ASCENT;
 use search::Cost;
 
 /// `None` if there is no hub.
@@ -27,15 +28,18 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
         apply(network, run, Technique::Serving, serving::reduce);
     }
     network.terminals().find(|&at| matches!(network.role(at), Role::Prize | Role::Relay))?;
-    pass(piece, run.settings.uses(Technique::Rooting), true, run)
+    pass(piece, run.settings.uses(Technique::Rooting), &mut true, run)
 }
 
-/// Deletes only the edges to the places at which the plan need not start.
-pub(super) fn root(piece: &mut Piece, run: Run) {
-    pass(piece, true, false, run);
+/// Deletes only the edges to the places at which the plan need not start, unless the ascent rules out nearly all else too.
+/// Says whether the rest is as it was.
+pub(super) fn root(piece: &mut Piece, run: Run) -> bool {
+    let mut prunes = false;
+    pass(piece, true, &mut prunes, run);
+    !prunes
 }
 
-fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()> {
+fn pass(piece: &mut Piece, may_root: bool, prunes: &mut bool, run: Run) -> Option<()> {
     let (graph, held) = piece.snapshot()?;
     let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
     if Size::of(&graph).is_left_to_the_lp()
@@ -54,26 +58,28 @@ fn pass(piece: &mut Piece, may_root: bool, prunes: bool, run: Run) -> Option<()>
     let guided = run.settings.uses(Technique::Heuristics).then(|| follow_dual(&graph, &dual)).flatten();
     let mut tree = guided.filter(|guided| guided.cost < held.cost).unwrap_or(held);
     // If so, local search can wait for the next pass, on a smaller graph.
-    let is_tight = rules_out_most(&graph, &dual, tree.cost);
+    let left = share_left(&graph, &dual, tree.cost);
+    let is_tight = left < 0.5;
+    *prunes |= left < PROBE_LEAST_LEFT_BY_ASCENT;
     if !is_tight && run.settings.uses(Technique::Heuristics) {
         run.count(local_search_work(&graph));
         tree = heuristic::local_search(&graph, tree, stop);
     }
     piece.adopt(&graph, &tree);
     match unrooted.map_or(Some(tree.clone()), |unrooted| unrooted.root(piece, &dual, &tree, &notes)) {
-        _ if !prunes => None,
+        _ if !*prunes => None,
         Some(tree) => root_bounds::prune(piece, &graph, &tree, &[dual], &notes, run),
         // It takes a dual for all the places that are left.
         // With a reach that costs more than the LP would spend on what it rules out.
         None if Size::of(&graph).plain_share() < 0.5 => None,
-        None if is_tight || rules_out_most(&graph, &dual, tree.cost) => pass(piece, false, true, run),
+        None if is_tight || share_left(&graph, &dual, tree.cost) < 0.5 => pass(piece, false, &mut true, run),
         None => None,
     };
     Some(())
 }
 
-fn rules_out_most(graph: &Graph, dual: &Dual, cutoff: Cost) -> bool {
+fn share_left(graph: &Graph, dual: &Dual, cutoff: Cost) -> f64 {
     let detours = Detours::new(graph, dual, cutoff);
     let left = (0..graph.edges().len() as EdgeId).filter(|&edge| detours.through_edge(edge) < cutoff);
-    2 * left.count() < graph.edges().len()
+    left.count() as f64 / graph.edges().len() as f64
 }

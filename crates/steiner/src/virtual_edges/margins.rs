@@ -2,7 +2,7 @@
 
 use super::prices::Join;
 use crate::graph::{Edge, TOO_DEAR, Vertex};
-use crate::tuning::{VIRTUAL_FIRST_MARGIN, VIRTUAL_LEAST_RAISE};
+use crate::tuning::{VIRTUAL_FIRST_MARGIN, VIRTUAL_RAISE};
 use search::Cost;
 
 #[derive(Default)]
@@ -26,16 +26,23 @@ impl Margins {
     }
 
     pub(super) fn edges(&self, terminals: &[Vertex]) -> Vec<Edge> {
-        let mean = self.joins.iter().map(|join| join.price).sum::<f64>() / self.joins.len() as f64;
+        let mean = self.mean_price();
         let edge = |(join, share): (&Join, &f64)| Edge {
             ends: join.ends.map(|end| terminals[end as usize]),
-            cost: ((join.price + share * mean.max(1.0)) as Cost).min(TOO_DEAR - 1) + 1,
+            cost: ((join.price + share * mean) as Cost).min(TOO_DEAR - 1) + 1,
         };
         self.joins.iter().zip(&self.shares).map(edge).collect()
     }
 
-    /// An optimum has used the edges of these numbers.
-    pub(super) fn raise(&mut self, used: &[usize]) {
-        used.iter().for_each(|&number| self.shares[number] = 2.0 * self.shares[number] + VIRTUAL_LEAST_RAISE);
+    /// An optimum has used the edges of these numbers, and so beaten the best real tree by the `saving`.
+    /// Much more than that would only lengthen the next listing.
+    pub(super) fn raise(&mut self, used: &[usize], saving: Cost) {
+        let each = saving as f64 / used.len() as f64;
+        let raise = VIRTUAL_RAISE.min(each.ceil() / self.mean_price());
+        used.iter().for_each(|&number| self.shares[number] = 2.0 * self.shares[number] + raise);
+    }
+
+    fn mean_price(&self) -> f64 {
+        (self.joins.iter().map(|join| join.price).sum::<f64>() / self.joins.len() as f64).max(1.0)
     }
 }

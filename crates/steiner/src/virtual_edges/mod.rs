@@ -25,7 +25,10 @@ use crate::evidence::{Notes, argument};
 use crate::graph::{Edge, EdgeId};
 use crate::method::{Gap, Method, Turn};
 use crate::part::{Part, Size};
-use crate::tuning::{GUESS_VIRTUAL_PER_TERMINAL, LISTING_MOST_RISE, VIRTUAL_SAMPLE_SIZE};
+use crate::tuning::{
+    GUESS_VIRTUAL_PER_TERMINAL, LISTING_MOST_RISE, VIRTUAL_DEAR_LISTING, VIRTUAL_SAMPLE_SIZE,
+    VIRTUAL_STALLED_SHRINKING,
+};
 use crate::{Technique, ladder, share};
 use pricing::Pricing;
 use search::Context;
@@ -36,6 +39,10 @@ pub(crate) struct VirtualEdges {
     trials: Trials,
     stage: Stage,
     is_priced: bool,
+    /// The least size at which a listing may be broken off for the LP.
+    sample_size: usize,
+    /// Raises would make the next listing dearer than the last, and the LP costs little beside that.
+    wants_new_prices: bool,
     work: u64,
     /// The part of its work that went into listings, and the last one's own forecast.
     listing_work: u64,
@@ -45,7 +52,7 @@ pub(crate) struct VirtualEdges {
 enum Stage {
     /// Lists the graph with the virtual edges. Before there are any, it lists only a sample of small components.
     Listing(Option<Box<Listing>>),
-    /// The LP on that sample.
+    /// The LP on all that has been listed.
     Pricing(Box<Pricing>),
     Trying,
     /// The prices have yet to be tried on all the known edges.
@@ -60,6 +67,8 @@ impl VirtualEdges {
             trials: Trials::new(part),
             stage: Stage::Listing(None),
             is_priced: false,
+            sample_size: VIRTUAL_SAMPLE_SIZE,
+            wants_new_prices: false,
             work: 0,
             listing_work: 0,
             listing_forecast: 0.0,
@@ -90,7 +99,6 @@ impl VirtualEdges {
             (goes_on && !matches!(self.stage, Stage::GaveUp)).then_some(())?;
             let effort = &mut Effort::new(self.work, &stopped);
             self.step(effort, show, stop);
-            self.work += effort.spent();
         }
         let added = self.trials.added();
         Some((self.trials.listed, added))
@@ -106,6 +114,7 @@ impl VirtualEdges {
     }
 
     fn step(&mut self, effort: &mut Effort, show: &mut dyn FnMut(&Listing), stop: &AtomicBool) {
+        let (work, spent) = (self.work, effort.spent());
         self.stage = match std::mem::replace(&mut self.stage, Stage::GaveUp) {
             Stage::Listing(under_way) => self.list(under_way, effort, show, stop).unwrap_or(Stage::GaveUp),
             Stage::Pricing(mut pricing) => {
@@ -124,6 +133,7 @@ impl VirtualEdges {
             Stage::Trying => match self.trials.advance(effort, stop) {
                 None => Stage::Trying,
                 Some(Verdict::TryAgain) => Stage::Untried,
+                Some(Verdict::ListAgain) if std::mem::take(&mut self.wants_new_prices) => self.price(effort),
                 Some(Verdict::ListAgain) => Stage::Listing(None),
                 Some(Verdict::Proved(listing, rest)) => {
                     let (part, stop) = (&self.trials.part, || stop.load(Ordering::Relaxed));
@@ -137,6 +147,7 @@ impl VirtualEdges {
             },
             ended => ended,
         };
+        self.work = work + effort.spent() - spent;
     }
 
     /// Adds one size to the listing. `None` if that would be too much.
@@ -152,10 +163,12 @@ impl VirtualEdges {
         let mut listing = under_way.or_else(|| Listing::new(part.graph(), &added).map(Box::new))?;
         let has_grown = grow(&mut listing, &|| stop.load(Ordering::Relaxed));
         effort.spend(listing.work() - before);
+        self.work += listing.work() - before;
         self.listing_work += listing.work() - before;
         self.listing_forecast = listing.forecast();
         has_grown.then_some(())?;
-        let is_sampled = !self.is_priced && listing.label_counts().count() == VIRTUAL_SAMPLE_SIZE;
+        let sizes = listing.label_counts().count();
+        let is_sampled = sizes >= self.sample_size && (!self.is_priced || self.is_stalled(&listing));
         if !listing.is_complete() && !is_sampled {
             return Some(Stage::Listing(Some(listing)));
         }
@@ -163,19 +176,36 @@ impl VirtualEdges {
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts()), work = listing.work(), edges = union.len(), "listed");
         if listing.is_complete() {
             show(&listing);
+            self.wants_new_prices = listing.work() > VIRTUAL_DEAR_LISTING * self.other_work();
             self.trials.try_listing(whole_witness(part.graph(), &added, &union), &union);
             return Some(Stage::Trying);
         }
         self.trials.learn(&union);
-        Some(Stage::Pricing(
-            effort.to_the_end(|effort| Pricing::new(&self.trials.known.graph, effort).into()),
-        ))
+        self.sample_size = 2 * sizes;
+        Some(self.price(effort))
+    }
+
+    fn price(&self, effort: &mut Effort) -> Stage {
+        Stage::Pricing(effort.to_the_end(|effort| Pricing::new(&self.trials.known.graph, effort).into()))
+    }
+
+    /// That of the LPs and the trials.
+    fn other_work(&self) -> u64 {
+        self.work - self.listing_work
+    }
+
+    /// A listing that does not shrink has met components that undercut the prices, since the LP has not seen them.
+    fn is_stalled(&self, listing: &Listing) -> bool {
+        let [last, before] = [0, 1].map(|back| listing.label_counts().nth_back(back).unwrap_or(0));
+        !self.trials.was_complete
+            && last as f64 >= VIRTUAL_STALLED_SHRINKING * before as f64
+            && listing.label_counts().all(|count| count <= 2 * last)
+            && listing.work() > self.other_work()
     }
 
     /// Once its work beside the listings is far beyond its guess, it is solving graphs as hard as the map itself, over and over.
     fn work_left(&self) -> f64 {
-        let (guess, rest) =
-            (Self::guess(Size::of(self.trials.part.graph())), (self.work - self.listing_work) as f64);
+        let (guess, rest) = (Self::guess(Size::of(self.trials.part.graph())), self.other_work() as f64);
         (guess - self.work as f64).max(self.listing_forecast).max(rest * rest / guess)
     }
 }
@@ -205,7 +235,6 @@ impl Method for VirtualEdges {
             while effort.remains() && !stopped() && !matches!(self.stage, Stage::Proved(..) | Stage::GaveUp) {
                 self.step(effort, &mut |_| {}, stop);
             }
-            self.work += effort.spent();
         };
         if share::aside(share::threads(), advance, &|| context.interrupted()).is_err() {
             return Turn::GaveUp;

@@ -57,3 +57,23 @@ fn the_prices_add_up_to_the_bound_and_no_component_undercuts_them() {
         assert!(optimum(&relaxed) as f64 > 0.995 * fine(total) as f64, "seed {seed}");
     }
 }
+
+#[test]
+fn new_prices_in_place_of_raised_ones_lead_to_the_same_optimum() {
+    let mut repriced = 0;
+    for seed in 0..240 {
+        let graph = streets(seed, 22);
+        let part = Part::new(graph.clone(), Vec::new(), Settings::default(), new_solver);
+        let (mut method, mut was_repriced) = (VirtualEdges::new(part.into()), false);
+        while !matches!(method.stage, Stage::Proved(_) | Stage::GaveUp) {
+            method.wants_new_prices = method.trials.was_complete && !was_repriced;
+            method.step(&mut Effort::new(u64::MAX, &|| false), &mut |_| {}, &AtomicBool::new(false));
+            was_repriced |= method.trials.was_complete && matches!(method.stage, Stage::Pricing(_));
+        }
+        if was_repriced && matches!(method.stage, Stage::Proved(_)) {
+            assert_eq!(method.trials.cutoff, optimum(&graph), "seed {seed}");
+            repriced += 1;
+        }
+    }
+    assert!(repriced > 0);
+}

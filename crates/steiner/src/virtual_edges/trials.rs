@@ -160,7 +160,7 @@ impl Trials {
         let used: Vec<_> =
             tree.edges.iter().filter_map(|&edge| (edge as usize).checked_sub(real_count)).collect();
         tracing::trace!(tree.cost, self.cutoff, used = used.len(), work = solver.work(), "solved");
-        self.margins.raise(&used);
+        self.margins.raise(&used, self.cutoff - tree.cost);
         if let Scope::Listed(_) = scope {
             self.bound = tree.cost;
         }
