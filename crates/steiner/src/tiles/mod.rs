@@ -3,8 +3,7 @@
 //! The map is cut into *homes*. A first round gives advice on each: prices for virtual edges, where its listing would not
 //! end without them, and how far its subtrees reach. A second lists each home's components within a *window* that is
 //! wide enough for those, and has the checker pass that. Windows that prove too narrow are listed again, and so are all
-//! if an optimum of what they leave uses a virtual edge. So where there are such edges, the checks run while that optimum
-//! is sought. One worker alone does not come here, since windows overlap.
+//! if an optimum of what they leave uses a virtual edge. One worker alone does not come here, since windows overlap.
 
 mod atlas;
 mod cells;
@@ -16,7 +15,6 @@ mod window;
 pub(crate) use atlas::{Shelf, after_first_pass};
 pub(crate) use task::{KIND, Round, run};
 
-use crate::Assurance;
 use crate::components;
 use crate::effort::Effort;
 use crate::graph::{Edge, EdgeId, Graph};
@@ -24,7 +22,7 @@ use crate::heuristic::Tree;
 use crate::share;
 use crate::tuning::{SLICE_WORK, TILE_SPARE_RINGS};
 use crate::virtual_edges::{Margins, Trials, Verdict};
-use atlas::{Atlas, Original};
+use atlas::Atlas;
 use cells::Cell;
 use proof::format::{Argument, Listing};
 use search::flaws::{Flaw, is_planted};
@@ -44,8 +42,6 @@ pub(crate) struct Tiling {
     /// By window. Each is about the present windows and prices.
     sheets: Vec<Option<Sheet>>,
     trials: Option<Trials>,
-    /// Of the sheets, while the trials find out whether their prices will do.
-    checks: Option<Batch>,
     /// The cost of the trials' last tree that it has offered.
     offered: Cost,
 }
@@ -56,8 +52,6 @@ enum Stage {
     HandedOut(Batch),
     Answered,
     Trying,
-    /// Only the windows' receipts are missing.
-    Checking(Listing, Argument),
 }
 
 pub(crate) enum Turn {
@@ -80,7 +74,7 @@ impl Tiling {
     /// It hands out that round first.
     pub fn resume(shelf: Arc<Shelf>, round: Round) -> Self {
         let sheets = (0..round.homes).map(|_| None).collect();
-        Self { shelf, round, stage: Stage::ToHandOut, sheets, trials: None, checks: None, offered: Cost::MAX }
+        Self { shelf, round, stage: Stage::ToHandOut, sheets, trials: None, offered: Cost::MAX }
     }
 
     /// Whether what it has found is about this graph.
@@ -116,12 +110,11 @@ impl Tiling {
                 }
                 return Ok(Turn::Paused);
             }
-            Stage::Answered => return Ok(self.conclude_round(original, context)),
-            Stage::Checking(..) => return self.await_checks(atlas, context),
+            Stage::Answered => return Ok(self.conclude_round(atlas)),
             Stage::Trying => {}
         }
         let Some(trials) = &mut self.trials else { return Ok(Turn::GaveUp) };
-        let (mut verdict, added) = (None, trials.added());
+        let mut verdict = None;
         let advance = |stop: &AtomicBool| {
             verdict = trials.advance(&mut Effort::new(SLICE_WORK, &|| stop.load(Relaxed)), stop);
         };
@@ -130,13 +123,10 @@ impl Tiling {
         if verdict.is_some() && std::mem::replace(&mut self.offered, trials.cutoff) > trials.cutoff {
             original.solution(&trials.best).into_iter().for_each(|found| context.offer(found));
         }
-        self.checks.take_if(|_| trials.added() != added);
         Ok(match verdict {
             None => Turn::Paused,
-            Some(Verdict::Proved(listing, rest)) => {
-                self.stage = Stage::Checking(listing, rest);
-                Turn::Paused
-            }
+            Some(Verdict::Proved(listing, rest)) => Tree::spanning(atlas.graph(), &trials.best)
+                .map_or(Turn::GaveUp, |tree| Turn::Proved(listing, rest, tree)),
             Some(Verdict::TryAgain) => {
                 trials.try_prices();
                 Turn::Paused
@@ -150,25 +140,7 @@ impl Tiling {
         })
     }
 
-    fn await_checks(&mut self, atlas: &Atlas, context: &dyn Context) -> Result<Turn, Failure> {
-        let outputs = match &mut self.checks {
-            Some(checks) => checks.advance(run, &|| context.interrupted())?,
-            None => Some(Vec::new()),
-        };
-        let Some(outputs) = outputs else { return Ok(Turn::Paused) };
-        let stage = std::mem::replace(&mut self.stage, Stage::Trying);
-        let tree = self.trials.take().and_then(|trials| Tree::spanning(atlas.graph(), &trials.best));
-        let (Stage::Checking(mut listing, rest), Some(tree)) = (stage, tree) else { return Ok(Turn::GaveUp) };
-        for (window, output) in listing.windows.iter_mut().zip(outputs) {
-            let receipt = Sheet::decode(&output, atlas)?.and_then(|sheet| sheet.receipt);
-            let Some((receipt, work)) = receipt else { return Ok(Turn::GaveUp) };
-            (window.receipt, window.work) = (Some(receipt), work);
-        }
-        Ok(Turn::Proved(listing, rest, tree))
-    }
-
-    fn conclude_round(&mut self, original: &Original, context: &dyn Context) -> Turn {
-        let atlas = &*original.atlas;
+    fn conclude_round(&mut self, atlas: &Atlas) -> Turn {
         if self.round.numbers().iter().any(|&number| self.sheets[usize::from(number)].is_none()) {
             return Turn::GaveUp;
         }
@@ -199,9 +171,6 @@ impl Tiling {
             return Turn::Kept(listing, edges);
         }
         self.trials.get_or_insert_with(|| trials_of(atlas, added, &[])).try_listing(listing, &edges);
-        let is_checked = atlas.part.settings().assurance != Assurance::Plain;
-        self.checks =
-            is_checked.then(|| context.board().post(self.round.checks(&original.block, &self.sheets)));
         self.stage = Stage::Trying;
         Turn::Paused
     }

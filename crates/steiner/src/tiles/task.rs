@@ -62,15 +62,6 @@ impl Round {
         self.numbers().into_iter().map(task).collect()
     }
 
-    /// Those that have the checker pass each window's sheet.
-    pub(super) fn checks(&self, atlas: &Block, sheets: &[Option<Sheet>]) -> Vec<Task> {
-        let round = Block::new(self.bookmark());
-        let inputs = |(number, sheet)| {
-            vec![atlas.clone(), round.clone(), Block::new(vec![number]), tasks::block(sheet)]
-        };
-        (0..).zip(sheets).map(|window| Task::new(KIND, inputs(window))).collect()
-    }
-
     /// The window that each tile is.
     pub(super) fn numbers(&self) -> Vec<u8> {
         match &self.kind {
@@ -116,10 +107,9 @@ fn are_virtual(atlas: &Atlas, edges: &[Edge]) -> bool {
 
 /// Runs one tile.
 pub(crate) fn run(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let [atlas, round, number, sheet @ ..] = task.inputs() else { return Err(foreign()) };
+    let [atlas, round, number] = task.inputs() else { return Err(foreign()) };
     let (atlas, round) = Atlas::in_block(atlas).zip(Round::decode(round.bytes())).ok_or_else(foreign)?;
     let (round, number) = (round?, tasks::decode(number.bytes())?);
     (round.fits(atlas) && number < round.homes).then_some(()).ok_or_else(foreign)?;
-    let sheet = sheet.first().map(|sheet| Sheet::decode(sheet.bytes(), atlas)).transpose()?.flatten();
-    tasks::on_one_thread(|stop| window::run(atlas, &round, number, sheet, stop), interrupted)
+    tasks::on_one_thread(|stop| window::run(atlas, &round, number, stop), interrupted)
 }

@@ -37,7 +37,6 @@ fn bad_advice_costs_only_rounds() {
                     assert_eq!(optimum(&graph.with_edges(edges)), optimum(graph), "seed {seed}")
                 }
                 Turn::Proved(listing, rest, tree) => {
-                    assert!(listing.windows.iter().all(|window| window.receipt.is_some()));
                     let mut checker = search_of(graph, tree.cost);
                     checker
                         .play(

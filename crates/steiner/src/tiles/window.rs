@@ -17,28 +17,13 @@ use proof::format::Window;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// A sheet that is `listed` is only checked. `None` if this is no map whose components can be listed, or it was stopped.
-pub(super) fn run(
-    atlas: &Atlas,
-    round: &Round,
-    number: u8,
-    listed: Option<Sheet>,
-    stop: &AtomicBool,
-) -> Option<Sheet> {
+/// `None` if this is no map whose components can be listed, or it was stopped.
+pub(super) fn run(atlas: &Atlas, round: &Round, number: u8, stop: &AtomicBool) -> Option<Sheet> {
     let (home, started) =
         (Home { atlas, homes: &atlas.cells.homes(round.homes), number }, std::time::Instant::now());
     let sheet = match &round.kind {
         Kind::Advise => home.advise(stop),
-        Kind::List { added, windows, .. } => {
-            let cells = &windows[usize::from(number)];
-            let check = |sheet| home.check(cells, added, sheet, stop);
-            match listed {
-                Some(sheet) => check(sheet),
-                None if added.is_empty() => home.list(cells, added, stop).and_then(check),
-                // The prices may yet change, and the check takes longer than the listing.
-                None => home.list(cells, added, stop),
-            }
-        }
+        Kind::List { added, windows, .. } => home.list(&windows[usize::from(number)], added, stop),
     };
     tracing::trace!(number, took = ?started.elapsed(), edges = sheet.as_ref().map(|sheet| sheet.edges.len()), "tile");
     Some(Sheet { atlas: atlas.name, ..sheet? })
@@ -132,12 +117,9 @@ impl Home<'_> {
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
         is_complete.then_some(())?;
         let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
-        Some(Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() })
-    }
-
-    fn check(&self, cells: &[Cell], added: &[Edge], mut sheet: Sheet, stop: &AtomicBool) -> Option<Sheet> {
+        let mut sheet = Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() };
+        drop(listing);
         if self.atlas.part.settings().assurance != Assurance::Plain {
-            let (graph, homes, stop) = (self.atlas.graph(), self.all_homes(), || stop.load(Relaxed));
             let listing = proof::format::Listing { homes, ..components::witness(graph, added, Vec::new()) };
             sheet.receipt = Some(check_window(graph, &listing, &self.witness(cells, &sheet), &stop)?);
         }
