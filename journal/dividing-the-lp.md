@@ -67,3 +67,37 @@ The planner counts only the work that it could have done meanwhile. Its steps, c
 
 A planner with three threads or fewer sends the rounding by paths, and the search of the support, to a helper, and goes on (`branch/cuts/rounding/errand.rs`). They read the same two blocks.
 Their trees come a round late, so a focused LP still settles its small disputes itself. With the budget of a spare thread the support took 4.5 s and two rounds to answer, though 98% of its gain came in the first 0.5 s. So it gets the smaller one.
+
+## Where it stands
+
+`leipzig-drops`, verified. Six peers of one thread, in one site, shared four cores with the run on one thread. Nothing was run on 30.
+
+| Seconds to | Probed | The LP's start | Its seventh round | Proved |
+|---|---|---|---|---|
+| One thread | 10.8 | 19.7 | 35.2 | 91 |
+| Six peers | 6.2 | 15.7 | 29.3 | 63 |
+
+**Most of that difference is not the tasks'.** They took seven rounds from 15.5 s to 13.6, with five helpers on two cores. The rest came in the tail, where two runs differ by luck.
+
+| In that run | The tasks' time, with second copies and waits for a core | The planner waited | Critical path |
+|---|---|---|---|
+| Probing | 19.4 s | 3.9 s | |
+| Flows | 18.7 s | 4.2 s | 0.38 of 1.84 × 10^9 units |
+| Paths, and the support | 9.0 s | Only where the LP had outrun the support | |
+
+A task of flows takes some 15 ms before its first sink, to copy the graph and build an empty flow. On three shaped sites of two, `leipzig-revenue` was proved in 53 s. Maps with a reach, and fine meshes, were not run on a fleet.
+
+**The planner's death.** Killed after its sixth round, 4 s after a draft, it was rescued in 0.6 s, and its successor had ended the same round 6.5 s after the kill. But that run's drafts were up to 18 s apart.
+A planner with one thread now saves twice as often, and they were 9 to 10 s apart. So the worst moment should cost about 12 s. It costs more just after the LP has given way to the reductions: 18 s passed there without a draft.
+An LP that posts tasks has no [standby](standby.md).
+
+**A million premises** (`region.py`, seed 7, `drops`), on one thread, in 5.2 GB. Probing took 5.2 million edges to 2.8 by 186 s, of which 157 were tasks. The LP began at 342 s, and a round took 35 to 60 s. **The gap was 0.78% at 567 s**, where the target is 0.1% at 600.
+A saved root was 114 MB. No fleet was tried. It should save about 200 s, which is three or four more rounds.
+
+## What to try next
+
+1. **Places as tasks.** From the eighth round on, which is half the time, the work is local. A place that is an LP of its own can travel as f5dcb2e2's windows did: its `lp/windows/rows.rs` carries rows and their zero-half parts both ways.
+   A place that is too large can be split into shifting windows with frozen duals, as above.
+2. **The 9 s between probing and the LP** are serial, and 155 s for a million premises. The extensions' tests are local, and threads already run them side by side.
+3. **The witness and check of a bound that is only shown**, about a tenth of the planner's time.
+4. **Reuse was not built.** A variant could take over only probing's windows, and those would need seeds that do not move when a vertex is added. No task of the LP is ever the same twice. For 5 s it needs the original's saved root instead.
