@@ -95,9 +95,11 @@ impl Setup {
     pub fn with_rival_plans(mut self, is_on: bool, mut dice: Dice) -> Self {
         if is_on && !self.intents[0].endless {
             self = self.with_subjects(|| Subject::tables(&mut dice));
-            let steps = Duration::from_secs(2).div_duration_f64(self.physics.node_time).min(400.0) as u32;
-            self.subjects[0].slow_presolve(steps, steps);
-            self.faults.extend(parting(self.calm_at, &mut dice));
+            self.subjects[0].slow_presolve(6, 6);
+            // The parting must outlast a rescue from another site, and the searches must outlast the parting.
+            self.physics.node_time = dice.millis(500.0, 1000.0);
+            self.calm_at = self.calm_at.max(Duration::from_secs(25));
+            self.faults.extend(parting(&mut dice));
         }
         self
     }

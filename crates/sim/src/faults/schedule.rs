@@ -287,11 +287,11 @@ fn partition(cut: Cut, dice: &mut Dice) -> Harm {
 }
 
 /// Sites, and halves of them, lose each other as soon as a job is acknowledged.
-pub(crate) fn parting(calm_at: Time, dice: &mut Dice) -> [Fault; 2] {
+pub(crate) fn parting(dice: &mut Dice) -> [Fault; 2] {
     [Cut::BetweenAllSites, Cut::AroundVictims].map(|cut| Fault {
         trigger: Trigger::On { moment: Moment::Acknowledgement, skip: 0, delay: dice.millis(50.0, 500.0) },
         victims: Victims::Share(40),
         harm: Harm::Partition { cut, one_way: false, flapping: None },
-        lasts: calm_at / 2 + dice.up_to(calm_at / 2),
+        lasts: dice.millis(12_000.0, 20_000.0),
     })
 }
