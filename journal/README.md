@@ -64,6 +64,7 @@ Read these five first:
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [full-components](full-components.md) | Listing the full components leaves one edge in fifty of a raster, and never ends on roads |
+| [slow-by-luck](slow-by-luck.md) | Probing that could not pay, prices from too small a sample, a home in two parts, and where plain maps still spend their time |
 | [virtual-edges](virtual-edges.md) | Edges at the LP's prices make it end, and make up the LP's gap place by place |
 | [windows](windows.md) | A map is priced, listed and checked window by window, so that threads and peers can share its root |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |

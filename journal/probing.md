@@ -108,6 +108,4 @@ Processor seconds at e6daff12, verified, one thread, single runs, with probing a
 | `lauf-exchange`, likewise | 26% | 2.7 | 4.6 |
 | `cc6-3nu`, with prizes | 10% | **7.9** | 1.2 |
 
-`fibre`'s buildings are groups in disguise. Its windows do shrink, so the sample lets probing go on, though the solve is no shorter for it.
-A floor of a tenth on the sites' share would mend that suite, but it was not built: no real map with few sites was timed, and the floor would rest on these files alone.
-A better test would hold the sample against what the classical reductions take from the same windows. `cc6-3nu` was not traced.
+Neither `fibre` nor `cc6-3nu` is probed any more: [slow-by-luck](slow-by-luck.md) has the causes and the rules.
