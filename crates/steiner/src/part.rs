@@ -53,12 +53,12 @@ impl Size {
     /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the
     /// others blinds the tests by distances, and ties far streets together.
     pub fn plain_share(self) -> f64 {
-        let rims = if self.is_left_to_the_lp() {
-            1.0
-        } else {
-            2.0 * self.rim_points as f64 / (self.edges + 1) as f64
-        };
-        1.0 - rims.min(MOST_RIM_SHARE)
+        if self.is_left_to_the_lp() { 1.0 - MOST_RIM_SHARE } else { self.counted_plain_share() }
+    }
+
+    /// The same, as counted, even for a map that is left to the LP.
+    pub fn counted_plain_share(self) -> f64 {
+        1.0 - (2.0 * self.rim_points as f64 / (self.edges + 1) as f64).min(MOST_RIM_SHARE)
     }
 
     /// Whether it is a large map whose sites have a reach. Tests by distances take longer there than they save the LP.

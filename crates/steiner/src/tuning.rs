@@ -522,6 +522,8 @@ pub(crate) const SOURCE_CREEPS: f64 = 10.0;
 /// Each time that wide cuts have enclosed the map so often, one more site in turn may search only so many junctions.
 pub(crate) const WIDE_CUTS_FREE_PASSES: usize = 4;
 pub(crate) const WIDE_CUT_RATIONED_JUNCTIONS: usize = 200;
+/// Below this creep only cuts round an eighth of the map count, or an LP that lacks many would seem to have them all.
+pub(crate) const WIDE_CUTS_RATIONED_CREEP: f64 = 0.006;
 /// The inside of a rim is looked for among so many junctions for each way across it.
 pub(crate) const RIM_MOST_JUNCTIONS_PER_INLET: usize = 20;
 /// A group with no row gets one if it falls short by this many times what the others do, within these limits.

@@ -15,7 +15,7 @@ use crate::graph::Vertex;
 use crate::tuning::{
     PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS, TOUR_MOST_CUTS_PER_SINK,
     TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS,
-    WIDE_CUTS_FREE_PASSES,
+    WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -272,7 +272,9 @@ impl<'a> Flow<'a> {
         if self.reached.len() < WIDE_CUT_LEAST_JUNCTIONS {
             return;
         }
-        self.enclosed += self.reached.len();
+        if self.creep > WIDE_CUTS_RATIONED_CREEP || 8 * self.reached.len() > self.states.len() {
+            self.enclosed += self.reached.len();
+        }
         for slot in Vec::from_iter(self.crossing()) {
             let link = &mut self.links[slot];
             // There is no next cut beyond a source. And a hub's edge is short, but only one of them may be used.

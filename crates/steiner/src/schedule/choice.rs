@@ -55,7 +55,10 @@ pub(super) fn next(
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
     let forecast = |reduction: Reduction| {
         let known = known.yields[reduction as usize];
-        (known.work(size.edges) + lost as f64) / known.share(pruned) / size.plain_share().powi(2)
+        // What does not pay is worth ruling out even where tests by distances are not.
+        let plain =
+            if reduction == Reduction::Prizes { size.counted_plain_share() } else { size.plain_share() };
+        (known.work(size.edges) + lost as f64) / known.share(pruned) / plain.powi(2)
     };
     let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
     match least(allowed, forecast) {
