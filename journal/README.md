@@ -61,6 +61,7 @@ Read these five first:
 | [root-of-a-region](root-of-a-region.md) | No step before the LP grows faster than the map, and the checker works beside it |
 | [first-tree-with-drops](first-tree-with-drops.md) | The first tree lays too many streets on purpose, and prunes them |
 | [root-threads](root-threads.md) | How the cut LP and the program over subsets use a machine's threads |
+| [serial-stretches](serial-stretches.md) | What held up a region's threads, and what now runs beside the solver |
 | [presolve-threads](presolve-threads.md) | What presolve shares among threads, and what stays serial |
 | [extended-reductions](extended-reductions.md) | One search over small subtrees serves all the extended tests |
 | [full-components](full-components.md) | Listing the full components leaves one edge in fifty of a raster, and never ends on roads |
