@@ -63,6 +63,6 @@ A test of this first expected every running job to be shown with a tree. One tha
 
 ## Left open
 
-- The flag is lost if every peer that knew it restarts while the file is in one site. Such a job [waits for its file](bugs/a-restart-makes-answers-wait-for-files.md), as all did before.
+- Only a peer that lacks the file [stores the flag](bugs/a-restart-makes-answers-wait-for-files.md). It is still lost if the last site restarts before any other has heard of the job from it.
 - A job of which no record is left, but only a floor, cannot be forgotten, since a tombstone holds the job's spec. `gridwise recover` gives it up.
 - A peer lists a long history at 192 jobs in 2.5 s while their files are on their way. A read of one job does not wait for that, but the list of jobs at that peer does.

@@ -14,8 +14,10 @@ pub enum Upload {
     /// Another site has had the file, or the fleet has no other. A record that does not say is taken for this.
     #[default]
     Abroad,
-    /// So has this peer's disk, or else the disks of two sites.
+    /// So has this peer's disk.
     Stored,
+    /// The disks of two sites had it before this one did. A boot could not find that out again if only one is left.
+    StoredElsewhere,
 }
 
 /// What one boot has heard of other disks. Any two sites that hold the file soon find it out again.
@@ -32,7 +34,7 @@ pub(super) enum Elsewhere {
 impl Upload {
     /// For a record with this mark. Most marks say as much themselves, which spares a write.
     pub(super) fn beside(self, mark: Mark) -> Self {
-        if mark.needed_the_file() { self.min(Self::Abroad) } else { self }
+        if mark.needed_the_file() && self == Self::Stored { Self::Abroad } else { self }
     }
 
     /// The first records of format 10 end before it.

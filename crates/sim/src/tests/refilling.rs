@@ -165,9 +165,7 @@ fn nor_do_they_after_every_peer_has_restarted() {
         history.wait_until(|history| history.fleet.status_at(2, job).is_some());
     }
     let waited = history.fleet.world.now() - began;
-    known::fails("a-restart-makes-answers-wait-for-files", "answers waited", || {
-        assert!(waited < Duration::from_secs(15), "answers waited {waited:?}");
-    });
+    assert!(waited < Duration::from_secs(15), "answers waited {waited:?}");
 }
 
 #[test]

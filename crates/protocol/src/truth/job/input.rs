@@ -32,7 +32,9 @@ impl Job {
 
     /// Whether two sites are known to have had it on their disks. Its verdict then no longer waits for the file.
     pub fn was_stored_twice(&self) -> bool {
-        self.elsewhere == Elsewhere::StoredTwice || self.acknowledged.is_any()
+        self.elsewhere == Elsewhere::StoredTwice
+            || self.upload == Upload::StoredElsewhere
+            || self.acknowledged.is_any()
     }
 
     /// Another peer has said so.
@@ -78,7 +80,7 @@ impl Job {
             self.on_stored_twice();
         }
         if self.upload == Upload::Abroad && (self.file.is_surely_on_disk() || self.was_stored_twice()) {
-            self.upload = Upload::Stored;
+            self.upload = if self.file.is_held() { Upload::Stored } else { Upload::StoredElsewhere };
         }
     }
 
@@ -91,7 +93,7 @@ impl Job {
 
     /// Whether the disk lacks a file that it has had, or that two sites have, which no broken upload could explain.
     pub fn has_lost_file(&self) -> bool {
-        self.file.is_torn() || (self.disk.upload() == Some(Upload::Stored) && !self.file.may_be_on_disk())
+        self.file.is_torn() || (self.disk.upload() >= Some(Upload::Stored) && !self.file.may_be_on_disk())
     }
 
     /// Whether this peer lacks the file, and has no memory to fetch it.
