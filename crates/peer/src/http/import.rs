@@ -5,7 +5,6 @@ use super::map_task::{Done, Task, write_json};
 use super::refusal::{Outcome, bad_input};
 use super::state::Shared;
 use super::{map_work, submit};
-use api::ErrorKind;
 use axum::body::Body;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,9 +14,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 use std::io::Write;
 use utoipa::ToSchema;
-
-/// The command has no such limit.
-const MOST_BYTES: usize = 32 << 20;
 
 /// Either `roads` and `sites`, or `towns`. The fields are the flags of `gridwise import`.
 #[derive(Deserialize, ToSchema)]
@@ -174,8 +170,5 @@ pub async fn import(state: Shared, body: Body) -> Outcome<Response> {
     // First, so that no body waits in memory.
     let _turn = state.queues.for_an_import().await;
     let (body, ..) = submit::receive(&state, body).await?;
-    if body.len() > MOST_BYTES {
-        return Err(ErrorKind::TooLarge.because("for files this large, use `gridwise import`").into());
-    }
     map_work::run(&state, Task::Import, [body.into()]).await.map(json)
 }

@@ -7,7 +7,7 @@ use super::checkpoints::{Checkpoint, Found, Progress};
 use crate::base::message::{KeptOffer, PlanOffer};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use crate::{BlobId, Bytes, Digest, MAX_BLOB_BYTES, Time};
+use crate::{BlobId, Bytes, Digest, MAX_PACKED_BYTES, Time};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
@@ -107,7 +107,7 @@ impl Kept {
 
     /// Ledgers that come without their plan.
     pub fn on_ledgers(&mut self, ledgers: Snapshot, out: &Outbox) {
-        if !self.is_released() && ledgers.plan.id.length as usize <= MAX_BLOB_BYTES {
+        if !self.is_released() && ledgers.plan.id.length as usize <= MAX_PACKED_BYTES {
             self.merge(ledgers);
             self.load(out);
             self.await_plan(out);

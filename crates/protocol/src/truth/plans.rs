@@ -12,7 +12,7 @@ use crate::base::load::Input;
 use crate::base::message::{PlanOffer, Reach};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
-use crate::{BlobId, Bytes, Effect, JobId, Load, MAX_BLOB_BYTES, Time};
+use crate::{BlobId, Bytes, Effect, JobId, Load, MAX_PACKED_BYTES, Time};
 use search::Instance;
 use search::flaws::{Flaw, is_planted};
 use search::tasks::{Name, Output};
@@ -194,7 +194,7 @@ impl Plans {
         self.declined = (!self.has_room_for(offer, fit)).then_some(offer.id);
         let wanted = self.wanted.map(|(wanted, _)| wanted);
         let is_beaten = wanted.is_some_and(|wanted| wanted > offer && wanted.id != offer.id);
-        if self.declined.is_some() || is_beaten || offer.id.length as usize > MAX_BLOB_BYTES {
+        if self.declined.is_some() || is_beaten || offer.id.length as usize > MAX_PACKED_BYTES {
             return false;
         }
         self.wanted = Some((wanted.map_or(offer, |wanted| wanted.max(offer)), out.now()));
