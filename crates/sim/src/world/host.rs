@@ -237,6 +237,7 @@ impl World {
         if !self.network.connects(from, to, now) {
             return;
         }
+        let Some(wait) = self.network.leave(from, lane, message.len(), now) else { return };
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);
         for time in self
             .network
@@ -245,7 +246,7 @@ impl World {
             .flatten()
         {
             self.agenda.at(
-                time,
+                time + wait,
                 Happening::Arrival {
                     from,
                     life: sender.life,

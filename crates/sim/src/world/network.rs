@@ -3,6 +3,8 @@
 use crate::dice::Dice;
 use protocol::{Lane, Site, Time};
 use scenario::Shape;
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 const NEAR: Duration = Duration::from_micros(100);
@@ -61,8 +63,8 @@ pub(crate) struct Link {
 
 impl Link {
     /// When the last byte has left. The message delays those of later lanes, and never of earlier ones.
-    fn transmit(&mut self, lane: Lane, bytes: u64, shape: &Shape, now: Time) -> Option<Time> {
-        let duration = Duration::from_nanos(bytes * 8000 / u64::from(shape.mbit.get()));
+    fn transmit(&mut self, lane: Lane, bytes: u64, mbit: NonZeroU32, now: Time) -> Option<Time> {
+        let duration = Duration::from_nanos(bytes * 8000 / u64::from(mbit.get()));
         if self.free_at[lane as usize] > now + LONGEST_QUEUE {
             return None;
         }
@@ -79,6 +81,9 @@ pub(crate) struct Network {
     pub links: Vec<Link>,
     pub shape: Shape,
     pub weather: Weather,
+    /// What one machine can send in all, if that is limited, and each one's queue.
+    pub machine_mbit: Option<NonZeroU32>,
+    machines: BTreeMap<usize, Link>,
     /// Each with the time at which it heals.
     partitions: Vec<(Partition, Time)>,
     dice: Dice,
@@ -93,6 +98,8 @@ impl Network {
             links,
             shape: Shape::default(),
             weather: Weather::default(),
+            machine_mbit: None,
+            machines: BTreeMap::new(),
             partitions: Vec::new(),
             dice,
         }
@@ -119,6 +126,12 @@ impl Network {
         })
     }
 
+    /// How long the message takes to leave its machine. `None` if it is dropped there.
+    pub fn leave(&mut self, machine: usize, lane: Lane, length: usize, now: Time) -> Option<Duration> {
+        let Some(mbit) = self.machine_mbit else { return Some(Duration::ZERO) };
+        Some(self.machines.entry(machine).or_default().transmit(lane, wire_bytes(length), mbit, now)? - now)
+    }
+
     /// When the message arrives, and when its duplicate does.
     pub fn carry(&mut self, from: Site, to: Site, lane: Lane, length: usize, now: Time) -> [Option<Time>; 2] {
         let bytes = wire_bytes(length);
@@ -127,7 +140,7 @@ impl Network {
         } else {
             let link = &mut self.links[usize::from(from) * self.sites + usize::from(to)];
             let delay = Duration::from_millis(self.shape.round_trip_ms.into()) / 2;
-            link.transmit(lane, bytes, &self.shape, now).map(|sent| sent + delay)
+            link.transmit(lane, bytes, self.shape.mbit, now).map(|sent| sent + delay)
         };
         let Weather { loss_percent, duplicate_percent, delay_percent, delay } = self.weather;
         let Some(arrival) = arrival.filter(|_| !self.dice.percent(loss_percent)) else { return [None; 2] };
