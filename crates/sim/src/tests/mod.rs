@@ -37,6 +37,7 @@ mod thin_links;
 mod tiles;
 mod transcripts;
 mod turns;
+mod uploading;
 
 use crate::world::Physics;
 use protocol::{Site, Timing};

@@ -1,0 +1,81 @@
+//! How soon files are acknowledged and solved behind slow links, and what that sends.
+
+use super::stage::{Stage, job};
+use crate::world::Sighting;
+use protocol::{Key, Reply, Request};
+use std::time::Duration;
+
+/// In seconds from the submission, and in copies of the files.
+#[derive(Debug, Default)]
+struct Timeline {
+    acknowledged: f64,
+    solving: f64,
+    everywhere: f64,
+    copies_between_sites: f64,
+    copies_from_the_first_peer: f64,
+}
+
+/// The files go to the peer with that place in its site. Each presolve outlasts the run.
+fn upload(peers_per_site: usize, place: usize, files: &[usize]) -> Timeline {
+    let subjects = files.iter().map(|&bytes| job(1, bytes)).collect();
+    let mut fleet = Stage::new(3, peers_per_site, Duration::from_secs(100), subjects);
+    let (all, first) = (fleet.ranked.clone(), fleet.ranked[place]);
+    fleet.ask(first, Request::Ticket);
+    fleet.wait(5.0);
+    fleet.world.network.machine_mbit = std::env::var("M").ok().map(|it| it.parse().unwrap());
+    let jobs = fleet.submit(first, 0..files.len());
+    let (mut timeline, mut replies, total) = (Timeline::default(), 0, files.iter().sum::<usize>() as f64);
+    for seconds in (1..500).map(|step| f64::from(step) / 20.0) {
+        let world = &fleet.world;
+        let busy: usize =
+            world.live().map(|one| world.peer(one).unwrap().stats(world.time_at(one)).busy).sum();
+        if seconds % 1.0 == 0.0 && jobs.len() > 1 {
+            print!("{busy} ");
+        }
+        let waits = [
+            (replies < jobs.len(), &mut timeline.acknowledged),
+            (busy < jobs.len().min(all.len()), &mut timeline.solving),
+            (
+                jobs.iter().any(|&job| fleet.have_stored(&all, Key::File(job)) < all.len()),
+                &mut timeline.everywhere,
+            ),
+        ];
+        if !waits[0].0 && !waits[2].0 {
+            break;
+        }
+        waits.into_iter().filter(|(waits, _)| *waits).for_each(|(_, time)| *time = seconds);
+        fleet.wait(0.05);
+        let mut refused = Vec::new();
+        let site = |machine: usize| fleet.world.machines[machine].id.site;
+        for (_, from, seen) in fleet.log.drain(..) {
+            match seen {
+                Sighting::Replied(_, Reply::Job(_)) => replies += 1,
+                Sighting::Replied(number, _) => refused.push(number as usize),
+                Sighting::Sent { to, message } => {
+                    let copies = |counts: bool| if counts { message.len() as f64 / total } else { 0.0 };
+                    timeline.copies_between_sites += copies(site(from) != site(to));
+                    timeline.copies_from_the_first_peer += copies(from == first);
+                }
+                _ => {}
+            }
+        }
+        for number in refused {
+            fleet.submit_with(fleet.ticket.clone().unwrap(), first, number..number + 1);
+        }
+    }
+    println!("{} files to place {place} of 3 x {peers_per_site}: {timeline:.2?}", files.len());
+    timeline
+}
+
+/// 40 packed files of 45 MB in all.
+fn quarter() -> Vec<usize> {
+    (0..40).map(|number| 150_000 + 50_000 * (number * 7 % 40)).collect()
+}
+
+#[test]
+fn scratch() {
+    let n: usize = std::env::var("N").map_or(2, |it| it.parse().unwrap());
+    let p: usize = std::env::var("P").map_or(n - 1, |it| it.parse().unwrap());
+    upload(n, p, &[8_000_000]);
+    upload(n, p, &quarter());
+}
