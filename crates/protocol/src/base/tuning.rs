@@ -368,6 +368,8 @@ pub const CHUNK_BYTES: usize = 32 << 10;
 pub const IN_FLIGHT_ABROAD: usize = 14 * CHUNK_BYTES;
 /// A parent serves many children at once.
 pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
+/// A sender serves each in proportion to its window, so this leaves most to the gateways and the solver (journal/uploads.md).
+pub const IN_FLIGHT_DOWN_THE_TREE: usize = 2 * CHUNK_BYTES;
 /// What a chunk in flight counts for, however small it is.
 pub const LEAST_CHUNK_BYTES: usize = 4 << 10;
 /// Of one download. One is used at a time.

@@ -90,7 +90,6 @@ impl Catalog {
         let gap = out.timing.announcement_gap() * untold.len() as u32;
         self.next_batch = out.now() + gap.min(out.timing.longest_announcement_gap());
         let (mut for_parents, mut for_others, mut for_fed) = (Vec::new(), Vec::new(), Vec::new());
-        let mut for_gateways = Vec::new();
         let mut tell = |job: &Job| {
             let entry = self.entries.entry(job.id).or_default();
             let is_first = !std::mem::replace(&mut entry.spec_was_sent, true);
@@ -102,15 +101,6 @@ impl Catalog {
                 .chain(job.file.is_held().then_some(job.spec.file));
             if blobs.map(|blob| blob.length as usize).max() > Some(CHUNK_BYTES) {
                 for_fed.push(summary(job, true, out));
-            }
-            // Only the peer that a file was given to has it with the first news. It need not climb the overlay.
-            if is_first
-                && job.file.bytes().is_some_and(|file| file.len() > CHUNK_BYTES)
-                && !job.has_crossed()
-                && job.is_asked_for()
-                && super::download::on("G")
-            {
-                for_gateways.push(summary(job, true, out));
             }
             if entry.from_above != self.digests.get(job.id) {
                 for_parents.push(summary(job, is_first, out));
@@ -127,9 +117,6 @@ impl Catalog {
         let unlinked: Vec<_> =
             fed(overlay, out).into_iter().filter(|&peer| !overlay.is_linked(peer)).collect();
         send_summaries(&unlinked, for_fed, out);
-        let firsts = out.config().sites_in_use().filter_map(|site| overlay.usable(site).first().copied());
-        let firsts = Vec::from_iter(firsts.filter(|&peer| peer != out.me() && !overlay.is_linked(peer)));
-        send_summaries(&firsts, for_gateways, out);
     }
 
     /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.

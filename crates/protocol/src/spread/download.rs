@@ -7,13 +7,12 @@
 //!
 //! Within a site blobs flow down a binary tree of the peers' ranks, so that nobody sends more than two copies. The
 //! overlay's parents have many children, and are asked only if a peer's **feeder** in that tree sends nothing.
-//! A keeper or a solver that a new job waits for skips the tree: it **reserves** the file at its first gateway, by asking
-//! for a chunk that is sent as soon as the file is there.
 
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, LEAST_CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
+    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, IN_FLIGHT_DOWN_THE_TREE, LEAST_CHUNK_BYTES,
+    MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
 };
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
@@ -26,7 +25,7 @@ pub struct Downloads {
     /// Every event walks the active ones, and a peer with an empty disk wants the file of every old job at once.
     put_aside: BTreeMap<(JobId, BlobId), Download>,
     feeder: Option<PeerId>,
-    /// When a chunk last came from it, or of a reserved file.
+    /// When a chunk last came from it.
     fed: Time,
 }
 
@@ -35,8 +34,6 @@ pub struct Downloads {
 pub enum Need {
     /// The file of a job whose presolve this peer holds. It does not wait for the feeder.
     Presolve,
-    /// Nor does a file that is yet to be acknowledged, and that a poll waits for.
-    Vote,
     /// A running job's file, or its plan.
     Work,
     /// It would save work after a death, or let this peer help.
@@ -56,11 +53,6 @@ pub fn fed(overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
     overlay.usable(out.me().site).iter().copied().skip(2 * overlay.place() + 1).take(2).collect()
 }
 
-pub fn on(x: &str) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    !V.contains(x)
-}
 struct Download {
     /// Its place in the queue.
     due: Time,
@@ -73,8 +65,6 @@ struct Download {
     /// It is a plan or a draft that nothing here will work on for now.
     is_idle_plan: bool,
     sources: VecDeque<PeerId>,
-    /// Where it is reserved, and when to say so again.
-    reserved: Option<(PeerId, Time)>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
     /// Chunks below this have all been asked for, unless they are in `lost`.
@@ -152,13 +142,8 @@ impl Downloads {
         bytes: Vec<u8>,
         out: &mut Outbox,
     ) -> Option<Bytes> {
-        let download = self.active.get_mut(&(job, blob))?;
-        if let Some((gateway, _)) = download.reserved.filter(|_| (index, download.next) == (0, 0)) {
-            download.sources.retain(|&source| source != gateway);
-            download.sources.push_front(gateway);
-            (download.next, self.fed) = (1, out.now());
-        }
-        if index < download.next && bytes.len() <= CHUNK_BYTES {
+        let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
+        if bytes.len() <= CHUNK_BYTES {
             download.stalls_at = out.timer(out.timing.retry());
             let asked = download.in_flight.remove(&index);
             if asked.is_some_and(|(source, _)| Some(source) == self.feeder) {
@@ -192,20 +177,11 @@ impl Downloads {
         queue.retain(|(_, download)| download.next > 0 || !must_wait(download.need, download.is_idle_plan));
         queue.sort_by_key(|(_, download)| (download.need, download.due));
         for (&(job, blob), download) in queue {
-            let Some(source) = download.source(blob, self.fed, overlay, out) else {
-                download.reserve(job, blob, overlay, out);
-                continue;
-            };
+            let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
-            let is_urgent = overlay.place() == 0 || download.need == Need::Presolve;
-            while *bytes
-                < if abroad {
-                    IN_FLIGHT_ABROAD + if on("A") { 6 * CHUNK_BYTES } else { 0 }
-                } else if !is_urgent && on("H") {
-                    2 * CHUNK_BYTES
-                } else {
-                    IN_FLIGHT_AT_HOME
-                }
+            let is_first = overlay.place() == 0 || !matches!(download.need, Need::Work | Need::Draft);
+            let at_home = if is_first { IN_FLIGHT_AT_HOME } else { IN_FLIGHT_DOWN_THE_TREE };
+            while *bytes < if abroad { IN_FLIGHT_ABROAD } else { at_home }
                 && let Some(index) = download.next_chunk(blob)
             {
                 *bytes += chunk_weight(blob);
@@ -262,22 +238,10 @@ impl Download {
             need,
             is_idle_plan: false,
             sources,
-            reserved: None,
             chunks,
             in_flight,
             next: 0,
             lost,
-        }
-    }
-
-    /// It is repeated, since the gateway may not have heard of the job yet.
-    fn reserve(&mut self, job: JobId, blob: BlobId, overlay: &Overlay, out: &mut Outbox) {
-        let is_urgent = self.need <= Need::Vote && self.next == 0 && !self.sources.is_empty() && on("R");
-        if let Some(&gateway) = overlay.usable(out.me().site).first().filter(|_| is_urgent)
-            && self.reserved.is_none_or(|(_, again)| out.is_due(again))
-        {
-            self.reserved = Some((gateway, out.timer(out.timing.retry())));
-            out.send(gateway, Body::WantChunk { job, blob, index: 0 });
         }
     }
 
@@ -305,22 +269,10 @@ impl Download {
             let is_below = |peer| overlay.is_linked(peer) && !overlay.is_parent(peer, out);
             let on_its_way =
                 at_home.iter().copied().find(|&peer| Some(peer) == feeder(overlay, out) || is_below(peer));
-            let on_its_way = if on("F") {
-                at_home.iter().copied().find(|&peer| {
-                    Some(peer) == feeder(overlay, out) || (self.need == Need::Draft && is_below(peer))
-                })
-            } else {
-                on_its_way
-            };
-            let is_overdue = |out: &mut Outbox| {
-                out.is_due(
-                    self.offered.max(fed)
-                        + out.timing.feeder_head_start()
-                        + if on("T") { transfer_time(blob, out) } else { Duration::ZERO },
-                )
-            };
+            let is_overdue =
+                |out: &mut Outbox| out.is_due(self.offered.max(fed) + out.timing.feeder_head_start());
             return match on_its_way {
-                _ if at_once || !matches!(self.need, Need::Vote | Need::Work | Need::Draft) => Some(any),
+                _ if at_once || !matches!(self.need, Need::Work | Need::Draft) => Some(any),
                 None => is_overdue(out).then_some(any),
                 source => source,
             };

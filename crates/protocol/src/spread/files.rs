@@ -14,7 +14,7 @@ pub struct Files {
     downloads: Downloads,
     /// A client that was waiting for a job's file is likely to ask again until then.
     awaited_until: BTreeMap<JobId, Time>,
-    /// Asked for while the blob was only on the disk, or on its way. Unanswered, each would cost its asker a timeout.
+    /// Asked for while the blob was only on the disk. Unanswered, each would cost its asker a timeout.
     chunks_owed: BTreeMap<JobId, Vec<(PeerId, BlobId, u32)>>,
 }
 
@@ -49,8 +49,7 @@ impl Files {
         }
         if !serve(to, job, blob, index, out) {
             let owed = self.chunks_owed.entry(job.id).or_default();
-            let chunk = (to, blob, index);
-            owed.extend((owed.len() < MOST_CHUNKS_OWED && !owed.contains(&chunk)).then_some(chunk));
+            owed.extend((owed.len() < MOST_CHUNKS_OWED).then_some((to, blob, index)));
         }
     }
 
@@ -80,7 +79,6 @@ impl Files {
         let need = match job.hints.presolver(out) {
             _ if job.hints.is_history => Need::Copy,
             Some(holder) if holder == Holder::me(out) => Need::Presolve,
-            _ if is_awaited && super::download::on("V") => Need::Vote,
             _ => Need::Work,
         };
         self.downloads.set_need(job.id, job.spec.file, need);
@@ -108,7 +106,7 @@ impl Files {
         let must_wait = |need, is_idle_plan| match need {
             Need::Copy => files,
             Need::Progress => is_behind,
-            Need::Presolve | Need::Vote | Need::Work | Need::Draft => is_idle_plan && plans,
+            Need::Presolve | Need::Work | Need::Draft => is_idle_plan && plans,
         };
         self.downloads.advance(must_wait, overlay, out);
     }
@@ -123,10 +121,10 @@ fn is_stored(blob: BlobId, job: &Job) -> bool {
     (blob == job.spec.file && job.file.is_held()) || plan.is_some_and(|plan| plan.id == blob)
 }
 
-/// Returns false if the blob has yet to be read, or is a file that has yet to come.
+/// Returns false if the blob has yet to be read.
 fn serve(to: PeerId, job: &Job, blob: BlobId, index: u32, out: &mut Outbox) -> bool {
     let file = job.file.bytes().filter(|_| blob == job.spec.file);
     let bytes = file.or(job.plans.bytes_of(blob)).or(job.kept.plan(blob));
     bytes.inspect(|bytes| Downloads::serve(to, job.id, blob, index, bytes, out)).is_some()
-        || !(is_stored(blob, job) || (blob == job.spec.file && wants_file(job)))
+        || !is_stored(blob, job)
 }

@@ -16,22 +16,19 @@ struct Timeline {
 }
 
 /// The files go to the peer with that place in its site. Each presolve outlasts the run.
-fn upload(peers_per_site: usize, place: usize, files: &[usize]) -> Timeline {
+fn upload(peers_per_site: usize, place: usize, machine_mbit: u32, files: &[usize]) -> Timeline {
     let subjects = files.iter().map(|&bytes| job(1, bytes)).collect();
     let mut fleet = Stage::new(3, peers_per_site, Duration::from_secs(100), subjects);
     let (all, first) = (fleet.ranked.clone(), fleet.ranked[place]);
     fleet.ask(first, Request::Ticket);
     fleet.wait(5.0);
-    fleet.world.network.machine_mbit = std::env::var("M").ok().map(|it| it.parse().unwrap());
+    fleet.world.network.machine_mbit = std::num::NonZeroU32::new(machine_mbit);
     let jobs = fleet.submit(first, 0..files.len());
     let (mut timeline, mut replies, total) = (Timeline::default(), 0, files.iter().sum::<usize>() as f64);
     for seconds in (1..500).map(|step| f64::from(step) / 20.0) {
         let world = &fleet.world;
         let busy: usize =
             world.live().map(|one| world.peer(one).unwrap().stats(world.time_at(one)).busy).sum();
-        if seconds % 1.0 == 0.0 && jobs.len() > 1 {
-            print!("{busy} ");
-        }
         let waits = [
             (replies < jobs.len(), &mut timeline.acknowledged),
             (busy < jobs.len().min(all.len()), &mut timeline.solving),
@@ -73,9 +70,13 @@ fn quarter() -> Vec<usize> {
 }
 
 #[test]
-fn scratch() {
-    let n: usize = std::env::var("N").map_or(2, |it| it.parse().unwrap());
-    let p: usize = std::env::var("P").map_or(n - 1, |it| it.parse().unwrap());
-    upload(n, p, &[8_000_000]);
-    upload(n, p, &quarter());
+fn a_quarter_is_acknowledged_at_the_pace_of_the_slow_links() {
+    for size in [2, 7] {
+        let timeline = upload(size, size - 1, 1000, &quarter());
+        assert!(timeline.acknowledged.max(timeline.solving).max(timeline.everywhere) < 7.0, "{timeline:?}");
+        assert!(
+            timeline.copies_between_sites < 2.5 && timeline.copies_from_the_first_peer < 4.0,
+            "{timeline:?}"
+        );
+    }
 }
