@@ -75,8 +75,8 @@ The two links carried duplicates, in bursts.
 
 ## Next
 
-1. Have the first peer serve the gateways before all others, or offer them the file directly. Have keepers abroad wait while their gateway is fetching anything. Measure with a core for each peer.
-2. Pass chunks on before the file is whole. A hop is now about 1 MB for the quarter, but for one file of 500 MB it is seconds. A file's digest is BLAKE3, a tree whose subtrees are whole chunks,
-   so each can be verified with no new id. A download also copies its file twice, and hashes it, on the protocol's thread.
-3. Parse from the columns, without the text. The sections are apart already, but the instance's hash and the checker still need the text.
-4. A plan is still 256 MiB at most, an import over HTTP 32 MiB, and tolls overflow at a few million prizes.
+[The simulator has since shown](uploads.md) that those duplicates are more likely an effect than the cause. That page lists what is left of the transfer.
+
+1. A download copies its file twice, and hashes it, on the protocol's thread.
+2. Parse from the columns, without the text. The sections are apart already, but the instance's hash and the checker still need the text.
+3. Tolls overflow at a few million prizes.
