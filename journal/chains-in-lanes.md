@@ -83,6 +83,8 @@ With 200 m or more the LP is small, at 35,000 to 60,000 entries, and a round tak
 | Witnesses and checks, on all points | 4.5 |
 | Reading, drafts and the plan | 4 |
 
+For what has been done since, see [root-of-a-reach.md](root-of-a-reach.md).
+
 So no one loop is left to mend. Aachen with 300 and 500 m and Lauf with 300 m were unproved after 40 s, and Lauf with 500 m took 39.
 The number of rounds matters as much: 20 before the first split, since each finds only some of the groups that are missed.
 
