@@ -15,6 +15,8 @@ mod node;
 mod parents;
 mod residual;
 mod streets;
+#[cfg(test)]
+mod tests;
 
 pub use coverage::Coverage;
 pub(crate) use detours::Detours;

@@ -1,0 +1,21 @@
+# Blind duals against every tree
+
+**Problem.** A dual gained a rule: a layer may leave out the points along a street. The solver's own duals show that a rule passes true bounds. They cannot show that it refuses false ones.
+
+## Why the rules hold
+
+**Streets.** Follow the tree's path from the root to a layer's sink. Its charges so far are at least the highest potential so far, less the root's. That stays true if an arc climbs from *any* vertex that the path has passed. So all rests on the vertex behind having been passed.
+
+- A point has two neighbours that may lead into it, so a path that leaves by one has entered by the other. No path enters it from a leaf, unless that is the root, which counts as a neighbour.
+- The root is no point. A terminal may be one, since no path starts there.
+- An arc from a point to a leaf may follow either direction, and climbs from the point itself.
+- A ring with one junction has that at both ends. A ring with none is no street, and is charged as before.
+- A piece has no parallel edges. An edge that is ruled out can only make more points, and no tree in question has it. Prizes and groups are leaves by then.
+
+**Checks beside the solver.** Receipts leave a derivation only by `conclude` and `conclude_inner`, which wait for the lemma. Bounds leave only by `bound`, which reads the outline first and then asks whether a check is running or has failed. The check is registered before its piece is posted, so no bound slips between the two. A check that panics passes the panic on, and one is stopped only when its derivation is gone. This was read, and no fault was found.
+
+## The test
+
+`proof/src/search/tests.rs` draws graphs of up to 8 vertices, and duals with every field. A blind dual seldom comes near the optimum, so comparing its bound says little. The test asks the inequality above of each tree below the target, and that none loses an arc or is made to have a vertex.
+
+**Not closed.** A dual may name one vertex in many tolls, and each visits all its arcs. That is the old [length times size](bugs/checking-takes-length-times-size.md).
