@@ -32,6 +32,7 @@ pub(super) struct Chains {
     /// Those of each leaf, and where each vertex's begin.
     inlets: Vec<Inlet>,
     first_inlets: Vec<u32>,
+    are_long: bool,
 }
 
 /// A way from a junction to a sink that passes no other junction.
@@ -58,7 +59,17 @@ impl Chains {
                 && leaves.iter().all(is_free)
         };
         let is_junction = |vertex| !(digraph.is_leaf(vertex) || may_join && is_inner(vertex));
-        let mut own = Self::between(digraph, digraph.vertices().map(is_junction).collect());
+        Self::with_junctions(digraph, digraph.vertices().map(is_junction).collect())
+    }
+
+    /// Those of a place that has some of these chains whole.
+    pub fn of_place(&self, place: &Digraph, is_junction: Vec<bool>) -> Self {
+        Self { are_long: self.are_long, ..Self::with_junctions(place, is_junction) }
+    }
+
+    /// Every other vertex is a leaf, or lies along a street.
+    pub fn with_junctions(digraph: &Digraph, is_junction: Vec<bool>) -> Self {
+        let mut own = Self::between(digraph, is_junction);
         let mut rims = own.are_long().then(|| Rims::new(&own.junctions));
         for vertex in digraph.vertices() {
             let ways = digraph.incoming(vertex).filter(|_| digraph.is_leaf(vertex));
@@ -113,7 +124,7 @@ impl Chains {
         let root = numbers[digraph.root as usize];
         let junctions = Digraph::new(&Graph::new(vertices.len(), edges, vec![root]), root);
         let (inlets, first_inlets) = (vec![], vec![0]);
-        Self { junctions, arcs, starts, tails, vertices: passed, homes, numbers, inlets, first_inlets }
+        Self { are_long: arcs.len() > 2 * tails.len(), junctions, arcs, starts, tails, vertices: passed, homes, numbers, inlets, first_inlets }
     }
 
     /// For a sink that is served at these vertices, by these arcs if they are junctions.
@@ -153,7 +164,7 @@ impl Chains {
 
     /// Whether most arcs are within chains.
     pub fn are_long(&self) -> bool {
-        self.arcs.len() > 2 * self.count()
+        self.are_long
     }
 
     /// Those of several arcs.

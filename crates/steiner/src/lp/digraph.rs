@@ -32,6 +32,10 @@ pub struct Digraph {
     pub with_prizes: Option<std::sync::Arc<Graph>>,
     /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
     tolls: std::sync::Arc<[Cost]>,
+    /// In a place, the arcs from this one on are free ways from the root, which stand in for all ways from outside.
+    first_stand_in: Arc,
+    /// In a place, whether a tree can leave it at each vertex.
+    pub(super) leads_out: std::sync::Arc<[bool]>,
     first: Vec<u32>,
     /// For each vertex, `(neighbour, arc from it)`, as long as either direction is alive.
     links: Vec<(Vertex, Arc)>,
@@ -65,6 +69,8 @@ impl Digraph {
             with_prizes: None,
             costs,
             tolls: vec![0; graph.vertex_count()].into(),
+            first_stand_in: Arc::MAX,
+            leads_out: [].into(),
             first,
             links,
         }
@@ -109,6 +115,38 @@ impl Digraph {
                 pending.push(head);
             }
         }
+    }
+
+    /// As a place of the `whole`, which has these numbers for its vertices and for all its arcs but the stand-ins.
+    #[must_use]
+    pub(super) fn within(mut self, whole: &Self, vertices: &[Vertex], arcs: &[usize]) -> Self {
+        self.alive.iter_mut().zip(arcs).for_each(|(alive, &arc)| *alive = whole.alive[arc]);
+        let own = |all: &[Cost]| {
+            (0..self.costs.len()).map(|edge| arcs.get(2 * edge).map_or(0, |arc| all[arc / 2])).collect()
+        };
+        Self {
+            costs: own(&whole.costs),
+            sizes: own(&whole.sizes),
+            root_toll: whole.root_toll,
+            with_prizes: whole.with_prizes.clone(),
+            tolls: vertices.iter().map(|&vertex| whole.toll(vertex)).collect(),
+            first_stand_in: arcs.len() as Arc,
+            ..self
+        }
+    }
+
+    /// Whether a tree can enter it and leave by none of these arcs.
+    pub(super) fn may_end_at(&self, vertex: Vertex) -> bool {
+        self.required[vertex as usize] || self.leads_out.get(vertex as usize) == Some(&true)
+    }
+
+    pub(super) fn is_stand_in(&self, arc: Arc) -> bool {
+        arc >= self.first_stand_in
+    }
+
+    /// Whether a tree can enter it from outside the place, so that no row may be made about it here.
+    pub(super) fn is_on_rim(&self, vertex: Vertex) -> bool {
+        self.first_stand_in < Arc::MAX && self.links(vertex).iter().any(|link| self.is_stand_in(link.1))
     }
 
     /// For distances between any two vertices.

@@ -32,6 +32,8 @@ pub struct Steps {
     pub typical_dual: f64,
     pub dual_share: f64,
     places: std::sync::Arc<OnceLock<Places>>,
+    /// In a place, what the rows outside add up to on each arc.
+    frozen: std::sync::Arc<[Column]>,
 }
 
 /// The iterations from one anchor. They hold only for the rows and values that they began with.
@@ -61,7 +63,7 @@ impl Run {
 
 /// What some rows add up to on an arc.
 #[derive(Clone, Copy, Default)]
-struct Column {
+pub(super) struct Column {
     paid: f64,
     /// Their weight.
     load: f64,
@@ -72,7 +74,32 @@ impl Steps {
         let mut duals: Vec<f64> = rows.iter().map(|row| row.dual).collect();
         duals.sort_unstable_by(f64::total_cmp);
         let typical_dual = duals.get(duals.len() / 2).copied().unwrap_or(1.0);
-        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default() }
+        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default(), frozen: [].into() }
+    }
+
+    /// For a place whose arcs are also in rows that do not move.
+    pub(super) fn beside(&self, frozen: std::sync::Arc<[Column]>) -> Self {
+        Self { places: Default::default(), frozen, dual_share: self.dual_share.clamp(crate::knob!("DS0", 0.02), crate::knob!("DS1", 2.0)), ..*self }
+    }
+
+    /// What these rows add up to on each arc, with those that are frozen already.
+    pub(super) fn freeze<'a>(&self, digraph: &Digraph, rows: impl Iterator<Item = &'a Row>) -> Vec<Column> {
+        let mut columns = self.frozen_columns(digraph);
+        for (arc, Column { paid, load }) in self.columns(digraph, rows) {
+            let column = &mut columns[arc as usize];
+            *column = Column { paid: column.paid + paid, load: column.load + load * crate::knob!("LOAD", 1.0) };
+        }
+        columns
+    }
+
+    fn frozen_columns(&self, digraph: &Digraph) -> Vec<Column> {
+        let mut columns = self.frozen.to_vec();
+        columns.resize(digraph.alive.len(), Column::default());
+        columns
+    }
+
+    pub(super) fn frozen_duals(&self) -> impl Iterator<Item = f64> {
+        self.frozen.iter().map(|column| column.paid)
     }
 
     /// Where costs come in two very different sizes, the duals may have to move on the scale of the larger.
@@ -209,7 +236,7 @@ impl Steps {
             self.regions(digraph, rows, awake, effort.threads())
         };
         let sum_up = |_, region: &[u32]| self.columns(digraph, region.iter().map(|&row| &rows[row as usize]));
-        let (mut columns, mut owners) = (vec![Column::default(); values.len()], vec![0; values.len()]);
+        let (mut columns, mut owners) = (self.frozen_columns(digraph), vec![0; values.len()]);
         for (index, parts) in (0..).zip(for_each(&regions, rows, values.len(), effort, sum_up)?) {
             for (arc, Column { paid, load }) in parts {
                 let column = &mut columns[arc as usize];

@@ -21,6 +21,7 @@ mod levels;
 mod matrix;
 mod mending;
 mod parity;
+mod place;
 mod places;
 mod projection;
 mod rims;

@@ -211,13 +211,13 @@ fn at_vertices(
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
         let value = |arc: Arc| values[arc as usize];
         let (inflow, outflow): (f64, f64) = (entering().map(value).sum(), leaving().map(value).sum());
-        if !is_wanted(vertex, inflow + outflow) {
+        if !is_wanted(vertex, inflow + outflow) || digraph.is_on_rim(vertex) {
             continue;
         }
         if inflow > 1.0 + margin && !digraph.allows_overlaps {
             rows.push(Row::single(digraph, vertex));
         }
-        if inflow > outflow + margin && !digraph.required[vertex as usize] && !leaving().any(starts_chain) {
+        if inflow > outflow + margin && !digraph.may_end_at(vertex) && !leaving().any(starts_chain) {
             rows.push(Row::balance(digraph, vertex));
         }
         let onward = digraph.outgoing(vertex).filter(|link| !digraph.is_leaf(link.0)).map(|link| link.1);

@@ -225,6 +225,9 @@ impl BranchAndCut {
             let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
             relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
             relaxation.open_to_fleet(graph, self.settings.uses(Technique::Leaves));
+            if *work == 0 {
+                relaxation.aim_at(graph, &held.tree());
+            }
             let is_over = effort.to_the_end(|effort| relaxation.go_on(effort));
             *work += effort.spent() - before;
             if !is_over {
@@ -277,7 +280,7 @@ impl BranchAndCut {
             node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         } else if self.path.is_empty() && relaxation.has_focused() {
             let most = LP_DECIDED_IDLE_SHARES[usize::from(convergence.is_tailing(dearest))];
-            node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
+            node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most * crate::knob!("GIVE", 1.0);
         }
         let is_stuck = convergence.stuck(dearest);
         if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))

@@ -1,6 +1,7 @@
 //! The LP of one node, and the decisions that narrow it.
 
 mod abroad;
+mod by_place;
 mod evaluation;
 mod invariants;
 mod round;
@@ -58,6 +59,10 @@ pub struct CutLp {
     focused_steps: Option<Steps>,
     spell: Option<Spell>,
     abroad: Option<std::sync::Arc<abroad::Abroad>>,
+    /// For each arc, whether the best tree has it. Empty if none has been shown.
+    aim: std::sync::Arc<[bool]>,
+    /// Whether it is one place of another LP.
+    is_place: bool,
     inequalities: Inequalities,
     feeds: bool,
     /// The gap when it last looked for arcs to rule out.
@@ -80,6 +85,7 @@ impl CutLp {
             sweeping: self.sweeping.clone(),
             steps: self.steps.clone(),
             focused_steps: None,
+            aim: self.aim.clone(),
             inequalities: Inequalities::default(),
             random: self.random.clone(),
             ..*self

@@ -87,7 +87,7 @@ impl CutLp {
         let sinks = if self.has_long_chains() {
             rustc_hash::FxHashSet::from_iter(self.rows.iter().chain(cuts).filter_map(sink)).len().max(1)
         } else {
-            self.digraph.sinks.len()
+            self.digraph.sinks.len().max(1)
         };
         cuts.iter().map(|cut| -cut.slack(&self.values)).sum::<f64>() / sinks as f64
     }
@@ -137,7 +137,7 @@ impl CutLp {
 
     /// There are none until the values are close to obeying the plain cuts.
     fn zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
-        if !(self.wants_zero_half || self.allows_zero_half && self.is_focused())
+        if !(self.wants_zero_half || self.allows_zero_half && self.is_focused() && crate::knob!("GZ", 1.0) > 0.0)
             || self.rounds < 2
             || !self.is_nearly_feasible()
             || self.creep >= ZERO_HALF_CREEP

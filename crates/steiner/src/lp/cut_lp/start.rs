@@ -106,6 +106,8 @@ impl CutLp {
             focused_steps: None,
             spell: None,
             abroad: None,
+            aim: [].into(),
+            is_place: false,
             inequalities: Inequalities::default(),
             feeds,
             last_gap: f64::INFINITY,
@@ -126,6 +128,15 @@ impl CutLp {
         }
         // A tree violates no row, but among leaves it takes long flows to see that.
         self.round = if self.chains.is_some() { Round::Separated(0) } else { Round::Due };
+        self.aim_at(graph, tree);
+        for arc in (0..self.aim.len()).filter(|&arc| self.aim[arc]) {
+            self.values[arc] = f64::from(self.digraph.alive[arc]);
+        }
+    }
+
+    /// Shows it the best tree, by which each place knows its share of the gap.
+    pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
+        let mut aim = vec![false; self.values.len()];
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
         let mut stack = vec![self.digraph.root];
@@ -133,10 +144,10 @@ impl CutLp {
             for next in
                 graph.neighbours(tail).iter().filter(|next| std::mem::take(&mut unseen[next.edge as usize]))
             {
-                let arc = arc(next.edge, tail, next.vertex);
-                self.values[arc] = f64::from(self.digraph.alive[arc]);
+                aim[arc(next.edge, tail, next.vertex)] = true;
                 stack.push(next.vertex);
             }
         }
+        self.aim = aim.into();
     }
 }
