@@ -5,7 +5,7 @@
 //! can be tight and still never refuse an honest proof.
 
 use crate::Checked;
-use crate::format::{Argument, Leaf, Method, Move, Record, Region, Step};
+use crate::format::{Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, Step};
 use crate::rejection::rejection;
 
 /// Unpacked bytes for each stored byte. Real records have up to 4.
@@ -93,9 +93,7 @@ fn for_moves(moves: &[Move]) -> u64 {
         match next {
             Move::Assume(_) => depth += 1,
             Move::Retract => depth = depth.saturating_sub(1),
-            Move::Bound(dual) => {
-                bytes += BYTES_PER_PASS * (1 + dual.inequalities.len() as u64) + depth / LEVELS_PER_BYTE
-            }
+            Move::Bound(dual) => bytes += for_dual(dual) + depth / LEVELS_PER_BYTE,
             Move::Parents(_) | Move::Cover(_) => bytes += BYTES_PER_PASS + depth / LEVELS_PER_BYTE,
             Move::Narrow | Move::Multipliers(_) => bytes += BYTES_PER_COVER_PASS + depth / LEVELS_PER_BYTE,
             Move::Checked(_) => {}
@@ -104,6 +102,14 @@ fn for_moves(moves: &[Move]) -> u64 {
         }
     }
     bytes
+}
+
+fn for_dual(dual: &Dual) -> u64 {
+    let for_inequality = |inequality: &Inequality| match inequality {
+        Inequality::Cases { sides, .. } => sides.iter().map(for_dual).sum(),
+        Inequality::Cut { .. } | Inequality::Half { .. } => BYTES_PER_PASS,
+    };
+    BYTES_PER_PASS + dual.inequalities.iter().map(for_inequality).sum::<u64>()
 }
 
 fn for_leaves(leaves: &[Leaf]) -> u64 {

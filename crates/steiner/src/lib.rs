@@ -48,8 +48,6 @@ mod tiles;
 mod tuning;
 mod virtual_edges;
 
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("E_", $n)).map_or($d, |v| v.parse().unwrap())); *V }} }
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
 pub use kinds::run_task;

@@ -114,6 +114,8 @@ techniques! {
     Clauses = "clauses",
     /// Solving the LP of a fine mesh by projections, with cuts that are grown and mended in place of most flows.
     Sweeps = "sweeps",
+    /// A small search in each hard place of a large LP, whose gains add up.
+    Cases = "cases",
 }
 
 /// How much evidence comes with an answer.

@@ -467,6 +467,28 @@ pub(crate) const FOCUS_LONGEST_LINK: usize = 8;
 /// A round has so many such runs, each of at least so many iterations.
 pub(crate) const FOCUS_RUNS: u32 = 6;
 pub(crate) const FOCUS_FEWEST_ITERATIONS: f64 = 300.0;
+/// A place lies around values and slacks that are off by this. A focus's own tolerance would join all places into one.
+pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
+/// It reaches so many edges beyond its fractional ones, since the duals at its rim cannot move.
+pub(crate) const PLACE_HOPS: u32 = 4;
+/// In nonzeros, with four more for each edge. A larger place has not settled yet, and whole rounds serve it better.
+pub(crate) const PLACE_MOST_SIZE: usize = 200_000;
+/// A place's duals are nearly right, and larger steps would first double its gap.
+pub(crate) const PLACE_DUAL_SHARE: f64 = 0.03;
+/// A place's search ends when it leaves this share of the whole gap, or after so many vertices have been tried, or
+/// after this work for each edge of the whole graph, which is about one focused round's.
+pub(crate) const CASES_ENOUGH: f64 = 0.02;
+pub(crate) const CASES_MOST_TRIES: u32 = 30;
+pub(crate) const CASES_WORK_PER_EDGE: u64 = 10_000;
+/// The checker takes no more.
+pub(crate) const CASES_MOST_DEPTH: u32 = 8;
+/// A split is kept if one side leaves at most this share of the gap. Most fractional vertices are mere ties.
+pub(crate) const CASES_SPLIT_LEAVES: f64 = 0.7;
+/// The fewest and the most rounds for a leaf. Between them, it stops after one that leaves this share of its gap.
+pub(crate) const CASES_ROUNDS: [u32; 2] = [5, 12];
+pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+/// The places are searched again once the LP's own gap has fallen to this share.
+pub(crate) const CASES_AGAIN: f64 = 0.7;
 /// The first bit of an arc is cheaper by this share of its cost.
 pub(crate) const ARC_DISCOUNT: f64 = 0.1;
 /// The weight of an arc that is not in use, against one that is.

@@ -374,6 +374,9 @@ pub enum Inequality {
         premises: Vec<Premise>,
         terms: Vec<(Ends, i16)>,
     },
+    /// Further charges for the trees without the vertex, and others for those with it. They are made at once, so
+    /// this has no price and no place among the inequalities.
+    Cases { vertex: Vertex, sides: Box<[Dual; 2]> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

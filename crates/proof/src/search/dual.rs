@@ -5,11 +5,12 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
+use super::cases::{self, Least};
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
 use super::streets::Streets;
 use super::{Problem, Scaled};
-use crate::format::{Dual, Layer, Table};
+use crate::format::{Dual, Inequality, Layer, Table};
 use crate::rejection::{ensure, rejection};
 use crate::stop::{Poll, go_on};
 use crate::{Checked, Cost, MAX_COST, Vertex};
@@ -19,11 +20,23 @@ use std::collections::BinaryHeap;
 const MAX_UNIT: u64 = 1 << 48;
 
 /// The tree costs at least `bound` plus the reduced costs of its arcs.
+#[derive(Clone)]
 pub(super) struct Prices {
     pub bound: Scaled,
     pub reduced: Vec<Scaled>,
     /// For each vertex, what the bound gains if the tree does without it.
     pub absence: Vec<Scaled>,
+}
+
+/// What a dual and all its cases share.
+struct Frame<'a, 's> {
+    problem: &'a Problem,
+    entries: &'a Entries,
+    streets: Streets,
+    proved: &'a mut Vec<Proved>,
+    /// How many cases are open.
+    depth: u32,
+    stop: Poll<'s>,
 }
 
 /// Returns the node's bound, which is `Cost::MAX` if it holds no tree below the target.
@@ -63,7 +76,7 @@ impl Prices {
         problem: &Problem,
         node: &Node,
         entries: &Entries,
-        mut streets: Streets,
+        streets: Streets,
         dual: &Dual,
         proved: &mut Vec<Proved>,
         stop: Poll,
@@ -71,40 +84,7 @@ impl Prices {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
         let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
-        let mut potential = vec![0; vertex_count];
-        // Only an open arc has a reduced cost, and where sites have a reach half of the arcs into a layer are closed.
-        let open = (!dual.layers.is_empty()).then(|| entries.open_in(node));
-        for (layer, open) in dual.layers.iter().zip(open.iter().cycle()) {
-            go_on(stop)?;
-            ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
-            streets.begin_layer(&layer.vertices);
-            prices.charge_layer(node, open, &streets, dual.root, layer, &mut potential)?;
-        }
-        prices.charge_table(node, dual.root, &dual.table)?;
-        let edges = if dual.rebate < 0 { node.edge_counts.end - 1 } else { node.edge_counts.start };
-        prices.bound += Scaled::from(dual.rebate) * Scaled::from(edges);
-        prices.reduced.iter_mut().for_each(|reduced| *reduced -= Scaled::from(dual.rebate));
-        for &(vertex, price) in &dual.balances {
-            ensure!(
-                problem.is_terminal.get(vertex as usize) == Some(&false),
-                "vertex {vertex} may be a leaf"
-            );
-            for (arc, _) in entries.of(vertex) {
-                prices.reduced[arc] += Scaled::from(price);
-                prices.reduced[arc ^ 1] -= Scaled::from(price);
-            }
-        }
-        for &([tail, head], price) in &dual.feeds {
-            ensure!((tail as usize) < vertex_count && tail != dual.root, "nothing need enter vertex {tail}");
-            if let Some((back, _)) = entries.of(tail).find(|&(_, from)| from == head) {
-                prices.reduced[back ^ 1] += Scaled::from(price);
-                let others = entries.of(tail).filter(|&(arc, _)| arc != back);
-                others.for_each(|(arc, _)| prices.reduced[arc] -= Scaled::from(price));
-            }
-        }
-        if !dual.inequalities.is_empty() || !dual.prices.is_empty() {
-            prices.charge_inequalities(&View::new(problem, node, entries, dual.root), dual, proved)?;
-        }
+        prices.charge(&mut Frame { problem, entries, streets, proved, depth: 0, stop }, node, dual)?;
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {
             ensure!((vertex as usize) < vertex_count, "a toll is on no vertex");
@@ -114,6 +94,90 @@ impl Prices {
             prices.charge_toll(node, entries, vertex, tolls[vertex as usize]);
         }
         Ok(prices)
+    }
+
+    /// All but the tolls.
+    fn charge(&mut self, frame: &mut Frame, node: &Node, dual: &Dual) -> Checked {
+        let Frame { problem, entries, stop, .. } = *frame;
+        let vertex_count = node.vertices().len();
+        let mut potential = vec![0; vertex_count];
+        // Only an open arc has a reduced cost, and where sites have a reach half of the arcs into a layer are closed.
+        let open = (!dual.layers.is_empty()).then(|| entries.open_in(node));
+        for (layer, open) in dual.layers.iter().zip(open.iter().cycle()) {
+            go_on(stop)?;
+            ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
+            frame.streets.begin_layer(&layer.vertices);
+            self.charge_layer(node, open, &frame.streets, dual.root, layer, &mut potential)?;
+        }
+        self.charge_table(node, dual.root, &dual.table)?;
+        let edges = if dual.rebate < 0 { node.edge_counts.end - 1 } else { node.edge_counts.start };
+        self.bound += Scaled::from(dual.rebate) * Scaled::from(edges);
+        self.reduced.iter_mut().for_each(|reduced| *reduced -= Scaled::from(dual.rebate));
+        for &(vertex, price) in &dual.balances {
+            ensure!(
+                problem.is_terminal.get(vertex as usize) == Some(&false),
+                "vertex {vertex} may be a leaf"
+            );
+            for (arc, _) in entries.of(vertex) {
+                self.reduced[arc] += Scaled::from(price);
+                self.reduced[arc ^ 1] -= Scaled::from(price);
+            }
+        }
+        for &([tail, head], price) in &dual.feeds {
+            ensure!((tail as usize) < vertex_count && tail != dual.root, "nothing need enter vertex {tail}");
+            if let Some((back, _)) = entries.of(tail).find(|&(_, from)| from == head) {
+                self.reduced[back ^ 1] += Scaled::from(price);
+                let others = entries.of(tail).filter(|&(arc, _)| arc != back);
+                others.for_each(|(arc, _)| self.reduced[arc] -= Scaled::from(price));
+            }
+        }
+        if !dual.inequalities.is_empty() || !dual.prices.is_empty() {
+            self.charge_inequalities(&View::new(problem, node, entries, dual.root), dual, frame.proved)?;
+        }
+        for inequality in &dual.inequalities {
+            if let Inequality::Cases { vertex, sides } = inequality {
+                ensure!(sides.iter().all(|side| side.root == dual.root), "a case has another root");
+                self.charge_cases(frame, node, *vertex, sides)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn charge_cases(&mut self, frame: &mut Frame, node: &Node, vertex: Vertex, sides: &[Dual; 2]) -> Checked {
+        ensure!(node.vertices().contains(&vertex), "cases are about no vertex");
+        ensure!(frame.depth < cases::MOST_DEPTH, "cases lie too deep");
+        let (mut least, known) = (Least::new(node), frame.proved.len());
+        for (dual, is_inside) in sides.iter().zip([false, true]) {
+            go_on(frame.stop)?;
+            let (mut side, mut own) = (cases::side(node, frame.entries, vertex, is_inside), self.clone());
+            side.drop_dead_ends_from(
+                frame.problem,
+                frame.entries,
+                frame.entries.of(vertex).map(|way| way.1).collect(),
+            );
+            frame.depth += 1;
+            let charged = own.charge(frame, &side, dual);
+            frame.depth -= 1;
+            // What one side has proved need not hold on the other.
+            frame.proved.truncate(known);
+            charged?;
+            own.charge_stated_tolls(&side, frame.entries, dual)?;
+            least.add(&side, own.bound, &own.reduced);
+        }
+        (self.bound, self.reduced) = (least.bound, least.reduced);
+        Ok(())
+    }
+
+    /// A case's tolls are not lowered, since it says nothing of the other places.
+    fn charge_stated_tolls(&mut self, node: &Node, entries: &Entries, dual: &Dual) -> Checked {
+        for &(vertex, toll) in &dual.tolls {
+            ensure!(node.vertices().contains(&vertex), "a toll is on no vertex");
+            let is_entered = node.is_required[vertex as usize] && vertex != dual.root;
+            ensure!(toll <= 0 || is_entered, "nothing need enter vertex {vertex}");
+            entries.of(vertex).for_each(|(arc, _)| self.reduced[arc] -= Scaled::from(toll));
+            self.bound += Scaled::from(toll);
+        }
+        Ok(())
     }
 
     /// `potential` is all zeros, before and after.
@@ -184,7 +248,7 @@ impl Prices {
 
     fn charge_inequalities(&mut self, view: &View, dual: &Dual, proved: &mut Vec<Proved>) -> Checked {
         for inequality in &dual.inequalities {
-            proved.push(view.prove(inequality, proved)?);
+            proved.extend(view.prove(inequality, proved)?);
         }
         for &(back, price) in &dual.prices {
             let (inequality, times) =

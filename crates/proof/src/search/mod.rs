@@ -3,6 +3,7 @@
 //! Suppose that it has, and fix one optimal tree whose leaves are all terminals. Everything here is a
 //! deduction about that one tree, and no tie is ever broken, so deductions from different runs combine.
 
+mod cases;
 mod count;
 mod cover;
 mod coverage;

@@ -6,6 +6,7 @@ use crate::format::Ends;
 use crate::{Cost, Vertex};
 use std::ops::Range;
 
+#[derive(Clone)]
 pub(super) struct Node {
     /// In the problem's order. Arc `2 * e + d` runs along edge `e` from its end `d`.
     edges: Vec<(Ends, Cost)>,
@@ -176,7 +177,12 @@ impl Node {
     /// Closes each arc that no other edge can come before, or after unless it ends at a terminal.
     pub fn drop_dead_ends(&mut self, problem: &Problem) -> Entries {
         let entries = self.entries();
-        let mut pending: Vec<Vertex> = self.vertices().collect();
+        self.drop_dead_ends_from(problem, &entries, self.vertices().collect());
+        entries
+    }
+
+    /// The same, where only the `pending` vertices have lost arcs.
+    pub fn drop_dead_ends_from(&mut self, problem: &Problem, entries: &Entries, mut pending: Vec<Vertex>) {
         while let Some(vertex) = pending.pop() {
             let is_terminal = problem.is_terminal[vertex as usize];
             let may_start = self.root.map_or(is_terminal, |root| root == vertex);
@@ -199,7 +205,6 @@ impl Node {
                 pending.push(vertex);
             }
         }
-        entries
     }
 
     fn entries(&self) -> Entries {

@@ -1,24 +1,28 @@
 //! About how many numbers the parts of a proof hold.
 
-use proof::format::{Argument, Inequality, Method, Move, Region, Step};
+use proof::format::{Argument, Dual, Inequality, Method, Move, Region, Step};
 
 use crate::tuning::NUMBERS_PER_STEP;
 
 pub(super) fn numbers(next: &Move) -> usize {
-    let dual = match next {
-        Move::Bound(dual) => dual,
-        Move::Parents(offers) => return offers.prices.len(),
-        Move::Leaves(leaves) => return 3 * leaves.len(),
-        Move::Solve(argument) => return numbers_of_argument(argument),
-        Move::Cover(cover) => return cover.rows.iter().map(|row| 2 + row.choices.len()).sum(),
-        Move::Multipliers(multipliers) => return 2 + 2 * multipliers.rows.len(),
-        Move::Assume(_) | Move::Retract | Move::Narrow | Move::Checked(_) => return 1,
-    };
+    match next {
+        Move::Bound(dual) => numbers_of_dual(dual),
+        Move::Parents(offers) => offers.prices.len(),
+        Move::Leaves(leaves) => 3 * leaves.len(),
+        Move::Solve(argument) => numbers_of_argument(argument),
+        Move::Cover(cover) => cover.rows.iter().map(|row| 2 + row.choices.len()).sum(),
+        Move::Multipliers(multipliers) => 2 + 2 * multipliers.rows.len(),
+        Move::Assume(_) | Move::Retract | Move::Narrow | Move::Checked(_) => 1,
+    }
+}
+
+fn numbers_of_dual(dual: &Dual) -> usize {
     let in_layers: usize =
         dual.layers.iter().map(|layer| layer.vertices.len() + 2 * layer.levels.len()).sum();
     let of_inequality = |inequality: &Inequality| match inequality {
         Inequality::Cut { arcs, .. } => 2 * arcs.len(),
         Inequality::Half { premises, terms } => premises.len() + 3 * terms.len(),
+        Inequality::Cases { sides, .. } => sides.iter().map(numbers_of_dual).sum(),
     };
     let in_inequalities = dual.inequalities.iter().map(of_inequality).sum::<usize>() + 2 * dual.prices.len();
     1 + in_layers + in_inequalities + dual.table.potentials.len() + 2 * dual.tolls.len()

@@ -124,7 +124,18 @@ impl Chains {
         let root = numbers[digraph.root as usize];
         let junctions = Digraph::new(&Graph::new(vertices.len(), edges, vec![root]), root);
         let (inlets, first_inlets) = (vec![], vec![0]);
-        Self { are_long: arcs.len() > 2 * tails.len(), junctions, arcs, starts, tails, vertices: passed, homes, numbers, inlets, first_inlets }
+        Self {
+            are_long: arcs.len() > 2 * tails.len(),
+            junctions,
+            arcs,
+            starts,
+            tails,
+            vertices: passed,
+            homes,
+            numbers,
+            inlets,
+            first_inlets,
+        }
     }
 
     /// For a sink that is served at these vertices, by these arcs if they are junctions.

@@ -1,5 +1,6 @@
 //! The bound, recomputed in integers from the LP's suggestion (rule 6), and what it rules out.
 
+use super::cases::{Case, Cases, Decisions, Leaf};
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
@@ -9,6 +10,9 @@ use crate::graph::{Graph, Vertex};
 use crate::tuning::LP_RULING_OUT_CROSSINGS;
 use search::Cost;
 
+/// What is left of an arc that every case rules out.
+const OUT_OF_REACH: i128 = 1 << 100;
+
 /// Every tree of live arcs costs at least `scaled_bound` plus the `reduced` costs of its arcs.
 /// Costs here are in units of `2^-shift`.
 #[derive(Clone)]
@@ -16,6 +20,13 @@ pub struct ExactDual {
     pub shift: u32,
     pub scaled_bound: i128,
     pub reduced: Vec<u64>,
+    pub(super) charges: Charges,
+    /// Those of the leaves of each place that has cases.
+    pub(super) cases: Vec<Case<Charges>>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Charges {
     /// One for each row. Those of `Single` rows are zero, since the best ones follow from the others.
     pub multipliers: Vec<u64>,
     /// What entering a vertex costs, where that is not nothing.
@@ -34,47 +45,34 @@ impl ExactDual {
         rows: &[Row],
         cutoff: Cost,
     ) -> Self {
+        Self::with_cases(graph, (digraph, chains), rows, &[], cutoff)
+    }
+
+    pub(super) fn with_cases(
+        graph: &Graph,
+        (digraph, chains): (&Digraph, Option<&Chains>),
+        rows: &[Row],
+        cases: &[Cases],
+        cutoff: Cost,
+    ) -> Self {
         // No number here holds more than one toll. Room for all of them would cost each row a part of a unit.
         let tolls = || digraph.sinks.iter().map(|&sink| digraph.toll(sink));
         let largest = tolls().fold(tolls().fold(cutoff, Cost::saturating_sub), Cost::max);
         let shift = largest.leading_zeros().saturating_sub(4).min(24);
-        // The duals can run away. A witness holds each sink's total in 64 bits, so the bound may use no more.
-        let mut room = vec![u64::MAX; graph.vertex_count()];
-        let multiplier = |row: &Row| match (row.kind, (row.dual * f64::from(1 << shift)) as u64) {
-            (Kind::Single(_), _) => 0,
-            (Kind::Cut(sink), wanted) => {
-                let taken = wanted.min(room[sink as usize]);
-                room[sink as usize] -= taken;
-                taken
-            }
-            (_, wanted) => wanted,
-        };
-        let multipliers: Vec<u64> = rows.iter().map(multiplier).collect();
-        let mut left: Vec<i128> =
-            graph.edges().iter().flat_map(|edge| [i128::from(edge.cost) << shift; 2]).collect();
-        let mut scaled_bound = 0;
-        for (row, &multiplier) in rows.iter().zip(&multipliers).filter(|pair| *pair.1 > 0) {
-            let multiplier = i128::from(multiplier);
-            scaled_bound += multiplier * i128::from(row.least());
-            row.plus().iter().for_each(|&arc| left[arc as usize] -= multiplier);
-            row.minus().iter().for_each(|&arc| left[arc as usize] += multiplier);
+        let left = graph.edges().iter().flat_map(|edge| [i128::from(edge.cost) << shift; 2]).collect();
+        let mut account = Account { digraph, chains, shift, alive: digraph.alive.clone(), left, bound: 0 };
+        let mut charges = Charges { multipliers: account.multipliers(rows), ..Charges::default() };
+        cases.iter().flat_map(|place| &place.replaced).for_each(|&row| charges.multipliers[row as usize] = 0);
+        account.charge(rows, &charges.multipliers);
+        let cases = cases.iter().map(|place| account.charge_cases(place)).collect();
+        for arcs in chains.into_iter().flat_map(Chains::long_ones) {
+            pass_on(arcs, &digraph.alive, &mut account.left, &mut charges.feeds);
         }
-        let mut feeds = vec![];
-        chains
-            .into_iter()
-            .flat_map(Chains::long_ones)
-            .for_each(|arcs| pass_on(arcs, &digraph.alive, &mut left, &mut feeds));
-        let mut reduced = vec![u64::MAX; left.len()];
-        let mut entries = Vec::new();
-        for vertex in digraph.vertices() {
-            let arcs = || digraph.incoming(vertex).map(|link| link.1 as usize);
-            let cheapest = arcs().map(|arc| left[arc]).min().unwrap_or(0);
-            let entry = cheapest.min(if digraph.required[vertex as usize] { i64::MAX.into() } else { 0 });
-            scaled_bound += entry;
-            entries.extend((entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64)));
-            arcs().for_each(|arc| reduced[arc] = (left[arc] - entry).try_into().unwrap_or(u64::MAX));
-        }
-        Self { shift, scaled_bound, reduced, multipliers, entries, feeds }
+        charges.entries.extend(digraph.vertices().filter_map(|vertex| account.enter(vertex, false)));
+        let reduced =
+            |(&left, &alive): (&i128, &bool)| left.try_into().ok().filter(|_| alive).unwrap_or(u64::MAX);
+        let reduced = account.left.iter().zip(&digraph.alive).map(reduced).collect();
+        Self { shift, scaled_bound: account.bound, reduced, charges, cases }
     }
 
     pub fn bound(&self) -> Cost {
@@ -119,6 +117,84 @@ impl ExactDual {
             }
         }
         dear
+    }
+}
+
+/// What has been taken from the arcs so far, and what that has earned.
+struct Account<'a> {
+    digraph: &'a Digraph,
+    chains: Option<&'a Chains>,
+    shift: u32,
+    alive: Vec<bool>,
+    left: Vec<i128>,
+    bound: i128,
+}
+
+impl Account<'_> {
+    fn multipliers(&self, rows: &[Row]) -> Vec<u64> {
+        // The duals can run away. A witness holds each sink's total in 64 bits, so the bound may use no more.
+        let mut taken = vec![0; self.digraph.vertex_count()];
+        let multiplier = |row: &Row| match (row.kind, (row.dual * f64::from(1 << self.shift)) as u64) {
+            (Kind::Single(_), _) => 0,
+            (Kind::Cut(sink), wanted) => {
+                let more = wanted.min(u64::MAX - taken[sink as usize]);
+                taken[sink as usize] += more;
+                more
+            }
+            (_, wanted) => wanted,
+        };
+        rows.iter().map(multiplier).collect()
+    }
+
+    fn charge(&mut self, rows: &[Row], multipliers: &[u64]) {
+        for (row, &multiplier) in rows.iter().zip(multipliers).filter(|pair| *pair.1 > 0) {
+            let multiplier = i128::from(multiplier);
+            self.bound += multiplier * i128::from(row.least());
+            row.plus().iter().for_each(|&arc| self.left[arc as usize] -= multiplier);
+            row.minus().iter().for_each(|&arc| self.left[arc as usize] += multiplier);
+        }
+    }
+
+    /// Charges what the cheapest way into the vertex has left, unless that is nothing.
+    fn enter(&mut self, vertex: Vertex, is_assumed: bool) -> Option<(Vertex, i64)> {
+        let arcs =
+            || self.digraph.links(vertex).iter().map(|link| link.1 as usize).filter(|&arc| self.alive[arc]);
+        let cheapest = arcs().map(|arc| self.left[arc]).min()?;
+        let is_required = is_assumed || self.digraph.required[vertex as usize];
+        let entry = cheapest.min(if is_required { i64::MAX.into() } else { 0 });
+        self.bound += entry;
+        arcs().for_each(|arc| self.left[arc] -= entry);
+        (entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64))
+    }
+
+    fn charge_cases(&mut self, Cases { arcs, inner, search, .. }: &Cases) -> Case<Charges> {
+        let (bound, before) = (self.bound, Vec::from_iter(arcs.iter().map(|&arc| self.left[arc as usize])));
+        let (mut least_bound, mut least) = (i128::MAX, vec![OUT_OF_REACH; arcs.len()]);
+        let charges = search.map(&mut vec![], &mut |Leaf { rows, dead }, decisions: &Decisions| {
+            dead.iter().for_each(|&arc| self.alive[arc as usize] = false);
+            let mut charges = Charges { multipliers: self.multipliers(rows), ..Charges::default() };
+            self.charge(rows, &charges.multipliers);
+            let chains = self.chains;
+            let begun = |&arc: &Arc| {
+                Some(chains?.arcs_of(chains?.chain_of(arc)?)).filter(|it| it[0] == arc && it.len() > 1)
+            };
+            arcs.iter()
+                .filter_map(begun)
+                .for_each(|chain| pass_on(chain, &self.alive, &mut self.left, &mut charges.feeds));
+            charges.entries.extend(
+                inner.iter().filter_map(|&vertex| self.enter(vertex, decisions.contains(&(vertex, true)))),
+            );
+            least_bound = least_bound.min(std::mem::replace(&mut self.bound, bound));
+            for ((&arc, least), &before) in arcs.iter().zip(&mut least).zip(&before) {
+                let left = std::mem::replace(&mut self.left[arc as usize], before);
+                *least = if self.alive[arc as usize] { left.min(*least) } else { *least };
+            }
+            dead.iter().for_each(|&arc| self.alive[arc as usize] = true);
+            charges
+        });
+        self.bound = least_bound;
+        arcs.iter().zip(least).for_each(|(&arc, least)| self.left[arc as usize] = least);
+        charges
     }
 }
 

@@ -20,8 +20,8 @@ use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
-    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES,
+    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE,
+    SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -79,7 +79,7 @@ impl Steps {
 
     /// For a place whose arcs are also in rows that do not move.
     pub(super) fn beside(&self, frozen: std::sync::Arc<[Column]>) -> Self {
-        Self { places: Default::default(), frozen, dual_share: self.dual_share.clamp(crate::knob!("DS0", 0.02), crate::knob!("DS1", 2.0)), ..*self }
+        Self { places: Default::default(), frozen, dual_share: PLACE_DUAL_SHARE, ..*self }
     }
 
     /// What these rows add up to on each arc, with those that are frozen already.
@@ -87,7 +87,7 @@ impl Steps {
         let mut columns = self.frozen_columns(digraph);
         for (arc, Column { paid, load }) in self.columns(digraph, rows) {
             let column = &mut columns[arc as usize];
-            *column = Column { paid: column.paid + paid, load: column.load + load * crate::knob!("LOAD", 1.0) };
+            *column = Column { paid: column.paid + paid, load: column.load + load };
         }
         columns
     }

@@ -5,6 +5,9 @@
 
 mod ascent;
 mod carry;
+#[cfg(test)]
+mod case_tests;
+mod cases;
 mod chains;
 mod cut_lp;
 mod descent;

@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 /// Each terminal hangs on a few of the other vertices, at nearly equal costs, so the LP often has a gap.
-fn covering(others: u32, terminals: u32, random: &mut Pcg64Mcg) -> (Case, Graph) {
+pub(super) fn covering(others: u32, terminals: u32, random: &mut Pcg64Mcg) -> (Case, Graph) {
     let mut ends = std::collections::BTreeSet::new();
     for terminal in 0..terminals {
         let further = random.random_range(0..others);

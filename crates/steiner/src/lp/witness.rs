@@ -1,23 +1,24 @@
 //! The LP's multipliers in the checker's terms.
 
+use super::cases::Case;
 use super::chains::Chains;
 use super::descent::{Descent, Ways};
 use super::digraph::{Arc, Digraph};
-use super::exact_dual::ExactDual;
+use super::exact_dual::Charges;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
-use crate::graph::Graph;
-use proof::format::{Dual, Ends};
+use crate::graph::{Graph, Vertex};
+use proof::format::{Dual, Ends, Inequality};
 
 /// If it is interrupted it leaves out sinks, and so shows less.
 pub(super) fn witness(
     graph: &Graph,
     (digraph, chains): (&Digraph, Option<&Chains>),
     rows: &[Row],
-    exact: &ExactDual,
+    (shift, exact): (u32, &Charges),
     effort: &mut Effort,
 ) -> Dual {
-    let mut dual = Dual { root: digraph.root, scale: 1 << exact.shift, ..Dual::default() };
+    let mut dual = Dual { root: digraph.root, scale: 1 << shift, ..Dual::default() };
     let mut cuts = Vec::new();
     for (row, &price) in rows.iter().zip(&exact.multipliers).filter(|&(_, &price)| price > 0) {
         match row.kind {
@@ -40,6 +41,13 @@ pub(super) fn witness(
     );
     dual.tolls = exact.entries.clone();
     dual
+}
+
+/// A search as one dual, given those of its leaves in their order.
+pub(super) fn nest<T>(case: &Case<T>, root: Vertex, leaves: &mut impl Iterator<Item = Dual>) -> Dual {
+    let Case::Split(vertex, sides) = case else { return leaves.next().unwrap_or_default() };
+    let sides = sides.each_ref().map(|side| nest(side, root, leaves)).into();
+    Dual { root, inequalities: vec![Inequality::Cases { vertex: *vertex, sides }], ..Dual::default() }
 }
 
 pub(super) fn ends_of(graph: &Graph, arc: Arc) -> Ends {

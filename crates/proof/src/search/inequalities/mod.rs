@@ -58,7 +58,8 @@ impl<'a> View<'a> {
         found.ok_or_else(|| rejection!("no such inequality has this root"))
     }
 
-    pub fn prove(&self, inequality: &Inequality, proved: &[Proved]) -> Checked<Proved> {
+    /// `None` for cases, which are not kept.
+    pub fn prove(&self, inequality: &Inequality, proved: &[Proved]) -> Checked<Option<Proved>> {
         let open = |&(ends, coefficient): &(Ends, i16)| Some((self.node.open_arc(ends)?, coefficient));
         let (terms, least): (FxHashMap<usize, i16>, _);
         match inequality {
@@ -70,10 +71,11 @@ impl<'a> View<'a> {
                 terms = stated.iter().filter_map(open).collect();
                 least = self.least_of_half(premises, &terms, proved)?;
             }
+            Inequality::Cases { .. } => return Ok(None),
         }
         ensure!(least >= -MOST, "an inequality says too little");
         let terms = terms.into_iter().map(|(arc, coefficient)| (self.node.place_of(arc) as u32, coefficient));
-        Ok(Proved { root: self.root, terms: terms.collect(), least: least.min(MOST) })
+        Ok(Some(Proved { root: self.root, terms: terms.collect(), least: least.min(MOST) }))
     }
 
     /// The tree's path to the sink must use one of the arcs.

@@ -46,8 +46,22 @@ fn inequality(arcs: &[Ends], random: &mut Random) -> Inequality {
     Inequality::Half { premises, terms }
 }
 
+/// Each side prices an inequality and a vertex of its own, and may have further cases.
+fn cases(root: Vertex, arcs: &[Ends], random: &mut Random) -> Inequality {
+    let vertex = random.random_range(0..=VERTICES);
+    let side = |_| {
+        let mut inequalities = Vec::from_iter(random.random_bool(0.5).then(|| inequality(arcs, random)));
+        let prices = inequalities.iter().map(|_| (0, random.random_range(1..4))).collect();
+        inequalities.extend(random.random_ratio(1, 5).then(|| cases(root, arcs, random)));
+        let tolled = if random.random() { vertex } else { random.random_range(0..VERTICES) };
+        let tolls = Vec::from_iter(random.random_bool(0.5).then(|| (tolled, random.random_range(-1..4))));
+        Dual { root, inequalities, prices, tolls, ..Dual::default() }
+    };
+    Inequality::Cases { vertex, sides: [(); 2].map(side).into() }
+}
+
 /// Returns how many halves passed that some tree meets exactly.
-fn attack(seed: u64) -> usize {
+fn attack(seed: u64, has_cases: bool) -> usize {
     let random = &mut Random::seed_from_u64(seed);
     let pairs: Vec<Ends> = (0..VERTICES).flat_map(|b| (0..b).map(move |a| [a, b])).collect();
     let count = random.random_range(5..9);
@@ -61,7 +75,8 @@ fn attack(seed: u64) -> usize {
     let (mut code, mut tight) = (Vec::<Literal>::new(), 0);
     for _ in 0..100 {
         let literal = Literal { vertex: random.random_range(TERMINALS..VERTICES), inside: random.random() };
-        let (root, inequalities) = (random.random_ratio(1, 8).into(), vec![inequality(&arcs, random)]);
+        let (root, mut inequalities) = (random.random_ratio(1, 8).into(), vec![inequality(&arcs, random)]);
+        inequalities.extend(has_cases.then(|| cases(root, &arcs, random)));
         let is_half = matches!(inequalities[0], Inequality::Half { .. });
         let prices = (0..random.random_range(0..3)).map(|back| (back, random.random_range(1..4))).collect();
         let next = match random.random_range(0..12) {
@@ -95,6 +110,12 @@ fn attack(seed: u64) -> usize {
 
 #[test]
 fn every_inequality_that_passes_holds_for_every_tree() {
-    let tight: usize = (0..20_000).map(attack).sum();
+    let tight: usize = (0..20_000).map(|seed| attack(seed, false)).sum();
     assert!(tight > 20_000, "only {tight}");
+}
+
+#[test]
+fn no_cases_lift_the_bound_above_a_tree_or_leave_an_inequality_behind() {
+    let tight: usize = (0..20_000).map(|seed| attack(seed, true)).sum();
+    assert!(tight > 5_000, "only {tight}");
 }

@@ -8,7 +8,7 @@ use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
-use crate::tuning::{MOST_NEW_PROBES, PROBE_DUAL_WEIGHT, PROBE_GOOD_ENOUGH, PROBE_SETTLED_INFLOW};
+use crate::tuning::{MOST_NEW_PROBES, PROBE_GOOD_ENOUGH, PROBE_SETTLED_INFLOW};
 use search::Cost;
 
 #[derive(Clone, Copy)]
@@ -51,18 +51,10 @@ fn candidates(relaxation: &CutLp) -> Vec<Candidate> {
     let digraph = &relaxation.digraph;
     let undecided = |&vertex: &Vertex| is_undecided(digraph, vertex);
     let duals = relaxation.zero_half_duals();
-    let cost = |arc: usize| {
-        (relaxation.values[arc] + relaxation.values[arc ^ 1])
-            * (digraph.costs[arc / 2] as f64 + PROBE_DUAL_WEIGHT * duals[arc / 2])
-    };
-    let candidate = |vertex| {
-        let inflow = relaxation.inflow(vertex);
-        let doubt = (inflow.min(1.0 - inflow) - PROBE_SETTLED_INFLOW).max(1e-9);
-        Candidate {
-            vertex,
-            inflow,
-            score: doubt * digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>(),
-        }
+    let candidate = |vertex| Candidate {
+        vertex,
+        inflow: relaxation.inflow(vertex),
+        score: relaxation.stake(vertex, &duals),
     };
     digraph.vertices().filter(undecided).map(candidate).collect()
 }

@@ -18,8 +18,8 @@ use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS,
-    SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    CASES_AGAIN, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN,
+    LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -34,6 +34,8 @@ struct Node {
     paused_at: Option<Cost>,
     /// Whether it has ruled out nearly all the edges that the best tree does without.
     is_nearly_decided: bool,
+    /// The gap when it last searched its hard places.
+    gap_at_cases: f64,
     /// Of the round that is under way.
     work: u64,
     /// The vertex that it was split on, and where probing left each side.
@@ -48,6 +50,7 @@ impl Node {
             recorded: 0,
             paused_at: None,
             is_nearly_decided: false,
+            gap_at_cases: f64::INFINITY,
             work: 0,
             probed: None,
         }
@@ -225,9 +228,6 @@ impl BranchAndCut {
             let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
             relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest);
             relaxation.open_to_fleet(graph, self.settings.uses(Technique::Leaves));
-            if *work == 0 {
-                relaxation.aim_at(graph, &held.tree());
-            }
             let is_over = effort.to_the_end(|effort| relaxation.go_on(effort));
             *work += effort.spent() - before;
             if !is_over {
@@ -274,13 +274,28 @@ impl BranchAndCut {
         if std::mem::replace(recorded, relaxation.rounds) < relaxation.rounds {
             convergence.record(dual.estimate(), relaxation.saddle_value);
         }
+        let gap = dearest as f64 - dual.estimate();
+        if self.path.is_empty()
+            && relaxation.has_focused()
+            && gap < CASES_AGAIN * node.gap_at_cases
+            && self.settings.uses(Technique::Cases)
+        {
+            node.gap_at_cases = gap;
+            relaxation.aim_at(graph, &held.tree());
+            let by_cases =
+                |effort: &mut Effort| relaxation.evaluate_by_cases(graph, dual, dearest, &self.notes, effort);
+            let Some(dual) = effort.to_the_end(by_cases) else {
+                return ControlFlow::Break(Some(Expansion::Closed));
+            };
+            held.raise_bound(dual.bound().next_multiple_of(self.divisor));
+        }
         if self.path.is_empty() && relaxation.is_well_swept() {
             let most =
                 if relaxation.is_swept_out() { SWEEP_LAST_IDLE_SHARE } else { SWEEP_DECIDED_IDLE_SHARE };
             node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         } else if self.path.is_empty() && relaxation.has_focused() {
             let most = LP_DECIDED_IDLE_SHARES[usize::from(convergence.is_tailing(dearest))];
-            node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most * crate::knob!("GIVE", 1.0);
+            node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         }
         let is_stuck = convergence.stuck(dearest);
         if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))

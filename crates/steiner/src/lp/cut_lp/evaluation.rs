@@ -4,12 +4,14 @@ use super::CutLp;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::Graph;
+use crate::lp::cases::{Case, Cases};
 use crate::lp::digraph::Arc;
-use crate::lp::exact_dual::ExactDual;
+use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
-use crate::lp::witness::witness;
-use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
-use proof::format::Dual;
+use crate::lp::row::Row;
+use crate::lp::witness::{nest, witness};
+use crate::tuning::{CASES_WORK_PER_EDGE, LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
+use proof::format::{Dual, Inequality};
 use search::Cost;
 
 impl CutLp {
@@ -37,12 +39,7 @@ impl CutLp {
             self.kill(dear?, effort);
             Some(dual)
         })?;
-        let digraph = &self.digraph;
-        if digraph.sinks.iter().any(|&sink| digraph.incoming(sink).next().is_none()) {
-            notes.cut_off(digraph.root);
-            return None;
-        }
-        Some(dual)
+        self.reaches_all_sinks(notes).then_some(dual)
     }
 
     /// For a copy of the notes that [`CutLp::evaluate`] has had.
@@ -52,15 +49,96 @@ impl CutLp {
     }
 
     fn witness(&self, graph: &Graph, dual: &ExactDual, told: &mut Inequalities, effort: &mut Effort) -> Dual {
-        let mut witness = witness(graph, (&self.digraph, self.chains.as_deref()), &self.rows, dual, effort);
-        told.price(
+        self.witness_of(graph, &self.rows, (dual.shift, &dual.charges), told, effort)
+    }
+
+    fn witness_of(
+        &self,
+        graph: &Graph,
+        rows: &[Row],
+        exact: (u32, &Charges),
+        told: &mut Inequalities,
+        effort: &mut Effort,
+    ) -> Dual {
+        let own = (&self.digraph, self.chains.as_deref());
+        let mut witness = witness(graph, own, rows, exact, effort);
+        told.price(graph, own, rows, &exact.1.multipliers, &mut witness);
+        witness
+    }
+
+    /// As [`CutLp::evaluate`], which has just given the `plain` dual, but after a small search in each hard place.
+    /// Those go by the tree of the last [`CutLp::aim_at`], and are forgotten once they have ruled out what they can.
+    pub fn evaluate_by_cases(
+        &mut self,
+        graph: &Graph,
+        plain: ExactDual,
+        dearest: Cost,
+        notes: &Notes,
+        effort: &mut Effort,
+    ) -> Option<ExactDual> {
+        let gap = dearest as f64 - plain.estimate();
+        let budget = CASES_WORK_PER_EDGE * graph.edges().len() as u64;
+        let places = self.search_places(gap, budget, effort);
+        let dual = ExactDual::with_cases(
             graph,
             (&self.digraph, self.chains.as_deref()),
             &self.rows,
-            &dual.multipliers,
-            &mut witness,
+            &places,
+            dearest,
         );
-        witness
+        tracing::trace!(places = places.len(), gap, left = dearest as f64 - dual.estimate(), "cases");
+        if places.is_empty() || dual.scaled_bound <= plain.scaled_bound || effort.interrupted() {
+            return Some(plain);
+        }
+        let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
+        let mut told = std::mem::take(&mut self.inequalities);
+        notes.dual(|| {
+            let mut witness = self.witness(graph, &dual, &mut told, effort);
+            for (place, charges) in places.iter().zip(&dual.cases) {
+                witness.inequalities.push(self.witness_of_cases(
+                    graph,
+                    place,
+                    (dual.shift, charges),
+                    &told,
+                    effort,
+                ));
+            }
+            witness
+        });
+        self.inequalities = told;
+        if notes.are_wanted() && effort.interrupted() {
+            return Some(plain);
+        }
+        self.kill(dear?, effort);
+        self.reaches_all_sinks(notes).then_some(dual)
+    }
+
+    fn witness_of_cases(
+        &self,
+        graph: &Graph,
+        place: &Cases,
+        (shift, charges): (u32, &Case<Charges>),
+        told: &Inequalities,
+        effort: &mut Effort,
+    ) -> Inequality {
+        let (mut leaves, mut exact) = (vec![], vec![]);
+        place.search.map(&mut vec![], &mut |leaf, decisions| leaves.push((leaf, decisions.clone())));
+        charges.map(&mut vec![], &mut |charges, _| exact.push(charges));
+        let duals = effort.share(leaves.into_iter().zip(exact), |((leaf, decisions), charges), effort| {
+            let mut side = self.without_rows();
+            decisions.into_iter().for_each(|(vertex, included)| side.decide(vertex, included));
+            side.witness_of(graph, &leaf.rows, (shift, charges), &mut told.clone(), effort)
+        });
+        nest(&place.search, self.digraph.root, &mut duals.into_iter()).inequalities.swap_remove(0)
+    }
+
+    fn reaches_all_sinks(&self, notes: &Notes) -> bool {
+        let digraph = &self.digraph;
+        let is_cut_off = digraph.sinks.iter().any(|&sink| digraph.incoming(sink).next().is_none());
+        if is_cut_off {
+            notes.cut_off(digraph.root);
+        }
+        !is_cut_off
     }
 
     fn is_time_to_rule_out(&self, dual: &ExactDual, dearest: Cost) -> bool {
@@ -102,7 +180,13 @@ impl CutLp {
     pub(crate) fn peek(&self, graph: &Graph, dearest: Cost) -> (f64, impl FnOnce(&mut Effort) -> Dual) {
         let dual = ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest);
         (dual.estimate(), move |effort: &mut Effort| {
-            witness(graph, (&self.digraph, self.chains.as_deref()), &self.rows, &dual, effort)
+            witness(
+                graph,
+                (&self.digraph, self.chains.as_deref()),
+                &self.rows,
+                (dual.shift, &dual.charges),
+                effort,
+            )
         })
     }
 }

@@ -66,7 +66,6 @@ impl CutLp {
             self.add(violated);
         }
         let run = match std::mem::take(&mut self.round) {
-            Round::Separated(work) if self.is_focused() && crate::knob!("ON", 1.0) > 0.0 && self.step_by_place(work, effort) => return Some(true),
             Round::Separated(work) => self.begin_run(work, effort),
             Round::Stepping(run) => Some(run),
             paused => {
@@ -88,23 +87,13 @@ impl CutLp {
         Some(true)
     }
 
-    fn step_by_place(&mut self, work_of_cuts: u64, effort: &mut Effort) -> bool {
-        let tolerance = (FOCUS_CREEPS * self.creep).max(FOCUS_LEAST_TOLERANCE);
-        let Some(focus) = Focus::new(&self.rows, &self.values, tolerance, effort).filter(|_| !self.aim.is_empty()) else { return false };
-        let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
-        effort.spend(passes);
-        self.settle_places(&focus, tolerance, passes + work_of_cuts, effort);
-        self.focused_steps.get_or_insert_with(|| self.steps.clone());
-        self.spell.iter_mut().for_each(|spell| (spell.has_stepped, spell.work_of_cuts) = (true, 0));
-        true
-    }
-
     /// Says whether the run that has just ended is followed by a focused one.
     fn renew_spell(&mut self) -> bool {
-        let is_due = self.creep < crate::knob!("FC", FOCUS_CREEP) && (!self.is_place || crate::knob!("REC", 0.0) > 0.0)
-            && (self.rows.len() >= crate::knob!("ROWS", FOCUS_FEWEST_ROWS as f64) as usize || self.has_focused())
+        let is_due = self.creep < FOCUS_CREEP
+            && !self.is_place
+            && (self.rows.len() >= FOCUS_FEWEST_ROWS || self.has_focused())
             && !self.digraph.allows_overlaps;
-        let Some(spell) = self.spell.as_mut().filter(|spell| is_due && spell.runs < if crate::knob!("ON", 1.0) > 0.0 { crate::knob!("RUNS", 3.0) as u32 } else { FOCUS_RUNS }) else {
+        let Some(spell) = self.spell.as_mut().filter(|spell| is_due && spell.runs < FOCUS_RUNS) else {
             return false;
         };
         // The search for rows still passes over the whole map, so it waits until the steps have done as much.

@@ -137,7 +137,7 @@ impl CutLp {
 
     /// There are none until the values are close to obeying the plain cuts.
     fn zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
-        if !(self.wants_zero_half || self.allows_zero_half && self.is_focused() && crate::knob!("GZ", 1.0) > 0.0)
+        if !(self.wants_zero_half || self.allows_zero_half && self.is_focused())
             || self.rounds < 2
             || !self.is_nearly_feasible()
             || self.creep >= ZERO_HALF_CREEP

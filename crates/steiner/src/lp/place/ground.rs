@@ -75,7 +75,14 @@ impl<'a> Taken<'a> {
                 steps.for_each(|(&arc, &tail)| tails[arc as usize] = tail);
             }
         }
-        Self { digraph, chains, tails, has: vec![false; count], edges: vec![], sets: DisjointSets::new(count) }
+        Self {
+            digraph,
+            chains,
+            tails,
+            has: vec![false; count],
+            edges: vec![],
+            sets: DisjointSets::new(count),
+        }
     }
 
     fn ends(&self, edge: u32) -> [Vertex; 2] {
@@ -104,8 +111,14 @@ impl<'a> Taken<'a> {
     /// An arc of the chain within which this arc's edge ends, if it does.
     fn street_beside(&self, arc: Arc) -> Option<Arc> {
         let chains = self.chains?;
-        let within = self.ends(arc / 2).into_iter().filter(|&end| chains.junction(end).is_none() && !self.digraph.is_leaf(end));
-        within.flat_map(|end| self.digraph.links(end)).map(|link| link.1).find(|&arc| chains.chain_of(arc).is_some())
+        let within = self
+            .ends(arc / 2)
+            .into_iter()
+            .filter(|&end| chains.junction(end).is_none() && !self.digraph.is_leaf(end));
+        within
+            .flat_map(|end| self.digraph.links(end))
+            .map(|link| link.1)
+            .find(|&arc| chains.chain_of(arc).is_some())
     }
 
     fn widen(&mut self, hops: u32) {
@@ -113,7 +126,8 @@ impl<'a> Taken<'a> {
         let (mut is_seen, mut scanned) = (vec![false; digraph.vertex_count()], 0);
         is_seen[digraph.root as usize] = true;
         // A site with a reach lies along many streets, and most never need a row.
-        let leads_on = |vertex| chains.is_none_or(|chains| !chains.are_long() || chains.junction(vertex).is_some());
+        let leads_on =
+            |vertex| chains.is_none_or(|chains| !chains.are_long() || chains.junction(vertex).is_some());
         for _ in 0..hops {
             for index in std::mem::replace(&mut scanned, self.edges.len())..scanned {
                 for end in self.ends(self.edges[index]) {
@@ -137,7 +151,8 @@ impl<'a> Taken<'a> {
                 true if digraph.costs[arc as usize / 2] > 0 => Some(arc / 2),
                 _ => edge_at[tail as usize].filter(|_| digraph.costs[arc as usize / 2] == 0),
             };
-            let mut homes = digraph.links(leaf).iter().map(|link| beside(link).map(|edge| self.sets.find(edge)));
+            let mut homes =
+                digraph.links(leaf).iter().map(|link| beside(link).map(|edge| self.sets.find(edge)));
             if let Some(Some(home)) = homes.next()
                 && homes.all(|other| other == Some(home))
             {

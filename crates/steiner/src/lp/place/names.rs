@@ -24,12 +24,28 @@ impl<'a> Names<'a> {
         vertices.sort_unstable();
         vertices.dedup();
         let own_edges = ground.edges.iter().map(|edge| edge.0).zip(0..).collect();
-        Self { ground, root: vertices.partition_point(|&vertex| vertex < root) as Vertex, vertices, own_edges }
+        Self {
+            ground,
+            root: vertices.partition_point(|&vertex| vertex < root) as Vertex,
+            vertices,
+            own_edges,
+        }
     }
 
     /// The whole's number for each of the place's arcs. Its stand-ins come after those.
     pub fn arcs(&self) -> impl Iterator<Item = usize> {
         self.ground.edges.iter().flat_map(|edge| [0, 1].map(|end| 2 * edge.0 as usize + end))
+    }
+
+    pub fn vertex(&self, own: Vertex) -> Vertex {
+        self.vertices[own as usize]
+    }
+
+    /// The whole's vertices that only the place's arcs enter.
+    pub fn inner(&self, whole: &Digraph) -> Vec<Vertex> {
+        let is_inner =
+            |&vertex: &Vertex| whole.incoming(vertex).all(|link| self.own_edges.contains_key(&(link.1 / 2)));
+        self.vertices.iter().copied().filter(is_inner).collect()
     }
 
     /// The root stands for all vertices outside.
@@ -58,7 +74,8 @@ impl<'a> Names<'a> {
         let own = Digraph::new(&Graph::new(self.vertices.len(), edges, terminals), self.root);
         let mut own = own.within(whole, &self.vertices, &Vec::from_iter(self.arcs()));
         own.leads_out = leads_out.into();
-        let is_junction = |chains: &Chains| Vec::from_iter(self.vertices.iter().map(|&it| chains.junction(it).is_some()));
+        let is_junction =
+            |chains: &Chains| Vec::from_iter(self.vertices.iter().map(|&it| chains.junction(it).is_some()));
         let chains = chains.map(|chains| chains.of_place(&own, is_junction(chains)));
         own.compact();
         (own, chains)
@@ -86,7 +103,8 @@ impl<'a> Names<'a> {
         }
         let arc = |own: Arc| 2 * self.ground.edges[own as usize / 2].0 + own % 2;
         let mut lifted = renamed(row, |own| self.vertices[own as usize], arc);
-        lifted.parts = row.parts.as_ref().map(|parts| parts.iter().map(|part| self.lifted(part, all, known)).collect());
+        lifted.parts =
+            row.parts.as_ref().map(|parts| parts.iter().map(|part| self.lifted(part, all, known)).collect());
         known.insert(row.name, lifted.clone());
         lifted
     }

@@ -1,0 +1,67 @@
+//! Cases in several hard places at once, against brute force and the checker.
+
+use super::CutLp;
+use super::digraph::Digraph;
+use super::tests::covering;
+use crate::effort::Effort;
+use crate::evidence::Notes;
+use crate::graph::{Edge, Graph};
+use crate::heuristic::Tree;
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+
+const OTHERS: u32 = 9;
+/// Of terminals, between two places.
+const ROAD: u32 = 30;
+
+/// Three covers along a road, and the best tree. It is found by trying every set of vertices in each.
+fn hard_places(seed: u64) -> (Graph, Tree) {
+    let random = &mut Pcg64Mcg::seed_from_u64(seed);
+    let (mut edges, mut terminals, mut inside) = (vec![], vec![0], vec![true]);
+    for _ in 0..3 {
+        let (place, first) = (covering(OTHERS, 12 + seed as u32 % 7, random).1, inside.len() as u32);
+        let count = place.vertex_count() as u32;
+        let sets = (0..1 << OTHERS)
+            .map(|set| Vec::from_iter((0..count).map(|at| at >= OTHERS || set >> at & 1 == 1)));
+        inside.extend(
+            sets.min_by_key(|set| Tree::spanning(&place, set).map_or(u64::MAX, |tree| tree.cost)).unwrap(),
+        );
+        inside.extend([true; ROAD as usize]);
+        edges.extend(
+            place.edges().iter().map(|edge| Edge { ends: edge.ends.map(|end| first + end), ..*edge }),
+        );
+        let road = (first + count..first + count + ROAD).map(|at| [at - 1, at]);
+        edges.extend(road.chain([[first - 1, first + OTHERS]]).map(|ends| Edge { ends, cost: 100 }));
+        terminals.extend(first + OTHERS..first + count + ROAD);
+    }
+    let graph = Graph::new(inside.len(), edges, terminals);
+    let tree = Tree::spanning(&graph, &inside).unwrap();
+    (graph, tree)
+}
+
+#[test]
+fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
+    let mut open = [0, 0];
+    for seed in 0..30 {
+        let ((graph, tree), effort) = (hard_places(seed), &mut Effort::new(u64::MAX, &|| false));
+        let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+        relaxation.allows_zero_half = seed % 2 == 0;
+        (0..20).for_each(|_| relaxation.improve(effort));
+        let notes = Notes::new(true);
+        let plain = relaxation.evaluate(&graph, tree.cost, &notes, effort).unwrap();
+        open[0] += tree.cost - plain.bound();
+        relaxation.aim_at(&graph, &tree);
+        let bound = relaxation.evaluate_by_cases(&graph, plain, tree.cost, &notes, effort).unwrap().bound();
+        assert!(bound <= tree.cost, "seed {seed}");
+        assert!(tree.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
+        open[1] += tree.cost - bound;
+
+        let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
+        let problem =
+            proof::search::Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied());
+        let mut checker = proof::start_search(problem.into(), tree.cost + 1);
+        notes.take().iter().for_each(|next| checker.make(next).unwrap());
+        assert!((bound..=tree.cost).contains(&checker.bound()), "seed {seed}");
+    }
+    assert!(4 * open[1] < open[0], "gaps of {open:?}");
+}

@@ -1,0 +1,56 @@
+//! A small search in one place, as a part of the whole LP's dual.
+//!
+//! Each leaf has rows and duals of its own, in place of those that the whole has there. The bound gains what the worst
+//! leaf gains, and each arc keeps the least that a leaf leaves of it. Places share no edge, so their gains add up.
+
+use super::digraph::Arc;
+use super::row::Row;
+use crate::graph::Vertex;
+
+#[derive(Clone)]
+pub(super) enum Case<Leaf> {
+    Leaf(Leaf),
+    /// Without the vertex, and with it.
+    Split(Vertex, Box<[Case<Leaf>; 2]>),
+}
+
+pub(super) type Decisions = Vec<(Vertex, bool)>;
+
+impl<Leaf> Case<Leaf> {
+    /// Tells each leaf the decisions on the way to it, after those in `path`.
+    pub fn map<'a, T>(
+        &'a self,
+        path: &mut Decisions,
+        make: &mut impl FnMut(&'a Leaf, &Decisions) -> T,
+    ) -> Case<T> {
+        match self {
+            Self::Leaf(leaf) => Case::Leaf(make(leaf, path)),
+            Self::Split(vertex, sides) => {
+                let side = |included| {
+                    path.push((*vertex, included));
+                    let side = sides[usize::from(included)].map(path, make);
+                    path.pop();
+                    side
+                };
+                Case::Split(*vertex, [false, true].map(side).into())
+            }
+        }
+    }
+}
+
+/// One place's search, in the numbers of the whole.
+pub(super) struct Cases {
+    pub arcs: Vec<Arc>,
+    /// Those that only these arcs enter.
+    pub inner: Vec<Vertex>,
+    /// The whole's rows that the leaves replace.
+    pub replaced: Vec<u32>,
+    /// It has at least one split.
+    pub search: Case<Leaf>,
+}
+
+pub(super) struct Leaf {
+    pub rows: Vec<Row>,
+    /// The arcs that its decisions rule out.
+    pub dead: Vec<Arc>,
+}
