@@ -77,6 +77,7 @@ Read these five first:
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
 | [prizes](prizes.md) | Groups and prizes are roles in one graph, kept from the file to the checker. Sites that surely pay become terminals |
 | [dividing-the-lp](dividing-the-lp.md) | Windows of the dual lost to the long cuts. Flows and heuristics go to the fleet, and the steps stay |
+| [cases](cases.md) | Each hard place gets a small search of its own, and their gains add up in one dual |
 | [doubt](doubt.md) | A city's LP steps and searches only where it is in doubt, and then gives way to the reductions |
 | [sweeps](sweeps.md) | A fine mesh's LP moves by projections, and most of its cuts are grown or mended, with no flow |
 | [rounds-of-cuts](rounds-of-cuts.md) | A root with sites gets all its feeds at once, and finds its cuts by push and relabel |

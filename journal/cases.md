@@ -15,7 +15,7 @@ All figures are single runs on one thread, verified, on a machine so busy that t
 ## What lost: more rounds of cuts in each place
 
 We first guessed that a hard place only lacked rounds, since each costs a pass over the map. So each connected part of the focus became a small LP, with its own cuts, zero-half cuts and restarts,
-in place of the focused runs (LOSER). Its new rows joined the whole LP as ordinary ones, so it needed no rule in the checker.
+in place of the focused runs (the commit "Try each place of doubt as a small LP of its own"). Its new rows joined the whole LP as ordinary ones, so it needed no rule in the checker.
 
 | The gap after round | `leipzig-drops` 8 | 9 | 10 | `drops` 10 | 11 | `leipzig-reach50` 11 | 12 |
 |---|---|---|---|---|---|---|---|
@@ -39,14 +39,21 @@ Cuts proved by a dynamic program were not built. Their coefficients would be lar
 | | 8,328 | 13,300 | 814 | 2.6 | |
 | | 8,382 | 8,600 | 390 | 3.5 | |
 
-RESULTS
+In the first of these runs Leipzig was proved 9 s after round 9, against 35 s. These pairs ran side by side, on a later build and a machine about half as fast again:
+
+| Map | Seconds up to the first cases | From there, without cases | With them | Edges left to the reductions, without and with |
+|---|---|---|---|---|
+| `leipzig-drops` | 76 and 82 | Unproved after 54 s more | 22 s | 131,600 and 44,900 |
+| `leipzig-revenue` | 81 and 84 | Unproved after 19 s more | 15 s | 81,200 and 91,700, a round sooner |
+
+**`drops` is still unproved at 200 s,** as it was before. Its cases took 31 s of that run, and brought the gap from 27,800 to 11,900. That left 126,000 edges to the reductions.
 
 ## What mattered
 
 - **A coarse tolerance.** Only values that are off by 0.02 make a place. That is why Leipzig's has 1,500 edges and not 24,000. Four edges of margin were enough, though we had feared the frozen rim. Neither number was varied further.
 - **A place knows its share of the gap:** the best tree's cost on its arcs, at the frozen prices, less its own bound. A place with no share is a tie, and costs nothing.
 - **A limit on a place's size.** Without it, `drops` spent 17 and 11 s on half the map, in rounds 8 and 10, and ruled out next to nothing.
-- **Only after a round that has left much of its gap.** In Leipzig's round 8 the tree was not yet optimal, so no search could close the place. It took 6 s to find that out.
+- **The tree must be optimal in the place,** or no search closes it. One try in Leipzig's round 8 lost 6 s so. With a better tree another took 88,200 to 8,900 in 1.4 s, so cases do not wait for a slow round.
 - **A split must gain on one side,** or it is dropped and the next vertex is tried. One place of `drops` had five ties before the vertex that closed it.
 - **Each leaf has its own tolls and chain feeds.** They are duals like any other, and differ between the leaves.
 
@@ -54,7 +61,8 @@ RESULTS
 
 - **The hard place is solved twice.** The cases leave the lag of the rest of the map, so they seldom close the root. After the reductions the place comes back as a piece of 5,000 to 35,000 edges, from cold.
   One such piece of Leipzig took 57 rounds of cuts, with two splits. To keep the cases' charges as a frozen row, while the rest converges, would end the root at once.
-- **Pieces under 50,000 rows have no cases,** since they never focus. Tried from 8,000 rows on, cases closed 20 to 99% of such a root's gap in 0.4 to 2 s. But the root then splits as usual, and forgets them.
-  On `lauf-reach100` and `aachen-reach50` they came before the tree was good, and lost 2 to 4 s. `leipzig-reach50` had no slow round, and so no cases.
+- **Pieces under 50,000 rows have no cases,** since they never focus. Tried from 8,000 rows on, cases closed 20 to 99% of such a root's gap in 0.4 to 2 s, in about half the tries, and nothing in the others. But the root then splits as usual, and forgets them.
+  On `lauf-reach100` and `aachen-reach50` they came before the tree was good, and lost 2 to 4 s. `leipzig-reach50` was run only while cases waited for a slow round, and had none.
+- **A place that its own rounds close, with no split, is dropped.** Its rows could join the whole LP.
 - **Places are shared among threads, not machines.** A search needs only its small LP, so it could be a task. The two sides of a split also run one after the other.
 - **A leaf's witness and its check each pass over the whole map.** With hundreds of places they must come down to the place's size.

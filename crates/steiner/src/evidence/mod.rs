@@ -51,6 +51,14 @@ fn problem_of(graph: &Graph) -> Problem {
     Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied()).with_leaves(graph.leaves())
 }
 
+/// The bound that the checker gives the root for these notes.
+#[cfg(test)]
+pub(crate) fn bound_of_notes(graph: &Graph, notes: &Notes, target: search::Cost) -> search::Cost {
+    let mut checker = proof::start_search(problem_of(graph).into(), target);
+    checker.play(&notes.take()).unwrap();
+    checker.bound()
+}
+
 fn failure(why: Rejection) -> Failure {
     Failure(format!("the checker rejected the solver's work, which is a bug: {why}"))
 }

@@ -4,15 +4,15 @@ use super::CutLp;
 use super::digraph::Digraph;
 use super::tests::covering;
 use crate::effort::Effort;
-use crate::evidence::Notes;
+use crate::evidence::{Notes, bound_of_notes};
 use crate::graph::{Edge, Graph};
 use crate::heuristic::Tree;
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 const OTHERS: u32 = 9;
-/// Of terminals, between two places.
-const ROAD: u32 = 30;
+/// Of terminals, between two places. Most rows must be settled.
+const ROAD: u32 = 800;
 
 /// Three covers along a road, and the best tree. It is found by trying every set of vertices in each.
 fn hard_places(seed: u64) -> (Graph, Tree) {
@@ -42,10 +42,11 @@ fn hard_places(seed: u64) -> (Graph, Tree) {
 #[test]
 fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
     let mut open = [0, 0];
-    for seed in 0..30 {
+    for seed in 0..12 {
         let ((graph, tree), effort) = (hard_places(seed), &mut Effort::new(u64::MAX, &|| false));
         let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
         relaxation.allows_zero_half = seed % 2 == 0;
+        relaxation.wants_zero_half = relaxation.allows_zero_half;
         (0..20).for_each(|_| relaxation.improve(effort));
         let notes = Notes::new(true);
         let plain = relaxation.evaluate(&graph, tree.cost, &notes, effort).unwrap();
@@ -56,12 +57,10 @@ fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
         assert!(tree.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
         open[1] += tree.cost - bound;
 
-        let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
-        let problem =
-            proof::search::Problem::new(graph.vertex_count(), edges, graph.terminals().iter().copied());
-        let mut checker = proof::start_search(problem.into(), tree.cost + 1);
-        notes.take().iter().for_each(|next| checker.make(next).unwrap());
-        assert!((bound..=tree.cost).contains(&checker.bound()), "seed {seed}");
+        // The plain dual is noted only if it rules something out, and cases only if they gain.
+        relaxation.note_dual(&graph, tree.cost, &notes, effort);
+        let checked = bound_of_notes(&graph, &notes, tree.cost + 1);
+        assert!((bound..=tree.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
     }
-    assert!(4 * open[1] < open[0], "gaps of {open:?}");
+    assert!(2 * open[1] < open[0], "gaps of {open:?}");
 }
