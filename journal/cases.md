@@ -56,6 +56,7 @@ In the first of these runs Leipzig was proved 9 s after round 9, against 35 s. T
 - **The tree must be optimal in the place,** or no search closes it. One try in Leipzig's round 8 lost 6 s so. With a better tree another took 88,200 to 8,900 in 1.4 s, so cases do not wait for a slow round.
 - **A split must gain on one side,** or it is dropped and the next vertex is tried. One place of `drops` had five ties before the vertex that closed it.
 - **Each leaf has its own tolls and chain feeds.** They are duals like any other, and differ between the leaves.
+- **A side may have no table.** The first rule allowed one, and nothing checked that its sinks were required. A review found that false bound by reading. The random attack had drawn no tables.
 
 ## What is left
 

@@ -145,6 +145,7 @@ impl Prices {
 
     fn charge_cases(&mut self, frame: &mut Frame, node: &Node, vertex: Vertex, sides: &[Dual; 2]) -> Checked {
         ensure!(node.vertices().contains(&vertex), "cases are about no vertex");
+        ensure!(sides.iter().all(|side| side.table == Table::default()), "a case has a table");
         ensure!(frame.depth < cases::MOST_DEPTH, "cases lie too deep");
         let (mut least, known) = (Least::new(node), frame.proved.len());
         for (dual, is_inside) in sides.iter().zip([false, true]) {

@@ -1,6 +1,6 @@
 //! Blindly drawn inequalities and prices, against every tree of a tiny graph.
 
-use crate::format::{Dual, Ends, Inequality, Literal, Move, Premise};
+use crate::format::{Dual, Ends, Inequality, Literal, Move, Premise, Table};
 use crate::search::Problem;
 use crate::{Cost, Vertex};
 use rand::seq::IndexedRandom;
@@ -118,4 +118,18 @@ fn every_inequality_that_passes_holds_for_every_tree() {
 fn no_cases_lift_the_bound_above_a_tree_or_leave_an_inequality_behind() {
     let tight: usize = (0..20_000).map(|seed| attack(seed, true)).sum();
     assert!(tight > 5_000, "only {tight}");
+}
+
+/// A table's sinks count as reached, and only the outermost dual's are seen to be required.
+#[test]
+fn a_case_with_a_table_is_refused() {
+    for sink in [2, 99] {
+        let problem = Problem::new(3, [([0, 1], 1), ([1, 2], 50)].into_iter(), 0..2);
+        let table = Table { sinks: vec![sink], vertices: vec![2], unit: 1, potentials: vec![50] };
+        let side = Dual { table, ..Dual::default() };
+        let inequalities = vec![Inequality::Cases { vertex: 2, sides: [side.clone(), side].into() }];
+        let next = Move::Bound(Dual { scale: 1, inequalities, ..Dual::default() }.into());
+        let refusal = crate::start_search(problem.into(), 100).make(&next).unwrap_err();
+        assert!(refusal.to_string().contains("a case has a table"), "{refusal}");
+    }
 }
