@@ -34,6 +34,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
 | [A coordinate system's name beat its parameters, and any number passed for EPSG's](a-systems-name-beat-its-parameters.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
+| [A table within a case lifted the bound, or stopped the checker](a-table-within-a-case-was-not-checked.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
 | [A layer with each street once for each direction lost its bridges](a-two-way-bridge-was-cut-off.md) | Fixed |

@@ -2,7 +2,8 @@
 
 use gridwise_proof::Graph;
 use gridwise_proof::format::{
-    Argument, Case, Cases, Claim, Dual, Ground, Literal, Method, Move, Record, Region, Run, Step, Table, Walk,
+    Argument, Case, Cases, Claim, Dual, Ground, Inequality, Literal, Method, Move, Record, Region, Run, Step,
+    Table, Walk,
 };
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
@@ -137,6 +138,34 @@ fn arguments_within_arguments() {
         let level = &deep[shallow.len() - 1..deep.len() - 1];
         forged(&[&shallow[..2], &level.repeat(100_000), &[0]].concat(), 200_000)
     });
+}
+
+fn cases(with: Dual) -> Dual {
+    let inequalities = vec![Inequality::Cases { vertex: 1, sides: [Dual::default(), with].into() }];
+    Dual { scale: 1, inequalities, ..Dual::default() }
+}
+
+fn fragment_of(dual: Dual) -> Vec<u8> {
+    plain(&Record::Fragment { piece: 0, moves: vec![Move::Bound(dual.into())] })
+}
+
+#[test]
+fn cases_within_cases_and_side_by_side() {
+    let nested = |levels| fragment_of((0..levels).fold(Dual::default(), |dual, _| cases(dual)));
+    assert_refused("no fragment refutes", 32, || forged(&nested(8), 1000));
+    assert_refused("too deep", 32, || forged(&nested(9), 1000));
+    assert_refused("malformed", 8, || forged(&nested(200), 10_000));
+    assert_refused("passes", 48, || {
+        let inequalities = vec![cases(Dual::default()).inequalities.remove(0); 60_000];
+        let wide = fragment_of(Dual { scale: 1, inequalities, ..Dual::default() });
+        [forged(&nested(1), 1000), forged(&wide, 100_000)].concat()
+    });
+}
+
+#[test]
+fn a_case_with_a_table_for_no_vertex() {
+    let table = Table { sinks: vec![VERTICES], ..Table::default() };
+    assert_refused("table", 16, || forged(&fragment_of(cases(Dual { table, ..Dual::default() })), 100));
 }
 
 /// Each would take years. What is stated here costs a record 16 KB.

@@ -118,11 +118,19 @@ impl Forger {
         Inequality::Cut { sink, arcs: enters.filter(|_| self.random.random_bool(0.9)).copied().collect() }
     }
 
-    /// Half of them speak of `topic`.
-    fn dual(&mut self, root: Vertex, topic: Vertex) -> Dual {
+    fn cases(&mut self, root: Vertex, levels: u32) -> Inequality {
+        let vertex = self.vertex();
+        Inequality::Cases { vertex, sides: [(); 2].map(|()| self.dual(root, vertex, levels)).into() }
+    }
+
+    /// Half of them speak of `topic`. Cases lie up to so many `levels` deep.
+    fn dual(&mut self, root: Vertex, topic: Vertex, levels: u32) -> Dual {
         let topic = if self.random.random() { topic } else { self.vertex() };
-        let inequalities = self.one_in(12, |own| own.cut(topic));
+        let mut inequalities = self.one_in(12, |own| own.cut(topic));
         let is_priced = !inequalities.is_empty() || self.random.random_ratio(1, 30);
+        for level in 0..levels {
+            inequalities.extend(self.one_in(2, |own| own.cases(root, level)));
+        }
         Dual {
             root,
             scale: self.random.random_range(1..3),
@@ -162,7 +170,7 @@ fn assert_prices_hold(search: &Search, dual: &Dual, trees: &[Tree], seed: u64) -
 
 #[test]
 fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
-    let mut with_streets = 0;
+    let (mut with_streets, mut with_cases) = (0, 0);
     for seed in 0..6000 {
         let mut random = Random::seed_from_u64(seed);
         let problem = problem(&mut random);
@@ -181,11 +189,13 @@ fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
             }
             let required = (0..forger.vertex_count).filter(|&at| search.known.is_required[at as usize]);
             let root = *Vec::from_iter(required).choose(&mut forger.random).unwrap();
-            let (dual, before) = (forger.dual(root, vertex), search.clone());
+            let levels = forger.random.random_range(0..3);
+            let (dual, before) = (forger.dual(root, vertex, levels), search.clone());
             if search.make(&Move::Bound(dual.clone().into())).is_err() {
                 continue;
             }
             with_streets += usize::from(assert_prices_hold(&before, &dual, &trees, seed));
+            with_cases += usize::from(matches!(dual.inequalities.last(), Some(Inequality::Cases { .. })));
             let node = search.node();
             for tree in &trees {
                 let is_open = directed(&tree.edges, root).into_iter().all(|arc| node.open_arc(arc).is_some());
@@ -195,5 +205,5 @@ fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
             }
         }
     }
-    assert!(with_streets > 3000, "only {with_streets}");
+    assert!(with_streets > 3000 && with_cases > 15_000, "only {with_streets} and {with_cases}");
 }
