@@ -342,7 +342,7 @@ The test of a focused run now does as its second reader asked: it takes the solv
 
 ## With racers and challengers
 
-[They were deleted](standby.md), and these went or changed with them. **Nobody else has read these changes.**
+[They were deleted](standby.md), and these went or changed with them. The table is their author's view, and a second reader's follows.
 
 | Change | Is what is left as strict? |
 |---|---|
@@ -351,8 +351,28 @@ The test of a focused run now does as its second reader asked: it takes the solv
 | The three planted flaws of crossing plans have a scene of their own | The usual seeds still caught them, but only at the 402nd and the 1,263rd. So random runs change plans far less often than before |
 | `imports_go_only_downward` lets `Job`'s methods lie in `truth/job/`, and not only in one file | **Looser** by that folder, since the file was split |
 | `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` has plain endless searches | The same limit |
+
 `a_job_of_which_only_the_floor_is_left_is_named_apart_until_a_holder_returns` now waits 0.1 s between its crashes and its boots. The job that it means to lose was sometimes listed, most likely by a message still in flight.
-It demands the same, and holds on 31 sets of draws. Nobody else has read that change.
+It demands the same, and holds on 31 sets of draws.
 
 `no_promise_is_broken` demanded 1,000 changes of plan in its 2,000 seeds, nearly all of which challengers made. Without them it had 138. One seed in ten now parts its fleet during a presolve,
 and `nor_in_a_thousand_changes_of_plan` plays such seeds until it has as many.
+
+### A second reading, up to 990d6875
+
+By a reviewer who wrote none of these changes.
+
+| Change | As strict? |
+|---|---|
+| The deleted tests of racers and challengers | Their subjects are gone, with one exception. `challenge.rs` also held that a resumed run which is within its gap at once keeps its nodes, and passes its archive's length on. That needs no challenger, and **went with no replacement** |
+| `the_sides_of_a_partition_…` | Yes. It has the same times, and allows two changes of plan where it allowed three |
+| `old_disks_do_not_bring_a_replaced_plan_back` | **Narrower.** The demand is the same, but one site's return is played, where each of three was |
+| The three flaws of crossing plans | Yes. Each must be caught in 500 runs and not 2,000, and each of those runs must hold without the flaw |
+| `nor_in_a_thousand_changes_of_plan` | Yes. It has as many changes, under every check |
+| `imports_go_only_downward` | **Looser**, as its author says. It guards no promise |
+| `a_heavy_job_does_not_wait_out_the_turns_of_light_ones` | The same limit in **an easier scene**, since no challenger makes the turns grow |
+| The wait of 0.1 s in `a_job_of_which_only_the_floor_is_left_…` | Yes. It only sets the scene, which is that the job is lost, and every assertion stays. A message that brings the job back would break no promise. That this was the cause was not traced |
+| The page's counts of pixels, now of a screenshot and not of a canvas | Yes. With the lines' colours made transparent the nine counts are 0 to 2, against limits of 200 and 5,000. As drawn they are 684 to 1,554, and 10,069. The cables' colour is matched more closely, but that count may now take 60 s to come true, where it was read once |
+| The forest against Kruskal's | Stricter. It now demands the order too |
+
+Several expected failures became plain assertions with the same limits. `forgotten_jobs_take_no_memory` was one of them for a while, and is back as it was. One expected failure is new: [an easy job that meets a shortage](bugs/an-easy-job-meets-a-shortage.md).

@@ -29,7 +29,7 @@ It would not help to record their absence in an epoch, since that story comes af
 
 **Cost.** A bare majority that includes a keeper which has only just restarted now waits for one more keeper, or for `gridwise recover`. That is so for two sites of one machine after a blackout, and for five of nine
 if four die within a second or two of a restart among the five. Searches go on meanwhile.
-The check of the promises counts that as a breach of P21. At 6796b0d0, with seed 777134415, it [did so](../runs/promise-checks.md#the-last-check) in `absences` and `return-into-a-loss`.
+The check of the promises counts that as a breach of P21. At 6796b0d0, with seed 777134415, it [did so](../runs/promise-checks.md#the-check-at-6796b0d0) in `absences` and `return-into-a-loss`.
 A pong has a new field, and a disk two new small files. While the fleet speaks the previous version a copy counts as an empty disk, and a gateway of 0.2 still seals by the old rule.
 
 **Tried.** At first the 5 s went altogether. The rule was then kept, but two snapshots misled a fleet whose holder booted a second late. So the wait is back, beside the rule and not in its place. And at first copies counted for nothing while a keeper was unheard, so five of six needed an operator if two were copies. They now make up the quorum, beside keepers that meet every quorum. The rest was tried only on paper. Waiting for every keeper's disk is simpler, but needs an operator after each blackout with a dead machine. A counter that the other keepers remember catches only backups from before the cut.

@@ -3,7 +3,58 @@
 Each check holds what clients saw against [the promises](../../docs/reference/promises.md), while peers fail under load.
 [The index of tests](../../docs/internals/promise-tests.md#checking-them-all) says how to repeat one.
 
-## The last check
+## The check at d4e0439e
+
+Commit d4e0439e, as a release build, by a reviewer who wrote none of the code. It has the fair queue, no racers or challengers, one way to ask a quorum, and the new order of fetching files.
+
+**No cost, tree or bound was wrong, no job ended early, and nothing was lost or taken back.** Only P21 broke, by its known cost.
+
+| Check | Commit, seed | Result |
+|---|---|---|
+| The 40 kinds of run, once each, on ten cores: 116,743 calls, 956 faults and 810,078 cases | d4e0439e, 787669909 | 39 held, and one broke |
+| All 222 reproducers of known bugs, on 11 cores | d4e0439e | 219 held. [The same three](#the-check-at-e6daff12) are stale, and copies that are amended as described there held |
+| Seven runs on real maps, on three cores: 15,038 calls, 129 faults and 99,673 cases | d4e0439e, 787669909 | All held |
+| `planner-dies`, `holders-die` and `cities-in-chaos`, after further changes to the solver and the checker | 990d6875, 176380792 | All held |
+| Earlier, 17 of the 40, and 41 reproducers on queues, memory and keepers | a8dbd5bb, 623019006 | One run broke, and all the rest held |
+| And six of the runs on real maps | The same | Five held. In `cities-in-chaos` the scenario itself gave `check` answers that it had read without their trees, and nothing else broke. It was mended for the later runs |
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P21. A known cost | `return-into-a-loss`, at d4e0439e | Five of nine were left, of which two had restarted 0.1 s before the others died. They refused until `recover`, and then had every job | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+| P21. A known cost | `absences`, at a8dbd5bb | The same, with one that had just restarted | The same |
+
+Builds and other tests shared the cores, so 47% of the 40 runs' seconds had no idle core. No deadline was missed for that.
+`thin-links` and `sites-wiped-in-turn`, which have broken P20 before, held with 54 peers each. Their old seeds were not replayed.
+`ill-equipped` drew small disks, so small memories were again left to the reproducers. The simulator's seeds, the fuzzers and `scripts/check-promises` were not run.
+
+### On real maps
+
+The usual files are tiny, so these runs were added for the same recorder and judge. The region is `pei-reach50`, of 33 MB. The batches are copies, under other names, of three city maps and `pei-revenue`, of 4 to 32 MB.
+Each optimum is the one that 0.3 proves. The judge prices each tree that is read, but a large one is read only every 10 s and at its job's end. The peers' logs show who plans, and who has run a task.
+
+| Run | What it plays |
+|---|---|
+| `planner-dies` | The region in calm, and three more times with its planner killed |
+| `holders-die` | After 20 tasks, the planner, the first gateways and all that have run a task are killed, which was five to eight of nine. They return 3 s later, the planner with an empty disk. `check` must accept the certificate |
+| `region-survivor` | After probing, all but one peer are wiped for good, the planner among them |
+| `region-old-disks`, `region-empty-disks` | One site is cut off in mid-root. The planner's site then returns with such disks, and meets only that one for 15 s |
+| `cities-wiped-in-turn` | Twelve maps at once. Each site is wiped as soon as all peers pass `/readyz` |
+| `cities-in-chaos` | Sixteen maps of two users, amid 70 s of every fault, on peers of two threads and 512 MiB |
+
+That is at most 160 MB in a run, so gigabytes of files and the larger regions are still unchecked. No bound above 0 had been shown when the old and the empty disks returned, so those two runs say little of P19.
+
+**What the planner's death costs.** Seconds for the whole job, on six peers of one thread. These are single runs on shared cores.
+
+| | No death | Amid probing's tasks | 2 s after probing | 7 s after it |
+|---|---|---|---|---|
+| a8dbd5bb | 18.7 | 24.5 | 24.7 | **30.5** |
+| d4e0439e | 26.7 | 24.5 | 25.7 | 21.5 |
+| 990d6875 | 19.9 | 22.5 | 16.6 | 21.7 |
+
+At a8dbd5bb one death cost 11.8 s, against a target of 10. In the other two rows the machine's load hides the cost, and the logs say more. The presolve was rescued after 0.3 to 0.5 s, and its successor was solving after 0.7 to 1.9 s.
+The latest death also lost the LP's 12 rounds since the only draft, which had taken 5 s. That makes about 6 s. A larger root has [longer between its drafts](../saved-roots.md).
+
+## The check at 6796b0d0
 
 Commit 6796b0d0, as a release build, with seed 777134415, by a reviewer who wrote none of the fixes. The recorder and the judge were those of [the earlier checks](#the-checks-during-the-fixes).
 Each of the 40 kinds of run was played once, on 16 cores: 116,714 calls, 1,014 faults and 804,638 cases.

@@ -93,7 +93,7 @@ The recorded runs do not show these. They bind all the same.
 | P50 | A death costs a presolve only what its last draft does not hold. A fleet leaves a search for a far better plan, and agrees on one plan after a partition | promises |
 | P51 | A panic, or a lack of memory or threads, costs only that machine's work. A peer rests for 1 to 32 s. A job is `failed` only after failures in two sites, twice at every peer or once at eight, with about 2 minutes for those that are away, and a quorum's consent. Power cuts and `kill -9` never count | operating, rule 11 |
 | P52 | A peer stays within `--memory`, and every queue has a bound. A job runs on the peers that it fits. If none does it is set aside, after 10 minutes if one that fits is down, and others go on. Strangers' connections (768) and unread replies (an eighth, and 30 s) stay within their share. An import stops when its client has gone | operating, access, SECURITY |
-| P53 | Each step of priority doubles a job's share of the fleet, after some seconds. No answer depends on it | api, promises |
+| P53 | Users share a fleet equally, since 0.4. Each step of priority doubles a job's part of its user's share, after some seconds. No answer depends on it | api, promises |
 | P54 | A fleet of one site acknowledges from it, and says `by_one_site`. A fleet grows from one site, and retires one, with all its jobs. A disk and a machine's credential stay in their site (exit code 2). A data directory has one peer | operating, promises |
 | P55 | `recover` changes nothing while a quorum answers, keeps all that the survivors hold, and fences old keepers off as soon as they meet the fleet | operating, api |
 | P57 | A fleet holds 100,000 jobs. An upload may be 256 MiB, an import 32 MiB and a name 200 bytes. A file of a million edges loads | operating, api, promises |
