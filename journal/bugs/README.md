@@ -248,6 +248,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that started on a full disk exited](full-disk-ends-a-start.md) | Fixed |
 | [A peer whose disk was full exited when a site was added](full-disk-exits-on-a-new-site.md) | Fixed |
 | [With many groups along a road, a solve ran far past its time limit](groups-delay-the-stop.md) | Fixed |
+| [On a fleet, a fine mesh could panic in every round and never end](helpers-numbered-junctions-otherwise.md) | Fixed |
 | [A stopped job whose file was lost everywhere kept a peer from being ready](hollow-job-never-stores-its-progress.md) | Fixed |
 | [A peer whose writes hung stopped searching and answering, and would not exit](hung-write-freezes-the-peer.md) | Fixed |
 | [An import of 1 MB took a peer far past its memory](import-outgrows-memory.md) | Fixed |
