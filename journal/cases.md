@@ -15,7 +15,7 @@ All figures are single runs on one thread, verified, on a machine so busy that t
 ## What lost: more rounds of cuts in each place
 
 We first guessed that a hard place only lacked rounds, since each costs a pass over the map. So each connected part of the focus became a small LP, with its own cuts, zero-half cuts and restarts,
-in place of the focused runs (the commit "Try each place of doubt as a small LP of its own"). Its new rows joined the whole LP as ordinary ones, so it needed no rule in the checker.
+in place of the focused runs (2ba9be5c). Its new rows joined the whole LP as ordinary ones, so it needed no rule in the checker.
 
 | The gap after round | `leipzig-drops` 8 | 9 | 10 | `drops` 10 | 11 | `leipzig-reach50` 11 | 12 |
 |---|---|---|---|---|---|---|---|

@@ -364,7 +364,7 @@ By a reviewer who wrote none of these changes.
 
 | Change | As strict? |
 |---|---|
-| The deleted tests of racers and challengers | Their subjects are gone, with one exception. `challenge.rs` also held that a resumed run which is within its gap at once keeps its nodes, and passes its archive's length on. That needs no challenger, and **went with no replacement** |
+| The deleted tests of racers and challengers | Their subjects are gone, with one exception. `challenge.rs` also held that a resumed run which is within its gap at once keeps its nodes, and passes its archive's length on. That needs no challenger, and is back in `local`'s `checkpoint.rs` |
 | `the_sides_of_a_partition_…` | Yes. It has the same times, and allows two changes of plan where it allowed three |
 | `old_disks_do_not_bring_a_replaced_plan_back` | **Narrower.** The demand is the same, but one site's return is played, where each of three was |
 | The three flaws of crossing plans | Yes. Each must be caught in 500 runs and not 2,000, and each of those runs must hold without the flaw |

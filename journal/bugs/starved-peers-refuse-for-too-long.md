@@ -26,7 +26,7 @@ A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and t
 **Tried.** A link that holds back the copies of a message until the first is acknowledged. The last client still waited over 15 s in 6 of 38 blackouts, and in 2 of 6 beside a build without it, which did in 3 of 7.
 That is too little for what it risks: a probe would wait behind a lost packet or a dead connection.
 
-A gateway that has stood still past the end of a round of probes might first read the answers that wait for it. These are median seconds until the weight moved, over 20 scenes. None was kept.
+A gateway that has stood still past the end of a round of probes might first read the answers that wait for it (927771c5). These are median seconds until the weight moved, over 20 scenes. None was kept.
 
 | It listens for | Stalls of up to 0.6 s | 1.3 s | 2.6 s |
 |---|---|---|---|

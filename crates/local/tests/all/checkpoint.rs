@@ -181,3 +181,20 @@ fn finished_codes_are_refused_without_their_solution() {
     let view = begin(&other, 1, Some(run.checkpoint())).view();
     assert_eq!((view.status, view.nodes), (Status::Queued, 0));
 }
+
+#[test]
+fn a_run_that_is_within_its_gap_at_once_keeps_its_nodes_and_the_length_of_its_proof() {
+    let begin = |gap_ppm, checkpoint| {
+        let archive = search::Archive::new(std::io::sink(), u64::MAX);
+        let instance = std::sync::Arc::new(search::synthetic::Synthetic::new(1 << 50, 1));
+        let options = gridwise_local::Options::default();
+        let run = gridwise_local::Run::new(instance, &options, gap_ppm, Some(archive.clone()), checkpoint);
+        (run.unwrap(), archive)
+    };
+    let (first, archive) = begin(None, None);
+    let nodes = finish(&first, |view| view.nodes == 0).nodes;
+    archive.keep(0, &search::Fragment { finished: search::Trie::finished(1), bytes: vec![0; 3] });
+    let (second, _) = begin(Some(1_000_000), Some(first.checkpoint()));
+    assert!(finish(&second, |_| true).nodes >= nodes);
+    assert_eq!(second.checkpoint().proof.written, 3);
+}
