@@ -78,4 +78,5 @@ gridwise bench quarter.csv --binary BUILD --local-fleet 3x10 --shaped --together
 The gaps of `drops` and `optional` are of the whole cost, which includes a fixed 60,000,000.
 
 The reason for the failures was not kept: for a failed job of a batch, `bench` quotes the client's last line, which was about another job.
-The likely cause is [a panic on fine meshes](../bugs/helpers-numbered-junctions-otherwise.md), which f4ffa437 mended. This quarter has not been run since.
+It was traced to [a panic on fine meshes](../bugs/helpers-numbered-junctions-otherwise.md), by one run of each side of that fix, alone on three peers with no deaths.
+At 7ba9e539 the job failed with an index out of bounds, and with the code of f4ffa437 it was proved in 7.5 s, at 70,982,921. The whole quarter has not been run since.
