@@ -80,3 +80,10 @@ The gaps of `drops` and `optional` are of the whole cost, which includes a fixed
 The reason for the failures was not kept: for a failed job of a batch, `bench` quotes the client's last line, which was about another job.
 It was traced to [a panic on fine meshes](../bugs/helpers-numbered-junctions-otherwise.md), by one run of each side of that fix, alone on three peers with no deaths.
 At 7ba9e539 the job failed with an index out of bounds, and with the code of f4ffa437 it was proved in 7.5 s, at 70,982,921. The whole quarter has not been run since.
+
+## Afterwards
+
+On another machine f4ffa437 proved `i640-211` and `i640-334` in 8.3 and 9.1 s, and 0.3 in 8.6 and 8.5, once each. An earlier build without link-time optimisation took 18.8 and 14.1 s, for about as many nodes.
+So we suspect the compiled inner loop, and not the search. That was not traced.
+
+For a job of a batch that failed, `bench` quoted the command's last line as the reason, which was another job's. That is not mended.
