@@ -4,11 +4,13 @@
 //! [`Threads`] and a clock.
 
 mod checkpoint;
+mod options;
 mod proving;
 mod run;
 mod threads;
 
 pub use checkpoint::Checkpoint;
+pub use options::Options;
 pub use proving::{certify, certify_afresh, fill_gaps, search_gaps};
 pub use run::Run;
 pub use threads::{Orders, Threads};
@@ -17,19 +19,6 @@ use protocol::{JobView, Status};
 use search::{Cost, Failure, Instance, Solution, on_deep_stack};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-#[derive(Clone, Debug)]
-pub struct Options {
-    pub threads: usize,
-    pub seed: u64,
-    pub time_limit: Option<Duration>,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { threads: 1, seed: 0, time_limit: None }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub enum Outcome {
@@ -53,4 +42,9 @@ fn outcome(run: &Run, options: &Options) -> Result<Outcome, Failure> {
         (Status::Optimal, Some(best)) => Outcome::Optimal { best, nodes },
         (_, Some(best)) => Outcome::Stopped { best, lower_bound, nodes },
     })
+}
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

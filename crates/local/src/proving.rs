@@ -1,6 +1,7 @@
 //! Solving with a certificate, and mending one that has gaps.
 
-use crate::{Options, Outcome, Run, outcome};
+use crate::options::Options;
+use crate::{Outcome, Run, outcome};
 use protocol::Status;
 use search::{Archive, Cost, Failure, Gaps, Instance, Ledger, Plan, Trie, on_deep_stack};
 use std::sync::Arc;

@@ -1,7 +1,8 @@
 //! Hosts a lone peer. It has no thread of its own: a worker that reports takes the lock and runs the protocol, and so has
 //! its next task without waiting for anyone. The caller's thread keeps the time.
 
-use crate::{Checkpoint, Options, Orders, Threads};
+use crate::options::Options;
+use crate::{Checkpoint, Orders, Threads};
 use protocol::{
     Digest, Effect, Event, Found, JobView, Line, Lone, Order, ProofPiece, Report, Time, WorkerId,
 };

@@ -33,4 +33,5 @@ fn imports_go_only_downward() {
     let checker = layering::Crate::read(env!("CARGO_MANIFEST_DIR"), LAYERS);
     checker.assert_all_listed();
     checker.assert_one_way();
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

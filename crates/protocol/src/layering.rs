@@ -40,6 +40,7 @@ fn stray_constants(source: &Source) -> Vec<String> {
 fn imports_go_only_downward() {
     let protocol = protocol();
     protocol.assert_one_way();
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
     assert_eq!(protocol.sources.iter().flat_map(scattered_impls).collect::<Vec<_>>(), [""; 0]);
 }
 

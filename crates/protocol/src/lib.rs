@@ -39,23 +39,23 @@ pub use answers::DiskPast;
 pub use base::activity::{Assignment, Death};
 pub use base::client::{
     Acknowledged, Census, Health, JobSample, JobView, KeepersView, MemberView, Obstacle, Reply, Request,
-    RunningJob, Status,
+    RunningJob,
 };
 pub use base::config::Config;
 pub use base::disk_format::DISK_FORMAT;
-pub use base::host::{
-    Bytes, Effect, Event, Lane, Mib, Note, RequestId, Stats, Time, Topic, WorkerId, WriteId,
-};
+pub use base::host::{Effect, Event, Lane, Note, Stats, Topic};
 pub use base::inventory::{Hazard, Inventory};
 pub use base::load::{Load, LoadResult, Loader};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
-pub use base::outcome::{Outcome, Verified};
+pub use base::outcome::Outcome;
 pub use base::record::{Key, OtherFormat, check_format, is_intact};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Means, Order, Progress, ProofPiece, Report, Task, Warm};
 pub use base::tuning::{
     MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MAX_PACKED_BYTES, MOST_TEXT_BYTES, MOST_WAITING_REQUESTS, Timing,
 };
+pub use base::units::{Bytes, Mib, RequestId, Time, WorkerId, WriteId};
+pub use base::verdict::{Status, Verified};
 pub use base::wire::WIRE_VERSION;
 pub use base::writes::ONLY_SPARE_ROOM;
 pub use conversion::{abridge, convert, record_of_sites, sites_named, sites_of_record, sites_of_writer};

@@ -4,8 +4,7 @@
 //! a [checkpoint](Lone::checkpoint) when it likes, which the next process takes up as a resumed job would.
 
 use crate::base::disk_format;
-use crate::base::message::PlanOffer;
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Verdict;
 use crate::truth::{Alone, Job, Search, job_view};
 use crate::{

@@ -267,7 +267,7 @@ impl Peer {
     pub fn is_in_touch(&self) -> bool {
         match self.out.config().sites {
             1 => self.answers.look_reachable(&self.overlay, &self.out),
-            _ => self.live_sites() >= self.out.sites_to_store(),
+            _ => self.live_sites() >= self.out.config().sites_to_store(),
         }
     }
 
@@ -282,7 +282,7 @@ impl Peer {
             return Err(NotReady::Disk(error.into()));
         } else if self.schedule.is_leaving() {
             return Err(NotReady::Leaving);
-        } else if self.live_sites() < out.sites_to_store() {
+        } else if self.live_sites() < out.config().sites_to_store() {
             return Err(NotReady::OneSite);
         }
         self.holds_all()?;

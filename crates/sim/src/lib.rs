@@ -27,5 +27,5 @@ pub use scale::{Report, measure, plot};
 
 #[test]
 fn imports_go_one_way() {
-    layering::assert_circles_only_in(env!("CARGO_MANIFEST_DIR"), &["workload", "world"]);
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

@@ -21,4 +21,5 @@ fn imports_go_only_downward() {
     let solver = layering::Crate::read(env!("CARGO_MANIFEST_DIR"), LAYERS);
     solver.assert_all_listed();
     solver.assert_one_way();
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

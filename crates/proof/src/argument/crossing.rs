@@ -1,10 +1,12 @@
 //! How a forest meets a few vertices, called *places*: which of them it has, and which of those it joins.
 
-use super::ones;
-use crate::Checked;
+use super::bits::ones;
 use crate::rejection::ensure;
+use crate::{Checked, Cost};
 
 pub(super) const MOST_PLACES: usize = 16;
+
+pub(super) type Entry = (Crossing, Cost);
 
 /// A bit for each place.
 pub(super) type Places = u16;

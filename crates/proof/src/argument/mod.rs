@@ -1,6 +1,7 @@
 //! Arguments that a graph has no tree below a bound. Each stands by itself, so one can hold others.
 
 mod all_subsets;
+mod bits;
 pub(crate) mod components;
 mod crossing;
 mod parallel;
@@ -35,7 +36,13 @@ pub(crate) fn check(argument: &Argument, graph: Graph, follow: Follow, stop: Sto
         }
     };
     ensure!(shown >= argument.bound, "the argument shows {shown}, short of {}", argument.bound);
-    regions.iter().try_for_each(|region| region.check_cases(follow, stop))
+    regions.iter().try_for_each(|region| check_cases(region, follow, stop))
+}
+
+fn check_cases(region: &region::Region, follow: Follow, stop: Stop) -> Checked {
+    region.cases().enumerate().try_for_each(|(index, (graph, argument))| {
+        check(argument, graph, follow, stop).map_err(|why| why.at(format_args!("case {index}")))
+    })
 }
 
 /// The least `work` with which the argument can pass. It is too little if the count is stopped.
@@ -62,13 +69,5 @@ fn run_program(
             let regions = region::disjoint(graph, regions)?;
             (tables::bound(graph, &regions, order, meter)?, regions)
         }
-    })
-}
-
-fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lowest = (bits != 0).then(|| bits.trailing_zeros() as usize);
-        bits &= bits.wrapping_sub(1);
-        lowest
     })
 }

@@ -1,12 +1,12 @@
 //! Some of a graph's edges, and what is shown of the forests that a tree can have among them.
 
+use super::bits::ones;
 use super::crossing::{Crossing, MOST_PLACES, Places};
-use super::{Follow, ones};
 use crate::format::{self, Argument, Ends, Merging};
 use crate::graph::Graph;
 use crate::rejection::ensure;
 use crate::sets::Sets;
-use crate::{Checked, Cost, MAX_COST, Stop, Vertex};
+use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -96,8 +96,8 @@ impl Region {
     }
 
     /// A case's graph is the region's, with each block merged into its first place, which becomes a terminal.
-    pub fn check_cases(&self, follow: Follow, stop: Stop) -> Checked {
-        self.cases.iter().enumerate().try_for_each(|(index, (case, argument))| {
+    pub fn cases(&self) -> impl Iterator<Item = (Graph, &Argument)> {
+        self.cases.iter().map(|(case, argument)| {
             let name = |vertex: Vertex| match vertex as usize {
                 place if place < self.width && case.block(place) != 0 => case.block(place).trailing_zeros(),
                 _ => vertex,
@@ -105,8 +105,7 @@ impl Region {
             let edges = self.graph.edges().map(|(ends, cost)| (ends.map(name), cost));
             let terminals =
                 self.graph.terminals().chain(ones(case.used().into()).map(|place| place as Vertex));
-            let graph = Graph::simplified(self.vertices.len(), edges, terminals.map(name));
-            super::check(argument, graph, follow, stop).map_err(|why| why.at(format_args!("case {index}")))
+            (Graph::simplified(self.vertices.len(), edges, terminals.map(name)), &**argument)
         })
     }
 

@@ -4,9 +4,8 @@
 //! an odd determinant. That is linear in the minors of either. So if a crossing's minors are the sum, modulo 2, of those
 //! of crossings that cost no more, whatever completes it to a tree also completes one of them.
 
-use super::crossing::Crossing;
-use super::ones;
-use super::tables::Entry;
+use super::bits::ones;
+use super::crossing::{Crossing, Entry};
 use crate::Checked;
 use crate::meter::Meter;
 

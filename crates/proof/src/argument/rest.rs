@@ -4,13 +4,15 @@
 //! rest pays for its deepest vertex in each column, and for what is left of the costs on its way to the subtree.
 
 use super::all_subsets::shorten;
-use super::ones;
-use super::subsets::Sinks;
+use super::bits::ones;
 use crate::graph::Graph;
 use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use std::cmp::Reverse;
+
+/// A bit for each sink.
+pub(super) type Sinks = u64;
 
 #[derive(Clone)]
 pub(super) struct Rest<'a> {

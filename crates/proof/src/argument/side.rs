@@ -98,7 +98,7 @@ impl OpenSide {
                 return Err(rejection!("a forest that is not kept may cost {least}, and be needed"));
             }
         }
-        self.region.check_cases(follow, stop)
+        super::check_cases(&self.region, follow, stop)
     }
 }
 

@@ -6,9 +6,9 @@
 //!
 //! A union is larger than its parts, so the sets of one size do not depend on each other, and threads share them.
 
-use super::ones;
+use super::bits::ones;
 use super::parallel::{Account, Tally, lock, share};
-use super::rest::Rest;
+use super::rest::{Rest, Sinks};
 use crate::graph::Graph;
 use crate::meter::Meter;
 use crate::rejection::ensure;
@@ -18,8 +18,6 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Mutex;
 
-/// A bit for each sink.
-pub(super) type Sinks = u64;
 type Label = (Cost, Vertex);
 
 /// Seeking a separator takes a pass over the graph, so it is done for sets that label one in so many vertices.
@@ -37,7 +35,7 @@ struct Ceiling {
 
 const NO_CEILING: Ceiling = Ceiling { cost: MAX_COST, anchors: 0 };
 
-struct Set {
+pub(super) struct Set {
     sinks: Sinks,
     /// Cheapest first, once they have been spread.
     labels: Vec<Label>,

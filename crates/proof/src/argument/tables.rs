@@ -4,7 +4,7 @@
 //! those the tree has and which its edges here join, and bounds the cost of those edges. Each table's least cost is
 //! taken out into a running total, which is the bound. Equal tables then recur, and equal joins are worked out once.
 
-use super::crossing::{Crossing, MOST_PLACES, Places};
+use super::crossing::{Crossing, Entry, MOST_PLACES, Places};
 use super::region::Region;
 use super::representatives::thin;
 use crate::graph::Graph;
@@ -13,8 +13,6 @@ use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::rc::Rc;
-
-pub(super) type Entry = (Crossing, Cost);
 
 /// Joins are forgotten once they take this much.
 const REMEMBERED_BYTES: usize = 256 << 20;

@@ -13,10 +13,7 @@ use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::stop::{Stop, go_on};
 use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
-use model::{Model, Weight, anchor, clauses_of};
-
-/// A leaf's clauses grow with the square of its edges. All of them together may have so many members for each edge.
-const MEMBERS_PER_EDGE: usize = 16;
+use model::{MEMBERS_PER_EDGE, Model, Weight, anchor, clauses_of};
 
 /// The graph that the step leaves. It is no larger, so no later step can be made to take longer.
 pub(crate) fn kernel(graph: &Graph, probing: &Probing) -> Checked<Graph> {

@@ -6,6 +6,9 @@
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Graph, Vertex};
 
+/// A leaf's clauses grow with the square of its edges. All of them together may have so many members for each edge.
+pub(super) const MEMBERS_PER_EDGE: usize = 16;
+
 pub(super) type Weight = i128;
 
 /// The weight of leaving a site out. All other costs together are far below half of it, and no sum of these overflows.

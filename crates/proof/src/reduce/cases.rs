@@ -3,15 +3,15 @@
 //! One rule covers the degree tests, bottleneck Steiner distances (Duin and Volgenant 1989) and extended
 //! reductions (Polzin and Vahdati Daneshmand 2002).
 
-use super::Piece;
-use super::walks::{Stretch, same};
+use super::piece::{Detail, Piece, Supposition};
+use super::walks::same;
 use crate::format::{Case, Cases, Ends, Ground};
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
 
-const MAX_ASSUMPTIONS: usize = 1024;
+pub(super) const MAX_ASSUMPTIONS: usize = 1024;
 /// The most edges that are assumed in, and the most walks of one exchange.
-const MAX_INSIDE: usize = 32;
+pub(super) const MAX_INSIDE: usize = 32;
 
 /// What some optimal tree is to be shown to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,56 +19,6 @@ pub(super) enum Goal<'a> {
     Avoid(Ends),
     /// Use the vertex only as a stop between one of these pairs of its neighbours: sorted, lower end first.
     PassThrough(Vertex, &'a [Ends]),
-}
-
-/// What is assumed of the tree in the present case. It is kept from step to step, only for its memory.
-#[derive(Clone, Default)]
-pub(super) struct Supposition {
-    /// The edges that it has, in order.
-    inside: Vec<Ends>,
-    details: Vec<Detail>,
-    /// Those of the graph that it does not have.
-    outside: Vec<Ends>,
-    /// For each of the step's walks: its longest, and whether it both earns profits and reaches a terminal.
-    stretches: Vec<(Stretch, bool)>,
-    /// The walks of the next exchange.
-    mends: Vec<usize>,
-}
-
-#[derive(Clone, Copy)]
-struct Detail {
-    /// `None` if there is no such edge, so that no tree is in this case.
-    cost: Option<Cost>,
-    /// The bit of each end.
-    bits: [u64; 2],
-    /// How many edges were outside when it was assumed.
-    outside: usize,
-}
-
-impl Supposition {
-    fn assume(&mut self, edge: Ends, cost: Option<Cost>) -> Checked {
-        ensure!(
-            self.inside.len() < MAX_INSIDE && self.outside.len() < MAX_ASSUMPTIONS,
-            "the cases nest too deeply"
-        );
-        ensure!(!self.inside.iter().chain(&self.outside).any(|&known| same(known, edge)), "it is settled");
-        self.inside.push(edge);
-        self.details.push(Detail { cost, bits: edge.map(|end| self.bit(end)), outside: self.outside.len() });
-        Ok(())
-    }
-
-    /// Goes on to the next case, in which the last edge is outside.
-    fn flip(&mut self) {
-        if let Some((edge, detail)) = self.inside.pop().zip(self.details.pop()) {
-            self.outside.truncate(detail.outside);
-            self.outside.extend(detail.cost.map(|_| edge));
-        }
-    }
-
-    /// Sets of the inside edges' ends have this bit for the vertex. It is 0 if that is no such end.
-    fn bit(&self, vertex: Vertex) -> u64 {
-        self.inside.as_flattened().iter().position(|&end| end == vertex).map_or(0, |place| 1 << place)
-    }
 }
 
 impl Piece {
@@ -202,5 +152,31 @@ fn are_joined(ports: u64, joins: &[u64]) -> bool {
             return ports & !further == 0;
         }
         reached = further;
+    }
+}
+
+impl Supposition {
+    pub(super) fn assume(&mut self, edge: Ends, cost: Option<Cost>) -> Checked {
+        ensure!(
+            self.inside.len() < MAX_INSIDE && self.outside.len() < MAX_ASSUMPTIONS,
+            "the cases nest too deeply"
+        );
+        ensure!(!self.inside.iter().chain(&self.outside).any(|&known| same(known, edge)), "it is settled");
+        self.inside.push(edge);
+        self.details.push(Detail { cost, bits: edge.map(|end| self.bit(end)), outside: self.outside.len() });
+        Ok(())
+    }
+
+    /// Goes on to the next case, in which the last edge is outside.
+    pub(super) fn flip(&mut self) {
+        if let Some((edge, detail)) = self.inside.pop().zip(self.details.pop()) {
+            self.outside.truncate(detail.outside);
+            self.outside.extend(detail.cost.map(|_| edge));
+        }
+    }
+
+    /// Sets of the inside edges' ends have this bit for the vertex. It is 0 if that is no such end.
+    pub(super) fn bit(&self, vertex: Vertex) -> u64 {
+        self.inside.as_flattened().iter().position(|&end| end == vertex).map_or(0, |place| 1 << place)
     }
 }

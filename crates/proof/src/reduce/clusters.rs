@@ -4,7 +4,7 @@
 //! outside, by a path with an edge as dear as that, it can trade the edge for a stretch. So some optimal tree is whole
 //! inside, and whatever it has outside hangs from the rim by one vertex, which may as well be the gate.
 
-use super::Piece;
+use super::piece::Piece;
 use super::survey::Survey;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Graph, Vertex};

@@ -1,6 +1,6 @@
 //! The steps that move some edges of an optimal tree to another vertex, at no extra cost.
 
-use super::Piece;
+use super::piece::Piece;
 use crate::format::Leaf;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, MAX_COST, Vertex, leaves};

@@ -1,6 +1,7 @@
 //! A bound on a piece that is only shown. It changes nothing else, so it is no step, and can be checked on any thread.
 
-use super::{Piece, floor_of, follow};
+use super::piece::Piece;
+use super::{floor_of, follow};
 use crate::format::Move;
 use crate::search::{Problem, Search};
 use crate::stop::Stop;

@@ -7,6 +7,7 @@ mod cases;
 mod clusters;
 mod dominance;
 mod floor;
+mod piece;
 mod profits;
 mod rooting;
 mod serving;
@@ -15,32 +16,18 @@ mod survey;
 mod walks;
 
 pub use floor::{Floor, Remainder};
+pub use piece::Piece;
 
 use crate::argument::{OpenSide, components};
 use crate::format::{Case, Cases, Ends, Listing, Move, Noise, PieceId, Probing, Run, Step};
-use crate::probing;
 use crate::rejection::{ensure, rejection};
 use crate::search::{Detours, Problem, Search};
 use crate::stop::{NEVER, Stop, go_on};
-use crate::{Checked, Cost, Fingerprint, Graph, Instance, MAX_COST, Outline, PieceReceipt, Summary, Vertex};
-use cases::{Goal, Supposition};
+use crate::{Checked, Cost, Fingerprint, Graph, MAX_COST, Outline, Summary, Vertex, probing};
+use cases::Goal;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use survey::Survey;
-
-#[derive(Clone)]
-pub struct Piece {
-    id: PieceId,
-    /// As it was made, and the pieces that were detached from it and need a tree.
-    whole: Fingerprint,
-    detached: Vec<Fingerprint>,
-    graph: Graph,
-    survey: Option<Survey>,
-    /// How many low bits of each cost are noise.
-    shift: u32,
-    summary: Summary,
-    supposition: Supposition,
-}
 
 /// What a step leaves to its caller.
 #[must_use]
@@ -72,64 +59,6 @@ struct Bounding {
 }
 
 impl Piece {
-    pub fn whole(instance: &Instance) -> Self {
-        let terminals = instance.terminals.iter().copied();
-        let graph = Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals);
-        Self {
-            whole: instance.fingerprint(),
-            ..Self::first(graph.with_leaves(instance.leaves.iter().copied()))
-        }
-    }
-
-    pub fn first(graph: Graph) -> Self {
-        Self::new(0, None, graph)
-    }
-
-    fn new(id: PieceId, parent: Option<PieceId>, graph: Graph) -> Self {
-        Self {
-            id,
-            whole: graph.name(),
-            detached: Vec::new(),
-            graph,
-            survey: None,
-            supposition: Supposition::default(),
-            shift: 0,
-            summary: Summary { parent, fixed: 0, cap: Cost::MAX, floor: 0 },
-        }
-    }
-
-    pub fn id(&self) -> PieceId {
-        self.id
-    }
-
-    pub fn graph(&self) -> &Graph {
-        &self.graph
-    }
-
-    pub fn summary(&self) -> Summary {
-        self.summary
-    }
-
-    /// Of the graph that it was made with.
-    pub fn fingerprint(&self) -> Fingerprint {
-        self.whole
-    }
-
-    /// Its summary, for another machine. It is good only once the steps' lemmas have been checked.
-    pub fn receipts(&self) -> Vec<PieceReceipt> {
-        let Summary { fixed, cap, floor, .. } = self.summary;
-        let edges = self.graph.edges().map(|(ends, cost)| (ends, cost >> self.shift));
-        let left = (self.graph.terminal_count() > 1).then(|| Fingerprint::of(edges, self.graph.terminals()));
-        let named = left.map(|left| left.with_leaves(self.graph.leaves()));
-        let rest = self.detached.iter().copied().chain(named).collect();
-        // A search names what is left without its leaves.
-        let plain = named.zip(left).filter(|(named, left)| named != left);
-        let plain = plain.map(|(named, left)| PieceReceipt::issue(named, Cost::MAX, 0, vec![left]));
-        let floor =
-            (floor > fixed.min(cap)).then(|| PieceReceipt::issue(self.whole, floor, floor, Vec::new()));
-        plain.into_iter().chain(floor).chain([PieceReceipt::issue(self.whole, cap, fixed, rest)]).collect()
-    }
-
     /// Checks a lemma of its own at once, and keeps the bound that it shows on the way.
     pub fn check_lemma(&mut self, lemma: Lemma, stop: Stop) -> Checked {
         let Claim::Bound(bounding) = lemma.0 else { return lemma.check_unless(stop) };

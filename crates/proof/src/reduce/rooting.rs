@@ -3,7 +3,7 @@
 //! A hub with one edge to the rest of an optimal tree, and leaves at its others, can move that edge to any of its places
 //! that the tree has. So let it be the first in a given order, and bound the trees that start at each.
 
-use super::Piece;
+use super::piece::Piece;
 use crate::format::Rooting;
 use crate::rejection::{ensure, rejection};
 use crate::search::{Problem, bounds_by_first_place};

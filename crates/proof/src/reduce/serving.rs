@@ -4,7 +4,7 @@
 //! one of the site's edges for that, and so earns what the next cheapest costs more. Take an optimal tree with as many
 //! vertices as any. It has all of a *cluster* or none, and a path joins two clusters if each can pay for it.
 
-use super::Piece;
+use super::piece::Piece;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::{Checked, Vertex};

@@ -2,7 +2,8 @@
 //!
 //! An optimal tree is given one in the first region and is still optimal, then one in the second, and so on.
 
-use super::{Lemma, Piece};
+use super::Lemma;
+use super::piece::Piece;
 use crate::argument::OpenSide;
 use crate::format::Side;
 use crate::rejection::ensure;

@@ -1,6 +1,6 @@
 //! What a walk can cost a broken tree, which needs just one stretch of it: a part that has no terminal inside.
 
-use super::Piece;
+use super::piece::{Piece, Stretch};
 use super::profits::Profits;
 use crate::format::{Ends, Ground, Walk};
 use crate::rejection::{ensure, rejection};
@@ -8,13 +8,6 @@ use crate::{Checked, Cost, Vertex};
 
 /// A longer stretch earns nothing, since it would take long to see that it is a path.
 const MOST_EARNING_VERTICES: usize = 128;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Stretch {
-    pub cost: Cost,
-    /// It may not be there once the step is taken, so it cannot settle a tie.
-    pub is_doubtful: bool,
-}
 
 impl Piece {
     pub(super) fn add_profits(&mut self, shortcuts: Vec<Vec<Vertex>>) -> Checked {

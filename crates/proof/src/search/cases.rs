@@ -3,8 +3,8 @@
 //! Each side charges the arcs in its own way, for the trees with or without one vertex. Any tree is on one side, so it
 //! costs at least the lesser bound, plus the lesser reduced cost of each of its arcs.
 
-use super::Scaled;
 use super::node::{Entries, Node};
+use super::problem::Scaled;
 use crate::Vertex;
 
 /// Each level holds a copy of the node and of its prices.

@@ -7,7 +7,7 @@
 use super::dual::Prices;
 use super::known::Known;
 use super::node::Node;
-use super::{Problem, Scaled};
+use super::problem::{Problem, Scaled};
 use crate::format::{Cover, Dual};
 use crate::rejection::{ensure, rejection};
 use crate::stop::{Poll, go_on};

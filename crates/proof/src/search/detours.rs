@@ -6,7 +6,7 @@
 use super::dual::{Prices, both_distances};
 use super::known::Known;
 use super::node::Node;
-use super::{Problem, Scaled};
+use super::problem::{Problem, Scaled};
 use crate::format::{Dual, Ends, Layer};
 use crate::stop::NEVER;
 use crate::{Checked, Cost, Vertex};

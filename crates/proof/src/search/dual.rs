@@ -8,8 +8,8 @@
 use super::cases::{self, Least};
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
+use super::problem::{Problem, Scaled};
 use super::streets::Streets;
-use super::{Problem, Scaled};
 use crate::format::{Dual, Inequality, Layer, Table};
 use crate::rejection::{ensure, rejection};
 use crate::stop::{Poll, go_on};

@@ -3,7 +3,7 @@
 use super::dual::Prices;
 use super::known::Known;
 use super::node::Node;
-use super::{Problem, Scaled};
+use super::problem::{Problem, Scaled};
 use crate::format::{Dual, Layer};
 use crate::stop::NEVER;
 use crate::{Checked, MAX_COST, Vertex};

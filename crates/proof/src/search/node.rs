@@ -1,7 +1,7 @@
 //! What is known of the tree in one node: the vertices that it must have, and the arcs that it may.
 
-use super::Problem;
 use super::known::Known;
+use super::problem::Problem;
 use crate::format::Ends;
 use crate::{Cost, Vertex};
 use std::ops::Range;

@@ -7,7 +7,7 @@
 //! A vertex pays more than its price if its parent's edge is dearer, and it earns nothing from that parent.
 
 use super::known::Known;
-use super::{Problem, Scaled};
+use super::problem::{Problem, Scaled};
 use crate::format::{Literal, Offers};
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};

@@ -1,7 +1,8 @@
 //! What is left of a cover once the decided columns are taken out, and its Lagrangian bound. It can be undone.
 
+use super::cover;
 use super::known::Known;
-use super::{Problem, Scaled, cover};
+use super::problem::{Problem, Scaled};
 use crate::format::{Cover, Literal, Multipliers, Row};
 use crate::rejection::ensure;
 use crate::{Checked, Cost, Poll};

@@ -2,9 +2,10 @@
 //!
 //! Each dual has few parts, since what one part charges too much would hide what another charges too little.
 
+use super::Search;
 use super::dual::Prices;
+use super::problem::{Problem, Scaled};
 use super::streets::Streets;
-use super::{Problem, Scaled, Search};
 use crate::format::{Dual, Ends, Inequality, Layer, Literal, Move, Table};
 use crate::{Cost, NEVER, Vertex};
 use rand::seq::{IndexedRandom, SliceRandom};

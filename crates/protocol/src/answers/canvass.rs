@@ -97,7 +97,7 @@ impl Canvass {
             self.heard.push(process);
             let is_quorate = |&founding: &Founding| {
                 self.epochs.has_quorums(founding, |keeper| self.heard.contains(keeper))
-                    && self.epochs.chain(founding).iter().any(|epoch| epoch.spans_enough_sites(out))
+                    && self.epochs.chain(founding).iter().any(|epoch| epoch.spans_enough_sites(out.config()))
             };
             self.quorate = self.epochs.foundings().into_iter().filter(is_quorate).collect();
         }

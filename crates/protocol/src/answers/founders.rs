@@ -87,7 +87,7 @@ impl Founders {
         self.round = Some(round);
         let sites = (0..out.config().sites).filter(|&site| !overlay.usable(site).is_empty()).count();
         Err(match self.hindrance.clone() {
-            _ if sites < out.sites_to_store() => Hindrance::OneSite,
+            _ if sites < out.config().sites_to_store() => Hindrance::OneSite,
             Hindrance::Seed(_) | Hindrance::Minority if is_new => Hindrance::Joining,
             hindrance => hindrance,
         })
@@ -112,7 +112,7 @@ impl Founders {
         let awaited = overlay.awaited_seed(out).or_else(|| self.awaited_seeds.values().next().cloned());
         if let Some(seed) = awaited.filter(|_| !is_new) {
             Err(Hindrance::Seed(seed))
-        } else if !first.spans_enough_sites(out) {
+        } else if !first.spans_enough_sites(out.config()) {
             // The first answers may be to pings from before the operator spoke.
             Err(if is_new && !out.is_due(grew + calm) { Hindrance::Joining } else { Hindrance::NoDisks })
         } else if !out.is_due(grew.min(overlay.roster.last_arrival) + calm)

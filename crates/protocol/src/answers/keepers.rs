@@ -4,27 +4,22 @@ use super::arrears::Arrears;
 use super::asking::Pace;
 use super::digests::Digests;
 use super::identity::Identities;
-use super::margin::{self, margin};
+use super::margin::margin;
 use super::record::KeepersRecord;
-use super::refusal;
 use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Call, Change, Echo, Former};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{KEEPERS_PER_SITE, MOST_EPOCHS};
+use crate::base::tuning::MOST_EPOCHS;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
-use crate::{
-    Bytes, Founding, Health, Incarnation, KeepersView, Key, Note, Obstacle, PeerId, Process, Reply, Ticket,
-    Time,
-};
-use rand::Rng;
+use crate::{Bytes, Founding, Health, Incarnation, KeepersView, Key, Note, PeerId, Process, Ticket, Time};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Keepers {
-    epochs: Epochs,
+    pub(super) epochs: Epochs,
     digest: u64,
     known: Digests,
     pub arrears: Arrears,
@@ -40,7 +35,7 @@ pub struct Keepers {
     /// The epochs or the disk have changed since the registers last looked.
     is_news: bool,
     /// The first epoch, if this peer founded it and no quorum is yet known to have heard of it.
-    unconfirmed: Option<Epoch>,
+    pub(super) unconfirmed: Option<Epoch>,
     /// Of tickets that clients have brought since the boot, and whose keepers were unknown. `recover` takes over those too.
     strange: BTreeSet<Founding>,
     /// The first epochs that such tickets carried, until their keepers are seen to exist.
@@ -65,7 +60,7 @@ impl Keepers {
     pub fn boot(records: &[(Key, Bytes)], jobs: &Jobs, out: &mut Outbox) -> Self {
         let record = records.iter().find(|(key, _)| *key == Key::Keepers);
         let record = record.and_then(|(_, bytes)| KeepersRecord::unseal(bytes));
-        let (last, epochs, floors) = match record.filter(|record| record.epochs.is_valid(out)) {
+        let (last, epochs, floors) = match record.filter(|record| record.epochs.is_valid(out.config())) {
             Some(KeepersRecord { identity, epochs, floors }) => (Some(identity), epochs, floors),
             None => Default::default(),
         };
@@ -104,7 +99,7 @@ impl Keepers {
 
     pub fn learn(&mut self, told: &Epochs, out: &mut Outbox) {
         let before: Vec<Epoch> = self.epochs.installed().cloned().collect();
-        if !told.is_valid(out) {
+        if !told.is_valid(out.config()) {
             return;
         }
         self.known.on_merged(told.digest());
@@ -234,7 +229,7 @@ impl Keepers {
         !self.has_stood_still(out) && out.since(self.woke.max(overlay.roster.booted)) >= out.timing.silence()
     }
 
-    fn has_stored(&self, founding: Founding) -> bool {
+    pub(super) fn has_stored(&self, founding: Founding) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding))
     }
 
@@ -308,7 +303,7 @@ impl Keepers {
     }
 
     /// The founding that new jobs should belong to.
-    fn current(&self, overlay: &Overlay, out: &Outbox) -> Option<Founding> {
+    pub(super) fn current(&self, overlay: &Overlay, out: &Outbox) -> Option<Founding> {
         let foundings = self.epochs.installed().filter_map(|epoch| epoch.foundings().first().copied());
         foundings.max_by_key(|&founding| self.look_reachable(founding, overlay, out))
     }
@@ -319,54 +314,9 @@ impl Keepers {
     }
 
     pub fn found(&mut self, first: Epoch, out: &mut Outbox) {
-        debug_assert!(self.epochs.installed().next().is_none() && first.spans_enough_sites(out));
+        debug_assert!(self.epochs.installed().next().is_none() && first.spans_enough_sites(out.config()));
         self.learn(&Epochs::with_installed(first.clone()), out);
         self.unconfirmed = Some(first);
-    }
-
-    /// Only for a peer that knows of an installed epoch.
-    pub fn ticket(&self, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
-        let founding = self.current(overlay, out).expect("an installed epoch has a founding");
-        if !self.look_reachable(founding, overlay, out) {
-            return Err(Reply::Withheld(
-                Obstacle::NoQuorum,
-                refusal::no_quorum(&self.epochs.chain(founding), self, overlay, out),
-            ));
-        }
-        // Until a founding is on this peer's disk it may be on none, and a blackout would leave only the ticket.
-        let is_unstored = |epoch: &&Epoch| epoch.number() == 1 && !self.has_stored(founding);
-        let mut firsts = self.unconfirmed.iter().chain(self.epochs.installed().filter(is_unstored));
-        let first = firsts.find(|first| first.foundings().contains(&founding));
-        let founders = first.map_or(Vec::new(), |first| first.keepers().to_vec());
-        Ok(Ticket { nonce: out.rng.random(), founding, founders })
-    }
-
-    /// Why the keepers could not be counted on to outlive one more peer, if so.
-    pub fn unsteady(&self, overlay: &Overlay, out: &Outbox) -> Option<String> {
-        let (chain, me) = (self.current_chain(overlay, out), out.process());
-        let epoch = chain.first()?;
-        let is_stale =
-            |keeper: &Process| *keeper != me && (keeper.peer == me.peer || keeper.identity == me.identity);
-        let has_room = epoch.is_silent(me.peer.site) || epoch.count_at(me.peer.site) < KEEPERS_PER_SITE;
-        if margin(&chain, overlay, out).is_none() {
-            Some(refusal::no_quorum(&chain, self, overlay, out))
-        } else if chain.len() > 1 {
-            Some("the keepers are handing over to new ones".into())
-        } else if self.arrears.is_copying(out) {
-            Some(format!(
-                "this keeper has yet to copy {} jobs that it was handed",
-                self.arrears.floors().len()
-            ))
-        } else if !margin::is_enough(epoch, |keeper| overlay.detector(out).health_of(keeper) == Health::Well)
-        {
-            Some(margin::TOO_THIN.into())
-        } else if !margin::is_enough(epoch, |keeper| overlay.detector(out).is_steady(keeper)) {
-            Some(margin::STILL_COPYING.into())
-        } else if epoch.keepers().iter().any(is_stale) || (has_room && !epoch.keepers().contains(&me)) {
-            Some("this peer has yet to take its place among the keepers".into())
-        } else {
-            None
-        }
     }
 
     pub fn view(&self, overlay: &Overlay, out: &Outbox) -> Option<KeepersView> {

@@ -36,6 +36,7 @@ mod recovery;
 mod refusal;
 mod register;
 mod seal;
+mod steadiness;
 mod stocktaking;
 mod succession;
 mod tombstones;
@@ -92,7 +93,7 @@ impl Answers {
 
     /// Whether the keepers are still those of a fleet that had only one site.
     pub fn has_fleet_grown(&self, out: &Outbox) -> bool {
-        self.keepers.epochs().installed().any(|epoch| !epoch.spans_enough_sites(out))
+        self.keepers.epochs().installed().any(|epoch| !epoch.spans_enough_sites(out.config()))
     }
 
     pub fn beat(&mut self, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {

@@ -31,7 +31,7 @@ impl Pages {
         match &question.charge {
             // Like a vote, it is not given by a peer that has just stood still.
             None if keepers.is_awake(out) => answer(from, &question, keepers, jobs, out),
-            Some(charge) if charge.epochs.is_valid(out) && self.0.len() < MOST_WAITING_HANDOVERS => {
+            Some(charge) if charge.epochs.is_valid(out.config()) && self.0.len() < MOST_WAITING_HANDOVERS => {
                 keepers.learn(&charge.epochs, out);
                 charge
                     .flooring

@@ -219,11 +219,11 @@ impl Register {
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         if polling.poll.advance(&chain)
             && !is_behind
-            && chain.iter().any(|epoch| epoch.spans_enough_sites(out))
+            && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()))
         {
             let mark = polling.poll.value().mark();
             debug_assert!(self.last_result.is_none_or(|last| mark.covers(last)), "no read goes back");
-            debug_assert!(polling.poll.sites_that_store() >= out.sites_to_store(), "rule 8");
+            debug_assert!(polling.poll.sites_that_store() >= out.config().sites_to_store(), "rule 8");
             self.last_result = Some(mark);
             keepers.confirm();
             job.acknowledged.raise_by_poll(mark);
@@ -318,8 +318,8 @@ impl Polling {
         let mark = self.poll.value().mark();
         match mark.is_proved() {
             // Only a quorum knows whether a cheaper tree of a rounded job has been shown.
-            true if sites >= out.sites_to_store() && !mark.is_unbeatable() => Progress::Unproved,
-            true if sites >= out.sites_to_store() => Progress::ProvedAtTwoSites,
+            true if sites >= out.config().sites_to_store() && !mark.is_unbeatable() => Progress::Unproved,
+            true if sites >= out.config().sites_to_store() => Progress::ProvedAtTwoSites,
             true if out.config().sites > 1 => Progress::ProvedAtOneSite,
             _ => Progress::Unproved,
         }

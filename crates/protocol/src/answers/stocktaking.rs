@@ -89,6 +89,6 @@ fn count(listed: &[JobId], canvass: &Canvass, overlay: &Overlay, out: &Outbox) -
         steady: canvass.heard().iter().copied().filter(|one| detector.is_steady(one)).collect(),
         epochs: epochs.all().cloned().collect(),
         is_changing: epochs.all().count() > epochs.installed().count(),
-        sites_to_store: out.sites_to_store(),
+        sites_to_store: out.config().sites_to_store(),
     }
 }

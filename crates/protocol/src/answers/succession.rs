@@ -78,7 +78,7 @@ pub fn plan(
             }
         }
         let next = last.next(foundings.clone(), chosen);
-        (next.spans_enough_sites(out) && next.is_quorum(is_present)).then_some(next)
+        (next.spans_enough_sites(out.config()) && next.is_quorum(is_present)).then_some(next)
     };
     // A file may be too large for nearly every disk, and the keepers must still follow restarts and deaths.
     let next = sparing(&|old| missed_for(old) < grace)

@@ -186,7 +186,7 @@ impl Upkeep {
         if let Some(wait) = due_in {
             self.next_round = self.next_round.min(self.last_round.started + wait + out.timing.moment());
         }
-        let Some(next) = next.filter(|next| next.spans_enough_sites(out)) else { return };
+        let Some(next) = next.filter(|next| next.spans_enough_sites(out.config())) else { return };
         // On a bad network each round sees other peers, so only a handover that is getting nowhere gives way.
         let is_kept = |change: &Progress| {
             *change.handover.target() == next || out.since(change.last_step) < out.timing.probe()
@@ -212,7 +212,7 @@ impl Upkeep {
         let survivors = self.last_round.present.clone();
         let next =
             newest.next(foundings, choose(self.last_round.able.clone(), &newest, overlay, out)).recovered();
-        if next.spans_enough_sites(out) {
+        if next.spans_enough_sites(out.config()) {
             let change = Progress::new(next, Marks::WithFiles, keepers, jobs, out);
             self.change = Some(Progress { handover: change.handover.with_survivors(survivors), ..change });
         } else {
@@ -245,7 +245,7 @@ impl Upkeep {
             && self.sealing_since.is_some_and(|since| !out.is_due(since + out.timing.stragglers()));
         if !is_early && let Some(trust) = change.handover.advance(epochs, &keepers.disks).cloned() {
             let target = change.handover.target();
-            debug_assert!(epochs.is_pending(target) && target.spans_enough_sites(out), "rule 8");
+            debug_assert!(epochs.is_pending(target) && target.spans_enough_sites(out.config()), "rule 8");
             if !trust.restarted.is_empty() {
                 let (restarted, unheard) = (Vec::from_iter(trust.restarted), Vec::from_iter(trust.unheard));
                 out.note(Note::TrustedDisks { epoch: target.number(), restarted, unheard });

@@ -4,32 +4,17 @@
 //! down to that code, and the old claim simply runs out, having covered the gift until the thief's claim is
 //! known. So a claim under another is normal, and only one at or under a worker's own means double work.
 
+use super::holder::{Holder, WireLease};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_LEASES;
-use crate::{Incarnation, Site, Time, Timing};
+use crate::{Time, Timing};
 use rand::Rng;
 use search::{Code, Decision, MAX_DEPTH, Trie};
-use serde::{Deserialize, Serialize};
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-/// Names one boot of one peer, briefly. A boot restores no claims (rule 7).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Holder {
-    pub site: Site,
-    tag: [u8; 4],
-}
-
 impl Holder {
-    pub fn new(site: Site, incarnation: Incarnation) -> Self {
-        Self { site, tag: (search::mix(incarnation) as u32).to_le_bytes() }
-    }
-
-    pub fn boot(self) -> u32 {
-        u32::from_le_bytes(self.tag)
-    }
-
     pub fn me(out: &Outbox) -> Self {
         Self::new(out.me().site, out.config().incarnation)
     }
@@ -47,16 +32,6 @@ impl Lease {
     fn precedence(&self) -> (u32, Reverse<Holder>, Time) {
         (self.generation, Reverse(self.holder), self.expires)
     }
-}
-
-/// Leases are sent in order, each code as the end of the one before it, which makes the list a trie.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct WireLease {
-    shared: u16,
-    rest: Code,
-    holder: Holder,
-    generation: u32,
-    steps_left: u8,
 }
 
 #[derive(Default)]

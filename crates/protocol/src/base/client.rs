@@ -1,5 +1,6 @@
 //! What a client may ask of any peer, and what it gets back.
 
+use super::verdict::Status;
 use crate::{Bytes, Identity, JobId, JobOptions, PeerId, Process, Ticket};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
@@ -116,21 +117,6 @@ pub enum Obstacle {
     NoQuorum,
     /// The search is over, but no second site has stored the answer.
     AwaitingSecondSite,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Status {
-    /// Accepted, and not yet presolved.
-    Queued,
-    Running,
-    Optimal,
-    Infeasible,
-    /// Stopped unproved, at the job's time limit or gap.
-    TimeLimit,
-    Cancelled,
-    Failed,
-    Forgotten,
 }
 
 /// How an answer was acknowledged.

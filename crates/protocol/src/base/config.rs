@@ -1,6 +1,6 @@
 //! A peer's settings.
 
-use crate::base::claims::Holder;
+use super::holder::Holder;
 use crate::base::tuning::MOST_LINGERING_WORKERS;
 use crate::{Incarnation, JobOptions, Mib, PeerId, Site, Timing};
 use std::net::SocketAddr;
@@ -41,5 +41,10 @@ impl Config {
 
     pub fn most_workers(&self) -> usize {
         self.threads + MOST_LINGERING_WORKERS
+    }
+
+    /// How many sites must store what is acknowledged (rule 8).
+    pub fn sites_to_store(&self) -> usize {
+        usize::from(self.sites).min(2)
     }
 }

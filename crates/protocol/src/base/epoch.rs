@@ -4,7 +4,7 @@
 //! quorums meet, and each spans two sites.
 
 use crate::base::codec;
-use crate::base::outbox::Outbox;
+use crate::base::config::Config;
 use crate::base::tuning::{KEEPERS_PER_SITE, SILENT_SITE_WEIGHT, SITE_WEIGHT};
 use crate::{Digest, Founding, Process, Site};
 use serde::{Deserialize, Serialize};
@@ -95,18 +95,18 @@ impl Epoch {
     }
 
     /// Whether its quorums satisfy rule 8 in this fleet.
-    pub fn spans_enough_sites(&self, out: &Outbox) -> bool {
+    pub fn spans_enough_sites(&self, config: &Config) -> bool {
         let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
-        self.is_valid(out) && sites.difference(&self.silent_sites).count() >= out.sites_to_store()
+        self.is_valid(config) && sites.difference(&self.silent_sites).count() >= config.sites_to_store()
     }
 
     /// A fleet that has grown may still have to take over from the keepers of its first site alone.
-    pub fn is_valid(&self, out: &Outbox) -> bool {
+    pub fn is_valid(&self, config: &Config) -> bool {
         let identities: BTreeSet<_> = self.keepers.iter().map(|keeper| keeper.identity).collect();
         let sites: BTreeSet<Site> = self.keepers.iter().map(|keeper| keeper.peer.site).collect();
         identities.len() == self.keepers.len()
             && !self.foundings.is_empty()
-            && sites.iter().all(|&site| site < out.config().sites && self.count_at(site) <= KEEPERS_PER_SITE)
+            && sites.iter().all(|&site| site < config.sites && self.count_at(site) <= KEEPERS_PER_SITE)
             && (sites.difference(&self.silent_sites).count() >= 2
                 || (sites == [0].into() && !self.is_silent(0)))
     }

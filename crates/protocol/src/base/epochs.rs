@@ -10,7 +10,7 @@
 
 use super::epoch::Epoch;
 use crate::base::codec;
-use crate::base::outbox::Outbox;
+use crate::base::config::Config;
 use crate::base::tuning::MOST_EPOCHS;
 use crate::{Digest, Founding};
 use search::flaws::{Flaw, is_planted};
@@ -45,8 +45,8 @@ impl Epochs {
         std::mem::replace(self, merged) != *self
     }
 
-    pub fn is_valid(&self, out: &Outbox) -> bool {
-        self.all().count() <= MOST_EPOCHS && self.all().all(|epoch| epoch.is_valid(out))
+    pub fn is_valid(&self, config: &Config) -> bool {
+        self.all().count() <= MOST_EPOCHS && self.all().all(|epoch| epoch.is_valid(config))
     }
 
     pub fn digest(&self) -> u64 {

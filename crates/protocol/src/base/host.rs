@@ -1,27 +1,10 @@
 //! The contract between a peer and whatever hosts it: a process or the simulator.
 
+use super::units::{Bytes, Mib, RequestId, WorkerId, WriteId};
 use crate::{Death, JobId, Key, Load, LoadResult, Order, PeerId, Process, Reply, Report, Request, Task};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
-
-/// Monotonic time since some fixed moment. Peers never compare clocks, and no promise rests on one.
-pub type Time = Duration;
-
-pub type Bytes = Arc<[u8]>;
-
-/// Chosen by the host, to match a reply with its request.
-pub type RequestId = u64;
-
-/// Names one run of one task. It is never used again in this boot.
-pub type WorkerId = u64;
-
-pub type WriteId = u64;
-
-/// An amount of memory, in mebibytes.
-pub type Mib = u32;
 
 pub enum Event {
     /// A whole message from an authenticated peer of this fleet. The host holds all of that peer's revocations, and

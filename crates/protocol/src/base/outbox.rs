@@ -4,7 +4,7 @@ use super::clock::Clock;
 use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
-use crate::base::message::{Body, Envelope, Parcel};
+use crate::base::message::{Age, Body, Envelope, Parcel};
 use crate::base::tuning::{LINGERING_WORKERS, MOST_SEEDS};
 use crate::base::wire;
 use crate::{
@@ -100,11 +100,6 @@ impl Outbox {
 
     pub fn is_abroad(&self, peer: PeerId) -> bool {
         peer.site != self.me().site
-    }
-
-    /// How many sites must store what is acknowledged (rule 8).
-    pub fn sites_to_store(&self) -> usize {
-        usize::from(self.config.sites).min(2)
     }
 }
 
@@ -400,5 +395,15 @@ impl Process {
 impl PeerId {
     pub fn for_test(site: Site, number: u16) -> Self {
         Self { site, address: ([127, 0, 0, site], number).into() }
+    }
+}
+
+impl Age {
+    pub fn new(age: Duration, out: &Outbox) -> Self {
+        Self(age.div_duration_f32(out.timing.age_step()) as u16)
+    }
+
+    pub fn get(self, out: &Outbox) -> Duration {
+        out.timing.age_step() * u32::from(self.0)
     }
 }

@@ -1,6 +1,6 @@
 //! What a job came to, apart from any fleet: what an export keeps of its verdict.
 
-use super::verdict::{End, EndKind, Verdict};
+use super::verdict::{End, EndKind, Verdict, Verified};
 use crate::{JobView, Status};
 use search::{Cost, Instance, Solution};
 use serde::{Deserialize, Serialize};
@@ -17,9 +17,6 @@ pub struct Outcome {
     elapsed: Duration,
     failure: Option<String>,
 }
-
-/// An outcome whose solutions are valid.
-pub struct Verified(pub(crate) Verdict);
 
 impl Outcome {
     pub fn of(view: &JobView) -> Self {

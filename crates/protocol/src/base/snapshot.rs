@@ -3,12 +3,17 @@
 //! Two snapshots merge without the instance, so a stopped job is never parsed for the sake of its progress. Each
 //! trie stays with a solution as good as its author's, which is verified before the trie is used (rule 2).
 
+use crate::BlobId;
 use crate::base::disk_format::since;
-use crate::base::message::{NamedOutput, PlanOffer};
 use crate::base::trie_bytes::TrieBytes;
+use search::tasks::Name;
 use search::{Cost, Ledger, Solution, Trie, mix};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::cmp::Ordering;
 use std::sync::Arc;
+
+pub type NamedOutput = (Name, ByteBuf);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -118,11 +123,66 @@ fn fingerprint(trie: &Trie, inherited: Cost) -> u64 {
     })
 }
 
+/// Every peer orders these alike, and moves to the greatest that it can get hold of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanOffer {
+    /// Its rank, a signed byte that travels with the plan and never falls. Drafts count up from the least. A plan
+    /// that is searched has the order of magnitude of its nodes.
+    pub work: u8,
+    pub id: BlobId,
+    /// Counts on where the ranks of drafts end, since a long root makes thousands.
+    #[serde(deserialize_with = "since::<10, _, _>")]
+    pub serial: Option<u32>,
+}
+
+impl PlanOffer {
+    pub fn draft(id: BlobId, after: Option<Self>) -> Self {
+        match after {
+            Some(last) if last.rank() >= -1 => {
+                Self { serial: Some(last.serial.unwrap_or(0).saturating_add(1)), ..Self::ranked(-1, id) }
+            }
+            _ => Self::ranked(after.map_or(i8::MIN, |last| last.rank() + 1), id),
+        }
+    }
+
+    pub fn searched(id: BlobId) -> Self {
+        Self::ranked(0, id)
+    }
+
+    pub fn is_draft(self) -> bool {
+        self.rank() < 0
+    }
+
+    /// The same plan, once this many of its nodes have been searched.
+    pub fn after(self, nodes: u64) -> Self {
+        Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
+    }
+
+    fn ranked(rank: i8, id: BlobId) -> Self {
+        Self { work: rank.cast_unsigned(), id, serial: None }
+    }
+
+    fn rank(self) -> i8 {
+        self.work.cast_signed()
+    }
+}
+
+impl Ord for PlanOffer {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.rank(), self.serial, self.id).cmp(&(other.rank(), other.serial, other.id))
+    }
+}
+
+impl PartialOrd for PlanOffer {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::BlobId;
-    use crate::base::message::PlanOffer;
     use search::Decision;
 
     /// One part, with a subtree finished at each (variable, side, nodes) just below the root.

@@ -2,11 +2,29 @@
 
 use super::disk_format::since;
 use super::tuning::STUB;
-use crate::{Digest, PeerId, Status};
+use crate::{Digest, PeerId};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// Accepted, and not yet presolved.
+    Queued,
+    Running,
+    Optimal,
+    Infeasible,
+    /// Stopped unproved, at the job's time limit or gap.
+    TimeLimit,
+    Cancelled,
+    Failed,
+    Forgotten,
+}
+
+/// An outcome whose solutions are valid.
+pub struct Verified(pub(crate) Verdict);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Verdict {

@@ -8,8 +8,9 @@ use super::member::{Member, Word, in_order_of_roles};
 use super::probes::Probes;
 use crate::base::message::Ailment;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::FLAT_SITE;
-use crate::{Health, MemberView, PeerId, Process, Site, Time};
+use crate::base::tuning::{FLAT_SITE, LOST_KEPT_PER_SITE};
+use crate::{Health, Identity, MemberView, PeerId, Process, Site, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Detector<'a> {
     roster: &'a Roster,
@@ -122,5 +123,40 @@ impl<'a> Detector<'a> {
     pub fn members(&self) -> Vec<MemberView> {
         let all = (0..self.out.config().sites).flat_map(|site| in_order_of_roles(self.roster.site(site)));
         all.map(|member| member.view(self.health(member), self.out)).collect()
+    }
+}
+
+impl Roster {
+    /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
+    pub(super) fn forget_the_gone(&mut self, probes: &Probes, out: &Outbox) {
+        let detector = Detector::new(self, probes, out);
+        let is_alive = |member: &Member| detector.is_alive(member);
+        let mut lost: Vec<Member> =
+            self.all().filter(|one| one.is_lost(out) && !is_alive(one)).copied().collect();
+        if lost.is_empty() {
+            return;
+        }
+        let living: BTreeSet<Identity> =
+            self.all().filter(|one| is_alive(one)).map(|one| one.identity()).collect();
+        let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
+        lost.sort_by_key(|member| std::cmp::Reverse(member.heard()));
+        for member in lost {
+            let is_old = out.since(member.heard().max(self.booted)) > out.timing.forgotten();
+            let kept = kept.entry(member.peer.site).or_default();
+            if living.contains(&member.identity()) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
+                gone.insert(member.peer);
+            } else {
+                *kept += 1;
+            }
+        }
+        self.unsaved |= !gone.is_empty();
+        self.members.retain(|member| !gone.contains(&member.peer));
+    }
+
+    /// Once a beat, finds the members that this peer's children must hear of out of their turn.
+    pub(super) fn look_for_news(&mut self, probes: &Probes, out: &Outbox) {
+        let detector = Detector::new(self, probes, out);
+        let words: Vec<_> = self.all().map(|member| detector.word(member)).collect();
+        self.members.iter_mut().zip(words).for_each(|(member, word)| member.look_for_news(word));
     }
 }

@@ -17,6 +17,7 @@ use crate::base::tuning::{
 };
 use crate::{PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 /// Who gets which ledger traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -471,5 +472,24 @@ impl Overlay {
         let members = self.roster.entries(extent, self.attached.keys().copied(), &self.detector(out), out);
         let ways = self.detours.ways.clone();
         Beat { attachment, is_greeting: false, is_leaf: self.is_leaf(), members, digests, ways }
+    }
+}
+
+impl Overlay {
+    /// For a peer that knows of no keepers: an entry of the list behind which an old fleet may be.
+    ///
+    /// The list may name the dead. Those are passed over once peers of every site have long been together, if there is
+    /// only one, or more have been met. A few wiped peers in a cut are seldom so placed, and a new fleet nearly always is.
+    pub fn awaited_seed(&mut self, out: &mut Outbox) -> Option<String> {
+        let is_met = |address: &SocketAddr| self.roster.all().any(|member| member.peer.address == *address);
+        let silent = self.seeds.unanswered().filter(|(_, addresses)| !addresses.iter().any(is_met));
+        let silent: Vec<&String> = silent.map(|(name, _)| name).collect();
+        let first = silent.first().filter(|_| !self.seeds.are_moot)?.to_string();
+        let is_passed_over = (silent.len() == 1 || 2 * silent.len() < self.seeds.entries.len())
+            && (self.roster.len() > 1 || silent.len() < self.seeds.entries.len())
+            && out.config().sites_in_use().all(|site| !self.usable(site).is_empty())
+            && out.is_due(self.roster.last_arrival + out.timing.founding_calm_with_absentees());
+        self.seeds.ask(out);
+        (!is_passed_over).then_some(first)
     }
 }

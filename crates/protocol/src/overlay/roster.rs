@@ -3,24 +3,22 @@
 //! Gateways and relays hear every age often enough to judge by it. A leaf hears of most members only now and
 //! then, and between times takes its relay's word: the relay says at once when it changes its mind.
 
-use super::Detector;
 use super::member::{Member, Sender};
-use super::probes::Probes;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::RosterEntry;
 use crate::base::outbox::Outbox;
 use crate::base::record::seal;
-use crate::base::tuning::{FEWEST_TURNS, LOST_KEPT_PER_SITE, MEMBERS_PER_TURN, MOST_MEMBERS};
+use crate::base::tuning::{FEWEST_TURNS, MEMBERS_PER_TURN, MOST_MEMBERS};
 use crate::{Identity, Key, PeerId, Site, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Roster {
     /// By site, then by rank.
-    members: Vec<Member>,
+    pub(super) members: Vec<Member>,
     /// When a peer last joined, restarted or came back.
     pub last_arrival: Time,
-    unsaved: bool,
+    pub(super) unsaved: bool,
     /// The members from the disk count as silent since then.
     pub booted: Time,
 }
@@ -47,32 +45,6 @@ impl Roster {
         let peers = peers.iter().filter(|(peer, _)| peers.len() > 1 && peer.site < out.config().sites);
         self.admit(peers.map(|&(peer, identity)| Member::remembered(peer, identity)).collect());
         self.booted = out.now();
-    }
-
-    /// Forgets the lost addresses that their peers have moved from, and most of those that have long been silent.
-    pub(super) fn forget_the_gone(&mut self, probes: &Probes, out: &Outbox) {
-        let detector = Detector::new(self, probes, out);
-        let is_alive = |member: &Member| detector.is_alive(member);
-        let mut lost: Vec<Member> =
-            self.all().filter(|one| one.is_lost(out) && !is_alive(one)).copied().collect();
-        if lost.is_empty() {
-            return;
-        }
-        let living: BTreeSet<Identity> =
-            self.all().filter(|one| is_alive(one)).map(|one| one.identity()).collect();
-        let (mut kept, mut gone) = (BTreeMap::<Site, usize>::new(), BTreeSet::new());
-        lost.sort_by_key(|member| std::cmp::Reverse(member.heard()));
-        for member in lost {
-            let is_old = out.since(member.heard().max(self.booted)) > out.timing.forgotten();
-            let kept = kept.entry(member.peer.site).or_default();
-            if living.contains(&member.identity()) || (is_old && *kept >= LOST_KEPT_PER_SITE) {
-                gone.insert(member.peer);
-            } else {
-                *kept += 1;
-            }
-        }
-        self.unsaved |= !gone.is_empty();
-        self.members.retain(|member| !gone.contains(&member.peer));
     }
 
     pub fn refresh_me(&mut self, is_unfit: bool, out: &Outbox) {
@@ -128,13 +100,6 @@ impl Roster {
         self.members.iter_mut().for_each(Member::forget_ailment);
     }
 
-    /// Once a beat, finds the members that this peer's children must hear of out of their turn.
-    pub(super) fn look_for_news(&mut self, probes: &Probes, out: &Outbox) {
-        let detector = Detector::new(self, probes, out);
-        let words: Vec<_> = self.all().map(|member| detector.word(member)).collect();
-        self.members.iter_mut().zip(words).for_each(|(member, word)| member.look_for_news(word));
-    }
-
     /// After this many beats a leaf has heard of every member.
     pub fn turns(&self) -> u32 {
         (self.len() / MEMBERS_PER_TURN).max(FEWEST_TURNS) as u32
@@ -174,6 +139,9 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::tuning::LOST_KEPT_PER_SITE;
+    use crate::overlay::Detector;
+    use crate::overlay::probes::Probes;
 
     const OTHER: u16 = 7;
 

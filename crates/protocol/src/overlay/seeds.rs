@@ -3,7 +3,6 @@
 //! Their disks look alike. The only trace of the others is the list of peers to join by, so a fleet is new once
 //! every entry of that list has said that its disk is empty too.
 
-use super::Overlay;
 use crate::Time;
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
@@ -13,7 +12,7 @@ use std::net::SocketAddr;
 #[derive(Default)]
 pub struct Seeds {
     /// Each entry, with the addresses that it has now.
-    entries: BTreeMap<String, Vec<SocketAddr>>,
+    pub(super) entries: BTreeMap<String, Vec<SocketAddr>>,
     empty: BTreeSet<SocketAddr>,
     /// This peer, or one that it has met, was once ready. So it knows the fleet, whatever has become of the seeds.
     pub are_moot: bool,
@@ -53,26 +52,7 @@ impl Seeds {
         }
     }
 
-    fn unanswered(&self) -> impl Iterator<Item = (&String, &Vec<SocketAddr>)> {
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = (&String, &Vec<SocketAddr>)> {
         self.entries.iter().filter(|(_, addresses)| !addresses.iter().any(|one| self.empty.contains(one)))
-    }
-}
-
-impl Overlay {
-    /// For a peer that knows of no keepers: an entry of the list behind which an old fleet may be.
-    ///
-    /// The list may name the dead. Those are passed over once peers of every site have long been together, if there is
-    /// only one, or more have been met. A few wiped peers in a cut are seldom so placed, and a new fleet nearly always is.
-    pub fn awaited_seed(&mut self, out: &mut Outbox) -> Option<String> {
-        let is_met = |address: &SocketAddr| self.roster.all().any(|member| member.peer.address == *address);
-        let silent = self.seeds.unanswered().filter(|(_, addresses)| !addresses.iter().any(is_met));
-        let silent: Vec<&String> = silent.map(|(name, _)| name).collect();
-        let first = silent.first().filter(|_| !self.seeds.are_moot)?.to_string();
-        let is_passed_over = (silent.len() == 1 || 2 * silent.len() < self.seeds.entries.len())
-            && (self.roster.len() > 1 || silent.len() < self.seeds.entries.len())
-            && out.config().sites_in_use().all(|site| !self.usable(site).is_empty())
-            && out.is_due(self.roster.last_arrival + out.timing.founding_calm_with_absentees());
-        self.seeds.ask(out);
-        (!is_passed_over).then_some(first)
     }
 }

@@ -8,7 +8,7 @@
 
 use super::Pool;
 use super::queue::End;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::{Body, Placed, Subtree, Taken};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_PLACEMENTS;

@@ -7,9 +7,11 @@
 
 use super::Pool;
 use super::rescue::rescue_job;
-use crate::base::claims::{Holder, Lease};
-use crate::base::message::{Body, PlanOffer};
+use crate::base::claims::Lease;
+use crate::base::holder::Holder;
+use crate::base::message::Body;
 use crate::base::outbox::Outbox;
+use crate::base::snapshot::PlanOffer;
 use crate::base::tuning::MOST_HOLDERS_CALLED;
 use crate::overlay::Overlay;
 use crate::spread::tell_all;

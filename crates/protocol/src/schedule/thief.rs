@@ -7,7 +7,7 @@
 //! neighbours, or its threads would cut one subtree into tiny pieces for each other before it asked for the next.
 
 use super::Pool;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::{Body, Gift, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{

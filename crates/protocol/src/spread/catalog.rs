@@ -221,7 +221,8 @@ fn send_summaries(to: &[PeerId], mut summaries: Vec<Summary>, out: &mut Outbox) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::base::message::{KeptOffer, PlanOffer};
+    use crate::base::message::KeptOffer;
+    use crate::base::snapshot::PlanOffer;
     use crate::{BlobId, Founding, Spec, Ticket};
 
     #[test]

@@ -1,7 +1,7 @@
 //! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
 
 use super::download::{Downloads, Need};
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_CHUNKS_OWED;
 use crate::overlay::Overlay;

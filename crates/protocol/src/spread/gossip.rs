@@ -6,7 +6,7 @@
 //! repairs every loss. Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
 
 use super::excerpts;
-use crate::base::claims::WireLease;
+use crate::base::holder::WireLease;
 use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};

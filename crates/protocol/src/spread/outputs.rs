@@ -3,7 +3,7 @@
 //! The planner copies all to the gateway that would rescue it, so that its death loses none of its own. Nothing is sent
 //! twice to one peer: a task whose output is lost is run again.
 
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::{Body, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::BLOCK_CHUNK_BYTES;

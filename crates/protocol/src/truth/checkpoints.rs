@@ -4,10 +4,9 @@
 //! that replaces another is first written beside it, the ledgers then change over in one write, and the old plan goes last.
 //! Nothing is written until the disk has been read, nor ever over a greater plan.
 
-use crate::base::message::PlanOffer;
 use crate::base::outbox::Outbox;
 use crate::base::record::{seal, unseal};
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::{BlobId, Bytes, Effect, JobId, Key, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

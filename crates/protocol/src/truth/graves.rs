@@ -4,13 +4,13 @@
 //! Once one is settled and there is nothing left to do for it, it is **buried**: little more than its record stays in
 //! memory. It is dug up for as long as a message or a request is about it.
 
+use super::job::Remains;
 use super::{Job, JobRecord};
+use crate::JobId;
 use crate::base::disk_format;
 use crate::base::message::Capacity;
 use crate::base::verdict::{EndKind, Mark, abridge};
-use crate::{JobId, Time};
 use search::{Cost, Solution};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -27,17 +27,6 @@ struct Grave {
     best: Option<Arc<Solution>>,
     /// The rest of its [`Remains`].
     encoded: Box<[u8]>,
-}
-
-/// Its record, which is also on the disk, and what this boot has learnt.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Remains {
-    pub record: JobRecord,
-    pub submitted: Time,
-    pub was_polled: bool,
-    pub is_file_checked: bool,
-    /// Whether this boot has deleted all that the job no longer needs.
-    pub is_swept: bool,
 }
 
 impl Grave {

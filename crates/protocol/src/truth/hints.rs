@@ -1,7 +1,8 @@
 //! What the layers above note about a job. It is kept with the job because it lasts as long as the job or its plan,
 //! and no verdict, ledger or record rests on any of it.
 
-use crate::base::claims::{Claims, Holder};
+use crate::base::claims::Claims;
+use crate::base::holder::Holder;
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::TURN_PER_LOSS;

@@ -4,9 +4,9 @@
 //! somebody needs it, written back if it has grown, and let go again.
 
 use super::checkpoints::{Checkpoint, Found, Progress};
-use crate::base::message::{KeptOffer, PlanOffer};
+use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::{BlobId, Bytes, Digest, MAX_PACKED_BYTES, Time};
 
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -2,7 +2,7 @@
 //!
 //! It asks for them in the order in which they were first needed, so the oldest are kept. Losing one costs its task's time.
 
-use crate::base::message::NamedOutput;
+use crate::base::snapshot::NamedOutput;
 use crate::base::tuning::{MOST_KEPT_OUTPUTS, MOST_SAVED_OUTPUTS};
 use search::tasks::{Name, Output};
 use std::collections::BTreeMap;

@@ -3,9 +3,9 @@
 use super::Outputs;
 use super::checkpoints::Progress;
 use crate::Bytes;
-use crate::base::message::{PlanOffer, Reach, Totals};
+use crate::base::message::{Reach, Totals};
 use crate::base::outbox::Outbox;
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use search::tasks::{Name, Output};
 use search::{Code, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
 use std::sync::Arc;

@@ -7,8 +7,8 @@
 
 use super::checkpoints::Progress;
 use crate::Bytes;
-use crate::base::message::{PlanOffer, Reach};
-use crate::base::snapshot::Snapshot;
+use crate::base::message::Reach;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 
 pub struct Unopened {
     offer: PlanOffer,

@@ -1,14 +1,15 @@
 //! Estimates the size of a search, and its time on one core, from a sample of its nodes.
 
 pub(crate) mod held;
+mod mean;
 pub(crate) mod probe;
 mod sampler;
+
+pub use mean::{Estimate, Mean};
 
 use crate::{Context, Cost, Failure, Instance, Presolved, Problem};
 use held::Held;
 use sampler::Sampler;
-use serde::Serialize;
-use std::ops::Add;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,27 +27,6 @@ pub struct Options {
     /// Supposes that the search holds a whole solution of this cost from the start.
     pub assumed_cost: Option<Cost>,
     pub seed: u64,
-}
-
-/// A mean over probes. Sizes are heavy-tailed, so a small sample tends to understate both figures.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Mean {
-    pub value: f64,
-    pub standard_error: f64,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Estimate {
-    pub nodes: Mean,
-    /// On one of this machine's cores, presolve included.
-    pub seconds: Mean,
-    pub probes: usize,
-    pub nodes_sampled: u64,
-    /// The cost of the best solution that was really seen.
-    pub best: Cost,
-    pub lower_bound: Cost,
-    /// The time limit came before a part had its least number of probes. `nodes` and `seconds` then mean nothing.
-    pub is_cut_short: bool,
 }
 
 /// `None` if the instance has no solution. It `tell`s presolve's best cost and bound as they come, for whoever cannot wait.
@@ -120,32 +100,4 @@ fn sample_part(
         made += 1;
     }
     Ok(Estimate { is_cut_short: made < least, ..sampler.estimate() })
-}
-
-/// Of independent samples.
-impl Add for Mean {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            value: self.value + other.value,
-            standard_error: self.standard_error.hypot(other.standard_error),
-        }
-    }
-}
-
-impl Add for Estimate {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            nodes: self.nodes + other.nodes,
-            seconds: self.seconds + other.seconds,
-            probes: self.probes + other.probes,
-            nodes_sampled: self.nodes_sampled + other.nodes_sampled,
-            best: self.best + other.best,
-            lower_bound: self.lower_bound + other.lower_bound,
-            is_cut_short: self.is_cut_short || other.is_cut_short,
-        }
-    }
 }

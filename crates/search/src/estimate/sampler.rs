@@ -1,8 +1,8 @@
 //! The mean of many [probes](super::probe) from the root.
 
 use super::held::Held;
+use super::mean::{Estimate, Mean};
 use super::probe::{Probe, Profile};
-use super::{Estimate, Mean};
 use crate::{Context, Cost, Cursor, Expansion, Failure, Problem};
 use std::sync::Arc;
 use std::time::Instant;

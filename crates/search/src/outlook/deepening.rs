@@ -4,7 +4,7 @@
 //! far smaller than the real one, and all that is kept of it is the leaf's new bound. So the ledger does not grow, and
 //! whoever has claimed the leaf is not disturbed.
 
-use super::{Kept, Scene};
+use super::scene::{Kept, Scene};
 use crate::flaws::{Flaw, is_planted};
 use crate::{Code, Cost, Ledger, Step, Trie, Walk, mix};
 

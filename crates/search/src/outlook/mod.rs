@@ -6,16 +6,17 @@
 
 mod deepening;
 mod forecast;
+mod scene;
 mod share;
 mod survey;
 
 pub use forecast::Forecast;
+pub use scene::Findings;
 pub use share::Share;
 
-use crate::estimate::held::Held;
-use crate::{Context, Cost, Cursor, Ledger, Solution, Trie};
+use crate::Ledger;
 use deepening::Deepening;
-use std::sync::Arc;
+use scene::Scene;
 use std::time::Duration;
 use survey::Survey;
 
@@ -48,15 +49,6 @@ pub struct Outlook {
 enum Duty {
     Survey,
     Deepening,
-}
-
-/// Each solution and trie is for the part with that index.
-#[derive(Default)]
-pub struct Findings {
-    pub solutions: Vec<(u32, Arc<Solution>)>,
-    /// They hold only bounds, which are true whatever solution their reader has.
-    pub bounds: Vec<(u32, Trie)>,
-    pub forecast: Option<Forecast>,
 }
 
 impl Outlook {
@@ -119,46 +111,5 @@ impl Outlook {
         };
         let time = now.saturating_sub(since);
         (*credit, *spent) = (credit.saturating_sub(time), *spent + time);
-    }
-}
-
-/// What a step works with.
-struct Scene<'a> {
-    ledgers: &'a mut [Ledger],
-    findings: &'a mut Findings,
-    stop: &'a dyn Fn() -> bool,
-}
-
-impl Scene<'_> {
-    /// Runs `work` on a part with a cutoff of at most `most`, and keeps any better solution that it finds.
-    fn within<T>(&mut self, part: usize, most: Cost, work: impl FnOnce(&mut Held) -> T) -> T {
-        let ledger = &mut self.ledgers[part];
-        let problem = ledger.problem().clone();
-        let cost_of = |solution: &[u8]| problem.cost_of(solution);
-        let mut held = Held::new(&cost_of, Some(most.min(ledger.cutoff())))
-            .holding(ledger.best().clone())
-            .until(self.stop);
-        let outcome = work(&mut held);
-        self.findings
-            .solutions
-            .extend(held.best().filter(|best| ledger.offer(best)).map(|best| (part as u32, best)));
-        outcome
-    }
-}
-
-/// The side cursor that was used last, with its part and its method.
-#[derive(Default)]
-struct Kept(Option<((usize, u64), Box<dyn Cursor>)>);
-
-impl Kept {
-    /// For a new search of the part.
-    fn renew(&mut self, part: usize, ledger: &Ledger) -> &mut dyn Cursor {
-        let wanted = (part, ledger.problem().method());
-        self.0.take_if(|(kept, _)| *kept != wanted);
-        &mut *self.0.get_or_insert_with(|| (wanted, ledger.problem().clone().side_cursor())).1
-    }
-
-    fn get(&mut self) -> Option<&mut dyn Cursor> {
-        self.0.as_mut().map(|(_, cursor)| &mut **cursor as _)
     }
 }

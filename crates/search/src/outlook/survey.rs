@@ -4,8 +4,9 @@
 //! the probed ones of its class: those whose siblings have had about as many nodes. Once the search enters a
 //! leaf, its old probes count for ever less beside those of the new leaves below it.
 
+use super::Forecast;
 use super::forecast::LEAST_SPREAD;
-use super::{Forecast, Kept, Scene};
+use super::scene::{Kept, Scene};
 use crate::estimate::probe::{Probe, Profile};
 use crate::{Code, Cost, Decision, Expansion, Ledger, Trie, mix};
 use std::collections::{HashMap, VecDeque};

@@ -2,16 +2,13 @@
 //!
 //! Its file is one line, such as `SYNTHETIC nodes=1000001 seed=7 pace_us=3000`.
 
+mod instance;
 mod tiles;
 
-use crate::{
-    Context, Cost, Cursor, Decision, Expansion, Failure, Instance, Plan, Presolved, Presolver, Problem,
-    Solution, mix,
-};
+use crate::{Context, Cost, Cursor, Decision, Expansion, Failure, Plan, Problem, Solution, mix};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
-use tiles::Tiled;
 
 const MAGIC: &str = "SYNTHETIC";
 const MOST_BOUNDED_LEAVES: u64 = 1000;
@@ -209,28 +206,6 @@ impl Subtree {
 
 fn noise(seed: u64, length: u64) -> impl Iterator<Item = u8> {
     (0..).flat_map(move |word| mix(mix(seed) ^ word).to_le_bytes()).take(length as usize)
-}
-
-impl Instance for Synthetic {
-    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
-        self.price(solution)
-    }
-
-    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
-        if self.tiles > 0 {
-            Box::new(Tiled::new(*self, seed))
-        } else {
-            Box::new(Presolved::Plan(self.plan()))
-        }
-    }
-
-    fn runner(&self) -> crate::tasks::Runner {
-        Self::run_task
-    }
-
-    fn open(&self, _plan: &[u8]) -> Result<Arc<dyn Plan>, Failure> {
-        Ok(Arc::new(Parts(vec![Arc::new(*self)])))
-    }
 }
 
 /// The plan of any problems that have no presolve.

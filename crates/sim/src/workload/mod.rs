@@ -8,7 +8,8 @@ mod slices;
 mod table;
 mod watched;
 
-pub(crate) use watched::{Meter, WatchedPart};
+pub(crate) use slices::run_task;
+pub(crate) use watched::{Meter, WatchedPart, unrounded};
 
 use crate::dice::Dice;
 use local::Outcome;
@@ -17,7 +18,6 @@ use protocol::{Bytes, Loader};
 use search::synthetic::Synthetic;
 use search::{Cost, Failure, Instance, Problem, Solution};
 use slices::Pacing;
-pub(crate) use slices::run_task;
 use std::sync::Arc;
 use steiner::{Assurance, Settings, Technique};
 use table::Tables;
@@ -272,11 +272,6 @@ impl Subject {
         let Kind::Steiner(case, solver, _) = &self.kind else { return cost };
         case.parse_cost(&solver.format_cost(cost)).unwrap_or(Cost::MAX)
     }
-}
-
-/// What a solution of a rounded subject costs in its user's numbers. They often disagree with the search's.
-pub(crate) fn unrounded(cost: Cost, solution: &[u8]) -> u64 {
-    cost.saturating_add(protocol::Digest::of(solution).0[0].into())
 }
 
 /// Mostly few techniques and no heuristics: a strong solver closes these instances at the root.

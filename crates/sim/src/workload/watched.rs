@@ -332,3 +332,8 @@ impl Cursor for Skipping {
         self.code.pop();
     }
 }
+
+/// What a solution of a rounded subject costs in its user's numbers. They often disagree with the search's.
+pub(crate) fn unrounded(cost: Cost, solution: &[u8]) -> u64 {
+    cost.saturating_add(protocol::Digest::of(solution).0[0].into())
+}

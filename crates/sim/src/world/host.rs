@@ -46,7 +46,7 @@ impl World {
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
-        let has_room = machine.memory > super::memory::SCANT_MEMORY;
+        let has_room = machine.memory > super::machine::SCANT_MEMORY;
         let abridge = |(key, record): (Key, Bytes)| {
             (key, if has_room { None } else { protocol::abridge(key, &record) }.unwrap_or(record))
         };

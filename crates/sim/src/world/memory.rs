@@ -1,24 +1,15 @@
 //! Machines' memory. Each worker takes what its subject says, which no peer is told beforehand.
 
 use super::World;
+use super::machine::AMPLE_MEMORY;
 use crate::workload::Library;
-use protocol::{BlobId, Event, JobId, Load, LoadResult, Loader, Mib, Request, Spec};
+use protocol::{BlobId, Event, Load, LoadResult, Loader, Mib, Request, Spec};
 use search::{Failure, Instance};
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// What a machine has, unless a test gives it less.
-pub(crate) const AMPLE_MEMORY: Mib = 4096;
-
-/// With this little, a peer keeps only one idle plan and one ended job's tree in memory.
-pub(crate) const SCANT_MEMORY: Mib = 3;
 
 /// How often a machine with less has no room to parse a file just now.
 const CROWDED_PERCENT: u32 = 20;
-
-/// What one worker takes, for each job that was submitted.
-pub(super) type WorkerMemory = BTreeMap<JobId, Mib>;
 
 struct Counting<'a> {
     library: &'a Library,

@@ -7,6 +7,7 @@ mod agenda;
 mod clock;
 mod disk;
 mod host;
+mod machine;
 mod memory;
 mod network;
 mod sickness;
@@ -15,11 +16,10 @@ mod thread;
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Damage;
 pub(crate) use host::REVOKING;
-pub(crate) use memory::AMPLE_MEMORY;
 #[cfg(test)]
-pub(crate) use memory::SCANT_MEMORY;
+pub(crate) use machine::SCANT_MEMORY;
+pub(crate) use machine::{AMPLE_MEMORY, Sickness, Symptom};
 pub(crate) use network::{Partition, Weather};
-pub(crate) use sickness::{Sickness, Symptom};
 
 use crate::dice::Dice;
 use crate::workload::Library;
@@ -161,7 +161,7 @@ pub(crate) struct World {
     pub network: Network,
     pub library: Library,
     pub sightings: Vec<(usize, Sighting)>,
-    worker_memory: memory::WorkerMemory,
+    worker_memory: machine::WorkerMemory,
     /// For each address that was ever given out, the machine that has it now.
     owners: Vec<Option<usize>>,
     agenda: Agenda<Happening>,

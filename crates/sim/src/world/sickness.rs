@@ -1,30 +1,10 @@
 //! Machines that fail at their work, and the supervisor that restarts those that die of it.
 
+use super::machine::{Sickness, Symptom};
 use super::{Damage, Happening, World};
-use protocol::{Assignment, Death, Event, JobId};
+use protocol::{Assignment, Death, Event};
 use search::Failure;
 use std::time::Duration;
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Sickness {
-    pub symptom: Symptom,
-    /// The chance in a hundred that it strikes a node, a presolve or a load.
-    pub percent: u32,
-    /// With a job, it spares all others. If every machine has that, the job is the one at fault.
-    pub job: Option<JobId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Symptom {
-    /// In loading too.
-    Panics,
-    /// Only presolve starts threads of its own.
-    NoThreads,
-    /// A worker cannot allocate, which aborts the process.
-    NoMemory,
-    /// The same, but already in loading.
-    NoMemoryToLoad,
-}
 
 impl World {
     /// How this piece of work fails, if it does. The process may be gone afterwards.

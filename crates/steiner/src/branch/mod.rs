@@ -15,20 +15,23 @@ mod depth_first;
 mod engine;
 mod hints;
 mod improver;
+mod led;
 mod parent_cursor;
 mod position;
 mod redo;
 mod relaxed;
 mod relaxed_cursor;
 mod rounding;
+mod searcher;
 mod shared;
 mod side_cursor;
 mod trial;
 
 pub(crate) use cuts::{ERRANDS, run_errand};
 pub(crate) use depth_first::DepthFirst;
-pub(crate) use engine::{Engine, Searcher};
+pub(crate) use engine::Engine;
 pub(crate) use improver::Improver;
 #[cfg(test)]
 pub(crate) use redo::Redoing;
+pub(crate) use searcher::Searcher;
 pub use shared::SharedSearch;

@@ -1,6 +1,7 @@
 //! An audited search in which a rejected node is searched again without the bound that closed it (rule 13).
 
-use super::SharedSearch;
+use super::cursor::PartCursor;
+use super::led::LedPart;
 use crate::evidence::{Audit, blame};
 use crate::part::Part;
 use search::{Context, Cursor, Decision, Expansion, Failure, Fragment, Place, Receipt};
@@ -8,25 +9,25 @@ use std::sync::Arc;
 
 pub(crate) struct Redoing {
     audit: Audit,
-    part: Arc<SharedSearch>,
+    part: Arc<LedPart>,
     /// The depth of the highest rejected node on the present path, and the part as it is searched from there on.
-    barred: Option<(usize, Arc<SharedSearch>)>,
+    barred: Option<(usize, Arc<LedPart>)>,
 }
 
 impl Redoing {
-    pub fn new(audit: Audit, part: Arc<SharedSearch>) -> Self {
+    pub fn new(audit: Audit, part: Arc<LedPart>) -> Self {
         Self { audit, part, barred: None }
     }
 
-    fn search_as(&mut self, part: Arc<SharedSearch>) {
-        self.audit.replace_solver(|notes| part.noting_cursor(notes));
+    fn search_as(&mut self, part: Arc<LedPart>) {
+        self.audit.replace_solver(|notes| Box::new(PartCursor::new(part, notes)));
     }
 
     fn bar(&mut self, failure: Failure) -> Result<(), Failure> {
         let (depth, last) = self.barred.take().unwrap_or_else(|| (self.audit.depth(), self.part.clone()));
         let Part { graph, settings, .. } = &*last.part;
         let settings = settings.without([blame(failure, [last.leader().technique()], graph, *settings)?]);
-        let next = Arc::new(SharedSearch::new(Part { settings, ..Part::clone(&last.part) }, None, 0, None));
+        let next = LedPart::new(Arc::new(Part { settings, ..Part::clone(&last.part) }), None);
         self.barred = Some((depth, next.clone()));
         self.search_as(next);
         Ok(())

@@ -1,6 +1,7 @@
 //! A part as a problem, whose tree all workers search together.
 
 use super::cursor::PartCursor;
+use super::led::LedPart;
 use super::redo::Redoing;
 use super::side_cursor::SideCursor;
 use super::{Engine, Improver};
@@ -8,16 +9,14 @@ use crate::Technique;
 use crate::evidence::{Auditor, Notes};
 use crate::graph::{EdgeId, Graph};
 use crate::part::Part;
-use crate::share::lock;
 use search::{Context, Cost, Cursor, Place, Problem, Solution};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 pub struct SharedSearch {
     pub(crate) part: Arc<Part>,
     first_bound: Cost,
     auditor: Option<Auditor>,
-    /// The bound that a new cursor begins with: the last to win on this machine.
-    leader: Mutex<Engine>,
+    pub(crate) led: Arc<LedPart>,
 }
 
 impl SharedSearch {
@@ -28,9 +27,8 @@ impl SharedSearch {
         first_bound: Cost,
         auditor: Option<Auditor>,
     ) -> Self {
-        let engine =
-            engine.filter(|engine| engine.can_search(&part)).unwrap_or_else(|| Engine::fallback(&part));
-        Self { part: Arc::new(part), first_bound, auditor, leader: engine.into() }
+        let part = Arc::new(part);
+        Self { led: LedPart::new(part.clone(), engine), part, first_bound, auditor }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -42,22 +40,14 @@ impl SharedSearch {
         self.part.edges_of(solution)
     }
 
-    pub(super) fn leader(&self) -> Engine {
-        *lock(&self.leader)
-    }
-
-    pub(super) fn set_leader(&self, engine: Engine) {
-        *lock(&self.leader) = engine;
-    }
-
     /// A cursor that nobody checks, and that leaves its witnesses in `notes`.
     pub(crate) fn noting_cursor(self: Arc<Self>, notes: Notes) -> Box<dyn Cursor> {
-        Box::new(PartCursor::new(self, notes))
+        Box::new(PartCursor::new(self.led.clone(), notes))
     }
 
     fn audited(self: &Arc<Self>, cursor: impl FnOnce(Notes) -> Box<dyn Cursor>) -> Box<dyn Cursor> {
         match self.auditor.clone() {
-            Some(auditor) => Box::new(Redoing::new(auditor.watch(cursor), self.clone())),
+            Some(auditor) => Box::new(Redoing::new(auditor.watch(cursor), self.led.clone())),
             None => cursor(Notes::default()),
         }
     }
@@ -85,11 +75,11 @@ impl Problem for SharedSearch {
     }
 
     fn side_cursor(self: Arc<Self>) -> Box<dyn Cursor> {
-        self.audited(|notes| Box::new(SideCursor(self.leader().searcher(self.part.clone(), notes))))
+        self.audited(|notes| Box::new(SideCursor(self.led.leader().searcher(self.part.clone(), notes))))
     }
 
     fn method(&self) -> u64 {
-        self.leader() as u64
+        self.led.leader() as u64
     }
 
     fn improve(&self, seed: u64, context: &mut dyn Context) {

@@ -1,16 +1,15 @@
 //! Arguments about whole graphs: those of the dynamic programs, and of the solvers that other methods start.
 
-use super::{Derivation, Notes, Trail, windows};
+use super::windows::UNMEASURED;
+use super::{Notes, windows};
 use crate::Assurance;
 use crate::graph::Graph;
 use crate::tuning::STATED_WORK_MARGIN;
+use proof::Stop;
 use proof::format::{Argument, Dual, Listing, Method, Move, Run, Step};
 use proof::reduce::Piece;
-use proof::{Receipts, Stop};
 use search::Cost;
 use std::sync::Arc;
-
-pub(super) const UNMEASURED: u64 = u64::MAX;
 
 pub(super) fn simplified(graph: &Graph) -> proof::Graph {
     let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost));
@@ -67,32 +66,4 @@ pub(crate) fn cut_off(graph: &Graph, bound: Cost) -> Argument {
     let dual = Dual { root: graph.terminals()[0], scale: 1, ..Dual::default() };
     let steps = vec![Step::Close { cap: bound, moves: vec![Move::Bound(dual.into())] }];
     Argument { bound, work: 0, method: Method::Steps(vec![Run { piece: 0, steps }]) }
-}
-
-/// Follows a solver that some method has started on a graph of its own making.
-pub(crate) struct Inner {
-    derivation: Arc<Derivation>,
-}
-
-impl Inner {
-    /// With the trail of the whole graph. `None` if no evidence is wanted.
-    pub fn open(graph: &Graph, assurance: Assurance) -> Option<(Self, Trail)> {
-        (assurance != Assurance::Plain).then(|| {
-            let (piece, derivation) = (Piece::first(simplified(graph)), Derivation::inner(assurance));
-            (Self { derivation: derivation.clone() }, Trail::new(piece, derivation))
-        })
-    }
-
-    /// All trails must have been dropped. If they do not show the bound, whoever uses this is rejected.
-    pub fn conclude(self, bound: Cost) -> Argument {
-        let method = match self.derivation.conclude_inner() {
-            Ok((runs, _)) if self.derivation.keeps_steps => Method::Steps(runs),
-            Ok((_, pieces)) => Method::Checked(Receipts { roots: Vec::new(), pieces }),
-            Err(why) => {
-                tracing::error!("in an inner solver, {why}");
-                nothing().method
-            }
-        };
-        Argument { bound, work: 0, method }
-    }
 }

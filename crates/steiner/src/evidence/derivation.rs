@@ -1,8 +1,6 @@
 //! What the trails of one presolve add up to, and what of that travels with the plan.
 
-use super::argument::simplified;
-use super::{Reading, Trail, failure};
-use crate::graph::Graph;
+use super::{Reading, failure};
 use crate::share::{Later, lock};
 use crate::{Assurance, Technique};
 use proof::format::{Claim, Ends, PieceId, Record, Run, Step};
@@ -53,22 +51,15 @@ impl Derivation {
         Ok(Self::new(Some(file.clone()), None, assurance))
     }
 
-    /// For what a draft has left of a piece, with that piece's trail. `None` if no evidence is wanted.
-    pub fn of_part(graph: &Graph, assurance: Assurance) -> Option<(Arc<Self>, Trail)> {
-        (assurance != Assurance::Plain).then(|| {
-            let derivation = Self::new(None, None, assurance);
-            (
-                derivation.clone(),
-                Trail::new(Piece::first(simplified(graph).with_leaves(graph.leaves())), derivation),
-            )
-        })
-    }
-
     pub(super) fn inner(assurance: Assurance) -> Arc<Self> {
         Self::new(None, Some(Mutex::default()), assurance)
     }
 
-    fn new(file: Option<Arc<Reading>>, inner: Option<Mutex<Vec<Run>>>, assurance: Assurance) -> Arc<Self> {
+    pub(super) fn new(
+        file: Option<Arc<Reading>>,
+        inner: Option<Mutex<Vec<Run>>>,
+        assurance: Assurance,
+    ) -> Arc<Self> {
         Arc::new(Self {
             keeps_steps: assurance == Assurance::Certify,
             file,
@@ -83,23 +74,8 @@ impl Derivation {
         })
     }
 
-    fn file(&self) -> Result<Arc<proof::Instance>, Failure> {
+    pub(super) fn file(&self) -> Result<Arc<proof::Instance>, Failure> {
         self.file.as_ref().map_or_else(|| Ok(Arc::default()), |file| file.instance())
-    }
-
-    pub fn first_trail(self: &Arc<Self>) -> Result<Trail, Failure> {
-        Ok(Trail::new(Piece::whole(&*self.file()?), self.clone()))
-    }
-
-    /// The same once it has taken its `first_steps`, all on another thread. Its next step waits for that.
-    pub fn first_trail_beside(
-        self: Arc<Self>,
-        first_steps: impl FnOnce(Trail) -> Trail + Send + 'static,
-    ) -> Trail {
-        Trail::later(move || {
-            let trail = self.first_trail().map_err(|failure| self.reject(failure, Technique::Presolve));
-            first_steps(trail.unwrap_or_default())
-        })
     }
 
     /// Runs a check on another thread, unless one has been. If it fails, so does the whole derivation.

@@ -1,9 +1,8 @@
 //! Bugs planted in a bound and in the reductions must be caught as they happen.
 
 use super::{Auditor, Derivation, Notes, Reading, Trail, problem_of, search_of};
-use crate::bare_search;
 use crate::branch::{Engine, Redoing};
-use crate::{Assurance, Instance, Settings, Technique};
+use crate::{Assurance, Instance, Settings, Technique, bare_search};
 use oracle::Case;
 use proof::format::{Cases, Step};
 use search::flaws::{Flaw, plant};
@@ -125,7 +124,7 @@ fn a_rejected_node_is_searched_again_by_another_bound() {
         let part = Arc::new(bare_search(graph, settings));
         let audit = Auditor::new(part.graph(), 0, &settings)
             .watch(|notes| off_by_one(part.clone().noting_cursor(notes)));
-        let mut cursor = Redoing::new(audit, part.clone());
+        let mut cursor = Redoing::new(audit, part.led.clone());
         // The flaw would close the root on this, and hide the optimum.
         let (mut walk, mut context) = (Walk::new(Vec::new()), Lowering(case.optimum().unwrap() + 1));
         while walk.step(&mut cursor, &mut context).unwrap() == search::Step::Expanded {}

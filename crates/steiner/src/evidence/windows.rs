@@ -1,10 +1,11 @@
 //! The checker's word on one window of a listing, which then need not be listed again.
 
-use super::argument::UNMEASURED;
 use crate::graph::Graph;
 use crate::tuning::STATED_WORK_MARGIN;
 use proof::Stop;
 use proof::format::{Listing, Window, WindowReceipt};
+
+pub(super) const UNMEASURED: u64 = u64::MAX;
 
 /// Its receipt, and the work that a certificate should state. `None` if it is stopped or rejected.
 pub(crate) fn check_window(

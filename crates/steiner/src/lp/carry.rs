@@ -8,8 +8,9 @@
 //! A search outwards from the sink labels the junctions until enough excess is in reach. That is then pushed in, and
 //! relabelled where it is held up (Goldberg and Tarjan 1988).
 
-use super::chains::{Chain, Chains};
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
+use super::rims::Chain;
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{

@@ -6,15 +6,12 @@
 //! So flows can run on the junctions alone, and an arc that is in no row needs no variable.
 
 use super::digraph::{Arc, Digraph};
-use super::rims::Rims;
+use super::rims::{Chain, Inlet, Rims};
 use crate::graph::{Edge, Graph, Vertex};
 use std::borrow::Cow;
 use std::ops::Range;
 
 const NOWHERE: u32 = u32::MAX;
-
-/// An arc between junctions. Its reverse is `chain ^ 1`.
-pub(super) type Chain = u32;
 
 pub(super) struct Chains {
     /// Its arcs are the chains. It has no leaves, and nothing is ever ruled out in it.
@@ -33,16 +30,6 @@ pub(super) struct Chains {
     inlets: Vec<Inlet>,
     first_inlets: Vec<u32>,
     are_long: bool,
-}
-
-/// A way from a junction to a sink that passes no other junction.
-#[derive(Clone, Copy)]
-pub(super) struct Inlet {
-    pub junction: Vertex,
-    /// The arc on which the tree serves the sink. `None` if the junction is the sink.
-    pub arc: Option<Arc>,
-    /// The chain of that arc, unless it is the leaf's own.
-    pub chain: Option<Chain>,
 }
 
 impl Chains {

@@ -6,8 +6,9 @@
 //! Where sites have a reach, nearly all vertices are points along streets. A *street* is a chain and its reverse. The
 //! checker looks past the points that are left out, so only those are listed at which the potential may change.
 
-use super::chains::{Chain, Chains};
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
+use super::rims::Chain;
 use crate::graph::Vertex;
 use proof::format::Layer;
 use std::cmp::Reverse;

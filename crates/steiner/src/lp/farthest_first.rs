@@ -3,8 +3,9 @@
 //! With a reach the nearest site is always a few metres away, so joining that first creeps into every side street.
 //! The way to the farthest serves the sites that it passes for nothing.
 
-use super::chains::{Chain, Chains, Inlet};
+use super::chains::Chains;
 use super::digraph::Digraph;
+use super::rims::{Chain, Inlet};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use rand::{Rng, SeedableRng};

@@ -3,13 +3,25 @@
 //! Every street across a rim serves the group in both directions. But a tree that comes from the inside has served it
 //! already. Without those ways a cut is stronger, and no flow has to search the inside.
 
-use super::chains::Inlet;
-use super::digraph::Digraph;
+use super::digraph::{Arc, Digraph};
 use crate::bound::Direction;
 use crate::graph::Vertex;
 use crate::tuning::RIM_MOST_JUNCTIONS_PER_INLET;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+
+/// An arc between junctions. Its reverse is `chain ^ 1`.
+pub(super) type Chain = u32;
+
+/// A way from a junction to a sink that passes no other junction.
+#[derive(Clone, Copy)]
+pub(super) struct Inlet {
+    pub junction: Vertex,
+    /// The arc on which the tree serves the sink. `None` if the junction is the sink.
+    pub arc: Option<Arc>,
+    /// The chain of that arc, unless it is the leaf's own.
+    pub chain: Option<Chain>,
+}
 
 pub(super) struct Rims<'a> {
     junctions: &'a Digraph,

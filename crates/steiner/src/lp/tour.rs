@@ -5,8 +5,9 @@
 //! rest, so only the farthest few get cuts.
 
 use super::carry::{Flow, NEARLY_WHOLE, nearly_whole};
-use super::chains::{Chain, Chains, Inlet};
+use super::chains::Chains;
 use super::digraph::Digraph;
+use super::rims::{Chain, Inlet};
 use super::row::{Kind, Row, reduced_costs};
 use super::visits::{Found, Visits};
 use crate::bound::Direction;

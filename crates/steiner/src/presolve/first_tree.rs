@@ -1,7 +1,7 @@
 //! A good tree for whoever cannot wait. It is sought in the instance as given, so that it needs no reduction
 //! and no reduction waits for it.
 
-use super::Source;
+use super::source::Source;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;

@@ -4,25 +4,25 @@
 
 mod first_tree;
 mod progress;
+mod source;
 mod subproblem;
 mod tiled;
 mod workers;
 
+pub(crate) use source::Source;
+
 use crate::blueprint::{Blueprint, PartBlueprint};
-use crate::evidence::{Derivation, Evidence, Reading, Trail, blame, checked_bound};
+use crate::evidence::{Evidence, blame, checked_bound};
 use crate::graph::Graph;
-use crate::heuristic::Tree;
 use crate::lift::Settled;
 use crate::reduce::History;
-use crate::reduce::Network;
-use crate::reduce::Piece;
 use crate::schedule::Scheduled;
-use crate::tiles::{Round, Shelf, Tiling};
+use crate::tiles::{Round, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FIRST_TREE_BESIDE_EDGES,
-    LONE_PLANNER_SAVING_HASTE, NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LONE_PLANNER_SAVING_HASTE,
+    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
 };
-use crate::{Settings, Technique, bitmap};
+use crate::{Settings, Technique};
 use progress::Progress;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -32,66 +32,6 @@ use std::sync::Arc;
 use subproblem::Subproblem;
 use tiled::Tiled;
 use workers::{Trees, Workers};
-
-/// What presolve needs of an instance.
-#[derive(Clone)]
-pub(crate) struct Source {
-    pub graph: Arc<Graph>,
-    /// What shows the checker those of the graph's leaves that the file does not state.
-    pub leaves: Arc<[proof::format::Leaf]>,
-    /// No dearer tree is a solution.
-    pub ceiling: Option<Arc<Tree>>,
-    pub settings: Settings,
-    pub start: Option<Solution>,
-    pub slice: Option<u64>,
-    pub file: Option<Arc<Reading>>,
-    pub shelf: Arc<Shelf>,
-}
-
-impl Source {
-    pub fn derivation(&self) -> Result<Option<Arc<Derivation>>, Failure> {
-        self.file.as_ref().map(|file| Derivation::open(file, self.settings.assurance)).transpose()
-    }
-
-    /// Whether the checker reads the file, and the first tree grows, while the first reduction is under way.
-    fn begins_side_by_side(&self, threads: usize) -> bool {
-        threads > 1 && self.graph.edges().len() >= FIRST_TREE_BESIDE_EDGES
-    }
-
-    /// `None` if the terminals cannot be joined.
-    fn begin(
-        &self,
-        history: Arc<History>,
-        held: Option<Arc<Solution>>,
-        seed: u64,
-        threads: usize,
-    ) -> Result<Option<Subproblem>, Failure> {
-        let (derivation, is_beside) = (self.derivation()?, self.begins_side_by_side(threads));
-        self.file.iter().filter(|_| is_beside).for_each(Reading::begin);
-        if search::flaws::is_planted(search::flaws::Flaw::FalseInfeasible) {
-            return Ok(None);
-        } else if !self.graph.is_feasible() {
-            return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
-        }
-        let ((mut network, free), leaves) =
-            (Network::without_trail(&self.graph, history), self.leaves.clone());
-        let first_steps = move |mut trail: Trail| {
-            trail.mark_leaves(&leaves);
-            trail.contract_free(free);
-            trail
-        };
-        network.trail = match derivation.clone() {
-            Some(own) if is_beside => own.first_trail_beside(first_steps),
-            Some(own) => first_steps(own.first_trail()?),
-            None => Trail::default(),
-        };
-        network.is_the_instance = true;
-        if let Some(held) = held.and_then(|best| bitmap::tree_of(&self.graph, &best.bytes)) {
-            network.remember_first_tree(&held.vertices(&self.graph));
-        }
-        Ok(Some(Subproblem::whole(Scheduled::new(Piece::new(network, seed)), derivation)))
-    }
-}
 
 pub(crate) struct Presolver {
     source: Source,

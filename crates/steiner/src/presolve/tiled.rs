@@ -1,17 +1,16 @@
 //! A presolve that begins with rounds of tiles, and how it takes up what they have found.
 
-use super::Source;
+use super::source::Source;
 use super::subproblem::Subproblem;
 use super::workers::Trees;
-use crate::Technique;
 use crate::evidence::argument;
 use crate::graph::Graph;
 use crate::part::Size;
 use crate::reduce::{History, Piece, Run};
-use crate::share;
 use crate::tiles::{Tiling, Turn, after_first_pass};
 use crate::tuning::TILE_LEAST_SIZE;
 use crate::virtual_edges::VirtualEdges;
+use crate::{Technique, share};
 use proof::format::MOST_WINDOWS;
 use search::{Context, Failure, Slice};
 use std::ops::ControlFlow;

@@ -1,12 +1,11 @@
 //! Runs pieces side by side on a pool of threads, until they are finished or a pause is due.
 
+use super::first_tree;
 use super::progress::{News, Progress};
-use super::{Source, first_tree};
+use super::source::Source;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
-use crate::schedule::Conditions;
-use crate::schedule::Scheduled;
-use crate::schedule::Sharing;
+use crate::schedule::{Conditions, Scheduled, Sharing, new_solver};
 use crate::share::{self, lock};
 use crate::tuning::{PIECE_TURN_WORK, POOL_POLL_INTERVAL};
 use crate::{Settings, Technique, bitmap};
@@ -98,6 +97,7 @@ impl Workers<'_> {
         let (stop, pause) =
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
         let conditions = Conditions {
+            nested: new_solver,
             settings: self.settings,
             sharing: Sharing::Offered,
             stop,

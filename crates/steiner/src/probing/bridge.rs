@@ -11,8 +11,6 @@ use proof::format::{Deduction, Probe};
 use smallvec::SmallVec;
 use std::cell::LazyCell;
 
-/// Each vertex with the cost of the edge to it.
-pub(super) type Walk = SmallVec<[(Vertex, Weight); PROBE_MOST_WALK]>;
 type Branch = SmallVec<[Vertex; PROBE_BRIDGE_MOST_OUT]>;
 
 struct Bridge {

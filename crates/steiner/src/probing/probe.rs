@@ -3,15 +3,26 @@
 //! So is a vertex from which a branch into them would pay, a dead end that would not pay, and whatever is cut off. Each
 //! may lose more clauses, so the set snowballs. It is *refuted* when it takes in a terminal, or all of a hard clause.
 
-use super::bridge::Walk;
 use super::marks::Marks;
 use super::model::{ClauseId, HARD, MOST_TOTAL, Model, Weight};
 use super::wastes::Wastes;
-use super::witness::Need;
 use crate::graph::Vertex;
 use crate::tuning::{PROBE_MOST_ISLAND, PROBE_MOST_WALK};
+use smallvec::SmallVec;
 
 const IN: u32 = u32::MAX;
+
+/// How much of an entry is used.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    Nothing,
+    Out,
+    /// The clauses that it was the last of, too.
+    Worth,
+}
+
+/// Each vertex with the cost of the edge to it.
+pub(super) type Walk = SmallVec<[(Vertex, Weight); PROBE_MOST_WALK]>;
 
 #[derive(Clone, Copy)]
 pub(super) enum Reason {

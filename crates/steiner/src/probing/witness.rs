@@ -1,18 +1,9 @@
 //! The few deductions of a probe that its conclusion rests on.
 
 use super::model::{Clause, Model};
-use super::probe::{Entry, Prober, Reason};
+use super::probe::{Entry, Need, Prober, Reason};
 use crate::graph::Vertex;
 use proof::format::{Deduction, Probe};
-
-/// How much of an entry is used.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Need {
-    Nothing,
-    Out,
-    /// The clauses that it was the last of, too.
-    Worth,
-}
 
 impl Prober {
     /// Shows that these are out, or that the probe is refuted if it is.

@@ -2,6 +2,7 @@
 //!
 //! Each technique is one file and acts on a [`Network`]. None decides when it runs.
 
+mod apply;
 mod bottleneck;
 mod clusters;
 mod components;

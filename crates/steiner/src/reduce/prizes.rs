@@ -3,9 +3,9 @@
 //! No test by distances can tell what does not pay, so this comes before them (as in Leitner, Ljubić, Luipersbeck and
 //! Sinnl 2018). Where the ascent is nearly tight, it leaves a twentieth of the graph.
 
+use super::apply::apply;
+use super::network::Network;
 use super::piece::Piece;
-use super::probing::may_start_anywhere;
-use super::reduction::apply;
 use super::rooting::Unrooted;
 use super::{Run, root_bounds, serving};
 use crate::Technique;
@@ -15,7 +15,7 @@ use crate::graph::{EdgeId, Graph, Role};
 use crate::heuristic::{self, local_search_work, pass_work};
 use crate::hub::Hub;
 use crate::part::Size;
-use crate::tuning::PROBE_LEAST_LEFT_BY_ASCENT;
+use crate::tuning::{PROBE_LEAST_EDGES_PER_PLACE, PROBE_LEAST_LEFT_BY_ASCENT, PROBE_MOST_MEMBERS};
 use search::Cost;
 
 /// `None` if there is no hub.
@@ -82,4 +82,11 @@ fn share_left(graph: &Graph, dual: &Dual, cutoff: Cost) -> f64 {
     let detours = Detours::new(graph, dual, cutoff);
     let left = (0..graph.edges().len() as EdgeId).filter(|&edge| detours.through_edge(edge) < cutoff);
     left.count() as f64 / graph.edges().len() as f64
+}
+
+/// Then no vertex is a dead end, and no probe is ever refuted.
+pub(super) fn may_start_anywhere(network: &Network) -> bool {
+    let most = PROBE_MOST_MEMBERS.max(network.edge_count() / PROBE_LEAST_EDGES_PER_PLACE);
+    let places = |hub| network.links(hub).iter().filter(|link| !network.is_leaf(link.vertex)).count();
+    network.terminals().any(|at| network.role(at) == Role::HangingHub && places(at) > most)
 }

@@ -2,13 +2,13 @@
 
 use super::network::Network;
 use super::piece::Piece;
+use super::prizes::may_start_anywhere;
 use super::{Run, prizes};
 use crate::Technique;
 use crate::graph::Role;
 use crate::probing::Scale;
 use crate::tuning::{
-    PROBE_LEAST_EDGES_PER_PLACE, PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS, PROBE_MOST_SITES_PER_KEPT,
-    PROBE_MOST_TERMINALS_PER_LEAF,
+    PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS, PROBE_MOST_SITES_PER_KEPT, PROBE_MOST_TERMINALS_PER_LEAF,
 };
 
 /// Changes only the whole instance, before any other reduction.
@@ -60,13 +60,6 @@ fn may_pay_tolls(network: &Network) -> bool {
         }
     }
     PROBE_MOST_SITES_PER_KEPT * (1 + tolls / streets) >= sites
-}
-
-/// Then no vertex is a dead end, and no probe is ever refuted.
-pub(super) fn may_start_anywhere(network: &Network) -> bool {
-    let most = PROBE_MOST_MEMBERS.max(network.edge_count() / PROBE_LEAST_EDGES_PER_PLACE);
-    let places = |hub| network.links(hub).iter().filter(|link| !network.is_leaf(link.vertex)).count();
-    network.terminals().any(|at| network.role(at) == Role::HangingHub && places(at) > most)
 }
 
 #[test]

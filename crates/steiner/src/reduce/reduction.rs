@@ -1,10 +1,11 @@
 //! The reductions that the schedule can choose from.
 
+use super::apply::apply;
 use super::extension::{self, Reach};
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links};
-use crate::tuning::{CHEAP_MOST_BLIND_EDGES, PASS_WORK_PER_EDGE, SITES_MOST_LISTED_EDGES};
+use crate::tuning::{CHEAP_MOST_BLIND_EDGES, SITES_MOST_LISTED_EDGES};
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,26 +114,6 @@ pub(crate) fn first_pass(network: &mut Network, run: Run) {
 /// The tests that follow every change.
 pub(crate) fn tidy(network: &mut Network, run: Run) {
     apply(network, run, Technique::ShortLinks, short_links::reduce);
-}
-
-/// Runs one technique, and then the degree tests on what it changed.
-pub(super) fn apply(
-    network: &mut Network,
-    run: Run,
-    technique: Technique,
-    reduce: impl FnOnce(&mut Network, Run),
-) {
-    if run.settings.uses(technique) && network.terminal_count() > 1 && !run.stopped() {
-        run.count(PASS_WORK_PER_EDGE * network.edge_count() as u64);
-        network.trail.follow(technique);
-        reduce(network, run);
-        #[cfg(test)]
-        super::flaws::in_reduction(network, technique, run);
-        if run.settings.uses(Technique::Degree) {
-            network.trail.follow(Technique::Degree);
-            degree::reduce(network, run);
-        }
-    }
 }
 
 fn extend(piece: &mut Piece, reach: Reach, run: Run) {

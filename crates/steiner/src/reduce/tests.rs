@@ -6,7 +6,7 @@ use super::piece::Piece;
 use super::{Run, bottleneck, degree, short_links};
 use crate::bound::cover;
 use crate::effort::Effort;
-use crate::evidence::argument::{self, Inner};
+use crate::evidence::{Inner, argument};
 use crate::graph::{Edge, Graph, Vertex};
 use crate::heuristic::{quick_tree, weighting::Weighting};
 use crate::lp::{CutLp, digraph::Digraph};

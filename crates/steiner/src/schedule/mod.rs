@@ -27,6 +27,7 @@ pub(crate) use solver::new_solver;
 use crate::blueprint::PartBlueprint;
 use crate::branch::Engine;
 use crate::graph::Graph;
+use crate::nested::NewSolver;
 use crate::part::Part;
 use crate::reduce::{self, Piece, Reduction, Run};
 use crate::tuning::PRESOLVE_STEP_WORK;
@@ -47,6 +48,7 @@ pub(crate) struct Conditions<'a> {
     pub stop: &'a AtomicBool,
     /// Which of the instance's vertices the first tree has, once it is found.
     pub first_tree: &'a OnceLock<Vec<bool>>,
+    pub nested: NewSolver,
 }
 
 impl Conditions<'_> {
@@ -234,7 +236,7 @@ impl Scheduled {
                     }
                 }
             }
-            Task::Prove(prover) => self.prove(prover, run),
+            Task::Prove(prover) => self.prove(prover, conditions.nested, run),
             Task::HandOver => {
                 self.show_bound(u64::MAX, run);
                 self.hand_over(Conditions { settings: run.settings, ..conditions });
@@ -259,8 +261,8 @@ impl Scheduled {
         }
     }
 
-    fn prove(&mut self, prover: Prover, run: Run) {
-        let Some(mut race) = self.race.take().or_else(|| self.start_race(run)) else { return };
+    fn prove(&mut self, prover: Prover, nested: NewSolver, run: Run) {
+        let Some(mut race) = self.race.take().or_else(|| self.start_race(nested, run)) else { return };
         let piece = &mut self.piece;
         assert_eq!(piece.network.edge_count(), race.graph().edges().len(), "a change ends the race");
         race.lower_cutoff(piece.ceiling.saturating_sub(piece.network.fixed_cost));
@@ -296,9 +298,9 @@ impl Scheduled {
         self.piece.bar(technique, failure, run);
     }
 
-    fn start_race(&mut self, run: Run) -> Option<Box<Race>> {
+    fn start_race(&mut self, nested: NewSolver, run: Run) -> Option<Box<Race>> {
         let (graph, tree) = self.piece.snapshot()?;
-        let (part, network) = (Part::new(graph, tree.edges, run.settings, new_solver), &self.piece.network);
+        let (part, network) = (Part::new(graph, tree.edges, run.settings, nested), &self.piece.network);
         let (part, bound) = (
             Part { saved_root: self.saved_root.clone(), ..part },
             self.piece.lower_bound() - network.fixed_cost,

@@ -2,17 +2,12 @@
 //!
 //! A guess only decides who starts first.
 
-use super::race::State;
-use super::search::Search;
 use crate::branch::Engine;
-use crate::evidence::Notes;
-use crate::exact::{AllSubsets, Subsets, Treewidth};
+use crate::exact::{AllSubsets, Subsets};
 use crate::part::{Part, Size};
-use crate::separator::Regions;
 use crate::tuning::{GUESS_SUBSETS, GUESS_VIRTUAL_START, SITES_MOST_ORDERED_EDGES};
 use crate::virtual_edges::VirtualEdges;
 use crate::{Settings, Technique, ladder};
-use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Prover {
@@ -80,20 +75,6 @@ impl Prover {
                 2 * graph.leaves().count() <= graph.terminals().len()
             }
             _ => true,
-        }
-    }
-
-    pub fn start(self, part: &Arc<Part>, notes: Notes) -> State {
-        let part = part.clone();
-        match self {
-            Self::AllSubsets => State::Program(Box::new(AllSubsets::new(part))),
-            Self::Subsets => State::Program(Box::new(Subsets::new(part))),
-            Self::Treewidth => State::Program(Box::new(Treewidth::new(part))),
-            Self::VirtualEdges => State::Program(Box::new(VirtualEdges::new(part))),
-            Self::Regions => {
-                Regions::new(part).map_or(State::Out { work: 0 }, |own| State::Program(Box::new(own)))
-            }
-            Self::Search(engine) => State::Search(Box::new(Search::new(engine, part, notes))),
         }
     }
 

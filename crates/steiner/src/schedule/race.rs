@@ -11,15 +11,18 @@ use super::weighting::Weighting;
 use crate::bound::dual_ascent::dual_ascent;
 use crate::branch::Engine;
 use crate::evidence::{Notes, Trail};
+use crate::exact::{AllSubsets, Subsets, Treewidth};
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::threads_for;
 use crate::method::{Gap, Method, Pruning, Turn};
 use crate::part::{Part, Size};
+use crate::separator::Regions;
 use crate::tuning::{
     ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, LEAST_SAVED_ROOT_WORK, SLICE_WORK, TRAILING_UNBEGUN,
     TURN_SHARE, UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
 };
+use crate::virtual_edges::VirtualEdges;
 use search::{Context, Cost};
 use std::sync::Arc;
 
@@ -31,6 +34,20 @@ pub(super) enum State {
 }
 
 impl State {
+    fn start(prover: Prover, part: &Arc<Part>, notes: Notes) -> Self {
+        let part = part.clone();
+        match prover {
+            Prover::AllSubsets => Self::Program(Box::new(AllSubsets::new(part))),
+            Prover::Subsets => Self::Program(Box::new(Subsets::new(part))),
+            Prover::Treewidth => Self::Program(Box::new(Treewidth::new(part))),
+            Prover::VirtualEdges => Self::Program(Box::new(VirtualEdges::new(part))),
+            Prover::Regions => {
+                Regions::new(part).map_or(Self::Out { work: 0 }, |own| Self::Program(Box::new(own)))
+            }
+            Prover::Search(engine) => Self::Search(Box::new(Search::new(engine, part, notes))),
+        }
+    }
+
     fn method(&self) -> Option<&dyn Method> {
         match self {
             Self::Program(program) => Some(&**program),
@@ -207,7 +224,7 @@ impl Race {
         {
             return (work, None);
         } else if is_waiting {
-            self.states[index] = prover.start(&self.part, Notes::new(self.wants_notes));
+            self.states[index] = State::start(prover, &self.part, Notes::new(self.wants_notes));
         }
         let method: &mut dyn Method = match &mut self.states[index] {
             State::Program(program) => &mut **program,

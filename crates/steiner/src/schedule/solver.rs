@@ -2,7 +2,7 @@
 
 use super::{Conditions, Scheduled, Sharing};
 use crate::Settings;
-use crate::evidence::argument::{self, Inner};
+use crate::evidence::{Inner, argument};
 use crate::graph::{EdgeId, Graph};
 use crate::nested::NestedSolver;
 use crate::reduce::{History, Network, Piece};
@@ -70,6 +70,7 @@ impl NestedSolver for Solver {
 
     fn run_in_pool(&mut self, budget: u64, stop: &AtomicBool) {
         let conditions = Conditions {
+            nested: new_solver,
             settings: self.settings,
             sharing: Sharing::Refused,
             stop,

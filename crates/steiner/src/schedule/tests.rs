@@ -1,4 +1,4 @@
-use super::{Conditions, Scheduled, Sharing};
+use super::{Conditions, Scheduled, Sharing, new_solver};
 use crate::blueprint::PartBlueprint;
 use crate::graph::{Edge, Graph, Role};
 use crate::reduce::{History, Network, Piece};
@@ -29,8 +29,13 @@ fn advance_with(
     let settings = Settings::default().without(Technique::ALL.iter().copied().filter(is_off));
     let (stop, first_tree, mut all) = (&AtomicBool::new(false), &OnceLock::new(), 0);
     while !is_done(&scheduled) {
-        let (work, mut pieces) =
-            scheduled.advance(Conditions { settings, sharing: Sharing::Refused, stop, first_tree });
+        let (work, mut pieces) = scheduled.advance(Conditions {
+            settings,
+            sharing: Sharing::Refused,
+            stop,
+            first_tree,
+            nested: new_solver,
+        });
         (scheduled, all) = (pieces.remove(0), all + work);
     }
     (scheduled, all)

@@ -3,7 +3,7 @@
 //! It is built for all that it may ever have, but only some are started. One that starts later steals like the others, so
 //! it joins a parallel loop that is under way.
 
-use super::{FLEET, Fleet, builder};
+use super::pools::{FLEET, Fleet, builder};
 use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuildError};
 use search::WORKER_STACK_BYTES;
 use std::cell::OnceCell;

@@ -4,47 +4,23 @@ mod background;
 mod backoff;
 mod growing;
 mod later;
+mod pools;
 
 pub(crate) use background::Background;
 pub(crate) use backoff::Backoff;
 pub(crate) use growing::growing_pool;
 pub(crate) use later::Later;
+pub(crate) use pools::{Fleet, fleet, pool};
 
+use pools::builder;
+use rayon::ThreadPoolBuildError;
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use search::WORKER_STACK_BYTES;
-use search::tasks::{Board, Runner};
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::tuning::{ITEMS_PER_TASK, POOL_POLL_INTERVAL};
-
-pub(crate) fn pool(threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
-    builder(threads).build()
-}
-
-/// The way from a pool's threads to other machines.
-#[derive(Clone)]
-pub(crate) struct Fleet {
-    pub board: Arc<Board>,
-    /// About how many of their threads would take tasks.
-    pub helpers: usize,
-    /// For every kind of task.
-    pub runner: Runner,
-}
-
-thread_local!(static FLEET: OnceCell<Fleet> = const { OnceCell::new() });
-
-/// That of this thread's pool. Pools within it have none.
-pub(crate) fn fleet() -> Option<Fleet> {
-    FLEET.with(|own| own.get().cloned())
-}
-
-fn builder(threads: usize) -> ThreadPoolBuilder {
-    ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES)
-}
 
 /// Runs `task` in a pool of one thread, so that its parallel loops take no more. Its flag is set on an interruption.
 pub(crate) fn alone(

@@ -1,15 +1,17 @@
 //! A parallel map that reaches the fleet, from anywhere in presolve.
 
+mod portable;
 mod posted;
 
+pub(crate) use portable::{block, decode, foreign, on_one_thread};
 pub use posted::{Posted, Reader, read};
 
-use crate::Settings;
-use crate::share;
+use crate::{Settings, share};
+use portable::timed;
 use posted::or_panic;
 use rayon::prelude::*;
 use search::Failure;
-use search::tasks::{Block, Output, Task};
+use search::tasks::{Output, Task};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -75,44 +77,6 @@ pub fn run<T: Portable>(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<O
     let [settings, work] = task.inputs() else { return Err(foreign()) };
     let (settings, work) = (decode(settings.bytes())?, decode::<T>(work.bytes())?);
     on_one_thread(|stop| timed(T::KIND, stop, || work.run(settings, stop)), interrupted)
-}
-
-/// These lines of the log add up to the total work, and the longest of each map to the critical path.
-fn timed<T>(kind: &str, stop: &AtomicBool, task: impl FnOnce() -> T) -> T {
-    let started = Instant::now();
-    let output = task();
-    tracing::trace!(kind, took = ?started.elapsed(), was_stopped = stop.load(Relaxed), "task");
-    output
-}
-
-pub(crate) fn on_one_thread<T: Serialize>(
-    work: impl FnOnce(&AtomicBool) -> T + Send,
-    interrupted: &dyn Fn() -> bool,
-) -> Result<Option<Output>, Failure> {
-    let mut output = None;
-    let run = |stop: &AtomicBool| {
-        let found = work(stop);
-        output = (!stop.load(Relaxed)).then(|| encode(&found).into());
-    };
-    share::alone(run, interrupted)
-        .map_err(|error| Failure(format!("cannot start a task's thread: {error}")))?;
-    Ok(output)
-}
-
-pub(crate) fn block(value: &impl Serialize) -> Block {
-    Block::new(encode(value))
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("it holds only numbers and lists")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
-    postcard::from_bytes(bytes).map_err(|_| foreign())
-}
-
-pub(crate) fn foreign() -> Failure {
-    Failure("a task or its output is not of this release".into())
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Tasks that read the same large blocks, and that their planner need not wait for.
 
-use super::{block, decode, foreign, on_one_thread, timed};
+use super::portable::{block, decode, foreign, on_one_thread, timed};
 use crate::share;
 use search::Failure;
 use search::tasks::{Batch, Block, Output, Runner, Task};

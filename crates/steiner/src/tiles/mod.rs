@@ -7,21 +7,22 @@
 
 mod atlas;
 mod cells;
+mod runner;
 mod task;
 #[cfg(test)]
 mod tests;
 mod window;
 
 pub(crate) use atlas::{Shelf, after_first_pass};
-pub(crate) use task::{KIND, Round, run};
+pub(crate) use runner::run;
+pub(crate) use task::{KIND, Round};
 
-use crate::components;
 use crate::effort::Effort;
 use crate::graph::{Edge, EdgeId, Graph};
 use crate::heuristic::Tree;
-use crate::share;
 use crate::tuning::{SLICE_WORK, TILE_SPARE_RINGS};
 use crate::virtual_edges::{Margins, Trials, Verdict};
+use crate::{components, share};
 use atlas::Atlas;
 use cells::Cell;
 use proof::format::{Argument, Listing};

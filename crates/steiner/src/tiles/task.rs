@@ -2,12 +2,11 @@
 
 use super::atlas::Atlas;
 use super::cells::Cell;
-use super::window;
 use crate::graph::{Edge, EdgeId, TOO_DEAR};
-use crate::tasks::{self, foreign};
+use crate::tasks::foreign;
 use proof::format::{MOST_WINDOWS, WindowReceipt};
 use search::Failure;
-use search::tasks::{Block, Output, Task};
+use search::tasks::{Block, Task};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const KIND: &str = "tile";
@@ -103,13 +102,4 @@ fn are_cells<'a>(atlas: &Atlas, mut cells: impl Iterator<Item = &'a Cell>) -> bo
 fn are_virtual(atlas: &Atlas, edges: &[Edge]) -> bool {
     let is_terminal = |end| atlas.graph().terminals().binary_search(end).is_ok();
     edges.iter().all(|Edge { ends, cost }| ends.iter().all(is_terminal) && (1..=TOO_DEAR).contains(cost))
-}
-
-/// Runs one tile.
-pub(crate) fn run(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let [atlas, round, number] = task.inputs() else { return Err(foreign()) };
-    let (atlas, round) = Atlas::in_block(atlas).zip(Round::decode(round.bytes())).ok_or_else(foreign)?;
-    let (round, number) = (round?, tasks::decode(number.bytes())?);
-    (round.fits(atlas) && number < round.homes).then_some(()).ok_or_else(foreign)?;
-    tasks::on_one_thread(|stop| window::run(atlas, &round, number, stop), interrupted)
 }

@@ -13,10 +13,15 @@ use std::collections::BinaryHeap;
 /// The terminals sit in a row, such that the bottleneck of two is the widest gap between them.
 pub(super) type Rank = u32;
 
+/// A mark, and a vertex or the number of a set.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+pub(super) struct Entry(pub u64, pub u32);
+
 pub(super) struct Ground<'v> {
     pub view: &'v View<'v>,
     /// Each edge twice, with its far end and its mark, and where each vertex's begin.
-    links: Vec<super::Entry>,
+    links: Vec<Entry>,
     begins: Vec<usize>,
     /// For each vertex, the distance to its nearest terminal, and the lowest of those.
     pub nearest: Vec<(Cost, Vertex)>,
@@ -58,10 +63,8 @@ impl<'v> Ground<'v> {
             for &(next, cost) in graph.links(vertex) {
                 let Some(number) = view.number_of(next) else { continue };
                 let strays = !has_kept || !kept.contains(&[vertex.min(next), vertex.max(next)]);
-                links.push(super::Entry(
-                    2 * noisy([vertex, next], cost, next < vertex)? + u64::from(strays),
-                    number,
-                ));
+                links
+                    .push(Entry(2 * noisy([vertex, next], cost, next < vertex)? + u64::from(strays), number));
             }
             begins.push(links.len());
         }
@@ -74,7 +77,7 @@ impl<'v> Ground<'v> {
         Ok(ground)
     }
 
-    pub fn links(&self, vertex: Vertex) -> &[super::Entry] {
+    pub fn links(&self, vertex: Vertex) -> &[Entry] {
         &self.links[self.begins[vertex as usize]..self.begins[vertex as usize + 1]]
     }
 
@@ -103,7 +106,7 @@ impl<'v> Ground<'v> {
             for slot in (self.begins[vertex as usize]..self.begins[vertex as usize + 1])
                 .take_while(|_| reached == distance)
             {
-                let super::Entry(mark, next) = self.links[slot];
+                let Entry(mark, next) = self.links[slot];
                 let (way, known) = ((distance + mark / 2, terminal), &mut self.nearest[next as usize]);
                 if way.0 < known.0 {
                     queue.push(Reverse((way.0, next)));
@@ -118,7 +121,7 @@ impl<'v> Ground<'v> {
     /// Kruskal's algorithm on the ways from one terminal's region to another's puts rows end to end.
     fn rank_terminals(&mut self, terminals: &[Vertex], mut ways: Vec<Way>) {
         for (vertex, &(near, from)) in (0..).zip(&self.nearest) {
-            for &super::Entry(mark, next) in self.links(vertex) {
+            for &Entry(mark, next) in self.links(vertex) {
                 let (far, to) = self.nearest[next as usize];
                 ways.extend((from < to).then(|| (near + mark / 2 + far, from, to)));
             }

@@ -3,8 +3,8 @@
 //! Each limit here is a cost for which a forest can be mended once it has lost the subtree. So a subtree that costs more
 //! is in no optimal tree.
 
-use super::ground::{Ground, Rank};
-use super::{Entry, Set, Size};
+use super::ground::{Entry, Ground, Rank};
+use super::marks::{Set, Size};
 use crate::argument::parallel::Tally;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, Vertex};

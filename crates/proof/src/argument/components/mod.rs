@@ -5,6 +5,7 @@
 
 mod ground;
 mod growth;
+mod marks;
 mod windows;
 
 pub(crate) use windows::kept_graph;
@@ -12,90 +13,12 @@ pub(crate) use windows::kept_graph;
 use super::parallel::Account;
 use crate::format::{Listing, Window, WindowReceipt};
 use crate::meter::Meter;
-use crate::rejection::ensure;
-use crate::{Checked, Cost, Graph, Stop, Vertex};
+use crate::{Checked, Graph, Stop};
 use ground::{Ground, Rank};
 use growth::{Grower, Pair};
+use marks::Size;
 use rustc_hash::FxHashMap;
 use windows::View;
-
-/// A mark, and a vertex or the number of a set.
-#[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
-struct Entry(u64, u32);
-
-#[derive(Default)]
-struct Set {
-    /// Sorted.
-    ranks: Box<[Rank]>,
-    /// Whatever parts a forest leaves them in, those can be joined for this.
-    worth: Cost,
-    entries: Box<[Entry]>,
-    /// The windows that have every vertex of its subtrees.
-    sharers: u64,
-}
-
-/// The sets of one size.
-struct Size {
-    sets: Vec<Set>,
-    /// Their ranks again, close together.
-    ranks: Vec<Rank>,
-    width: usize,
-    /// Their entries by vertex, each with the number of its set, and where each vertex's begin.
-    entries: Vec<Entry>,
-    begins: Vec<u32>,
-}
-
-impl Size {
-    fn new(mut sets: Vec<Set>, vertices: usize) -> Option<Self> {
-        sets.retain(|set| !set.entries.is_empty());
-        let width = sets.first()?.ranks.len();
-        let ranks = sets.iter().flat_map(|set| &set.ranks).copied().collect();
-        let mut begins = vec![0; vertices + 1];
-        sets.iter().flat_map(|set| &set.entries).for_each(|entry| begins[entry.1 as usize] += 1);
-        let total = begins.iter_mut().fold(0, |before, end| (*end += before, *end).1);
-        let mut entries = vec![Entry::default(); total as usize];
-        for (number, set) in sets.iter().enumerate().rev() {
-            for &Entry(mark, vertex) in &set.entries {
-                begins[vertex as usize] -= 1;
-                entries[begins[vertex as usize] as usize] = Entry(mark, number as u32);
-            }
-        }
-        Some(Self { sets, ranks, width, entries, begins })
-    }
-
-    fn ranks_of(&self, number: u32) -> &[Rank] {
-        &self.ranks[self.width * number as usize..][..self.width]
-    }
-
-    fn at(&self, vertex: Vertex) -> &[Entry] {
-        &self.entries[self.begins[vertex as usize] as usize..self.begins[vertex as usize + 1] as usize]
-    }
-
-    /// A component of an optimal tree is a subtree from each of its terminals, at one cost. The home of the lowest
-    /// answers for it.
-    fn confirm(&self, ground: &Ground) -> Checked {
-        let mut seen = FxHashMap::<_, (usize, bool)>::default();
-        for (rank, &terminal) in (0..).zip(&ground.ranked) {
-            for &Entry(mark, number) in self.at(terminal).iter().filter(|entry| entry.0 > 0) {
-                let mut ranks = [self.ranks_of(number), &[rank]].concat();
-                ranks.sort_unstable();
-                let (count, is_kept) = seen.entry((ranks, mark / 2)).or_default();
-                (*count, *is_kept) = (*count + 1, *is_kept || mark % 2 == 0);
-            }
-        }
-        let View { window, own, .. } = ground.view;
-        let is_own = |ranks: &[Rank]| {
-            let terminals = ranks.iter().map(|&rank| ground.ranked[rank as usize]);
-            let lowest = terminals.min_by_key(|&terminal| window.vertices[terminal as usize]);
-            lowest.is_some_and(|lowest| ground.view.home_of(lowest) == *own)
-        };
-        let is_lost = (seen.iter())
-            .any(|((ranks, _), &(count, is_kept))| count == ranks.len() && !is_kept && is_own(ranks));
-        ensure!(!is_lost, "a component that may be needed is not kept");
-        Ok(())
-    }
-}
 
 pub(crate) fn check(graph: &Graph, listing: &Listing, stop: Stop) -> Checked {
     windows::check_fit(graph, listing)?;

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::Problem;
+use super::problem::Problem;
 use crate::sets::Sets;
 
 /// Overlaps are measured only if that takes at most this many steps for each edge.

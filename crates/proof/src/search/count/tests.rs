@@ -1,6 +1,6 @@
 //! The least number of non-terminals, against brute force.
 
-use crate::search::Problem;
+use crate::search::problem::Problem;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 

@@ -6,8 +6,8 @@
 #[cfg(test)]
 mod tests;
 
-use super::Problem;
 use super::node::{Entries, Node};
+use super::problem::Problem;
 use crate::format::{Ends, Inequality, Premise};
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Vertex};

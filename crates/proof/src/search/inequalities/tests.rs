@@ -1,7 +1,7 @@
 //! Blindly drawn inequalities and prices, against every tree of a tiny graph.
 
 use crate::format::{Dual, Ends, Inequality, Literal, Move, Premise, Table};
-use crate::search::Problem;
+use crate::search::problem::Problem;
 use crate::{Cost, Vertex};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

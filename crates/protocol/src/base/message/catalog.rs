@@ -1,12 +1,10 @@
 //! What a peer says that it has of a job.
 
-use crate::base::disk_format::since;
 use crate::base::priority::PriorityChange;
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Mark;
 use crate::{BlobId, Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
-use std::cmp::Ordering;
 use std::time::Duration;
 
 /// What the sender has of a job, so that the receiver can ask for what it lacks.
@@ -60,62 +58,6 @@ impl Summary {
             priority,
             has_crossed,
         }
-    }
-}
-
-/// Every peer orders these alike, and moves to the greatest that it can get hold of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlanOffer {
-    /// Its rank, a signed byte that travels with the plan and never falls. Drafts count up from the least. A plan
-    /// that is searched has the order of magnitude of its nodes.
-    pub work: u8,
-    pub id: BlobId,
-    /// Counts on where the ranks of drafts end, since a long root makes thousands.
-    #[serde(deserialize_with = "since::<10, _, _>")]
-    pub serial: Option<u32>,
-}
-
-impl PlanOffer {
-    pub fn draft(id: BlobId, after: Option<Self>) -> Self {
-        match after {
-            Some(last) if last.rank() >= -1 => {
-                Self { serial: Some(last.serial.unwrap_or(0).saturating_add(1)), ..Self::ranked(-1, id) }
-            }
-            _ => Self::ranked(after.map_or(i8::MIN, |last| last.rank() + 1), id),
-        }
-    }
-
-    pub fn searched(id: BlobId) -> Self {
-        Self::ranked(0, id)
-    }
-
-    pub fn is_draft(self) -> bool {
-        self.rank() < 0
-    }
-
-    /// The same plan, once this many of its nodes have been searched.
-    pub fn after(self, nodes: u64) -> Self {
-        Self { work: self.work.max(nodes.saturating_add(1).ilog(16) as u8), ..self }
-    }
-
-    fn ranked(rank: i8, id: BlobId) -> Self {
-        Self { work: rank.cast_unsigned(), id, serial: None }
-    }
-
-    fn rank(self) -> i8 {
-        self.work.cast_signed()
-    }
-}
-
-impl Ord for PlanOffer {
-    fn cmp(&self, other: &Self) -> Ordering {
-        (self.rank(), self.serial, self.id).cmp(&(other.rank(), other.serial, other.id))
-    }
-}
-
-impl PartialOrd for PlanOffer {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
     }
 }
 

@@ -1,6 +1,7 @@
 //! What two peers ask and answer to find where their catalogs differ.
 
-use super::{PlanOffer, Summary};
+use super::Summary;
+use crate::base::snapshot::PlanOffer;
 use crate::base::tuning::SKETCH_PARTS;
 use crate::{Digest, Incarnation, JobId};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,6 @@
 //! Questions to the keepers, and changes of who they are.
 
 use crate::base::epochs::Epochs;
-use crate::base::outbox::Outbox;
 use crate::base::tuning::PAGE_MARKS;
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
@@ -9,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 /// What every question to the keepers begins with.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -136,17 +134,7 @@ pub struct Word {
 
 /// In steps of `age_step`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Age(u16);
-
-impl Age {
-    pub fn new(age: Duration, out: &Outbox) -> Self {
-        Self(age.div_duration_f32(out.timing.age_step()) as u16)
-    }
-
-    pub fn get(self, out: &Outbox) -> Duration {
-        out.timing.age_step() * u32::from(self.0)
-    }
-}
+pub struct Age(pub(in crate::base) u16);
 
 /// A set of buckets, one bit each.
 pub type Buckets = u64;

@@ -1,6 +1,6 @@
 //! Ledgers and claims as they travel.
 
-use crate::base::claims::WireLease;
+use crate::base::holder::WireLease;
 use crate::base::trie_bytes::TrieBytes;
 use crate::base::tuning::CLAIM_BYTES;
 use crate::{Digest, JobId};

@@ -1,11 +1,10 @@
 //! Between the peer that holds a job's presolve, its **planner**, and the helpers that run its tasks.
 
+use crate::base::snapshot::NamedOutput;
 use crate::{Lane, PeerId};
 use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-
-pub type NamedOutput = (Name, ByteBuf);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Tasks {

@@ -2,7 +2,7 @@
 
 use super::Summary;
 use crate::base::activity::Activity;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::{Digest, Identity, JobId, PeerId};
 use search::Code;
 use serde::{Deserialize, Serialize};

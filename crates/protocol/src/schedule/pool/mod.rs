@@ -4,6 +4,7 @@
 //! `scheduler`, and which job holds memory in `rooms`. Both go by the `shares`, through a `fair_queue`.
 
 mod blame;
+mod exchanging;
 mod fair_queue;
 mod means;
 mod memory;
@@ -31,12 +32,19 @@ use fair_queue::FairQueue;
 use memory::Throttle;
 use outlooks::Outlooks;
 use presolves::{Presolves, reclaim};
-use rooms::Rooms;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use task::Task;
 use tasks::Exchange;
 use workers::{Slot, State, Workers};
+
+#[derive(Default)]
+pub struct Rooms {
+    queue: FairQueue,
+    /// Each with the beginning of its turn.
+    tenants: BTreeMap<JobId, Time>,
+    charged: Time,
+}
 
 #[derive(Default)]
 pub struct Pool {

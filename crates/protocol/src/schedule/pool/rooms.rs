@@ -5,25 +5,17 @@
 //! wait for those, so as much again is kept for **trials**: each job may have its first slice there. The host measures
 //! whether that was too much.
 
-use super::Pool;
 use super::fair_queue::{FairQueue, Place};
 use super::shares::{is_new, shares};
 use super::workers::{Slot, State};
+use super::{Pool, Rooms};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
 use crate::overlay::Overlay;
 use crate::truth::{Admission, Job, Jobs};
 use crate::{JobId, Mib, Order, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
-
-#[derive(Default)]
-pub struct Rooms {
-    queue: FairQueue,
-    /// Each with the beginning of its turn.
-    tenants: BTreeMap<JobId, Time>,
-    charged: Time,
-}
 
 /// What some jobs take together.
 #[derive(Clone, Copy, Default)]

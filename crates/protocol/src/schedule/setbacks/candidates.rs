@@ -34,8 +34,8 @@ impl Candidates {
         let too_small =
             members.extract_if(.., |member| member.memory > 0 && !has_memory(member.peer, job, overlay));
         let sites = match too_small.count() {
-            0 => out.sites_to_store(),
-            _ => out.sites_to_store().min(sites_of(members.iter().map(|member| &member.peer)).len()),
+            0 => out.config().sites_to_store(),
+            _ => out.config().sites_to_store().min(sites_of(members.iter().map(|member| &member.peer)).len()),
         };
         let live = members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
         let load_in_turn =

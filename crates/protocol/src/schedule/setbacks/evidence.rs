@@ -5,7 +5,7 @@
 
 use super::candidates::{Candidates, sites_of};
 use crate::base::activity::Activity;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::{Setback, SetbackReport};
 use crate::base::tuning::{MOST_MEMBERS, MOST_SETBACKS};
 use crate::truth::Job;

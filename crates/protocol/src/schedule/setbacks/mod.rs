@@ -8,10 +8,12 @@ mod candidates;
 mod evidence;
 mod rest;
 
+pub use candidates::has_memory;
+
 use super::Pool;
 use super::victim::give;
 use crate::base::activity::Activity;
-use crate::base::claims::Holder;
+use crate::base::holder::Holder;
 use crate::base::message::{Body, Setback, SetbackReport};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LONGEST_MESSAGE, SMALL_GIFT};
@@ -19,7 +21,6 @@ use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs, Restrictions};
 use crate::{Assignment, Death, JobId, Note, PeerId, Time};
 use candidates::Candidates;
-pub use candidates::has_memory;
 use evidence::{Evidence, is_done};
 use rand::Rng;
 use rest::Rest;

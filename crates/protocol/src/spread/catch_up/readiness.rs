@@ -177,7 +177,7 @@ impl Readiness {
         }
         let sites = overlay.links().chain([out.me()]).map(|peer| peer.site).collect::<BTreeSet<_>>().len();
         if self.is_filled {
-            if sites >= out.sites_to_store() { Ok(()) } else { Err(NotReady::OneSite) }
+            if sites >= out.config().sites_to_store() { Ok(()) } else { Err(NotReady::OneSite) }
         } else if self.has_met_filled {
             Err(NotReady::NoSource)
         } else if sites < out.config().sites_in_use().count() {

@@ -45,7 +45,7 @@ impl Job {
 
     /// That peer's disk has the job with its file.
     pub fn on_stored_at(&mut self, holder: PeerId, out: &Outbox) {
-        if holder.site != out.me().site || out.sites_to_store() == 1 {
+        if holder.site != out.me().site || out.config().sites_to_store() == 1 {
             self.elsewhere = self.elsewhere.max(Elsewhere::StoredAbroad);
         }
     }

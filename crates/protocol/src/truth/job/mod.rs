@@ -8,6 +8,8 @@ mod progress;
 mod storage;
 mod verdict;
 
+pub(super) use storage::Remains;
+
 use super::acknowledged::Acknowledgement;
 use super::disk::{Contents, Disk};
 use super::file::File;
@@ -16,7 +18,7 @@ use super::held_verdict::HeldVerdict;
 use super::hints::Hints;
 use super::kept::Kept;
 use super::plans::Plans;
-use super::trees::{Need, Stored, Tree};
+use super::tree::{Need, Stored, Tree};
 use super::upload::Elsewhere;
 use super::{Admission, Search, Upload};
 use crate::base::activity::Activity;
@@ -64,7 +66,7 @@ pub struct Alone {
 /// How it stands.
 impl Job {
     pub(super) fn new(spec: Spec, out: &Outbox) -> Self {
-        let upload = if out.sites_to_store() > 1 { Upload::AtOneSite } else { Upload::Abroad };
+        let upload = if out.config().sites_to_store() > 1 { Upload::AtOneSite } else { Upload::Abroad };
         Self { upload, ..Self::blank(spec, (out.config().memory, out.config().incarnation), out.now()) }
     }
 

@@ -2,9 +2,8 @@
 
 use super::Job;
 use crate::base::activity::Activity;
-use crate::base::message::PlanOffer;
 use crate::base::outbox::Outbox;
-use crate::base::snapshot::Snapshot;
+use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Verdict;
 use crate::truth::checkpoints::Progress;
 use crate::truth::{Admission, Search};

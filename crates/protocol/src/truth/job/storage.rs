@@ -1,21 +1,33 @@
 //! What a job's disk holds, and what is made of it when it is read back.
 
 use super::Job;
-use crate::base::message::{Capacity, PlanOffer};
+use crate::base::message::Capacity;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::record::unseal;
+use crate::base::snapshot::PlanOffer;
 use crate::base::verdict::Mark;
 use crate::truth::checkpoints::{Checkpoint, Found, Progress};
 use crate::truth::disk::{Disk, RecordVersion};
 use crate::truth::file::File;
-use crate::truth::graves::Remains;
 use crate::truth::held_verdict::HeldVerdict;
 use crate::truth::kept::Kept;
-use crate::truth::trees::Stored;
+use crate::truth::tree::Stored;
 use crate::truth::{JobRecord, SavePoint, Upload};
 use crate::{Bytes, Effect, Key, Note, Time};
 use search::flaws::{Flaw, is_planted};
+use serde::{Deserialize, Serialize};
+
+/// Its record, which is also on the disk, and what this boot has learnt.
+#[derive(Serialize, Deserialize)]
+pub(in crate::truth) struct Remains {
+    pub record: JobRecord,
+    pub submitted: Time,
+    pub was_polled: bool,
+    pub is_file_checked: bool,
+    /// Whether this boot has deleted all that the job no longer needs.
+    pub is_swept: bool,
+}
 
 impl Job {
     /// `None` if the record is damaged.

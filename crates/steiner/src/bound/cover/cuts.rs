@@ -3,8 +3,9 @@
 //! The tree enters such a set through a non-terminal on its rim, or by a dear arc. Other rows may have counted on
 //! that arc's cost already, so the arc becomes a column of its own, in every row that it can meet.
 
+use super::grain::HARD;
 use super::loose::Loose;
-use super::model::{DearArc, HARD, Model, Row};
+use super::model::{DearArc, Model, Row};
 use crate::bound::arc;
 use crate::graph::{Graph, Neighbour, Vertex};
 use crate::tuning::{COVER_CUT_ENTRIES_PER_EDGE, COVER_CUT_LEAST_VIOLATION, COVER_CUT_PRICE_PER_ARC};

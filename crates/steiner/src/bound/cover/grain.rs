@@ -1,8 +1,13 @@
 //! Multipliers are rounded to multiples of a power of two, so that a proof's numbers are short.
 
-use super::model::HARD;
 use crate::bound::prices::whole;
 use crate::tuning::COVER_PRICE_BITS;
+
+/// The bits of the dearest edge, once it is scaled.
+pub(super) const COST_BITS: u32 = 36;
+
+/// The penalty of a row that no tree can fail. No multiplier is larger.
+pub(super) const HARD: i64 = 2 << COST_BITS;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Grain {

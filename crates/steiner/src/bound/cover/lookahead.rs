@@ -2,8 +2,8 @@
 //!
 //! Floats suggest the multipliers, and integers price them.
 
-use super::grain::Grain;
-use super::model::{HARD, Model};
+use super::grain::{Grain, HARD};
+use super::model::Model;
 use super::residual::{NONE, Residual};
 use super::sweep::{Mask, Sweeper, has};
 use crate::bound::lanes::{LANES, Lanes, Simd, vectorise};

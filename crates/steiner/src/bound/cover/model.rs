@@ -8,7 +8,7 @@
 //! So far a non-terminal could be entered by the very edge by which it serves a terminal. To curb that, its edges
 //! to terminals are raised to a floor, and all that this adds is taken off its own price.
 
-use super::grain::Grain;
+use super::grain::{COST_BITS, Grain, HARD};
 use crate::bound::arc;
 use crate::bound::dual_ascent::plain_ascent;
 use crate::bound::prices::Scale;
@@ -21,11 +21,6 @@ use proof::format::{Cover, Layer, Move};
 use search::Cost;
 use std::collections::HashSet;
 use std::sync::Arc;
-
-/// The bits of the dearest edge, once it is scaled.
-const COST_BITS: u32 = 36;
-/// The penalty of a row that no tree can fail. No multiplier is larger.
-pub(super) const HARD: i64 = 2 << COST_BITS;
 
 /// A tree that has the first of the `members` has one of the `choices` or `arcs`, or costs `penalty` more.
 pub(super) struct Row {
@@ -76,7 +71,7 @@ pub struct Model {
 
 /// A set whose rows are being made.
 #[derive(Default)]
-struct Set {
+pub(super) struct Set {
     members: Vec<Vertex>,
     choices: Vec<Vertex>,
     /// The level that its rows have reached, and the choices that the last one had.

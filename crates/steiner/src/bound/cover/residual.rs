@@ -1,6 +1,7 @@
 //! What is left of a model at one node: the undecided vertices, and the rows that two or more of them can meet.
 
-use super::model::{DearArc, HARD, Model};
+use super::grain::HARD;
+use super::model::{DearArc, Model};
 use crate::bound::relaxation::Hint;
 use crate::bound::subgraph::Status;
 use crate::graph::{Graph, Vertex};

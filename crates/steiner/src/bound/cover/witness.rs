@@ -1,6 +1,7 @@
 //! The model and a probe's multipliers in the checker's terms. It keeps a residual of its own, and narrows that in step.
 
-use super::model::{HARD, Row};
+use super::grain::HARD;
+use super::model::Row;
 use super::{Model, Probe, Residual};
 use crate::evidence::Notes;
 use proof::format::{self, Bundle, Cover, Move, Multipliers};

@@ -22,6 +22,9 @@ use proof::format::Move;
 use search::Cost;
 use std::ops::Range;
 
+/// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
+const COUNT_BASE: f32 = 4096.0;
+
 /// An edge that the method works on. The others carry nothing.
 #[derive(Clone, Copy)]
 struct Pipe {
@@ -108,7 +111,7 @@ pub struct Flow {
 
 impl Flow {
     /// The most commodities that [`sweep`] can count.
-    pub const MOST_TERMINALS: usize = sweep::COUNT_BASE as usize - 1;
+    pub const MOST_TERMINALS: usize = COUNT_BASE as usize - 1;
 
     fn of(graph: &Graph, sinks: Vec<Vertex>) -> Self {
         let (vertices, width) = (graph.vertex_count(), sinks.len().div_ceil(LANES));

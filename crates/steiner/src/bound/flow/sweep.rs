@@ -1,14 +1,11 @@
 //! The inner loops of the augmented Lagrangian method.
 
-use super::{Entry, Flow, Pipe, row};
+use super::{COUNT_BASE, Entry, Flow, Pipe, row};
 use crate::bound::lanes::{LANES, Lanes, Simd, Wide};
 use crate::bound::relaxation::larger;
 use crate::graph::Vertex;
 use crate::tuning::FLOW_LEAST_FRESHNESS;
 use std::cell::Cell;
-
-/// The commodities that press on a pipe's two arcs are counted as two digits of one number, to this base.
-pub const COUNT_BASE: f32 = 4096.0;
 
 /// For each pipe of a batch and each lane, what presses beyond the capacity of each arc, and how many do.
 type Overflows = [[Lanes; LANES]; 3];

@@ -3,9 +3,10 @@
 //! Each time the work has grown fourfold, a [`Trial`] lets the other bounds search a subtree that the leader has
 //! searched. That runs between the leader's nodes, so that the walk can still give work away.
 
+use super::led::LedPart;
 use super::position::{Position, Sample};
 use super::trial::Trial;
-use super::{Improver, Searcher, SharedSearch};
+use super::{Improver, Searcher};
 use crate::Technique;
 use crate::aside::Improving;
 use crate::evidence::Notes;
@@ -17,7 +18,7 @@ use search::{Context, Cursor, Decision, Expansion, Failure};
 use std::sync::Arc;
 
 pub(super) struct PartCursor {
-    shared: Arc<SharedSearch>,
+    shared: Arc<LedPart>,
     part: Arc<Part>,
     notes: Notes,
     leader: Box<dyn Searcher>,
@@ -34,7 +35,7 @@ pub(super) struct PartCursor {
 }
 
 impl PartCursor {
-    pub fn new(shared: Arc<SharedSearch>, notes: Notes) -> Self {
+    pub fn new(shared: Arc<LedPart>, notes: Notes) -> Self {
         let (part, engine) = (shared.part.clone(), shared.leader());
         Self {
             leader: engine.searcher(part.clone(), notes.clone()),

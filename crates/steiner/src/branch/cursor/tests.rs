@@ -1,5 +1,5 @@
 use super::*;
-use crate::branch::Engine;
+use crate::branch::{Engine, SharedSearch};
 use crate::evidence::Auditor;
 use crate::graph::{Edge, Graph};
 use crate::schedule::new_solver;
@@ -47,14 +47,14 @@ fn a_bad_choice_of_bound_is_mended_below_the_root() {
     let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
     let mut walk = Walk::new(Vec::new());
     while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {}
-    assert_ne!(part.leader(), Engine::Cuts);
+    assert_ne!(part.led.leader(), Engine::Cuts);
 }
 
 #[test]
 fn a_long_search_keeps_its_pace_through_a_round_of_trials() {
     let part = badly_led();
     let (mut cursor, mut best) =
-        (PartCursor::new(part.clone(), Notes::default()), Best(part.first_solution().into()));
+        (PartCursor::new(part.led.clone(), Notes::default()), Best(part.first_solution().into()));
     cursor.position.count_node(TRIAL_HASTE_WORK);
     let mut walk = Walk::new(Vec::new());
     while !cursor.trial.is_running() {
@@ -71,7 +71,7 @@ fn a_verified_search_says_which_bound_has_counted_its_work() {
     let (mut cursor, mut best) = (part.clone().cursor(), Best(part.first_solution().into()));
     let mut walk = Walk::new(Vec::new());
     while walk.step(&mut *cursor, &mut best).unwrap() == Step::Expanded {
-        assert_eq!(cursor.work_unit(), part.leader() as u8);
+        assert_eq!(cursor.work_unit(), part.led.leader() as u8);
     }
     assert_ne!(cursor.work_unit(), Engine::Cuts as u8);
 }

@@ -1,6 +1,7 @@
 //! The search of a part with the cut LP at each node.
 
 mod convergence;
+mod incumbent;
 mod probing;
 mod root;
 mod rounding;
@@ -15,6 +16,7 @@ use crate::heuristic::Tree;
 use crate::method::Rest;
 use crate::part::Part;
 use crate::tuning::CHAINS_CHECK_WORK_PER_EDGE;
+use incumbent::Incumbent;
 use search::{Context, Cost, Decision, Expansion};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -24,16 +26,6 @@ pub struct CutCursor {
     part: Arc<Part>,
     search: BranchAndCut,
     work: u64,
-}
-
-/// Whoever holds the best tree.
-trait Incumbent {
-    /// Only cheaper trees are wanted.
-    fn cutoff(&self) -> Cost;
-    fn tree(&self) -> Tree;
-    fn offer(&mut self, tree: Tree);
-    /// No tree of the current node that is under the cutoff costs less than this.
-    fn raise_bound(&mut self, bound: Cost);
 }
 
 /// The context is shared with the poll for interruptions.

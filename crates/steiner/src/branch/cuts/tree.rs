@@ -3,8 +3,8 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (rule 3).
 
-use super::Incumbent;
 use super::convergence::Convergence;
+use super::incumbent::Incumbent;
 use super::probing::{self, Candidate, Prober};
 use super::root;
 use super::rounding::Rounding;

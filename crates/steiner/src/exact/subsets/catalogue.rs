@@ -1,6 +1,6 @@
 //! The sets of sinks that survived, indexed so that those disjoint from a new one are found quickly.
 
-use super::Set;
+use super::remainder::Set;
 use crate::bits::ones;
 use search::Cost;
 use std::ops::Range;

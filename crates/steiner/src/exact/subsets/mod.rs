@@ -11,20 +11,17 @@ mod table;
 mod worker;
 
 use super::most_central;
-use crate::Technique;
-use crate::bound::dual_ascent::best_dual;
-use crate::bound::dual_ascent::follow_dual;
+use crate::bound::dual_ascent::{best_dual, follow_dual};
 use crate::effort::Effort;
 use crate::evidence::argument;
-use crate::heuristic;
 use crate::lp::digraph::Digraph;
 use crate::method::{Gap, Method, Turn};
-use crate::part::Part;
-use crate::part::Size;
+use crate::part::{Part, Size};
 use crate::share::{share_out, workers_for};
 use crate::tuning::{METHOD_MOST_BYTES, SUBSETS_PER_THREAD};
+use crate::{Technique, heuristic};
 use catalogue::Ceiling;
-use remainder::Remainder;
+use remainder::{Remainder, Set};
 use search::Context;
 use std::sync::Arc;
 use table::{Label, NO_LABEL, Seeds, Table};
@@ -32,9 +29,6 @@ use worker::Worker;
 
 /// With its share of the sets, a label takes under 64 bytes.
 const MOST_LABELS: usize = METHOD_MOST_BYTES / 64;
-
-/// One bit for each sink.
-type Set = u64;
 
 /// The sets are taken by size, and it can pause after any.
 pub struct Subsets {

@@ -3,7 +3,6 @@
 //! The ascent splits each arc's cost into one share for each sink, and what is left over. The rest of a tree
 //! has a path from the root to each vertex that it must reach, so in every share it pays for the farthest.
 
-use super::Set;
 use crate::bits::ones;
 use crate::bound::Direction;
 use crate::effort::Effort;
@@ -13,6 +12,9 @@ use crate::lp::first_cuts;
 use crate::lp::row::Kind;
 use search::Cost;
 use std::cmp::Reverse;
+
+/// One bit for each sink.
+pub(super) type Set = u64;
 
 pub struct Remainder {
     /// For each vertex, its distance from the root in each share.

@@ -1,8 +1,7 @@
 //! The labels of the sets that are done, and the seeds of those that wait.
 
-use super::Set;
 use super::catalogue::{Catalogue, Ceiling, Entry};
-use super::remainder::Remainder;
+use super::remainder::{Remainder, Set};
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::digraph::Digraph;

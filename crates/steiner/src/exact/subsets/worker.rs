@@ -1,8 +1,7 @@
 //! What is done with one set. Sets of one size do not depend on each other, so each thread has a worker.
 
-use super::Set;
 use super::catalogue::{Ceiling, Entry};
-use super::remainder::Outlook;
+use super::remainder::{Outlook, Set};
 use super::table::{Label, NO_LABEL, Seeds, Table};
 use crate::graph::{Graph, Vertex};
 use crate::tuning::SUBSET_SEPARATOR_SHARE;

@@ -1,6 +1,7 @@
 //! An LP as other machines see it: one block for its graph, and one for its values of the moment. Rows never travel.
 
 use super::CutLp;
+use super::state::Abroad;
 use crate::graph::{Edge, Graph, Role, Vertex};
 use crate::lp::chains::Chains;
 use crate::lp::digraph::Digraph;
@@ -9,18 +10,9 @@ use crate::tuning::{ABROAD_FEWEST_EDGES, FIRST_FLOW_WORK_PER_EDGE};
 use search::tasks::Block;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 /// Values travel in so many steps, which is as fine as the flows are.
 const GRAIN: f64 = (1 << 20) as f64;
-
-pub(super) struct Abroad {
-    map: Block,
-    /// How many of the sinks are terminals. They come first.
-    first_sinks: usize,
-    /// Of the last round's flows, wherever they ran.
-    pub flow_work: AtomicU64,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Map {

@@ -1,7 +1,7 @@
 //! A small search in each hard place, with the duals of all other rows frozen. See `journal/cases.md`.
 
 use super::CutLp;
-use super::round::Round;
+use super::state::Round;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::{Case, Cases, Leaf};

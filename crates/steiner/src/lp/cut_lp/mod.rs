@@ -7,6 +7,7 @@ mod invariants;
 mod round;
 mod separation;
 mod start;
+mod state;
 mod stretches;
 mod sweeping;
 
@@ -22,8 +23,7 @@ use crate::lp::inequalities::Inequalities;
 use crate::lp::row::{Kind, Row};
 use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL};
 use rand_pcg::Pcg64Mcg;
-use round::Round;
-use sweeping::Sweeping;
+use state::{Round, Sweeping};
 
 /// How many of these threads a round has work for.
 pub fn threads_for(edges: usize, threads: usize) -> usize {
@@ -58,7 +58,7 @@ pub struct CutLp {
     /// Those of the focused runs, once there have been any, and how far this round has come with them.
     focused_steps: Option<Steps>,
     spell: Option<Spell>,
-    abroad: Option<std::sync::Arc<abroad::Abroad>>,
+    abroad: Option<std::sync::Arc<state::Abroad>>,
     /// For each arc, whether the best tree has it. Empty if none has been shown.
     aim: std::sync::Arc<[bool]>,
     /// Whether it is one place of another LP.

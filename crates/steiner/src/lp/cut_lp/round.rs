@@ -1,7 +1,7 @@
 //! A round: a search for rows, a run of gradient steps, and perhaps focused runs.
 
 use super::CutLp;
-use super::separation::Violated;
+use super::state::Round;
 use crate::effort::Effort;
 use crate::lp::focus::{Focus, Spell};
 use crate::lp::gradient::Run;
@@ -11,24 +11,6 @@ use crate::tuning::{
 };
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
-
-/// How far a round has come. Whatever is dropped of it costs only work.
-#[derive(Default)]
-pub(super) enum Round {
-    #[default]
-    Due,
-    Seeking(Violated),
-    /// The rows that the values violate have been added, and the cuts among them took this work.
-    Separated(u64),
-    Stepping(Run),
-}
-
-/// A copy does not take over a pause.
-impl Clone for Round {
-    fn clone(&self) -> Self {
-        if let &Self::Separated(work) = self { Self::Separated(work) } else { Self::Due }
-    }
-}
 
 impl CutLp {
     /// A whole round, or the rest of one.

@@ -1,7 +1,7 @@
 //! The search for the rows that the values violate.
 
 use super::CutLp;
-use super::round::Round;
+use super::state::{Round, Violated};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::row::{Kind, Row, reduced_costs, tight_along_chains, tight_at_vertices, violated_at_vertices};
@@ -13,17 +13,6 @@ use crate::tuning::{
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-
-/// The rows that the values violate, as far as they have been found.
-#[derive(Default)]
-pub(super) struct Violated {
-    seed: u64,
-    visits: Visits,
-    /// The zero-half cuts, and the rows about one vertex.
-    others: Option<(Vec<Row>, Vec<Row>)>,
-    /// Of the visits.
-    work: u64,
-}
 
 impl CutLp {
     /// `None` if the round is past seeking them.

@@ -1,7 +1,7 @@
 //! Where an LP starts: from a dual ascent and a tree, or from what was saved.
 
 use super::CutLp;
-use super::round::Round;
+use super::state::Round;
 use crate::bound::arc;
 use crate::effort::Effort;
 use crate::graph::Graph;

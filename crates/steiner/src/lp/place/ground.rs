@@ -2,8 +2,9 @@
 
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::Vertex;
-use crate::lp::chains::{Chain, Chains};
+use crate::lp::chains::Chains;
 use crate::lp::digraph::{Arc, Digraph};
+use crate::lp::rims::Chain;
 use crate::lp::row::Row;
 
 /// One place, in the numbers of the whole.

@@ -12,6 +12,8 @@ mod script;
 mod stretches;
 mod subtree;
 
+pub(super) use prober::Reach;
+
 use super::Run;
 use super::distances::Distances;
 use super::network::Network;
@@ -19,30 +21,9 @@ use crate::Technique;
 use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::share::workers_for;
 use crate::tuning::{ITEMS_PER_TASK, MOST_ARMS};
-use prober::{Facts, Prober};
+use prober::{Edit, Facts, Prober};
 use proof::format::{Case, Cases, Step};
 use stretches::Stretches;
-
-/// How hard one pass tries.
-#[derive(Clone, Copy)]
-pub(super) struct Reach {
-    /// How many vertices near each one have known distances.
-    pub width: usize,
-    /// How many times a subtree may be extended.
-    pub depth: u32,
-    /// Beyond this depth, only the newest leaves are extended.
-    pub all_leaves_depth: u32,
-    /// A leaf with more ways on than this is not extended.
-    pub ways_on: usize,
-}
-
-/// Each has its cases, if they are wanted.
-enum Edit {
-    Delete(EdgeId, Option<Cases>),
-    /// Replace the vertex by these pairs of its links. It holds for as long as the vertex gains no edge, and its cases
-    /// for as long as no vertex does at which they split.
-    Replace(Vertex, Vec<[Neighbour; 2]>, Option<Cases>),
-}
 
 type Test = fn(&mut Prober, &Facts, u32) -> Option<Edit>;
 

@@ -1,14 +1,35 @@
 //! The search that rules a subtree out: at once, or because every way to go on from one of its leaves is.
 
+use super::rejoin;
 use super::script::Script;
 use super::subtree::{Member, Subtree, Table, Way};
-use super::{Reach, rejoin};
 use crate::bits::ones;
-use crate::graph::{Neighbour, Vertex};
+use crate::graph::{EdgeId, Neighbour, Vertex};
 use crate::reduce::distances::{Distance, Distances};
 use crate::reduce::network::Network;
 use crate::tuning::{DISTANCE_MEMO_BITS, EXTENSION_MOST_DEGREE, EXTENSION_MOST_SUBTREES, MOST_SUBTREE_SIZE};
 use proof::format::{Case, Cases};
+
+/// How hard one pass tries.
+#[derive(Clone, Copy)]
+pub(crate) struct Reach {
+    /// How many vertices near each one have known distances.
+    pub width: usize,
+    /// How many times a subtree may be extended.
+    pub depth: u32,
+    /// Beyond this depth, only the newest leaves are extended.
+    pub all_leaves_depth: u32,
+    /// A leaf with more ways on than this is not extended.
+    pub ways_on: usize,
+}
+
+/// Each has its cases, if they are wanted.
+pub(super) enum Edit {
+    Delete(EdgeId, Option<Cases>),
+    /// Replace the vertex by these pairs of its links. It holds for as long as the vertex gains no edge, and its cases
+    /// for as long as no vertex does at which they split.
+    Replace(Vertex, Vec<[Neighbour; 2]>, Option<Cases>),
+}
 
 /// What is known about the network. It is shared by all threads.
 #[derive(Clone, Copy)]

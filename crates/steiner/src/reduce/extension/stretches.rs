@@ -1,8 +1,7 @@
 //! Shares a sweep among threads. Each keeps to a stretch of its own, so its caches stay warm and it sees the
 //! edits to its earlier neighbours soon, much as a single thread would.
 
-use super::Edit;
-use super::prober::Prober;
+use super::prober::{Edit, Prober};
 use crate::share::lock;
 use crate::tuning::ITEMS_PER_TASK;
 use rayon::prelude::*;

@@ -2,8 +2,9 @@
 //!
 //! Each step is a whole round. So it waits until the cuts are in, except in the far smaller search of the support.
 
+use super::Incumbent;
+use super::heuristic::{Heuristic, Input};
 use super::paths::follow_values;
-use super::{Heuristic, Incumbent, Input};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::CutLp;

@@ -1,6 +1,7 @@
 //! A heuristic's turn on another machine, for an LP whose own has no thread to spare.
 
-use super::{Found, Heuristic, Incumbent, Input};
+use super::Incumbent;
+use super::heuristic::{Found, Heuristic, Input};
 use crate::bitmap;
 use crate::effort::Effort;
 use crate::graph::Graph;

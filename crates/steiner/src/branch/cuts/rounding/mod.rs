@@ -3,26 +3,25 @@
 mod dispute;
 mod dive;
 mod errand;
+mod heuristic;
 mod paths;
 mod support;
 
-use super::Incumbent;
-use crate::Settings;
+use super::incumbent::Incumbent;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::heuristic::Tree;
 use crate::lp::CutLp;
 use crate::nested::NewSolver;
-use crate::share::{Background, lock};
-use crate::tasks;
+use crate::share::Background;
 use crate::tuning::{ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
+use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
+use heuristic::{Found, Heuristic, Input};
 use paths::Paths;
-use search::Cost;
-use search::Failure;
 use search::tasks::{Output, Task};
-use std::sync::atomic::{AtomicBool, Ordering};
+use search::{Cost, Failure};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use support::Support;
 
@@ -54,42 +53,12 @@ pub struct Rounding {
     waited_at: Cost,
 }
 
-trait Heuristic: Copy + Send + serde::Serialize + serde::de::DeserializeOwned + 'static {
-    const KIND: &'static str;
-    /// Whether it reads more of the LP than its values.
-    const NEEDS_ROWS: bool = false;
-
-    fn is_due(&self, input: Input, cutoff: Cost) -> bool;
-
-    fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort);
-
-    /// Whether it is better run on another machine, whose tree comes a round late.
-    fn can_wait(_: Input) -> bool {
-        !Self::NEEDS_ROWS
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Input<'a> {
-    graph: &'a Graph,
-    relaxation: &'a CutLp,
-    solver: NewSolver,
-    /// The LP's work since the heuristic last began.
-    earned: u64,
-    /// If it has a thread of its own.
-    stop: Option<&'a AtomicBool>,
-}
-
 struct Turns<H> {
     heuristic: H,
     earned: u64,
     running: Option<Background<H>>,
     sent: Option<Sent<H>>,
 }
-
-/// The best tree and the cutoff.
-#[derive(Clone)]
-struct Found(Arc<Mutex<(Tree, Cost)>>);
 
 impl Rounding {
     pub fn new(settings: Settings, solver: NewSolver) -> Self {
@@ -203,34 +172,4 @@ impl<H: Heuristic> Turns<H> {
             heuristic
         }));
     }
-}
-
-impl Found {
-    fn exchange(&self, held: &mut dyn Incumbent) {
-        let (tree, cutoff) = &mut *lock(&self.0);
-        if *cutoff < held.cutoff() {
-            held.offer(tree.clone());
-        } else if held.cutoff() < *cutoff {
-            (*tree, *cutoff) = (held.tree(), held.cutoff());
-        }
-    }
-}
-
-impl Incumbent for Found {
-    fn cutoff(&self) -> Cost {
-        lock(&self.0).1
-    }
-
-    fn tree(&self) -> Tree {
-        lock(&self.0).0.clone()
-    }
-
-    fn offer(&mut self, tree: Tree) {
-        let (best, cutoff) = &mut *lock(&self.0);
-        if tree.cost < *cutoff {
-            (*cutoff, *best) = (tree.cost, tree);
-        }
-    }
-
-    fn raise_bound(&mut self, _: Cost) {}
 }

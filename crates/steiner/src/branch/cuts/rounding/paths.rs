@@ -1,7 +1,8 @@
 //! A shortest-path tree that follows the LP's values, and now and then local search. With many terminals it is close,
 //! but wrong somewhere.
 
-use super::{Heuristic, Incumbent, Input};
+use super::Incumbent;
+use super::heuristic::{Heuristic, Input};
 use crate::effort::Effort;
 use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};

@@ -1,8 +1,9 @@
 //! The edges that the LP uses nearly always hold an optimum, and presolve finds it far more easily there than in the
 //! whole graph (as in Danna, Rothberg and Le Pape 2005).
 
+use super::Incumbent;
 use super::dispute::Dispute;
-use super::{Heuristic, Incumbent, Input};
+use super::heuristic::{Heuristic, Input};
 use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
 use crate::tuning::{

@@ -7,13 +7,10 @@
 mod tests;
 
 use super::CutLp;
-use super::round::Round;
+use super::state::{Round, Sweeping};
 use crate::effort::Effort;
-use crate::graph::Vertex;
 use crate::lp::chains::Chains;
-use crate::lp::digraph::Arc;
 use crate::lp::growth::Widths;
-use crate::lp::mending::Districts;
 use crate::lp::projection::{Projection, arcs_by_place};
 use crate::lp::row::{Kind, Row, at_plain_junctions};
 use crate::tuning::{
@@ -24,19 +21,6 @@ use crate::tuning::{
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use rustc_hash::FxHashSet;
-
-#[derive(Clone, Default)]
-pub(super) struct Sweeping {
-    order: std::sync::Arc<[Arc]>,
-    /// Those of this round that are over.
-    runs: u32,
-    districts: Districts,
-    /// The sinks whose last growths found cuts.
-    restless: FxHashSet<Vertex>,
-    /// For each arc, from 1 if it has no reduced cost down to 0. Only a tight arc stands in the way of a new cut's price.
-    tightness: std::sync::Arc<[f32]>,
-}
 
 impl CutLp {
     /// For a root that has yet to take a step, or has just been restored.

@@ -1,0 +1,278 @@
+//! What the pool does for tasks: it hands its own out, and runs other peers'.
+
+use super::Pool;
+use super::task::{Errand, Task};
+use super::tasks::Exchange;
+use super::tasks::dispatch::{Dispatch, offer_at_home};
+use super::tasks::errands::Errands;
+use super::workers::{Slot, State};
+use crate::base::bookmark;
+use crate::base::message::{Body, Tasks};
+use crate::base::outbox::Outbox;
+use crate::base::task::Work;
+use crate::base::tuning::LARGEST_OUTPUT;
+use crate::overlay::Overlay;
+use crate::truth::{Job, Jobs};
+use crate::{JobId, Order, PeerId};
+use search::mix;
+use search::tasks::{Name, Notice, Output};
+
+/// What workers and other peers say.
+impl Pool {
+    pub fn on_tasks(
+        &mut self,
+        from: PeerId,
+        id: JobId,
+        message: Tasks,
+        jobs: &mut Jobs,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        let Exchange { dispatches, errands, blocks } = &mut self.exchange;
+        let new = || Errands::new(out);
+        match message {
+            // It may overtake the job's summary.
+            Tasks::Offer { planner, more } => {
+                errands.entry((id, planner)).or_insert_with(new).on_offer(out);
+                offer_at_home(id, planner, more as usize, |_| false, overlay, out);
+            }
+            Tasks::Give { .. } => {
+                errands.entry((id, from)).or_insert_with(new).on_give((id, from), message, blocks, out)
+            }
+            Tasks::Withdraw(name) => {
+                errands.entry((id, from)).and_modify(|errands| errands.withdraw(name));
+                self.abort_errand(id, name, from, out);
+            }
+            Tasks::Ask { threads, held, returned } => {
+                if let Some(dispatch) = dispatches.get_mut(&id) {
+                    dispatch.on_ask(from, threads as usize, &held, &returned, out);
+                }
+            }
+            Tasks::Outputs(boot, outputs) => {
+                let Some(job) = jobs.wake(id) else { return };
+                for (name, output) in outputs {
+                    self.on_output(job, name, output.into_vec().into(), (from, boot), out);
+                }
+            }
+            Tasks::WantChunk(name, index) => blocks.on_wanted(from, (id, name), index, out),
+            Tasks::Chunk(name, index, chunk) => blocks.on_chunk((id, name), index, chunk, out),
+        }
+    }
+
+    /// From the planner in `slot`.
+    pub(super) fn on_notice(&mut self, slot: &mut Slot, notice: Notice, job: &mut Job, out: &mut Outbox) {
+        let dispatch = self.exchange.dispatches.entry(job.id).or_insert_with(|| Dispatch::new(job.id));
+        match notice {
+            Notice::Posted(mut tasks) => {
+                if job.plans.held().is_none() {
+                    let (id, bytes) = bookmark::pack(&[]);
+                    slot.task.told().into_iter().for_each(|told| told.knows(id));
+                    job.plans.add_draft(id, bytes);
+                }
+                tasks.retain(|task| {
+                    let known = job.plans.outputs().and_then(|outputs| outputs.get(task.name()));
+                    known
+                        .inspect(|&output| slot.order(Order::Output(task.name(), output.clone()), out))
+                        .is_none()
+                });
+                dispatch.post(tasks, out);
+            }
+            Notice::Began(name) => dispatch.hold(name, out.me(), out),
+            Notice::Finished(name, output) => {
+                self.on_output(job, name, output, (out.me(), out.config().boot()), out)
+            }
+            Notice::Withdrawn(names) => {
+                names.iter().for_each(|&name| _ = dispatch.close(name, None, out));
+                names.into_iter().for_each(|name| self.abort_errand(job.id, name, out.me(), out));
+            }
+        }
+    }
+
+    pub(super) fn on_errand_ended(
+        &mut self,
+        slot: &Slot,
+        output: Option<Output>,
+        job: &mut Job,
+        out: &mut Outbox,
+    ) {
+        let Some(&Errand { name, planner, boot }) = slot.task.errand() else { return };
+        let is_own = planner == out.me();
+        match output.filter(|output| is_own || output.len() <= LARGEST_OUTPUT) {
+            Some(output) => {
+                if !is_own {
+                    let outputs = vec![(name, output.to_vec().into())];
+                    out.send(planner, Body::Tasks(job.id, Tasks::Outputs(boot, outputs)));
+                }
+                self.on_output(job, name, output, (out.me(), boot), out);
+            }
+            None if slot.is_dismissed() => {}
+            None => {
+                let errands = self.exchange.errands.entry((job.id, planner));
+                errands.or_insert_with(|| Errands::new(out)).give_up(name, out);
+                self.exchange
+                    .dispatches
+                    .entry(job.id)
+                    .and_modify(|dispatch| dispatch.release(name, out.me()));
+            }
+        }
+    }
+
+    /// With who ran it or sent it, and the boot of the planner that it was for.
+    fn on_output(
+        &mut self,
+        job: &mut Job,
+        name: Name,
+        output: Output,
+        from: (PeerId, u32),
+        out: &mut Outbox,
+    ) {
+        let (author, boot) = from;
+        if self.exchange.dispatches.get_mut(&job.id).is_some_and(|it| it.close(name, Some(author), out)) {
+            let planners = self.workers.iter().filter(|slot| slot.job == job.id && slot.task.is_planner());
+            planners.for_each(|slot| slot.order(Order::Output(name, output.clone()), out));
+            self.abort_errand(job.id, name, out.me(), out);
+        }
+        if output.len() <= LARGEST_OUTPUT {
+            job.plans.add_output(name, output, Some(boot));
+        }
+    }
+
+    fn abort_errand(&mut self, job: JobId, name: Name, planner: PeerId, out: &mut Outbox) {
+        let is_it = |slot: &&mut Slot| {
+            slot.job == job && slot.task.errand().is_some_and(|it| (it.name, it.planner) == (name, planner))
+        };
+        self.workers.iter_mut().filter(is_it).for_each(|slot| slot.stop(Order::Abort, State::Dismissed, out));
+    }
+}
+
+/// Which tasks get threads.
+impl Pool {
+    /// Once a beat.
+    pub(super) fn review_tasks(&mut self, jobs: &Jobs, out: &mut Outbox) {
+        let Exchange { dispatches, errands, blocks } = &mut self.exchange;
+        dispatches.values_mut().for_each(|dispatch| dispatch.end_lapsed_leases(out));
+        // What is queued for a planner that has died is still run, since its successor may want it.
+        errands.retain(|&(job, planner), errands| {
+            let is_running =
+                |slot: &Slot| slot.job == job && slot.task.errand().is_some_and(|it| it.planner == planner);
+            out.since(errands.invited) < out.timing.lease()
+                || self.workers.any(is_running)
+                || (errands.has_queue() && out.since(errands.invited) < out.timing.block_kept())
+        });
+        blocks.review(|job| jobs.get(job).is_some_and(is_presolved), out);
+    }
+
+    /// This peer's own tasks come first, and then those of the job that it draws by weight.
+    pub(super) fn start_tasks(&mut self, is_queue_served: bool, jobs: &mut Jobs, out: &mut Outbox) {
+        for id in Vec::from_iter(self.exchange.dispatches.keys().copied()) {
+            let rests = self.exchange.errands.get(&(id, out.me())).is_some_and(|it| it.is_resting(out));
+            while !rests
+                && let Some(task) = self.exchange.dispatches[&id].next_for_own_thread(out)
+                && self.make_room_for_task(id, is_queue_served, jobs, out)
+                && let Some(job) = jobs.wake(id)
+            {
+                self.exchange.dispatches.entry(id).and_modify(|it| it.hold(task.name(), out.me(), out));
+                let errand = Errand { name: task.name(), planner: out.me(), boot: out.config().boot() };
+                self.workers.start(job, Task::Errand(errand), Work::Task(task, out.config().run_task), out);
+            }
+        }
+        for key @ (id, planner) in self.planners_by_draw(jobs, out) {
+            while let Exchange { errands, blocks, .. } = &mut self.exchange
+                && errands.get_mut(&key).is_some_and(|errands| errands.is_ready(id, blocks, out))
+                && self.make_room_for_task(id, is_queue_served, jobs, out)
+                && let Some((task, name, boot)) =
+                    self.exchange.errands.get_mut(&key).and_then(|it| it.take(out))
+                && let Some(job) = jobs.wake(id)
+            {
+                let errand = Task::Errand(Errand { name, planner, boot });
+                self.workers.start(job, errand, Work::Task(task, out.config().run_task), out);
+            }
+        }
+    }
+
+    /// Hands out what this peer's threads have left, and asks for what they could run.
+    pub fn exchange_tasks(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let Self { exchange: Exchange { dispatches, blocks, .. }, workers, presolves, queue, .. } = self;
+        dispatches.retain(|&id, dispatch| {
+            let plans = |slot: &Slot| slot.job == id && slot.task.is_planner() && !slot.is_aborted();
+            let is_planned = workers.any(plans) || (presolves.is_paused(id) && queue.len_of(id) > 0);
+            if is_planned {
+                dispatch.advance(blocks, overlay, out)
+            } else {
+                dispatch.close_all(out)
+            }
+            if let Some(hints) = jobs.hints_mut(id).filter(|_| dispatch.has_waiting()) {
+                hints.invited = Some(out.now());
+            }
+            is_planned
+        });
+        // A job that is drawn earlier takes the threads of later ones, as their tasks end.
+        let is_errand =
+            |slot: &Slot| slot.is_active() && slot.task.errand().is_some_and(|it| it.planner != out.me());
+        let mut left =
+            (self.free_threads(out) + self.workers.count(is_errand)).saturating_sub(self.threads_in_pools());
+        for key @ (id, planner) in self.planners_by_draw(jobs, out) {
+            let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs));
+            let threads = job.map_or(0, |job| left.max(self.due_beside_searches(job, jobs, out)));
+            let Some(errands) = self.exchange.errands.get_mut(&key) else { continue };
+            let threads = if errands.is_resting(out) { 0 } else { threads };
+            let own = self.workers.iter().filter(|slot| slot.job == id && !slot.is_dismissed());
+            let running = own.filter_map(|slot| slot.task.errand()).filter(|it| it.planner == planner);
+            errands.answer(key, threads, running.clone().map(|it| it.name), on_beat, out);
+            left = if errands.has_queue() { 0 } else { left.saturating_sub(running.count()) };
+            jobs.hints_mut(id)
+                .into_iter()
+                .for_each(|hints| hints.invited = hints.invited.max(Some(errands.invited)));
+        }
+    }
+
+    /// Peers that are asked by the same planners spread out over them, by the jobs' weights.
+    fn planners_by_draw(&self, jobs: &Jobs, out: &Outbox) -> Vec<(JobId, PeerId)> {
+        let wait = |&(id, _): &(JobId, PeerId)| {
+            let draw = mix(id.short() ^ out.me().rank()) as f64 / u64::MAX as f64;
+            jobs.get(id).map_or(f64::MAX, |job| -draw.ln() / job.weight())
+        };
+        let mut keys = Vec::from_iter(self.exchange.errands.keys().copied().filter(|key| key.1 != out.me()));
+        keys.sort_by(|a, b| wait(a).total_cmp(&wait(b)));
+        keys
+    }
+
+    /// A task is not worth a second suspect, and takes no turns for the whole peer. So a suspect's run only if no other job does.
+    fn may_run_tasks(&self, job: &Job, jobs: &Jobs) -> bool {
+        let has_rival = job.hints.restrictions.alone && jobs.running().any(|other| other.id != job.id);
+        let is_barred = has_rival || self.workers.any(|slot| slot.bars(job));
+        is_presolved(job) && !is_barred && !self.is_leaving
+    }
+
+    /// The whole threads that the job's weight is due here, if searches have them.
+    fn due_beside_searches(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> usize {
+        let searches = jobs.running().filter(|other| other.search().is_some() && self.holds(other.id));
+        let others: f64 = searches.map(Job::weight).sum();
+        if others > 0.0 {
+            (out.threads() as f64 * job.weight() / (job.weight() + others)) as usize
+        } else {
+            0
+        }
+    }
+
+    /// Returns whether a task can start, having stopped another worker if need be. Beyond its due it comes after the queue.
+    fn make_room_for_task(
+        &mut self,
+        id: JobId,
+        is_queue_served: bool,
+        jobs: &Jobs,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(job) = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs)) else { return false };
+        let is_owed = self.workers_on(id) < self.due_beside_searches(job, jobs, out);
+        if !is_owed && !is_queue_served {
+            return false;
+        }
+        (self.free_threads(out) > 0 || (is_owed && self.take_from_searches(jobs, out)))
+            && self.workers.len() < self.throttle.most_workers(out)
+    }
+}
+
+pub(super) fn is_presolved(job: &Job) -> bool {
+    job.is_running() && job.search().is_none()
+}
