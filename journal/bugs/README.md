@@ -296,7 +296,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Open |
-| [On several threads, an LP that had settled can leave a group cut off for some rounds](threads-leave-a-group-cut-off-for-some-rounds.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
@@ -426,6 +425,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
+| [An LP that had settled left a group cut off for some rounds](threads-leave-a-group-cut-off-for-some-rounds.md) | Fixed |
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
 | [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |

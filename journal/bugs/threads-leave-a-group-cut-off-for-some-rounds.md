@@ -1,15 +1,16 @@
-# On several threads, an LP that had settled can leave a group cut off for some rounds
+# An LP that had settled left a group cut off for some rounds
 
-Class 5. Open.
+Class 5. Fixed in 0.4.
 
-**Seen.** `the_carried_flow_leaves_no_group_cut_off_on_any_number_of_threads` failed once on three threads, and then in 5 of 215 replays on busy cores. It judges the values after round 40.
-In 128 of 658 replays, some round from 21 to 48 had a group cut off, mostly for one to four rounds. No bound or answer rests on these values.
+**Seen.** `the_carried_flow_leaves_no_group_cut_off_on_any_number_of_threads` failed once on three threads, and then in 5 of 215 replays on busy cores. No bound or answer rests on these values.
 
-**Cause.** Threads take the sinks in no fixed order (`lp/visits.rs`), so each run has other rows. Why a cut opens so late is not traced, nor whether it did so in 0.3.
-A guess: a [spare group](../chains.md) has no row, so the steps drop its cable until a later round tests it.
+**Cause.** The duals' share of the steps follows how far each side has moved. At the optimum the values stand still, and the duals move by noise, which grows with their share.
+So the share tripled in each round, from 0.03 to as much as 37,000, until the duals had drifted far enough to upset the values. Then even the LP's own rows were off by up to 2.5.
+One thread does the same on other seeds. Threads take the sinks in no fixed order, which only moved the round in which it happened.
 
-**Fix.** None yet.
+**Fix.** The share grows beyond its value after a branch only while some row is off by more than 10^-4 (`lp/gradient.rs`).
 
-**Test.** That test, unchanged and unmarked. It fails too seldom to be an expected failure, until the order of a failing run can be replayed.
+**Test.** That test, unchanged.
 
-**Tried.** To demand only that half of rounds 40 to 51 be clean. That is looser, and still failed in 10 of 1,185 replays. It was not kept.
+**Wrong guesses.** That a [spare group](../chains.md) had lost its cable: this graph has none. And to demand only that half of rounds 40 to 51 be clean still failed in 10 of 1,185 replays.
+The threads' order is still free. Fixed shares would make a round wait for any thread that a heuristic holds.

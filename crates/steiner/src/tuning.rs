@@ -504,6 +504,8 @@ pub(crate) const LOOSE_DUAL_SHARE: f64 = 0.3;
 pub(crate) const MOST_DUAL_SHARE: f64 = 1e12;
 /// The share follows the ratio of the distances that the sides move, times this.
 pub(crate) const DUAL_SHARE_BIAS: f64 = 0.6;
+/// It grows beyond that after a branch only while some row is off by more than this.
+pub(crate) const LP_NOISE_SLACK: f64 = 1e-4;
 /// The least typical dual, as a share of the first gap for each sink.
 pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
 /// So many times that, if there are no first duals to go by.

@@ -20,8 +20,8 @@ use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
-    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE,
-    SHARD_BYTES_PER_SIZE, SHARD_SIZES,
+    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
+    PLACE_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -136,14 +136,14 @@ impl Steps {
     /// Moves `values` and the rows' duals to where the run has come.
     pub(super) fn end(
         &mut self,
-        Run { shards, owners, costs, threads, .. }: Run,
+        Run { shards, owners, costs, threads, left, .. }: Run,
         (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &mut [Row],
         values: &mut [f64],
     ) {
         let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
         let read = |(index, shard): (u16, Shard), _: &mut Effort| {
-            let (mut primal_squares, mut dual_squares) = (0.0, 0.0);
+            let (mut primal_squares, mut dual_squares, mut is_off) = (0.0, 0.0, false);
             let arcs = shard.arcs().filter(|&(_, arc)| owners[arc] == index).filter_map(|(line, arc)| {
                 let (change, square) = shard.change(line);
                 primal_squares += square;
@@ -153,12 +153,17 @@ impl Steps {
             let duals = shard.rows.iter().enumerate().filter_map(|(line, &row)| {
                 let (change, square) = shard.dual.change(line);
                 dual_squares += square;
+                // A change, over its step, is the sum of the row's slacks.
+                is_off |= square > LP_NOISE_SLACK * left.start as f64 * change.abs();
                 (change != 0.0).then(|| (row as usize, (rows[row as usize].dual + change).max(0.0)))
             });
-            (Vec::from_iter(arcs), Vec::from_iter(duals), primal_squares, dual_squares)
+            (Vec::from_iter(arcs), Vec::from_iter(duals), primal_squares, dual_squares, is_off)
         };
         let (mut primal_squares, mut dual_squares) = (0.0, 0.0f64);
-        for (arcs, duals, primal, dual) in effort.share((0..).zip(shards), read) {
+        // Once all rows hold, the duals move only by noise. That grows with their share, until it upsets the values.
+        let mut most = self.dual_share.max(LOOSE_DUAL_SHARE);
+        for (arcs, duals, primal, dual, is_off) in effort.share((0..).zip(shards), read) {
+            most = if is_off { MOST_DUAL_SHARE } else { most };
             arcs.into_iter().for_each(|(arc, value)| values[arc] = value);
             duals.into_iter().for_each(|(row, dual)| rows[row].dual = dual);
             (primal_squares, dual_squares) = (primal_squares + primal, dual_squares + dual);
@@ -167,7 +172,7 @@ impl Steps {
         if primal_squares > 0.0 && dual_squares > 0.0 {
             let correction =
                 (DUAL_SHARE_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
-            self.dual_share = (self.dual_share * correction).clamp(LEAST_DUAL_SHARE, MOST_DUAL_SHARE);
+            self.dual_share = (self.dual_share * correction).clamp(LEAST_DUAL_SHARE, most);
         }
     }
 
