@@ -15,7 +15,7 @@ Class 4. Fixed.
 
 An import still counts what it expects to take, but only to refuse at once what cannot fit, such as a packed bomb. On a large peer that would otherwise fill all free memory first.
 
-A row now keeps its fields in one string (`maps/gis/named.rs`). So the ordinary plan is not refused: that peer writes it, and holds 183 MiB with its child.
+A row now keeps its fields in one string (`maps/read/gis/named.rs`). So the ordinary plan is not refused: that peer writes it, and holds 183 MiB with its child.
 
 Three siblings went with it. One lock served all users' plans and four threads all imports, so one slow file held up everybody: each credential now has its own queues. The newest plan was kept
 whatever its size: plans now keep a sixteenth of the limit. And a reply as large as the free memory could be read slowly for ever: it is now cut off when a job needs the room.

@@ -2,7 +2,7 @@
 //!
 //! It refuses early what cannot fit. A peer does not rely on it, and holds the whole process to a limit.
 
-use crate::ImportError;
+use crate::error::ImportError;
 use crate::parallel::try_in_order;
 use std::cell::Cell;
 

@@ -3,17 +3,20 @@
 //! Each point is the optimum of a variant in which every premise has one price, so it is on the convex hull of all plans. A
 //! [`Curve`] says which prices to try next, and is told their answers. Whoever has it solves them, in any order and anywhere.
 
+mod outcome;
 mod prices;
 mod table;
 mod target;
 mod trim;
 
+pub use outcome::Outcome;
 pub use table::Point;
-pub use target::{Outcome, Target};
+pub use target::Target;
 
-use crate::draft::Draft;
+use crate::amounts::decimal;
 use crate::error::quote;
-use crate::plan::{Atlas, Skeleton};
+use crate::model::draft::Draft;
+use crate::plan::{Atlas, Joint, Skeleton};
 use crate::variant::{Change, pricing};
 use crate::{Budget, ImportError};
 use api::{Answer, Status};
@@ -166,7 +169,7 @@ impl<'a> Curve<'a> {
         let (atlas, instance) =
             atlas(&[start::write([].into_iter()), self.priced(&Price::All, budget)?].concat())?;
         let edges = instance.stated_edges_of_start().unwrap_or_default().into_iter();
-        let edges = edges.filter_map(|(from, to, cost)| Some((from, to, crate::plan::decimal(&cost)?)));
+        let edges = edges.filter_map(|(from, to, cost)| Some((from, to, decimal(&cost)?)));
         Ok(atlas.skeleton(&Vec::from_iter(edges)))
     }
 
@@ -202,7 +205,7 @@ impl<'a> Curve<'a> {
     }
 
     fn twigs(&self, tree: &Skeleton) -> Vec<trim::Twig> {
-        let twig = |joint: &crate::plan::Joint| trim::Twig {
+        let twig = |joint: &Joint| trim::Twig {
             parent: joint.parent,
             cost: (joint.cost * self.units() - 1e-4).ceil().max(0.0),
             premises: joint.premises,

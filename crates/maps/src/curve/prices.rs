@@ -5,7 +5,8 @@
 
 use super::trim::{self, Goal};
 use super::{Corner, Curve, Price, exact};
-use crate::plan::{Skeleton, float};
+use crate::amounts::float;
+use crate::plan::Skeleton;
 use crate::{Budget, ImportError};
 use bigdecimal::RoundingMode;
 use std::collections::BTreeSet;

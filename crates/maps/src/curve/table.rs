@@ -1,9 +1,11 @@
 //! A curve as a table and as a plot.
 
-use super::{Curve, Price};
-use crate::gis::write::{Layer, Row};
-use crate::gis::{Attributes, Fields};
-use crate::plan::{Skeleton, decimal, float};
+use super::{Curve, Price, Trial};
+use crate::amounts::{decimal, float};
+use crate::plan::Skeleton;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::Row;
+use crate::read::gis::{Attributes, Fields};
 use api::{Decimal, Status};
 use serde::Serialize;
 
@@ -70,7 +72,7 @@ impl Curve<'_> {
         if self.is_infeasible() {
             return vec![self.point(Status::Infeasible.to_string(), None)];
         }
-        let point = |(trial, tree): (&super::Trial, &Skeleton)| Point {
+        let point = |(trial, tree): (&Trial, &Skeleton)| Point {
             price: if let Price::Each(price) = &trial.price { decimal(price) } else { None },
             least_spend: self
                 .least_spend(tree.premises)

@@ -4,6 +4,7 @@
 //! town's exchange, so each is an independent part of the problem.
 
 use super::places;
+use crate::read::site::Demand;
 use crate::towns::network::{Network, Route, Town};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -37,7 +38,7 @@ pub fn add(network: &mut Network, count: usize, hardness: usize, random: &mut Pc
                 id,
                 name,
                 position: places::near(centre, 0.3, random),
-                demand: Some(crate::draft::Demand::Required),
+                demand: Some(Demand::Required),
             });
         }
         for _ in 0..hardness * MANHOLES {

@@ -5,6 +5,7 @@ mod cores;
 mod places;
 mod roads;
 
+use crate::read::site::Demand;
 use crate::towns::network::{Network, Town};
 use rand::SeedableRng;
 use rand_pcg::Pcg64;
@@ -36,7 +37,7 @@ impl Recipe {
             id: format!("T{number}"),
             name: format!("Town {number}"),
             position,
-            demand: Some(crate::draft::Demand::Required),
+            demand: Some(Demand::Required),
         };
         let mut network = Network::new((1..).zip(&country.towns).map(town).collect());
         network.junctions = (0..self.junctions).map(|_| country.junction(random)).collect();

@@ -1,5 +1,6 @@
 //! The roads along which cable may be laid, and what it costs in euros.
 
+use crate::Budget;
 use crate::earth::{self, Position};
 use crate::towns::network::{Network, Route};
 use crate::towns::propose;
@@ -19,7 +20,7 @@ const DUCTS_PER_CITY: usize = 2;
 
 pub fn lay(network: &mut Network, cities: usize, random: &mut Pcg64) {
     let positions: Vec<Position> = network.positions().collect();
-    propose::routes(network, false, 1.0, &crate::Budget::unlimited()).expect("nothing stops it");
+    propose::routes(network, false, 1.0, &Budget::unlimited()).expect("nothing stops it");
     network.scale = Default::default();
     // Short links are the likeliest to be roads.
     network.routes.sort_by_cached_key(|route| (route.cost as f64 * random.random_range(1.0..2.0)) as u64);

@@ -1,21 +1,13 @@
 //! Finds where lines cross without being joined.
 
 use super::index::Index;
-use super::{Joined, Piece};
+use super::joined::{Crossings, Joined, Piece};
 use crate::earth::{self, Position};
 use std::collections::HashSet;
 
 /// Every line may cross every other. So no more are listed than this, and one for every few segments.
 const MOST: usize = 10_000;
 const SEGMENTS_PER_CROSSING: usize = 20;
-
-#[derive(Default)]
-pub struct Crossings {
-    /// Two lines, and where they cross.
-    pub found: Vec<([usize; 2], Position)>,
-    /// False if there were too many lines across one another to look at them all.
-    pub is_complete: bool,
-}
 
 pub fn find(joined: &Joined) -> Crossings {
     let mut segments = Vec::new();

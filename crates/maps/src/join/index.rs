@@ -1,11 +1,13 @@
 //! An R-tree with a limit on its work. Long lines have large boxes, so a hostile file could make every search
 //! visit every segment.
 
+use crate::ImportError;
 use crate::earth::{self, Position};
 use rstar::primitives::{GeomWithData, Rectangle};
 use rstar::{AABB, Envelope, RTree, RTreeObject, SelectionFunction};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Enough for every pair of 300 towns to have a straight line.
 const FREE_VISITS: usize = 30_000_000;
@@ -16,7 +18,7 @@ const VISITS_PER_SEARCH: usize = 500;
 #[derive(Debug)]
 pub struct Crowded(pub Position);
 
-impl From<Crowded> for crate::ImportError {
+impl From<Crowded> for ImportError {
     fn from(Crowded([longitude, latitude]): Crowded) -> Self {
         Self(format!(
             "too many lines lie on one another near lat {latitude:.6}, lon {longitude:.6}; remove those that are repeated"

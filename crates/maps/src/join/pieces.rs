@@ -1,7 +1,7 @@
 //! Cuts the lines where they meet.
 
+use super::joined::{Crossings, Joined, Piece, TOUCH_METRES};
 use super::meetings::{Meetings, Vertex};
-use super::{Crossings, Joined, Piece, TOUCH_METRES};
 use crate::earth;
 
 pub fn cut(meetings: Meetings) -> Joined {

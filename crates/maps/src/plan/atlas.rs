@@ -1,12 +1,14 @@
 //! An instance with its legend: what each vertex and edge is on the ground.
 
-use super::{Detail, float, shares};
+use super::detail::Detail;
 use crate::earth::Position;
-use crate::legend::{self, Entry, Finding, Role, Stretch};
-use crate::lineage::Lineage;
-use crate::place::Buildings;
-use crate::roads::Recipe;
-use crate::sites::Site;
+use crate::model::buildings::Buildings;
+use crate::model::legend::Stretch;
+use crate::model::lineage::Lineage;
+use crate::model::recipe::Recipe;
+use crate::price::role::Role;
+use crate::read::report::Finding;
+use crate::read::site::{self, Site};
 use api::Decimal;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -24,7 +26,7 @@ pub struct Atlas {
     pub(super) lineage: Lineage,
     pub(super) detail: Detail,
     pub(super) is_geographic: bool,
-    notes: Vec<String>,
+    pub(super) notes: Vec<String>,
     pub(super) towns: BTreeMap<u32, Town>,
     /// Only an import of roads has these. Edges are counted from 1, as in the legend.
     pub(super) sites: Vec<Site>,
@@ -34,13 +36,13 @@ pub struct Atlas {
     pub(super) price: Option<String>,
     pub(super) forgone: Range<usize>,
     /// Each forced edge, by the one that bears its cost.
-    forced: HashMap<usize, usize>,
+    pub(super) forced: HashMap<usize, usize>,
     pub(super) banned: Vec<Vec<Position>>,
-    buildings: Buildings,
-    stretches: Vec<Stretch>,
-    bends: HashMap<usize, Vec<Position>>,
-    /// Each [tip](crate::roads::tips), with its own site.
-    tips: HashMap<u32, u32>,
+    pub(super) buildings: Buildings,
+    pub(super) stretches: Vec<Stretch>,
+    pub(super) bends: HashMap<usize, Vec<Position>>,
+    /// Each [tip](crate::model::tips), with its own site.
+    pub(super) tips: HashMap<u32, u32>,
 }
 
 #[derive(Clone, Default)]
@@ -52,7 +54,7 @@ pub(super) struct Town {
     pub revenue: Option<Decimal>,
     /// Whatever that costs.
     pub is_required: bool,
-    premises: Option<u32>,
+    pub(super) premises: Option<u32>,
 }
 
 impl Town {
@@ -72,136 +74,7 @@ pub(super) struct Laid {
     pub cost: Amount,
 }
 
-/// What the legend says of vertices, beyond the file's own terminals and prizes.
-#[derive(Default)]
-struct Terms {
-    /// Terminals only because a route is forced, and the revenues that they had.
-    held: HashMap<u32, Option<Decimal>>,
-    revenues: HashMap<u32, Decimal>,
-    premises: HashMap<u32, u32>,
-    required: HashSet<u32>,
-    tips: HashSet<u32>,
-}
-
 impl Atlas {
-    /// `instance` is what `file` was parsed to.
-    pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
-        let mut atlas = Self {
-            lineage: Lineage::of(file, &instance),
-            instance,
-            detail: Detail::default(),
-            is_geographic: false,
-            notes: Vec::new(),
-            towns: BTreeMap::new(),
-            sites: Vec::new(),
-            findings: Vec::new(),
-            recipe: None,
-            price: None,
-            forgone: 0..0,
-            forced: HashMap::new(),
-            banned: Vec::new(),
-            buildings: Buildings::default(),
-            stretches: Vec::new(),
-            bends: HashMap::new(),
-            tips: HashMap::new(),
-        };
-        let mut terms = Terms::default();
-        let damaged = legend::read(file)
-            .map(|entry| entry.map(|entry| atlas.learn(entry, &mut terms)))
-            .filter(Option::is_none)
-            .count();
-        if damaged > 0 {
-            let note =
-                "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
-            atlas.notes.insert(0, format!("{note}: {damaged}."));
-        }
-        atlas.stretches.sort_by_key(|stretch| stretch.0);
-        let to_tips = Vec::from_iter(atlas.edges().filter(|(_, ends)| terms.tips.contains(&ends[1])));
-        atlas.tips = to_tips.into_iter().rev().map(|(_, [site, tip])| (tip, site)).collect();
-        if atlas.sites.is_empty() {
-            atlas.learn_demands(&terms);
-        } else if !atlas.lineage.variant_of.is_empty() || crate::stamp::fits(file) == Some(false) {
-            atlas.learn_terms(&terms);
-        }
-        atlas
-    }
-
-    fn learn_demands(&mut self, Terms { held, revenues, premises, required, .. }: &Terms) {
-        let (graph, sites) = (self.instance.graph(), self.instance.sites());
-        let prizes = sites.prizes.iter().map(|prize| (prize.site, super::decimal(&prize.stated)));
-        for (site, revenue) in graph.terminals().iter().map(|&site| (site, None)).chain(prizes) {
-            let vertex = self.instance.number_of(site);
-            if held.get(&vertex) != Some(&None) {
-                let town = self.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex));
-                (town.serve, town.is_source) = (true, sites.roots.binary_search(&site).is_ok());
-                let prize =
-                    revenue.filter(|_| self.price.is_none()).or_else(|| held.get(&vertex).cloned().flatten());
-                (town.is_required, town.premises) =
-                    (required.contains(&vertex), premises.get(&vertex).copied());
-                town.revenue = prize.or_else(|| revenues.get(&vertex).cloned());
-            }
-        }
-    }
-
-    /// Along roads the legend has these too, but not after an edit by hand.
-    fn learn_terms(&mut self, Terms { held, .. }: &Terms) {
-        let (sites, number) = (self.instance.sites(), |site| self.instance.number_of(site));
-        let wanted = self.instance.graph().terminals().iter().map(|&site| (number(site), None));
-        let prizes = sites.prizes.iter().map(|prize| (number(prize.site), Some(&prize.stated)));
-        let revenues: HashMap<_, _> = wanted.chain(prizes).collect();
-        let roots: HashSet<_> = sites.roots.iter().copied().map(number).collect();
-        let mut counts = HashMap::<_, usize>::new();
-        self.sites.iter().for_each(|site| *counts.entry(site.vertex).or_default() += 1);
-        let mut shared = HashMap::<_, Vec<_>>::new();
-        for site in &mut self.sites {
-            let Some(vertex) = site.vertex.filter(|vertex| !held.contains_key(vertex)) else { continue };
-            // The graph has only the sum of the terms of sites at one place.
-            if counts[&site.vertex] > 1 && (roots.contains(&vertex) || revenues.contains_key(&vertex)) {
-                if self.price.is_none() && !roots.contains(&vertex) {
-                    shared.entry(vertex).or_default().push(site);
-                }
-                continue;
-            }
-            site.is_source = roots.contains(&vertex);
-            match revenues.get(&vertex) {
-                _ if site.is_source => {}
-                Some(_) if self.price.is_some() => {}
-                Some(&Some(prize)) => (site.revenue, site.is_required) = (Some(prize.clone()), false),
-                Some(None) => site.is_required |= site.revenue.is_some(),
-                None => site.vertex = None,
-            }
-        }
-        shared.into_iter().for_each(|(vertex, sites)| share_terms(sites, revenues[&vertex]));
-    }
-
-    fn learn(&mut self, entry: Entry, terms: &mut Terms) {
-        match entry {
-            Entry::Geographic => self.is_geographic = true,
-            Entry::Note(note) => self.notes.push(note),
-            Entry::Town(vertex, id, name) => {
-                drop(self.towns.insert(vertex, Town { id, name, ..Town::default() }))
-            }
-            Entry::Bends(edge, bends) => drop(self.bends.insert(edge, bends)),
-            Entry::Stretch(stretch) => self.stretches.push(stretch),
-            Entry::Site(site) => {
-                self.buildings.add(&site);
-                self.sites.push(site);
-            }
-            Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
-            Entry::Finding(finding) => self.findings.push(finding),
-            Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
-            Entry::Held(vertex, revenue) => drop(terms.held.insert(vertex, revenue)),
-            Entry::Revenue(vertex, revenue) => drop(terms.revenues.insert(vertex, revenue)),
-            Entry::Banned(polyline) => self.banned.push(polyline),
-            Entry::Premises(vertex, premises) => drop(terms.premises.insert(vertex, premises)),
-            Entry::Required(vertex) => drop(terms.required.insert(vertex)),
-            Entry::Priced(price) => self.price = Some(price),
-            Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),
-            Entry::Recipe(recipe) => self.recipe = Some(*recipe),
-            Entry::VariantOf(_) | Entry::Trend(_) | Entry::NewRules | Entry::Anchor(_) => {}
-        }
-    }
-
     /// What a reader of any plan should know, such as that the routes were only proposed.
     pub fn notes(&self) -> &[String] {
         &self.notes
@@ -258,7 +131,7 @@ impl Atlas {
     /// A forced edge has its cost again, and a site's edge is without the fixed cost of its connection.
     pub(super) fn as_built(&self, found: Vec<Laid>) -> Vec<Laid> {
         let forced: HashSet<_> = self.forced.values().collect();
-        let fees = crate::sites::fees(&self.sites);
+        let fees = site::fees(&self.sites);
         let built = |Laid { edge, ends, mut cost }| {
             if let Some(fee) = fees.get(&ends[0]) {
                 cost = Amount::parse(&cost.change_from(fee)).unwrap_or_default();
@@ -330,24 +203,5 @@ impl Atlas {
             out,
             &geojson::Geometry::new(geojson::GeometryValue::new_multi_line_string(lines)),
         )?)
-    }
-}
-
-/// Makes sites at one place agree with their vertex, which has a prize or is required. A new prize is split as the old one was.
-fn share_terms(mut sites: Vec<&mut Site>, prize: Option<&Amount>) {
-    sites.iter_mut().for_each(|site| site.is_source = false);
-    let sum: Option<Amount> = sites.iter().map(|site| site.prize()).sum();
-    match prize {
-        _ if prize == sum.as_ref() => {}
-        None => sites.into_iter().for_each(|site| site.is_required = true),
-        Some(prize) => {
-            let old = Vec::from_iter(sites.iter().map(|site| site.revenue.as_ref().map_or(0.0, float)));
-            let all: f64 = old.iter().sum();
-            let part = |own: &f64| if all > 0.0 { own / all } else { 1.0 / old.len() as f64 };
-            let parts = old.iter().map(|own| float(prize) * part(own)).collect();
-            for (site, revenue) in sites.into_iter().zip(shares::apportion(parts, prize.clone())) {
-                (site.revenue, site.is_required) = (Some(revenue), false);
-            }
-        }
     }
 }

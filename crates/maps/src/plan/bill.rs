@@ -1,12 +1,13 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
-use super::{decimal, float, to_centimetres};
-use crate::gis::Fields;
-use crate::gis::write::{Layer, Row};
-use crate::legend::RATE;
+use super::columns::{FEE, to_centimetres};
+use crate::amounts::{decimal, float};
 use crate::parallel::in_order;
-use crate::roads::structure;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::Row;
+use crate::read::gis::{Fields, RATE};
+use crate::read::tags::level::structure;
 use indexmap::IndexMap;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -16,8 +17,6 @@ pub const SERVED: &str = "served";
 pub const DOES_NOT_PAY: &str = "does_not_pay";
 pub const LEFT_OUT: &str = "left_out";
 pub const UNPLANNED: &str = "unplanned";
-/// Of a site.
-pub const FEE: &str = "connection_cost";
 pub const CONNECTION: &str = "connection";
 const COLUMNS: &[&str] = &[
     "class",

@@ -1,12 +1,16 @@
 //! What one plan adds to another, and drops from it.
 
 use super::bill::{self, Bill, Item};
+use super::columns::{FEE, to_centimetres};
 use super::drawing::{Drawing, is_drop};
-use super::{Difference, Figures, decimal, to_centimetres, twins};
+use super::figures::{Difference, Figures};
+use super::twins;
+use crate::amounts::decimal;
 use crate::earth::{self, Position};
-use crate::gis::write::{self, Layer, Row};
-use crate::gis::{Fields, Shape};
 use crate::join::Crowded;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::{self, Row};
+use crate::read::gis::{Fields, Shape};
 use crate::{Budget, ImportError};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -95,7 +99,7 @@ impl Comparison {
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
             for side in 0..2 {
                 let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
-                let costs = own.filter_map(|(site, _)| bill::amount(&site.fields, bill::FEE));
+                let costs = own.filter_map(|(site, _)| bill::amount(&site.fields, FEE));
                 costs.for_each(|cost| fees.own[side].add(&Item { metres: 0.0, cost }));
             }
         }

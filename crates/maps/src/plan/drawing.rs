@@ -2,10 +2,11 @@
 
 use super::bill::{self, Bill};
 use super::cover::Cover;
-use super::{Figures, seal};
+use super::figures::Figures;
+use super::seal;
 use crate::error::quote;
-use crate::gis::write::Row;
-use crate::gis::{self, Dataset, Fields, Purpose, Reader};
+use crate::read::gis::write::Row;
+use crate::read::gis::{self, Dataset, Fields, Purpose, Reader, is_of_plan};
 use crate::{Budget, ImportError};
 use steiner::format::Amount;
 
@@ -53,7 +54,7 @@ impl Drawing {
     pub(super) fn served(&self) -> Vec<&Row> {
         let is_served = |site: &&Row| {
             let is_wanted = site.fields.flag("serve") != Some(false);
-            let status = site.fields.text(&["status"]).filter(|_| crate::legend::is_of_plan(&site.fields));
+            let status = site.fields.text(&["status"]).filter(|_| is_of_plan(&site.fields));
             is_wanted
                 && status
                     .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)

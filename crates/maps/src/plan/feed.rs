@@ -3,7 +3,7 @@
 //! With no exchange it is fed from its median, where one would make the routes to all premises shortest.
 
 use super::atlas::{Atlas, Laid};
-use super::float;
+use crate::amounts::float;
 use crate::earth;
 use rayon::prelude::*;
 use std::collections::HashMap;

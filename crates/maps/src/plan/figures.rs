@@ -1,10 +1,11 @@
 //! Plans in a few figures each: what one costs more than another, and a table and a plot of many.
 
 use super::bill::{self, Bill};
-use super::decimal;
-use crate::gis::Fields;
-use crate::gis::write::{Layer, Row};
-use crate::lineage::Lineage;
+use crate::amounts::decimal;
+use crate::model::lineage::Lineage;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::Row;
+use crate::read::gis::{Attributes, Fields};
 use api::Decimal;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -199,7 +200,7 @@ impl Figures {
         let row = |plan: &Self| {
             let all =
                 serde_json::to_string(plan).ok().and_then(|json| serde_json::from_str::<Fields>(&json).ok());
-            let mut fields = crate::gis::Attributes::from(all.unwrap_or_default()).fields();
+            let mut fields = Attributes::from(all.unwrap_or_default()).fields();
             ["terms", "lineage"].into_iter().for_each(|name| fields.remove(name));
             let Difference { cost_change, proved, doubt, .. } = plan.difference_from(&plans[0]);
             let change = cost_change.filter(|_| doubt.is_none() || !plan.has_other_terms_than(&plans[0]));

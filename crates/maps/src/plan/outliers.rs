@@ -1,8 +1,9 @@
 //! The sites that a planner looks at first: the dearest, the farthest, and those that light will not reach.
 
-use super::{bill, float};
-use crate::gis::write::Row;
-use crate::legend::Finding;
+use super::bill;
+use crate::amounts::float;
+use crate::read::gis::write::Row;
+use crate::read::report::Finding;
 use rayon::prelude::*;
 
 const MOST_LISTED: usize = 10;

@@ -1,9 +1,10 @@
 //! One plan, cut into phases by budget. Each builds on the last, and takes the premises that are cheapest from there.
 
+use super::bill;
 use super::feed::Feed;
 use super::order::{self, Step};
 use super::runs::Run;
-use super::{bill, float};
+use crate::amounts::float;
 use steiner::format::Amount;
 
 /// A budget that needs more is likely to be in the wrong unit. The last phase takes the rest.

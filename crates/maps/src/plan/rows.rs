@@ -1,14 +1,16 @@
 //! The rows of a plan's cables and sites.
 
 use super::atlas::{Atlas, Laid, Town};
+use super::columns::{FEE, SITE_COLUMNS, to_centimetres, with_attributes};
 use super::feed::{Feed, Stop};
 use super::runs::{self, Run};
-use super::{SITE_COLUMNS, bill, decimal, phases, shares, to_centimetres, with_attributes};
+use super::{bill, phases, shares};
+use crate::amounts::decimal;
 use crate::earth;
-use crate::gis::Fields;
-use crate::gis::write::Row;
 use crate::parallel::in_order;
-use crate::sites::Site;
+use crate::read::gis::Fields;
+use crate::read::gis::write::Row;
+use crate::read::site::Site;
 use rayon::prelude::*;
 use std::collections::HashSet;
 
@@ -78,7 +80,7 @@ impl Atlas {
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
                 .with("cost_share", decimal(share))
-                .with(bill::FEE, stop.fee.and_then(decimal))
+                .with(FEE, stop.fee.and_then(decimal))
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
             (number, fields.tight())
         };

@@ -2,13 +2,16 @@
 //! changes its class, its name, its level or its price.
 
 use super::atlas::{Atlas, Laid};
-use super::feed::Feed;
-use super::{CABLE_COLUMNS, decimal, to_centimetres, with_attributes};
+use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
+use super::feed::{Feed, Node};
+use crate::amounts::decimal;
 use crate::earth::{self, Position};
-use crate::gis::Fields;
-use crate::gis::write::Row;
-use crate::legend::{OWN_TRENCH, RATE, Role, Stretch};
-use crate::roads::{Level, Quote, structure};
+use crate::model::legend::Stretch;
+use crate::price::quote::Quote;
+use crate::price::role::Role;
+use crate::read::gis::write::Row;
+use crate::read::gis::{Fields, OWN_TRENCH, RATE};
+use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
 use std::collections::HashMap;
@@ -113,7 +116,7 @@ fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Arc<Road<'a>>>> {
         }
         Arc::new(Road { fields, kind })
     };
-    let stretch = |(node, is_needed): (&super::feed::Node, bool)| {
+    let stretch = |(node, is_needed): (&Node, bool)| {
         atlas.stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)
     };
     let stretches = Vec::from_par_iter(feed.nodes.par_iter().zip(is_needed).map(stretch));

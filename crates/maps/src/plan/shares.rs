@@ -2,7 +2,7 @@
 //! on a tree (Megiddo, 1978).
 
 use super::feed::Feed;
-use super::float;
+use crate::amounts::apportion;
 use std::collections::BTreeMap;
 use steiner::format::Amount;
 
@@ -59,17 +59,4 @@ pub fn of(feed: &Feed) -> impl Iterator<Item = (usize, usize, Amount)> {
         };
         stops.into_iter().zip(shares).map(whole)
     })
-}
-
-/// Only the running total is rounded, so each is within one unit of the last place, and no cent is lost.
-pub fn apportion(shares: Vec<f64>, total: Amount) -> impl Iterator<Item = Amount> {
-    let (places, last) = (total.places().max(2) as usize, shares.iter().rposition(|&share| share > 0.0));
-    let (mut sum, mut paid, most) = (0.0, Amount::default(), float(&total));
-    let pay = move |(number, share): (usize, f64)| {
-        sum += share;
-        let due = Amount::parse(&format!("{sum:.places$}")).filter(|_| sum < most && Some(number) < last);
-        let due = due.map_or_else(|| total.clone(), |due| due.min(total.clone()));
-        Amount::parse(&due.change_from(&std::mem::replace(&mut paid, due.clone()))).unwrap_or_default()
-    };
-    shares.into_iter().enumerate().map(pay)
 }

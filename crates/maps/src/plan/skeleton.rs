@@ -1,9 +1,12 @@
 //! A plan's tree with its figures and no drawing, and the plan of a part of it.
 
-use super::feed::Feed;
-use super::{Atlas, Plan, float, status};
-use crate::gis::Fields;
-use crate::legend::Role;
+use super::atlas::Atlas;
+use super::draw::status;
+use super::feed::{Feed, Node};
+use super::layers::Plan;
+use crate::amounts::{decimal, float};
+use crate::price::role::Role;
+use crate::read::gis::Fields;
 use api::Answer;
 use std::collections::HashSet;
 use steiner::format::Amount;
@@ -40,7 +43,7 @@ impl Atlas {
             (Feed::new(self, &laid, &stops), |&vertex: &u32| self.instance.number_of(vertex));
         let terminals = HashSet::<u32>::from_iter(self.instance.graph().terminals().iter().map(number));
         let groups = HashSet::<u32>::from_iter(self.instance.sites().groups.iter().map(number));
-        let joint = |node: &super::feed::Node| {
+        let joint = |node: &Node| {
             let above =
                 node.parent.map(|(parent, edge)| (&feed.nodes[parent], self.stretch(laid[edge].edge)));
             Joint {
@@ -101,9 +104,7 @@ impl Plan {
     /// Gives the plan of a part its head. As ever, its cost is the spend and the revenue that is forgone.
     pub(crate) fn entitle(&mut self, name: &str, status: &str, note: String) {
         let cost: Amount = [&self.bill.total.spent.cost, &self.bill.forgone.revenue].into_iter().sum();
-        self.head =
-            Fields::default().with("name", name).with("status", status).with("cost", super::decimal(&cost));
-        self.notes.retain(|note| !crate::variant::is_of_pricing(note));
+        self.head = Fields::default().with("name", name).with("status", status).with("cost", decimal(&cost));
         self.notes.insert(0, note);
     }
 

@@ -1,10 +1,12 @@
 //! An earlier plan as a starting tree. One of this very instance names its edges. One that does not, but was drawn from
 //! these very lines, is traced point by point. Any other is matched by place, since vertex numbers change with the roads.
 
-use super::{Atlas, Drawing, bill};
+use super::atlas::Atlas;
+use super::bill;
+use super::drawing::Drawing;
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::legend::Role;
+use crate::price::role::Role;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The first is for roads that have not moved, where the second would also take in their neighbours.

@@ -1,6 +1,9 @@
 //! A plan carries its tree as the numbers of its edges, such as `1-5 9`. They mean something only in the instance that it names.
 
-use super::{Atlas, Drawing, bill, decimal};
+use super::atlas::Atlas;
+use super::bill;
+use super::drawing::Drawing;
+use crate::amounts::decimal;
 use api::Answer;
 
 pub fn write(mut edges: Vec<usize>) -> String {

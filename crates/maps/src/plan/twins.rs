@@ -1,8 +1,8 @@
 //! Which sites of two plans are the same. An id alone does not say, since it may be only the number of a row.
 
 use crate::earth;
-use crate::gis::write::Row;
 use crate::join::{Crowded, Index};
+use crate::read::gis::write::Row;
 use std::collections::HashMap;
 
 /// A site that keeps an id of its own may have been surveyed anew, or have another outline.

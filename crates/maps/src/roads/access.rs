@@ -1,18 +1,18 @@
 //! Where each site can be served from: by a drop from a road, or by cable that comes within reach.
 
-use super::Rules;
 use super::drops::{Drops, SPARE_METRES};
-use super::ground::Ground;
 use super::islands::{self, Net};
 use super::pieces::{Piece, Spot};
 use super::points::Point;
-use super::report::{Kind, Report};
+use super::rules::Rules;
 use super::streets::{Foot, Streets};
 use crate::earth::Plane;
 use crate::join::{Crowded, Index, TOUCH_METRES};
-use crate::legend::Role;
-use crate::place::Place;
-use crate::sites::Site;
+use crate::price::ground::Ground;
+use crate::price::role::Role;
+use crate::read::place::Place;
+use crate::read::report::{Kind, Report};
+use crate::read::site::Site;
 use crate::{Budget, ImportError};
 
 const BYTES_PER_TAP: usize = 500;

@@ -2,7 +2,7 @@
 
 use super::pieces::Piece;
 use super::ways::Way;
-use crate::legend::Role;
+use crate::price::role::Role;
 
 /// What counts as one road.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,14 +1,15 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
-use super::Rules;
 use super::chains::Tracing;
-use super::ground::Ground;
 use super::pieces::Piece;
 use super::points::Point;
+use super::rules::Rules;
 use super::streets::{Foot, Streets};
+use crate::earth;
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
-use crate::legend::Role;
-use crate::place::Place;
+use crate::price::ground::Ground;
+use crate::price::role::Role;
+use crate::read::place::Place;
 use std::collections::{HashMap, HashSet};
 
 /// No drop is this much longer than a site's shortest straight one, or the plan would leave the roads for the fields.
@@ -102,9 +103,7 @@ impl Drops<'_> {
         }
         front.sort_by_key(|other| (other.segment, other.share.abs().to_bits()));
         let ends = front.first().into_iter().chain(front.last()).copied();
-        Ok(ends
-            .filter(|end| !crate::earth::is_within(end.spot.at, foot.spot.at, FRONT_METRES / 2.0))
-            .collect())
+        Ok(ends.filter(|end| !earth::is_within(end.spot.at, foot.spot.at, FRONT_METRES / 2.0)).collect())
     }
 
     /// To each existing cable, so that none takes another's place. Beyond the first few, a drop is left out if it is of no use:
@@ -252,8 +251,7 @@ impl Drops<'_> {
                 && other.spot.at != foot.spot.at
                 && price(other) == price(&foot)
         };
-        let is_beside =
-            |other: &Foot| crate::earth::is_within(other.spot.at, foot.spot.at, APART * foot.metres);
+        let is_beside = |other: &Foot| earth::is_within(other.spot.at, foot.spot.at, APART * foot.metres);
         !nearer.iter().rev().any(leads_here) && !chosen.iter().any(is_beside)
     }
 

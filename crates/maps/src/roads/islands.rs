@@ -6,8 +6,8 @@ use super::pieces::Piece;
 use super::points::Point;
 use super::streets::Foot;
 use crate::join::{Crowded, TOUCH_METRES};
-use crate::legend::Role;
-use crate::place::Place;
+use crate::price::role::Role;
+use crate::read::place::Place;
 use crate::{Budget, ImportError};
 use std::collections::{BTreeMap, BTreeSet};
 

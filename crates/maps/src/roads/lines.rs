@@ -1,12 +1,12 @@
 //! Which of a layer's lines are roads on the ground. Each one that is left out is reported.
 
-use super::report::{Kind, Report};
-use super::tariffs::{CLASS, Tariffs};
 use crate::error::quote;
-use crate::gis::{Feature, Geometry, Purpose, Shape};
-use crate::legend::Role;
-use crate::tags::status::{self, Saying};
-use crate::tags::{self, HIGHWAY, Meaning, Tagged};
+use crate::price::role::Role;
+use crate::price::tariffs::Tariffs;
+use crate::read::gis::{Feature, Geometry, Purpose, Shape};
+use crate::read::report::{Kind, Report};
+use crate::read::tags::status::{self, Saying};
+use crate::read::tags::{self, CLASS, HIGHWAY, Meaning, Tagged};
 use crate::{Budget, ImportError};
 
 pub struct Sorter<'a> {

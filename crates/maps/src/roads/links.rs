@@ -3,14 +3,14 @@
 //! They are found from the streets alone, so a variant has the links that a new import would have.
 
 use super::chains::{self, Tracing};
-use super::ground::Ground;
 use super::pieces::{Piece, Spot};
-use super::report::{Kind, Report};
 use super::streets::{Foot, Segment, Streets};
 use super::ways::Way;
 use crate::earth::{self, Position};
 use crate::join::{Crowded, NEAR_METRES, TOUCH_METRES};
-use crate::legend::Role;
+use crate::price::ground::Ground;
+use crate::price::role::Role;
+use crate::read::report::{Kind, Report};
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
 use std::collections::HashSet;

@@ -1,147 +1,17 @@
-//! A road network and the sites beside it become an instance file.
+//! Priced lines become streets that sites can be served from.
 //!
-//! Lines are read and priced (`ways`), joined into a graph (`streets`, `links`), and tapped by sites (`access`). A road that
-//! cannot be used fails nothing else, and is never dropped without a word (`report`).
+//! Lines are sorted and priced (`ways`), joined into a graph (`streets`, `links`), and tapped by sites (`access`). A road that
+//! cannot be used fails nothing else, and is never dropped without a word.
 
-mod access;
-mod barriers;
-mod chains;
-mod connected;
-mod drops;
-mod ground;
-pub(crate) mod insides;
-mod instance;
+pub mod access;
+pub mod chains;
+pub mod drops;
 mod islands;
 mod legs;
-mod level;
 mod lines;
-mod links;
-mod pieces;
-mod points;
-mod recipe;
-mod report;
-mod spare;
-mod spurs;
-mod streets;
-mod tariffs;
-pub(crate) mod tips;
-mod ways;
-
-pub(crate) use instance::Drafted;
-pub(crate) use level::{Level, structure};
-pub(crate) use recipe::Recipe;
-pub(crate) use tariffs::{CROSSES, Quote};
-
-use crate::avoid::Areas;
-use crate::gis::{Dataset, Format, Purpose, Region};
-use crate::import::{Import, Imported, Rules};
-use crate::legend::Entry;
-use crate::sites::{Site, Sites};
-use crate::table::{DecimalMark, Table};
-use crate::{Budget, ImportError, tags};
-use barriers::Barriers;
-use ground::Ground;
-use report::{Kind, Report};
-use std::collections::HashSet;
-use streets::Streets;
-use tariffs::Tariffs;
-
-const OSM_CREDIT: &str = "© OpenStreetMap contributors, ODbL.";
-
-/// What has been read and joined, before any site has its drops.
-pub(crate) struct Survey {
-    streets: Streets,
-    pub sites: Vec<Site>,
-    ground: Ground,
-    rules: Rules,
-    report: Report,
-    /// Where the data is from, and what was assumed in reading it.
-    notes: Vec<String>,
-    /// A variant may have nothing to serve, or no way to serve it. In an import that is a mistake.
-    is_variant: bool,
-}
-
-impl Import<'_> {
-    pub(crate) fn along_roads(
-        &self,
-        roads: &Dataset,
-        sites: &Dataset,
-        budget: &Budget,
-    ) -> Result<Imported, ImportError> {
-        self.rules.check()?;
-        let (reader, mut report) = (self.reader(budget), Report::default());
-        let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
-        let credit = [roads, sites].iter().any(is_osm).then_some(OSM_CREDIT);
-        let mut sites = Sites::read(sites, "sites", Some(roads), &self.hints, budget)?;
-        let has_commas = sites.table.places_have(DecimalMark::Comma);
-        let read_tariffs = |dataset| {
-            let table = Table::read(dataset, "tariffs", Purpose::Roads, &self.hints, budget)?;
-            Tariffs::read(table.beside_places(has_commas), budget)
-        };
-        let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
-        let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
-        let mut sites = tidy(sites, &mut report);
-        let region = Region::of(sites.iter().filter_map(|site| site.at));
-        let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
-        let mut ways = ways::Ways::default();
-        let assumed = ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
-        for existing in &self.existing {
-            let cables = reader.read_near(existing, Purpose::Cables, &region)?;
-            let cables = tags::read_all(cables, existing.file.name, budget)?;
-            connected::mark(&mut sites, existing, &cables, reader)?;
-            let added = ways.add_existing(cables, &tariffs, &mut report);
-            added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
-        }
-        let mut barriers = if is_osm(&roads) {
-            reader.read_all(roads, Purpose::Barriers)?
-        } else {
-            std::mem::take(&mut ways.barriers)
-        };
-        if let Some(dataset) = &self.barriers {
-            let given = reader.read_near(dataset, Purpose::Barriers, &region)?;
-            barriers.extend(tags::read_all(given, dataset.file.name, budget)?);
-        }
-        let barriers = Barriers::of(barriers, std::mem::take(&mut ways.closed));
-        let doubts = tariffs.report_unused(&barriers.all, &mut report).map_err(|fault| {
-            ImportError::in_file(self.tariffs.as_ref().map_or("", |sheet| sheet.file.name), fault)
-        })?;
-        let streets = Streets::join(ways, budget, &mut report)?;
-        let ground = Ground::new(areas, barriers, tariffs);
-        let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
-        let survey = Survey {
-            streets,
-            sites,
-            ground,
-            rules: self.rules,
-            report,
-            notes: credits.chain(notes).chain(assumed).collect(),
-            is_variant: false,
-        };
-        let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;
-        remarks.extend(remark);
-        let warnings = [doubts, warnings].concat();
-        let findings = draft
-            .legend
-            .iter()
-            .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
-        let report = Some(crate::plan::report_layer(findings));
-        Ok(Imported { file: draft.file(self.name), remarks, warnings, obstacle: None, report })
-    }
-}
-
-/// Gives each an id of its own.
-fn tidy(sites: Sites, report: &mut Report) -> Vec<Site> {
-    let (twins, mut all) = (sites.twins(), sites.all);
-    all.iter_mut().for_each(|site| site.at = site.at.map(crate::earth::to_centimetres));
-    let mut ids: HashSet<_> = all.iter().map(|site| site.id.clone()).collect();
-    for [twin, _] in twins {
-        let Site { id, at, .. } = &mut all[twin];
-        let mut own = format!("{id}#{}", twin + 1);
-        while !ids.insert(own.clone()) {
-            own.push('#');
-        }
-        report.add(Kind::Renamed, &format!("site {id}"), format!("its id is taken, so it is {own}"), *at);
-        *id = own;
-    }
-    all
-}
+pub mod links;
+pub mod pieces;
+pub mod points;
+pub mod rules;
+pub mod streets;
+pub mod ways;

@@ -3,18 +3,19 @@
 use super::chains::{self, Tracing};
 use super::legs::Legs;
 use super::pieces::{Piece, SAME_METRES, Spot};
-use super::report::{Kind, Report};
 use super::ways::{Way, Ways};
 use crate::earth::Position;
 use crate::join::{self, Crowded, Index, Joined};
-use crate::legend::Role;
-use crate::place::Place;
+use crate::price::role::Role;
+use crate::read::place::Place;
+use crate::read::report::{Kind, Report};
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::{Deref, RangeInclusive};
 
 const BYTES_PER_FINDING: usize = 600;
+
 /// One of the [legs](super::legs), by its number.
 pub type Segment = usize;
 

@@ -1,19 +1,20 @@
 //! Roads and existing cables, priced and ready to be joined.
 
-use super::barriers::Barrier;
-use super::level::{self, Level};
 use super::lines::{Sorter, unnamed};
-use super::report::{Kind, Report};
-use super::tariffs::{CLASS, DROP, EXISTING, Tariffs};
 use crate::ImportError;
-use crate::avoid::Areas;
 use crate::earth::{self, Position};
 use crate::error::quote;
-use crate::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader};
 use crate::join::Line;
-use crate::legend::{Role, strip_plan};
-use crate::tags::status::{self, Status};
-use crate::tags::{self, Tagged};
+use crate::price::avoid::Areas;
+use crate::price::barriers::Barrier;
+use crate::price::role::Role;
+use crate::price::row::{DROP, EXISTING};
+use crate::price::tariffs::Tariffs;
+use crate::read::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, strip_plan};
+use crate::read::report::{Kind, Report};
+use crate::read::tags::level::{self, Level};
+use crate::read::tags::status::{self, Status};
+use crate::read::tags::{self, CLASS, Tagged};
 use std::collections::HashSet;
 
 /// For a line that an area has cut off.

@@ -1,5 +1,6 @@
 //! Routes that are drawn as lines: joined where they meet, with each cost shared out among a line's pieces.
 
+use super::examples::list;
 use super::network::{Network, Route};
 use crate::earth::Position;
 use crate::join::{self, Crowded, Gap, Joined, Line};
@@ -10,7 +11,6 @@ use steiner::graph::TOO_DEAR;
 pub const REACH_METRES: f64 = 50.0;
 /// Costs get this many more decimal places when a line is cut, so that a cost of 1 can be shared out too.
 const FINER_PLACES: u32 = 3;
-const MOST_EXAMPLES: usize = 5;
 
 pub struct Drawn {
     /// Its number in the file.
@@ -142,14 +142,6 @@ fn notes(joined: &Joined, network: &Network, drawn: &[Drawn]) -> Vec<String> {
         "There may be more crossings that were not joined: too many lines overlap to look at them all.";
     let more = (!joined.crossings.is_complete).then(|| more.to_owned());
     [cut, snaps, misses, dead_ends, crossings, more].into_iter().flatten().collect()
-}
-
-/// How many cases there are, and the first few.
-pub fn list(title: &str, cases: impl ExactSizeIterator<Item = String>) -> Option<String> {
-    let count = cases.len();
-    let such_as = if count > MOST_EXAMPLES { "such as " } else { "" };
-    let examples = cases.take(MOST_EXAMPLES).collect::<Vec<_>>().join("; ");
-    (count > 0).then(|| format!("{title}: {count} ({such_as}{examples})."))
 }
 
 fn spot([longitude, latitude]: Position) -> String {

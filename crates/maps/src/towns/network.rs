@@ -1,11 +1,14 @@
 //! What has been read or proposed, and its instance file.
 
-use crate::avoid::Areas;
-use crate::draft::{Cost, Demand, Draft, Edge};
+use super::examples;
 use crate::earth::Position;
 use crate::error::quote;
-use crate::gis::Region;
-use crate::legend::{Entry, Role, Stretch};
+use crate::model::draft::{Cost, Draft, Edge};
+use crate::model::legend::{Entry, Stretch};
+use crate::price::avoid::Areas;
+use crate::price::role::Role;
+use crate::read::gis::Region;
+use crate::read::site::Demand;
 use crate::{Budget, ImportError};
 use steiner::format::Scale;
 
@@ -78,7 +81,7 @@ impl Network {
         let mut enters = enters.into_iter();
         let gone = Vec::from_iter(self.routes.extract_if(.., |_| enters.next() == Some(true)));
         let gone = gone.into_iter().map(|route| route.ends.map(|end| self.name(end)).join(" to "));
-        Ok(super::lines::list("Routes that enter an area to avoid, and were left out", gone))
+        Ok(examples::list("Routes that enter an area to avoid, and were left out", gone))
     }
 
     pub fn draft(self, notes: Vec<String>) -> Draft {

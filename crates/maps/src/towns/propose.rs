@@ -16,6 +16,7 @@ const STEPS_PER_DEGREE: f64 = 1e5;
 const ROUNDS_OF_JUNCTIONS: usize = 2;
 
 type Mesh = DelaunayTriangulation<Point2<f64>, (), (), (), HierarchyHintGenerator<f64>>;
+
 /// Each has its lower end first.
 type Pairs = BTreeSet<[usize; 2]>;
 

@@ -1,16 +1,17 @@
 //! The files of routes and of existing cable.
 
+use super::examples;
 use super::lines::{Drawn, REACH_METRES};
 use super::network::{Network, Route};
+use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::error::{ImportError, quote};
-use crate::gis::{Fields, Shape};
+use crate::error::quote;
 use crate::join::Index;
-use crate::legend::is_of_plan;
-use crate::sheet::without_zero;
-use crate::table::columns::{COST, Column, FROM, REVERSE_COST, SOURCE, TARGET, TO};
-use crate::table::{Row, Table};
-use crate::tags::status::{self, Status};
+use crate::read::gis::{Fields, Shape, is_of_plan};
+use crate::read::sheet::columns::{COST, Column, FROM, REVERSE_COST, SOURCE, TARGET, TO};
+use crate::read::sheet::without_zero;
+use crate::read::table::{Row, Table};
+use crate::read::tags::status::{self, Status};
 use std::collections::HashMap;
 use steiner::format::Scale;
 
@@ -43,7 +44,7 @@ pub fn read(
     network.scale = scale;
     let closed = table.rows.iter().zip(&costs).filter(|(_, cost)| cost.is_none());
     let closed = Vec::from_iter(closed.map(|(row, _)| table.row_name(row.number)));
-    notes.extend(super::lines::list(
+    notes.extend(examples::list(
         "Edges with a negative cost each way, which were left out",
         closed.into_iter(),
     ));

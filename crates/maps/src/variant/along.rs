@@ -1,5 +1,6 @@
 //! The edges that run along a line. A plan's cable is one: it passes many places at which its road is cut.
 
+use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::plan::Cover;
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ fn cover(courses: &[Course]) -> Cover {
 }
 
 fn covered_metres(cover: &Cover, polyline: &[Position]) -> Result<f64, String> {
-    let parts = cover.split(polyline, SAME_METRES).map_err(|fault| crate::ImportError::from(fault).0)?;
+    let parts = cover.split(polyline, SAME_METRES).map_err(|fault| ImportError::from(fault).0)?;
     Ok(parts.iter().filter(|part| part.is_covered).map(|part| earth::length(&part.polyline)).sum())
 }
 

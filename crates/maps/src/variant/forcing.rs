@@ -5,8 +5,9 @@
 
 use super::routes::Routes;
 use crate::ImportError;
-use crate::draft::{Cost, Demand, Draft, Edge};
-use crate::legend::Entry;
+use crate::model::draft::{Cost, Draft, Edge};
+use crate::model::legend::Entry;
+use crate::read::site::Demand;
 use std::collections::BTreeSet;
 
 /// Returns what was done, in words.

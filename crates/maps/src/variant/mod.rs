@@ -12,12 +12,15 @@ mod routes;
 mod sites;
 mod trend;
 
-use crate::draft::Draft;
+pub use notes::is_of_pricing;
+
 use crate::import::Imported;
-use crate::legend::Entry;
-use crate::lineage::Lineage;
+use crate::model::draft::Draft;
+use crate::model::insides;
+use crate::model::legend::Entry;
+use crate::model::lineage::Lineage;
+use crate::model::survey::Drafted;
 use crate::plan::{Atlas, Drawing};
-use crate::roads::{Drafted, Recipe, insides};
 use crate::{Budget, ImportError};
 use serde::Deserialize;
 use std::collections::HashSet;
@@ -25,8 +28,6 @@ use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::{Amount, start};
 use trend::Trend;
-
-pub(crate) use notes::is_of_pricing;
 
 /// The texts are as `gridwise what-if --help` explains them.
 #[derive(Default, Deserialize)]
@@ -106,7 +107,7 @@ impl Change {
         if words.len() == before {
             return Err(ImportError("name a change".into()));
         }
-        let reach = recipe(&draft).and_then(|recipe| recipe.rules.reach);
+        let reach = draft.recipe().and_then(|recipe| recipe.rules.reach);
         insides::complete(&mut draft, reach, budget)?;
         imported.obstacle = draft.obstacle();
         let cut_off = notes::cut_off(&draft).filter(|now| Some(now) != was_cut_off.as_ref());
@@ -174,13 +175,6 @@ impl Change {
         }
         Ok(())
     }
-}
-
-fn recipe(draft: &Draft) -> Option<&Recipe> {
-    draft
-        .legend
-        .iter()
-        .find_map(|entry| if let Entry::Recipe(recipe) = entry { Some(&**recipe) } else { None })
 }
 
 impl Variant {

@@ -1,9 +1,9 @@
 //! What a variant says of itself. The next change takes all of that out, and says anew what is still so.
 
-use crate::draft::{Demand, Draft, NO_PLAN};
-use crate::legend::Entry;
-use crate::lineage::Lineage;
-use crate::sites::FORGONE_NOTE;
+use crate::model::draft::{Draft, NO_PLAN};
+use crate::model::legend::Entry;
+use crate::model::lineage::Lineage;
+use crate::read::site::{Demand, FORGONE_NOTE};
 
 /// The page looks for a job's relatives among those with this note.
 const VARIANT: &str = "Variant of `";

@@ -1,11 +1,12 @@
 //! A variant that is imported again must differ from its original by the change alone. So the original's graph must be what its
 //! recipe gives today.
 
-use crate::draft::{Demand, Draft};
-use crate::earth;
-use crate::legend::Entry;
-use crate::roads::Recipe;
-use crate::{Budget, ImportError};
+use crate::model::draft::Draft;
+use crate::model::legend::Entry;
+use crate::model::recipe::Recipe;
+use crate::model::{stamp, tips};
+use crate::read::site::Demand;
+use crate::{Budget, ImportError, earth};
 use steiner::Instance;
 
 pub const NEW_RULES: &str = "The original is from an older release, which found other drops. To prove the difference, import it again first.";
@@ -18,7 +19,7 @@ pub fn recipe(draft: &Draft) -> Result<Recipe, ImportError> {
     if draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_))) {
         return Err(ImportError("change the original first, and then force or ban its routes".into()));
     }
-    super::recipe(draft).filter(|recipe| recipe.is_current()).cloned().ok_or_else(too_old)
+    draft.recipe().filter(|recipe| recipe.is_current()).cloned().ok_or_else(too_old)
 }
 
 /// An older file is from a time of other rules, which may or may not matter on its map. So it is imported again as it is.
@@ -28,8 +29,8 @@ pub fn is_as_today(
     draft: &Draft,
     budget: &Budget,
 ) -> Result<bool, ImportError> {
-    match crate::stamp::fits(file) {
-        Some(true) if super::recipe(draft).is_some_and(Recipe::has_todays_rules) => Ok(true),
+    match stamp::fits(file) {
+        Some(true) if draft.recipe().is_some_and(Recipe::has_todays_rules) => Ok(true),
         Some(false) => Err(ImportError(
             "its graph was edited by hand, and this change would undo that; import it again".into(),
         )),
@@ -52,7 +53,7 @@ fn edges(draft: &Draft) -> Vec<([Option<[u64; 2]>; 2], u64)> {
         Vec::from_iter(draft.edges.iter().map(|edge| (edge.ends.map(place), draft.units(&edge.cost))));
     // Where nothing must be served, which free edges are needed rests on a guess, and that on the numbers.
     if demands(draft).all(|(_, demand)| matches!(demand, Demand::Prize(_))) {
-        let tips = crate::roads::tips::all(draft);
+        let tips = tips::all(draft);
         let mut is_sure = draft.edges.iter().map(|edge| tips.contains_key(&edge.ends[1]));
         all.retain(|&(_, cost)| is_sure.next() == Some(true) || cost > 0);
     }

@@ -2,9 +2,11 @@
 //! serves (Everett, 1963).
 
 use crate::ImportError;
-use crate::draft::{Demand, Draft};
+use crate::amounts::decimal;
 use crate::error::quote;
-use crate::legend::Entry;
+use crate::model::draft::Draft;
+use crate::model::legend::Entry;
+use crate::read::site::Demand;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use steiner::format::Amount;
 
@@ -61,9 +63,7 @@ pub fn apply(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
     if !draft.legend.iter().any(|entry| entry.site().is_some()) {
         for &town in options.keys() {
             let Demand::Prize(revenue) = &draft.demands[&town] else { continue };
-            draft.legend.extend(
-                crate::plan::decimal(revenue).map(|revenue| Entry::Revenue(town as u32 + 1, revenue)),
-            );
+            draft.legend.extend(decimal(revenue).map(|revenue| Entry::Revenue(town as u32 + 1, revenue)));
         }
     }
     let offer = |draft: &mut Draft, price: &Amount| {

@@ -1,12 +1,14 @@
 //! The route that a change names, by its ends, by a place or by its course.
 
 use super::along::{self, Course, SAME_METRES};
-use crate::draft::{Cost, Draft, Edge};
+use crate::ImportError;
 use crate::earth::{self, Plane, Position};
-use crate::error::{ImportError, quote};
-use crate::legend::{Entry, Role, Stretch};
-use crate::place::Buildings;
-use crate::roads::tips;
+use crate::error::quote;
+use crate::model::buildings::Buildings;
+use crate::model::draft::{Cost, Draft, Edge};
+use crate::model::legend::{Entry, Stretch};
+use crate::model::tips;
+use crate::price::role::Role;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use steiner::format::Amount;
 

@@ -2,11 +2,12 @@
 
 use super::forcing::set_demand;
 use super::routes::{place, vertex};
-use crate::draft::{Demand, Draft};
-use crate::earth;
-use crate::error::{ImportError, quote};
-use crate::legend::Entry;
-use crate::sites::Site;
+use crate::amounts::decimal;
+use crate::error::quote;
+use crate::model::draft::Draft;
+use crate::model::legend::Entry;
+use crate::read::site::{Demand, Site};
+use crate::{ImportError, earth};
 use api::Decimal;
 use std::collections::HashSet;
 use steiner::format::Amount;
@@ -97,7 +98,7 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
 /// A town that is required, or on a forced route, is a terminal, and its revenue is in the legend.
 fn revenue(draft: &Draft, town: usize) -> Option<Decimal> {
     match draft.demands.get(&town) {
-        Some(Demand::Prize(prize)) => crate::plan::decimal(prize),
+        Some(Demand::Prize(prize)) => decimal(prize),
         _ => draft.legend.iter().find_map(|entry| match entry {
             Entry::Held(own, Some(revenue)) | Entry::Revenue(own, revenue) if *own as usize == town + 1 => {
                 Some(revenue.clone())

@@ -4,7 +4,7 @@
 //! optimum then moves the wrong way, the difference is not that of the change, and is never called proved.
 
 use crate::earth::Position;
-use crate::sites::Site;
+use crate::read::site::Site;
 
 pub struct Trend {
     pub may_rise: bool,
@@ -56,7 +56,7 @@ impl Trend {
         }
     }
 
-    /// The variant's [`crate::lineage::Lineage::trend`], from its parent's.
+    /// The variant's [`crate::model::lineage::Lineage::trend`], from its parent's.
     pub fn after(&self, before: i32) -> i32 {
         let own = i32::from(self.may_rise) - i32::from(self.may_fall);
         if own == before.signum() { before.saturating_add(own) } else { own }

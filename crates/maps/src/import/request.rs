@@ -1,0 +1,54 @@
+//! What an import is given, from the command line or the page, and what it gives back.
+
+use crate::Budget;
+use crate::read::gis::write::Layer;
+use crate::read::gis::{Dataset, Reader};
+use crate::read::table::Hints;
+use crate::roads::rules::Rules;
+
+/// Either `roads` and `sites`, or `towns`.
+#[derive(Default)]
+pub struct Import<'a> {
+    pub name: &'a str,
+    /// Where the data is from. Every plan carries it.
+    pub attribution: Option<&'a str>,
+    pub hints: Hints,
+    /// Cable that is built already.
+    pub existing: Vec<Dataset<'a>>,
+    pub avoid: Option<Dataset<'a>>,
+
+    pub roads: Option<Dataset<'a>>,
+    pub sites: Option<Dataset<'a>>,
+    pub tariffs: Option<Dataset<'a>>,
+    /// Rivers and railways, besides those of an extract of OpenStreetMap that has the roads.
+    pub barriers: Option<Dataset<'a>>,
+    pub rules: Rules,
+
+    pub towns: Option<Dataset<'a>>,
+    /// Without them, straight lines between neighbouring towns are proposed.
+    pub routes: Option<Dataset<'a>>,
+    /// Whether a junction is proposed too, wherever one would shorten the cable between three neighbours.
+    pub junctions: bool,
+    /// Of proposed routes. Without it a kilometre costs 1.
+    pub price_per_km: Option<f64>,
+}
+
+impl Import<'_> {
+    pub(crate) fn reader<'a>(&'a self, budget: &'a Budget) -> Reader<'a> {
+        Reader { crs: self.hints.crs.as_ref(), budget }
+    }
+}
+
+#[derive(Default)]
+pub struct Imported {
+    /// A SteinLib file.
+    pub file: String,
+    /// What was read and joined, and whether the routes were only proposed.
+    pub remarks: Vec<String>,
+    /// What may be a mistake in the files.
+    pub warnings: Vec<String>,
+    /// Why the towns cannot all be joined.
+    pub obstacle: Option<String>,
+    /// What was skipped, joined or out of reach, if the import was of roads.
+    pub report: Option<Layer>,
+}

@@ -1,0 +1,170 @@
+//! Towns and candidate routes, as sheets or layers, become an instance file.
+
+use super::request::{Import, Imported};
+use crate::amounts::decimal;
+use crate::error::quote;
+use crate::join::bytes_of_cuts;
+use crate::model::legend::Entry;
+use crate::price::avoid::Areas;
+use crate::read::gis::{Dataset, Purpose};
+use crate::read::sheet::columns::SERVE;
+use crate::read::site::{FORGONE_NOTE, Site};
+use crate::read::sites::Sites;
+use crate::read::table::{DecimalMark, Rival, Table};
+use crate::towns::network::{Network, Town};
+use crate::towns::{examples, lines, propose, routes};
+use crate::{Budget, ImportError};
+
+/// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
+const BYTES_PER_TOWN: usize = 900;
+const BYTES_WITH_JUNCTIONS: usize = 3500;
+const PRICES_PER_KM: std::ops::RangeInclusive<f64> = 1e-18..=1e9;
+const NO_LINE: &str = "expected a line, found a point or an area";
+
+/// What is said of the files: in every plan, and only now.
+#[derive(Default)]
+struct Words {
+    notes: Vec<String>,
+    remarks: Vec<String>,
+    /// What a plan shows of a town, and the solver has no use for.
+    legend: Vec<Entry>,
+}
+
+/// What the file of towns shows of the files that refer to it.
+struct Signs {
+    has_commas: bool,
+    /// Properties that their `from` and `to` may mean as well.
+    rivals: Vec<Rival>,
+}
+
+impl Import<'_> {
+    pub(crate) fn between_towns(&self, towns: &Dataset, budget: &Budget) -> Result<Imported, ImportError> {
+        let mut words = Words::default();
+        let (towns, signs) = budget.for_now(|| self.read_towns(towns, &mut words, budget))?;
+        let mut network = Network::new(towns);
+        let per_town = if self.junctions { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
+        budget
+            .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
+        self.add_routes(&mut network, &signs, &mut words, budget)?;
+        let areas = Areas::read(self.avoid.as_ref(), self.reader(budget), &network.region())?;
+        words.notes.extend(network.avoid(&areas, budget)?);
+        let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
+        let is_in_km = has_revenues && self.routes.is_none() && self.price_per_km.is_none();
+        let warning =
+            "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
+        let remarks = [vec![network.summary()], words.notes.clone(), words.remarks].concat();
+        words.notes.extend(self.attribution.map(str::to_owned));
+        let mut draft = network.draft(words.notes);
+        draft.legend.extend(words.legend);
+        Ok(Imported {
+            file: draft.file(self.name),
+            remarks,
+            warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
+            obstacle: draft.obstacle(),
+            report: None,
+        })
+    }
+
+    fn read_towns(
+        &self,
+        towns: &Dataset,
+        words: &mut Words,
+        budget: &Budget,
+    ) -> Result<(Vec<Town>, Signs), ImportError> {
+        let towns = Sites::read(towns, "towns", self.routes.as_ref(), &self.hints, budget)?;
+        towns.require_ids()?;
+        let Sites { all, table, remark } = towns;
+        table.each(|row| match table.cell(row, SERVE) {
+            serve if table.has(SERVE) && serve.text.is_empty() => Err(serve.expected("1 or 0")),
+            _ => Ok(()),
+        })?;
+        let unwanted = all.iter().filter(|town| town.revenue.is_some() && town.demand().is_none());
+        let unwanted = unwanted.map(|town| quote(&town.name)).collect::<Vec<_>>().into_iter();
+        words.notes.extend(examples::list(
+            "Towns whose revenue was not imported, since their `serve` was 0",
+            unwanted,
+        ));
+        words.notes.extend(all.iter().any(|town| town.prize().is_some()).then(|| FORGONE_NOTE.into()));
+        for (town, vertex) in all.iter().zip(1..) {
+            let sure = town.revenue.as_ref().filter(|_| town.prize().is_none());
+            words.legend.extend(sure.and_then(decimal).map(|sure| Entry::Revenue(vertex, sure)));
+            words.legend.extend(town.premises.map(|premises| Entry::Premises(vertex, premises)));
+            words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
+        }
+        words.notes.extend(table.notes.iter().cloned());
+        words.remarks.extend(remark);
+        let town = |(site, row): (Site, _)| {
+            let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
+            Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
+        };
+        let towns = all.into_iter().zip(&table.rows).map(town).collect::<Result<_, ImportError>>()?;
+        Ok((
+            towns,
+            Signs { has_commas: table.places_have(DecimalMark::Comma), rivals: table.rivals_of_numbers() },
+        ))
+    }
+
+    fn add_routes(
+        &self,
+        network: &mut Network,
+        signs: &Signs,
+        words: &mut Words,
+        budget: &Budget,
+    ) -> Result<(), ImportError> {
+        let mut drawn = Vec::new();
+        if let Some(given) = &self.routes {
+            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?
+                .beside_places(signs.has_commas);
+            table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
+            words.remarks.extend(table.unread(&routes::columns(&table))?);
+            check_place(&table, network, signs)?;
+            drawn.extend(routes::read(&table, network, &mut words.notes)?);
+            words.notes.extend(table.notes);
+        } else {
+            let price = self.price_per_km.unwrap_or(1.0);
+            if !PRICES_PER_KM.contains(&price) {
+                let (least, most) = PRICES_PER_KM.into_inner();
+                return Err(ImportError(format!("a kilometre's price is above 0: from {least:e} to {most}")));
+            }
+            propose::routes(network, self.junctions, price, budget)?;
+            words.notes.insert(0, propose::caveat(self.price_per_km, network.scale));
+        }
+        let mut built = 0;
+        for existing in &self.existing {
+            let mut table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
+            table.refuse_strays(existing, self.towns.as_ref(), NO_LINE)?;
+            check_place(&table, network, signs)?;
+            words.notes.extend(routes::leave_out_unbuilt(&mut table));
+            drawn.extend(routes::read_existing(&table, network)?);
+            built += table.rows.len();
+        }
+        words
+            .notes
+            .extend(self.existing.first().map(|_| format!("Existing cables, which cost nothing: {built}.")));
+        if !drawn.is_empty() {
+            let positions = drawn.iter().map(|line| line.polyline.len()).sum();
+            budget.spend(bytes_of_cuts(positions, network.towns.len()))?;
+            let file = self.routes.as_ref().or(self.existing.first()).map_or("", |lines| lines.file.name);
+            let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
+            words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
+        }
+        Ok(())
+    }
+}
+
+/// Whether it is sure where each row lies, by its line or else by its towns.
+fn check_place(table: &Table, network: &Network, signs: &Signs) -> Result<(), ImportError> {
+    let undrawn = || table.rows.iter().filter(|row| row.geometry.is_none());
+    let ends = routes::ends(table);
+    let ids = || Vec::from_iter(undrawn().flat_map(|row| ends.map(|end| table.cell(row, end).text)));
+    let rival = signs.rivals.iter().find(|rival| rival.is_other_reading_of(&ids()));
+    if let Some((rival, row)) = rival.zip(undrawn().next()) {
+        let rival = quote(&rival.name);
+        let fault = format!(
+            "the towns have no property `id`, so this may mean their {rival} or their features' numbers; give them one"
+        );
+        return Err(table.row_fault(row, &fault));
+    }
+    let parts = table.rows.iter().flat_map(|row| &row.geometry).flat_map(|geometry| &geometry.parts);
+    network.region().check(table.file, parts.map(Vec::as_slice))
+}

@@ -1,0 +1,23 @@
+//! Where the edges of a building begin.
+
+use crate::earth::Position;
+use crate::read::place::{Outline, Place};
+use crate::read::site::Site;
+use std::collections::HashMap;
+
+/// An instance's buildings, by their vertices in its own numbers. Such a vertex is in the middle, and its edges begin at the walls.
+#[derive(Default)]
+pub struct Buildings(HashMap<u32, Outline>);
+
+impl Buildings {
+    pub fn add(&mut self, site: &Site) {
+        self.0.extend(
+            site.vertex.filter(|_| !site.outline.is_empty()).map(|vertex| (vertex, site.outline.clone())),
+        );
+    }
+
+    /// Where an edge begins on the ground, if it leads from this vertex and between these positions.
+    pub fn start(&self, vertex: u32, [from, to]: [Position; 2]) -> Position {
+        self.0.get(&vertex).map_or(from, |outline| Place::new(from, outline).drop_to(to)[0])
+    }
+}

@@ -1,0 +1,210 @@
+//! A site is served by any cable within its reach, but it has edges only to the *rim*, where the roads enter its circle. Any
+//! plan that is partly outside the circle passes the rim. So the vertices inside get edges only where a best plan might
+//! never cross it: beside an exchange, or where the whole plan might be that small.
+
+use super::draft::Draft;
+use super::legend::{Entry, Stretch};
+use super::spurs::{self, Spurs};
+use super::tips;
+use crate::earth::{self, Plane, Position};
+use crate::join::Index;
+use crate::read::site::Demand;
+use crate::{Budget, ImportError};
+use pathfinding::directed::dijkstra::dijkstra_all;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, HashSet};
+use steiner::format::Amount;
+
+const BYTES_PER_EDGE: usize = 200;
+/// A plan is tried from so many sites.
+const STARTS: usize = 5;
+/// For distances and sums that are not exact.
+const MARGIN: f64 = 1.01;
+
+struct Map<'a> {
+    draft: &'a Draft,
+    /// With the edges' costs in units.
+    neighbours: Vec<Vec<(usize, u64)>>,
+    reach: f64,
+    spurs: Spurs,
+}
+
+/// It may be called again after a change, and adds only what is missing.
+pub fn complete(draft: &mut Draft, reach: Option<f64>, budget: &Budget) -> Result<(), ImportError> {
+    reach.iter().try_for_each(|&reach| add_edges(draft, reach, budget))?;
+    if reach.is_some() || !draft.fees.is_empty() {
+        spurs::anchor(draft, |draft| Map::new(draft, reach.unwrap_or(0.0)).has_a_rich_spur());
+    }
+    Ok(())
+}
+
+fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
+    let map = Map::new(draft, reach);
+    let trunk = trunk(draft, &tips::all(draft));
+    let mut added = Vec::new();
+    // A drop is forced by being its site's only edge.
+    let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
+        Entry::Forced(edge, stub) if edge == stub => Some(draft.edges.get(edge.checked_sub(1)?)?.ends[0]),
+        _ => None,
+    }));
+    for site in map.may_hold_a_plan(budget)?.into_iter().filter(|site| !held.contains(site)) {
+        budget.go_on()?;
+        let (plane, known) = (Plane::at(map.at(site)), &map.neighbours[site]);
+        let known: HashSet<_> = known.iter().map(|&(vertex, _)| vertex).collect();
+        // A site at an exchange's own point needs no cable.
+        if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
+            continue;
+        }
+        let mut inside = trunk.around(map.at(site), reach)?;
+        inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
+        inside.sort_unstable();
+        budget.spend(BYTES_PER_EDGE * inside.len())?;
+        added.extend(inside.into_iter().map(|vertex| [site, vertex]));
+    }
+    added.into_iter().for_each(|ends| draft.add_edge(ends, 0));
+    Ok(())
+}
+
+/// The vertices of the cable that serves sites. A tip has its own edges, and an exchange alone is no cable.
+fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
+    let mut vertices = Vec::new();
+    for entry in &draft.legend {
+        if let Entry::Stretch(Stretch((first, count), ..)) = entry {
+            let edges = draft.edges.iter().skip(first.saturating_sub(1)).take(*count);
+            vertices.extend(edges.flat_map(|edge| edge.ends));
+        }
+    }
+    vertices.sort_unstable();
+    vertices.dedup();
+    vertices.retain(|own| {
+        !draft.groups.contains(own)
+            && !tips.contains_key(own)
+            && draft.demands.get(own) != Some(&Demand::Root)
+    });
+    let places = vertices.into_iter().filter_map(|vertex| Some(([draft.positions[vertex]?; 2], vertex)));
+    Index::new(places).for_wide_searches()
+}
+
+impl<'a> Map<'a> {
+    fn new(draft: &'a Draft, reach: f64) -> Self {
+        let mut neighbours = vec![Vec::new(); draft.positions.len()];
+        for edge in &draft.edges {
+            let ([from, to], cost) = (edge.ends, draft.units(&edge.cost));
+            neighbours[from].push((to, cost));
+            neighbours[to].push((from, cost));
+        }
+        Self { draft, neighbours, reach, spurs: Spurs::of(draft) }
+    }
+
+    fn at(&self, vertex: usize) -> Position {
+        self.draft.positions[vertex].unwrap_or_default()
+    }
+
+    fn apart(&self, one: usize, other: usize) -> f64 {
+        1e3 * earth::kilometres(self.at(one), self.at(other))
+    }
+
+    /// A vertex that every plan has, and how near to it a site must be for that plan to come within reach there.
+    fn anchor(&self, vertex: usize) -> (usize, f64) {
+        let places = self.neighbours[vertex].iter().filter(|next| self.draft.positions[next.0].is_some());
+        let radius = places.map(|next| self.apart(vertex, next.0)).fold(self.reach, f64::max);
+        (vertex, MARGIN * (self.reach + radius))
+    }
+
+    fn may_hold_a_plan(&self, budget: &Budget) -> Result<Vec<usize>, ImportError> {
+        let placed = |demand| {
+            Vec::from_iter(self.draft.those(demand).filter(|&at| self.draft.positions[at].is_some()))
+        };
+        let (roots, required) = (placed(&Demand::Root), placed(&Demand::Required));
+        let farthest =
+            |&from: &usize| required.iter().copied().max_by_key(|&site| self.apart(from, site) as u64);
+        let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
+        let outposts: Vec<_> = outposts.map(|site| self.anchor(site)).collect();
+        // The outposts rule out all but a few sites in the middle.
+        let others = LazyCell::new(|| Vec::from_iter(required.iter().map(|&site| self.anchor(site))));
+        let roots: Vec<_> = roots.into_iter().map(|root| self.anchor(root)).collect();
+        let rich =
+            if roots.is_empty() && required.is_empty() { self.rich_enough(budget)? } else { HashSet::new() };
+        let may_hold = |&site: &usize| {
+            let is_near = |&(anchor, metres): &(usize, f64)| self.apart(site, anchor) <= metres;
+            match (&roots[..], &outposts[..]) {
+                ([], []) => rich.contains(&site),
+                ([], _) => outposts.iter().all(is_near) && others.iter().all(is_near),
+                _ => roots.iter().any(is_near),
+            }
+        };
+        Ok(self
+            .draft
+            .groups
+            .iter()
+            .copied()
+            .filter(|&site| self.draft.positions[site].is_some())
+            .filter(may_hold)
+            .collect())
+    }
+
+    fn prize(&self, site: usize) -> f64 {
+        let amount = |prize: &Amount| prize.to_string().parse().unwrap_or(f64::INFINITY);
+        let Some(Demand::Prize(prize)) = self.draft.demands.get(&site) else { return 0.0 };
+        amount(prize) * 10f64.powi(self.draft.scale.places as i32)
+    }
+
+    /// A plan that may lie anywhere is inside a circle only if all the revenue about there is as much as some plan gains.
+    fn rich_enough(&self, budget: &Budget) -> Result<HashSet<usize>, ImportError> {
+        let prizes = (self.draft.groups.iter()).flat_map(|&site| {
+            let drops = self.neighbours[site].iter().filter(|next| next.1 > 0).map(|next| next.0);
+            let prize = self.prize(site);
+            drops.chain([site]).map(move |place| ([self.at(place); 2], prize))
+        });
+        let (prizes, mut revenues) = (Index::new(prizes).for_wide_searches(), Vec::new());
+        for &site in &self.draft.groups {
+            budget.go_on()?;
+            revenues.push((site, prizes.around(self.at(site), 2.0 * self.reach)?.into_iter().sum::<f64>()));
+        }
+        let richest = revenues.iter().max_by(|one, other| one.1.total_cmp(&other.1));
+        let gain = richest
+            .and_then(|&(site, _)| self.neighbours[site].first())
+            .map_or(0.0, |next| self.gain(next.0));
+        Ok(revenues
+            .into_iter()
+            .filter(|&(_, revenue)| MARGIN * revenue >= gain)
+            .map(|(site, _)| site)
+            .collect())
+    }
+
+    /// Whether the sites of some spur are worth more than any plan is known to gain.
+    fn has_a_rich_spur(&self) -> bool {
+        let worths = self.spurs.shared().map(|spur| spur.sites.iter().map(|&site| self.prize(site)).sum());
+        let richest = worths.fold(0.0, f64::max);
+        // Some of the sites may lie on islands.
+        let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.len() / STARTS);
+        let mut starts = starts.filter_map(|&site| self.neighbours[site].first());
+        starts.all(|next| MARGIN * richest >= self.gain(next.0))
+    }
+
+    /// What the best part of a tree of shortest paths gains.
+    fn gain(&self, start: usize) -> f64 {
+        let is_site = |vertex: usize| self.draft.groups.contains(&vertex);
+        let onward = |&vertex: &usize| {
+            if is_site(vertex) { &[][..] } else { &self.neighbours[vertex] }.iter().copied()
+        };
+        let tree = dijkstra_all(&start, onward);
+        let mut children = vec![Vec::new(); self.neighbours.len()];
+        tree.iter().for_each(|(&vertex, &(parent, _))| children[parent].push(vertex));
+        let (mut order, mut next) = (vec![start], 0);
+        while let Some(&vertex) = order.get(next) {
+            children[vertex].sort_unstable();
+            order.extend(&children[vertex]);
+            next += 1;
+        }
+        let distance = |vertex: usize| tree.get(&vertex).map_or(0, |&(_, distance)| distance) as f64;
+        let (mut worth, mut best) = (vec![0.0; children.len()], 0.0);
+        for vertex in order.into_iter().rev() {
+            let branch = |&child: &usize| f64::max(0.0, worth[child] - (distance(child) - distance(vertex)));
+            worth[vertex] = self.prize(vertex) + children[vertex].iter().map(branch).sum::<f64>();
+            best =
+                if is_site(vertex) || self.spurs.has(vertex) { best } else { f64::max(best, worth[vertex]) };
+        }
+        best
+    }
+}

@@ -1,0 +1,99 @@
+//! What an instance file says about its map. Each entry is one comment line of JSON, which other solvers skip.
+
+use super::recipe::Recipe;
+use crate::earth::Position;
+use crate::price::role::Role;
+use crate::read::gis::Attributes;
+use crate::read::report::Finding;
+use crate::read::site::Site;
+use api::Decimal;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+const PREFIX: &str = "#map ";
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// The hashes of the instances that this one was made of, the nearest first. It is the first entry.
+    VariantOf(Vec<String>),
+    /// It follows that. See [`super::lineage::Lineage::trend`].
+    Trend(i32),
+    /// It follows those. See [`super::lineage::Lineage::has_new_rules`].
+    NewRules,
+    /// The Coordinates section holds longitudes and latitudes.
+    Geographic,
+    /// For whoever reads a plan: where the data is from, or what the optimum is over.
+    Note(String),
+    /// A vertex in the file's own numbers, its id and its name.
+    Town(u32, String, String),
+    /// The revenue of a town that is no prize: it must be served, is an exchange, or is left out for now.
+    Revenue(u32, Decimal),
+    /// A town, and how many it stands for, unless that is one.
+    Premises(u32, u32),
+    /// A town that is to be served whatever that costs.
+    Required(u32),
+    /// An edge's place in the file, counted from 1, and the points that it passes between its ends.
+    Bends(usize, Vec<Position>),
+    Stretch(Stretch),
+    Site(Site),
+    /// The vertices at which a drop ends in place of its site. See [`super::tips`].
+    Tips(Vec<usize>),
+    /// A vertex that only holds the plan to the roads.
+    Anchor(usize),
+    /// Only 0.2 wrote this: the first and the count of the edges that each stand for leaving a site unserved.
+    Forgone(usize, usize),
+    Finding(Finding),
+    Recipe(Box<Recipe>),
+    /// An edge that every plan has, and the one that bears its cost.
+    Forced(usize, usize),
+    /// A vertex that is a terminal only for that, and the revenue that it had.
+    Held(u32, Option<Decimal>),
+    /// The prizes are so much for each premise, and are no revenues. See [`crate::variant::pricing`].
+    Priced(String),
+    /// The polyline of an edge that was taken out.
+    Banned(Vec<Position>),
+}
+
+impl Entry {
+    pub fn site(&self) -> Option<&Site> {
+        if let Self::Site(site) = self { Some(site) } else { None }
+    }
+
+    /// With its id and its name.
+    pub fn named_vertex(&self) -> Option<(u32, &str, &str)> {
+        match self {
+            Self::Town(vertex, id, name) | Self::Site(Site { vertex: Some(vertex), id, name, .. }) => {
+                Some((*vertex, id, name))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Edges that cable can be laid along, all of one kind.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stretch(pub Edges, pub Role, pub Class, pub Attributes);
+
+/// The first edge's place in the file, counted from 1, and how many there are.
+pub type Edges = (usize, usize);
+
+pub type Class = String;
+
+/// `None` for a line that is marked as the legend's, but makes no sense.
+pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
+    let lines = file.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
+    lines.map(|line| serde_json::from_slice(line).ok())
+}
+
+/// Whether it was imported from roads, without reading all of its legend.
+pub fn is_of_roads(file: &[u8]) -> bool {
+    let mut head = file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"SECTION Graph"));
+    head.any(|line| line.starts_with(b"#map {\"site\""))
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{PREFIX}{}", serde_json::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}

@@ -1,0 +1,17 @@
+//! The instance: its graph, the legend that says what that is on the ground, and its file.
+
+pub mod buildings;
+pub mod draft;
+mod graph;
+pub mod insides;
+pub mod legend;
+pub mod lineage;
+pub mod notes;
+mod parties;
+pub mod recipe;
+mod rerun;
+mod spare;
+mod spurs;
+pub mod stamp;
+pub mod survey;
+pub mod tips;

@@ -1,0 +1,36 @@
+//! A demand point is one vertex, unless connections have fees. Then one flat may pay and the next not, so each *party* has a vertex:
+//! the sites that are on the same terms, or all that owe no fee.
+
+use super::draft::Draft;
+use crate::read::site::Site;
+use crate::roads::points::together;
+use std::collections::{BTreeMap, HashMap};
+
+/// Gives each site its party's vertex, and that its demand. `vertices` are those of the sites' points, which an exchange or else the
+/// first party keeps. Returns the other parties of each point that has any.
+pub fn split(
+    sites: &mut [Site],
+    vertices: &[Option<usize>],
+    draft: &mut Draft,
+) -> HashMap<usize, Vec<usize>> {
+    let (mut parties, mut others) = (BTreeMap::new(), HashMap::<_, Vec<_>>::new());
+    let mut housed = Vec::from_iter(sites.iter_mut().zip(vertices));
+    housed.sort_by_key(|(site, _)| !site.is_source);
+    for (site, point) in housed {
+        site.vertex = None;
+        let Some(point) = *point else { continue };
+        let terms = site.fee.as_ref().map(|_| (site.prize().cloned(), site.is_required, site.premises()));
+        let vertex = *parties.entry((point, terms)).or_insert_with(|| {
+            if !draft.demands.contains_key(&point) {
+                return point;
+            }
+            let vertex = draft.add_vertex(draft.positions[point]);
+            others.entry(point).or_default().push(vertex);
+            vertex
+        });
+        site.vertex = Some(vertex as u32 + 1);
+        let demand = draft.demands.remove(&vertex).into_iter().chain(site.demand()).reduce(together);
+        draft.demands.extend(demand.map(|demand| (vertex, demand)));
+    }
+    others
+}

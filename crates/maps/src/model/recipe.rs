@@ -1,0 +1,63 @@
+//! An instance holds its roads and its sites. With a little more, it can be made again with one change and without the
+//! files that it came from.
+
+use super::spare::Spare;
+use crate::price::avoid::Rings;
+use crate::price::barriers::Barrier;
+use crate::price::quote::Quote;
+use crate::price::role::Role;
+use crate::price::tariffs::Tariffs;
+use crate::read::gis::Fields;
+use crate::roads::chains::Tracing;
+use crate::roads::rules::Rules;
+use serde::{Deserialize, Serialize};
+
+/// A release that finds other drops or links counts this up.
+pub(super) fn edition(tracing: Tracing) -> u32 {
+    match tracing {
+        Tracing::ByFeature => 2,
+        Tracing::ByShape => 3,
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipe {
+    pub rules: Rules,
+    pub(super) tariffs: Tariffs,
+    /// The file's first edges are the streets'. Each piece was cut into so many.
+    pub(super) pieces: Vec<usize>,
+    /// `None` in a file from before this was kept, whose drops and links were found by other rules too.
+    pub(super) spare: Option<Spare>,
+    pub(super) areas: Vec<Rings>,
+    pub(super) barriers: Vec<Barrier>,
+    /// See [`Barriers::roads`].
+    #[serde(default)]
+    pub(super) forbidden: usize,
+    /// Of the rules by which its drops and links were found.
+    #[serde(default)]
+    pub(super) edition: u32,
+    pub(super) notes: Vec<String>,
+}
+
+impl Recipe {
+    /// Whether running it again with no change would give the same instance.
+    pub fn is_current(&self) -> bool {
+        self.spare.is_some()
+    }
+
+    pub fn has_todays_rules(&self) -> bool {
+        self.edition == edition(self.tracing())
+    }
+
+    pub(super) fn tracing(&self) -> Tracing {
+        if self.edition < edition(Tracing::ByShape) { Tracing::ByFeature } else { Tracing::ByShape }
+    }
+
+    pub fn quote(&self, role: Role, class: &str, fields: &mut Fields) -> Quote {
+        self.tariffs.quote(role, class, fields)
+    }
+
+    pub fn essentials(&self, all: &Fields) -> Fields {
+        self.tariffs.essentials(all)
+    }
+}

@@ -1,0 +1,68 @@
+//! The columns of a plan's layers.
+
+use crate::read::gis::{Fields, RATE};
+
+/// QGIS takes a property called `id` for the feature's own, so a town's is called `town`, and a site's `site`.
+pub const ROUTE_COLUMNS: &[&str] =
+    &["from", "to", "cost", "from_name", "to_name", "km", "status", "exchange", "premises_beyond"];
+pub const TOWN_COLUMNS: &[&str] = &[
+    "town",
+    "name",
+    "serve",
+    "connected",
+    "status",
+    "revenue",
+    "source",
+    "required",
+    "premises",
+    "exchange",
+    "route_metres",
+    "cost_share",
+];
+pub const CABLE_COLUMNS: &[&str] = &[
+    "kind",
+    "class",
+    "status",
+    "metres",
+    "cost",
+    "from",
+    "to",
+    "site",
+    "exchange",
+    "premises_beyond",
+    RATE,
+    "tariff_row",
+];
+pub const SITE_COLUMNS: &[&str] = &[
+    "kind",
+    "site",
+    "name",
+    "served",
+    "status",
+    "revenue",
+    "source",
+    "required",
+    "premises",
+    "exchange",
+    "route_metres",
+    "cost_share",
+];
+/// Of a site.
+pub const FEE: &str = "connection_cost";
+/// Ours only in some plans, or a GIS's.
+const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", FEE];
+
+/// A feature's own attributes go after ours. One that would clash with those gets a prefix.
+pub fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
+    for (name, value) in attributes.iter() {
+        match ours.iter().chain(RESERVED).any(|ours| ours.eq_ignore_ascii_case(name)) {
+            true => fields.set(&format!("{prefix}_{name}"), value),
+            false => fields.set(name, value),
+        }
+    }
+    fields
+}
+
+pub fn to_centimetres(metres: f64) -> f64 {
+    (metres * 100.0).round() / 100.0 + 0.0
+}

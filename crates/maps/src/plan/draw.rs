@@ -1,0 +1,122 @@
+//! Draws an answer's plan.
+
+use super::atlas::{Atlas, Laid};
+use super::bill::{self, Bill};
+use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS};
+use super::detail::Detail;
+use super::layers::Plan;
+use super::rows::Rows;
+use super::{outliers, seal, tree};
+use crate::earth;
+use crate::price::row::CROSSES;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::Row;
+use crate::read::gis::{Fields, Shape};
+use crate::read::report::{Finding, report_layer};
+use api::Answer;
+use rayon::prelude::*;
+use std::collections::HashSet;
+
+/// Of the site at a vertex. `forgone` are those that are not served, if there is a tree.
+pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static str {
+    match (vertex, forgone) {
+        (None, _) => bill::LEFT_OUT,
+        (_, None) => bill::UNPLANNED,
+        (Some(vertex), Some(forgone)) if forgone.contains(&vertex) => bill::DOES_NOT_PAY,
+        _ => bill::SERVED,
+    }
+}
+
+/// The import marked each drop that would cross. These are the ones that are laid.
+fn crossings(cables: &[Row]) -> Vec<Finding> {
+    let finding = |Row { polyline, fields }: &Row| {
+        let what = fields.text(&[CROSSES]).filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
+        let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
+        let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
+        Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
+    };
+    cables.par_iter().filter_map(finding).collect()
+}
+
+impl Atlas {
+    /// For the answer of the job whose file this is. A peer of the previous release does not name the instance.
+    pub fn adopt(&self, answer: Answer) -> Answer {
+        Answer { instance: self.lineage.instance.clone(), ..answer }
+    }
+
+    /// What its plans are to show.
+    #[must_use]
+    pub fn in_detail(mut self, detail: Detail) -> Self {
+        self.detail = detail;
+        self
+    }
+
+    /// The edges that are laid, and the vertices of the sites that are not served.
+    pub(super) fn as_served(&self, found: Vec<Laid>, edges: &[api::Edge]) -> (Vec<Laid>, HashSet<u32>) {
+        let (unlaid, laid): (Vec<_>, _) =
+            self.as_built(found).into_iter().partition(|laid| self.forgone.contains(&laid.edge));
+        let unpaying = self.instance.forgone(edges).into_iter().map(|(site, _)| site);
+        (laid, unlaid.iter().map(|laid| laid.ends[0]).chain(unpaying).collect())
+    }
+
+    /// The plan names this instance only if the answer does. Without that it proves nothing.
+    pub fn plan(&self, answer: &Answer) -> Plan {
+        let found = self.find(answer.edges.as_deref().unwrap_or_default());
+        let tree = answer.edges.as_ref().map(|_| tree::write(found.iter().map(|laid| laid.edge).collect()));
+        let edges = answer.edges.as_deref();
+        let (laid, forgone) = self.as_served(found, edges.unwrap_or_default());
+        let mut head = Fields::default()
+            .with("name", &answer.name)
+            .with("status", answer.status)
+            .with("cost", &answer.cost)
+            .with("lower_bound", &answer.lower_bound)
+            .with("rounded", &answer.rounded);
+        if answer.instance == self.lineage.instance {
+            let ancestors = Some(self.lineage.variant_of.join(" ")).filter(|hashes| !hashes.is_empty());
+            head = head.with("instance", &answer.instance).with("variant_of", ancestors).with("tree", tree);
+            head.set("trend", Some(self.lineage.trend).filter(|&trend| trend != 0));
+            head.set("new_rules", self.lineage.has_new_rules.then_some(true));
+        }
+        self.draw(head, laid, edges.map(|_| &forgone).ok_or(answer.status))
+    }
+
+    /// `forgone` are the vertices of the sites that are not served, or else why there is no tree.
+    pub(super) fn draw(
+        &self,
+        mut head: Fields,
+        laid: Vec<Laid>,
+        forgone: Result<&HashSet<u32>, api::Status>,
+    ) -> Plan {
+        let Rows { cables, sites, mut notes } = self.rows(laid, &|vertex| status(vertex, forgone.ok()));
+        let (cable_columns, site_columns) =
+            if self.is_of_roads() { (CABLE_COLUMNS, SITE_COLUMNS) } else { (ROUTE_COLUMNS, TOWN_COLUMNS) };
+        head.set(
+            "terms",
+            seal::terms(&sites, self.is_geographic) + self.price.as_deref().unwrap_or_default(),
+        );
+        let ban = |polyline: &Vec<earth::Position>| {
+            let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
+            Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
+        };
+        let (crossings, banned) = (crossings(&cables), Vec::from_iter(self.banned.iter().map(ban)));
+        let count = format!(
+            "Drops of this plan that cross a river, a railway or a forbidden road: {}.",
+            crossings.len()
+        );
+        let (reach, report) = (self.detail.optical_reach(), crossings.iter().chain(&banned));
+        let outliers = outliers::of(&sites, reach);
+        notes.extend(reach.filter(|_| forgone.is_ok()).map(|reach| outliers::count_beyond(&outliers, reach)));
+        notes
+            .extend((!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned()));
+        let lack = forgone.err().map(|status| status.to_string());
+        Plan {
+            head,
+            is_geographic: self.is_geographic,
+            notes,
+            bill: Bill::of(&cables, &sites, lack),
+            cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
+            sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
+            report: report_layer(report.chain(&outliers).chain(&self.findings)),
+        }
+    }
+}

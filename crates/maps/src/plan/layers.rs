@@ -1,0 +1,86 @@
+//! A plan, and its files.
+
+use super::bill::Bill;
+use super::drawing::Drawing;
+use super::figures::Figures;
+use super::seal;
+use crate::read::gis::Fields;
+use crate::read::gis::write::Layer;
+use crate::read::gis::write::{self, Row};
+use rayon::prelude::*;
+use std::io::{self, Write};
+
+pub struct Plan {
+    /// The answer's name, status and costs, and what they are about.
+    pub(super) head: Fields,
+    pub(super) is_geographic: bool,
+    pub notes: Vec<String>,
+    pub cables: Layer,
+    pub sites: Layer,
+    pub report: Layer,
+    pub bill: Bill,
+}
+
+impl Plan {
+    pub fn figures(&self) -> Figures {
+        Figures::new(&self.head, &self.bill)
+    }
+
+    pub fn into_drawing(self) -> Drawing {
+        Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
+    }
+
+    /// The head of a file that has these layers.
+    fn sealed(&self, layers: &[&Layer]) -> Fields {
+        let rows = layers.iter().flat_map(|layer| &layer.rows);
+        self.head.clone().with(seal::SEAL, seal::of(&self.head, rows))
+    }
+
+    fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {
+        let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
+        write::geojson(
+            &head.with("geographic", self.is_geographic).with("notes", &self.notes).with("bill", bill),
+            layers,
+            out,
+        )
+    }
+
+    /// Its cables and its sites in one collection. What has no coordinates has a null geometry.
+    pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
+        let layers = [&self.cables, &self.sites];
+        self.geojson(self.sealed(&layers), &layers, out)
+    }
+
+    /// One of its layers alone.
+    pub fn write_layer(&self, layer: &Layer, out: impl Write) -> io::Result<()> {
+        self.geojson(self.sealed(&[layer]).with("name", layer.name), &[layer], out)
+    }
+
+    pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
+        let head = self.sealed(&[&self.cables, &self.sites]);
+        let facts = head.iter().map(|(name, value)| (name, Fields::plain(value)));
+        let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
+        let rows =
+            facts.map(|(name, value)| Row::plain(Fields::default().with("about", name).with("value", value)));
+        let about = Layer { name: "about", shape: None, columns: &["about", "value"], rows: rows.collect() };
+        write::geopackage(
+            &[&self.cables, &self.sites, &self.report, &self.bill.layer(), &about],
+            self.is_geographic,
+            out,
+        )
+    }
+
+    /// One row a cable. Between towns, the first three columns are those of a routes file.
+    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+        let row = |row: &Row| {
+            let mut fields = row.fields.clone();
+            fields.remove("kind");
+            Row::plain(fields)
+        };
+        let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);
+        write::csv(
+            &Layer { rows: self.cables.rows.par_iter().map(row).collect(), columns, ..self.cables },
+            out,
+        )
+    }
+}

@@ -1,0 +1,107 @@
+//! What a format's reader fills, and the memory that it is charged.
+
+use super::attributes::is_same_word;
+use super::crs::{self, Crs, Taker};
+use super::dataset::{Fault, Feature};
+use super::exports;
+use super::purpose::Purpose;
+use crate::Budget;
+use crate::earth::Position;
+use crate::error::quote;
+use crate::read::choice::choose;
+use std::cell::OnceCell;
+
+/// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
+pub const BYTES_PER_FEATURE: usize = 600;
+const BYTES_PER_POSITION: usize = 400;
+const BYTES_PER_LETTER: usize = 4;
+
+/// What a format's reader fills.
+pub struct Found<'a> {
+    pub(super) budget: &'a Budget<'a>,
+    /// For a file that does not say, or whose word is not understood.
+    pub(super) given_crs: Option<&'a Crs>,
+    pub(super) purpose: Purpose,
+    pub(super) layer: Option<&'a str>,
+    pub(super) chosen: &'a OnceCell<String>,
+    /// `None` for longitudes and latitudes.
+    pub(super) crs: Option<Crs>,
+    pub(super) features: Vec<Feature>,
+    pub(super) twins: Vec<Position>,
+    pub(super) notes: Vec<String>,
+}
+
+impl Found<'_> {
+    /// `stated` is `None` if the file does not say.
+    pub(super) fn set_crs(&mut self, stated: Option<Result<Crs, String>>) -> Result<(), Fault> {
+        self.budget.spend(if stated.is_some() { crs::REGISTRY_BYTES } else { 0 })?;
+        self.crs = match (stated, self.given_crs) {
+            (Some(Ok(stated)), _) => Some(stated),
+            (Some(Err(fault)), None) => Err(format!("{fault}; name its system with --crs"))?,
+            (_, given) => given.inspect(|given| given.offer_to(Taker::Needy)).cloned(),
+        };
+        Ok(())
+    }
+
+    pub(super) fn choose(&self, layers: &[String]) -> Result<usize, Fault> {
+        let usual = self.purpose.usual_layer();
+        if layers.is_empty() {
+            Err(format!("no layer has the right shapes for {usual}"))?;
+        }
+        let of_export =
+            exports::roads(layers).filter(|_| self.purpose == Purpose::Roads && self.layer.is_none());
+        let place = choose("layer", layers, self.layer, usual).or_else(|fault| of_export.ok_or(fault))?;
+        self.chosen.get_or_init(|| layers[place].clone());
+        Ok(place)
+    }
+
+    /// For a file that is one layer, perhaps with a name of its `own`. Any other name was meant to pick a part of it.
+    pub(super) fn choose_all(&self, own: &str) -> Result<(), Fault> {
+        match self.layer.filter(|&asked| {
+            ![own, self.purpose.usual_layer(), "towns", "routes"].iter().any(|name| is_same_word(name, asked))
+        }) {
+            Some(asked) => Err(format!("it has no layer {}; leave that out", quote(asked)))?,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn add(&mut self, feature: Feature) -> Result<(), Fault> {
+        let parts = feature.geometry.iter().flatten().flat_map(|geometry| &geometry.parts);
+        let size: usize = parts.map(|part| BYTES_PER_FEATURE + BYTES_PER_POSITION * part.len()).sum();
+        let letters = feature.attributes.json().len() + feature.id.as_ref().map_or(0, String::len);
+        self.budget.spend(size.max(BYTES_PER_FEATURE) + BYTES_PER_LETTER * letters)?;
+        self.features.push(feature);
+        Ok(())
+    }
+
+    /// For a file that names no system, once it is read. A system that was given is meant for another file, if it cannot be this one's.
+    pub(super) fn take_given_crs(&mut self, is_plan: bool, taker: Taker) {
+        if let Some(given) = self.given_crs
+            && !((is_plan || given.is_projected()) && self.fits_degrees())
+        {
+            given.offer_to(taker);
+            self.crs = Some(given.clone());
+        }
+    }
+
+    /// Whether every position could be a longitude and a latitude as it stands.
+    fn fits_degrees(&self) -> bool {
+        let geometries = self.features.iter().flat_map(|feature| feature.geometry.iter().flatten());
+        geometries.flat_map(|geometry| geometry.parts.iter().flatten()).all(|&at| crs::is_in_degrees(at))
+    }
+
+    /// Brings all features to longitude and latitude.
+    pub(super) fn place(&mut self) {
+        for feature in &mut self.features {
+            let Ok(Some(geometry)) = &mut feature.geometry else { continue };
+            geometry.parts.retain(|part| !part.is_empty());
+            let to_degrees =
+                |at: &mut Position| crs::degrees(self.crs.as_ref(), *at).map(|degrees| *at = degrees);
+            match geometry.parts.iter_mut().flatten().try_for_each(to_degrees) {
+                Ok(()) if geometry.parts.is_empty() => feature.geometry = Ok(None),
+                Ok(()) => {}
+                Err(fault) => feature.geometry = Err(fault),
+            }
+        }
+    }
+}

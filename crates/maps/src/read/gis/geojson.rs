@@ -1,0 +1,149 @@
+//! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
+
+use super::attributes::Fields;
+use super::crs::Taker;
+use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
+use super::found::Found;
+use super::geometry::{Geometry, Shape, wind};
+use super::purpose::Purpose;
+use geojson::{GeometryValue, Position};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// The most that parsing takes for each byte of a whole file, and of one feature.
+const LIST_GROWTH: usize = 16;
+const FEATURE_GROWTH: usize = 100;
+
+#[derive(Deserialize)]
+struct Object<'a> {
+    #[serde(borrow)]
+    features: Option<Vec<&'a RawValue>>,
+    /// From before RFC 7946. GDAL and QGIS still write it for a projected layer.
+    crs: Option<NamedCrs>,
+    #[serde(borrow)]
+    name: Option<&'a RawValue>,
+    /// A plan has this, and is in WGS 84.
+    #[serde(borrow)]
+    geographic: Option<&'a RawValue>,
+    #[serde(borrow)]
+    geometry: Option<&'a RawValue>,
+    #[serde(borrow)]
+    coordinates: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct NamedCrs {
+    properties: CrsName,
+}
+
+#[derive(Deserialize)]
+struct CrsName {
+    #[serde(default)]
+    name: String,
+}
+
+#[derive(Default, Deserialize)]
+struct Unparsed<'a> {
+    #[serde(borrow)]
+    id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    geometry: Option<&'a RawValue>,
+    properties: Option<Fields>,
+}
+
+pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fault> {
+    let stem = std::path::Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or_default();
+    let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+    found.budget.borrow(LIST_GROWTH * 2 * bytes.iter().filter(|&&byte| byte == b',').count())?;
+    let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
+    let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
+    found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;
+    let (is_stated, is_plan) = (object.crs.is_some(), object.geographic.is_some());
+    if let Some(stated) = &object.crs {
+        found.set_crs(Some(stated.properties.name.parse()))?;
+    }
+    add_features(bytes, object, found)?;
+    // By RFC 7946 it is in WGS 84.
+    if !is_stated {
+        found.take_given_crs(is_plan, Taker::GeoJson);
+    }
+    Ok(())
+}
+
+fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<(), Fault> {
+    let whole = || serde_json::from_slice::<&RawValue>(bytes);
+    let features = match object.features {
+        Some(features) => features,
+        None if object.geometry.is_some() => vec![whole()?],
+        None if object.coordinates.is_some() => {
+            found.budget.borrow(FEATURE_GROWTH * bytes.len())?;
+            return found.add(feature(
+                1,
+                found.purpose,
+                Ok(Unparsed { geometry: Some(whole()?), ..Unparsed::default() }),
+            ));
+        }
+        None => Err("not a GeoJSON FeatureCollection: it has no `features`")?,
+    };
+    found.budget.spend(LIST_GROWTH * features.capacity())?;
+    for (text, number) in features.into_iter().zip(1..) {
+        found.budget.borrow(FEATURE_GROWTH * text.get().len())?;
+        found.add(feature(number, found.purpose, serde_json::from_str(text.get())))?;
+    }
+    Ok(())
+}
+
+pub fn facts(bytes: &[u8], names: &[&str]) -> Option<Fields> {
+    let all: std::collections::HashMap<&str, &RawValue> = serde_json::from_slice(bytes).ok()?;
+    Some(names.iter().fold(Fields::default(), |facts, name| facts.with(name, all.get(name))))
+}
+
+fn feature(number: i64, purpose: Purpose, parsed: serde_json::Result<Unparsed>) -> Feature {
+    let fault = parsed.as_ref().err().map(ToString::to_string);
+    let Unparsed { id, geometry, properties } = parsed.unwrap_or_default();
+    let geometry = geometry.map(|text| {
+        let geometry: geojson::Geometry =
+            serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
+        parts(geometry.value, purpose)
+    });
+    Feature {
+        number,
+        id: id.map(Fields::plain),
+        geometry: fault.map_or(geometry.transpose(), Err),
+        attributes: properties.unwrap_or_default().into(),
+    }
+}
+
+fn parts(value: GeometryValue, purpose: Purpose) -> Result<Geometry, String> {
+    let mut outlines = vec![0];
+    let (shape, parts) = match value {
+        GeometryValue::Point { coordinates } => (Shape::Point, vec![vec![coordinates]]),
+        GeometryValue::MultiPoint { coordinates } => (Shape::Point, vec![coordinates]),
+        GeometryValue::LineString { coordinates } => (Shape::Line, vec![coordinates]),
+        GeometryValue::MultiLineString { coordinates } => (Shape::Line, coordinates),
+        GeometryValue::Polygon { coordinates } => (Shape::Area, coordinates),
+        GeometryValue::MultiPolygon { coordinates } => {
+            coordinates.iter().for_each(|rings| outlines.push(outlines[outlines.len() - 1] + rings.len()));
+            (Shape::Area, coordinates.concat())
+        }
+        GeometryValue::GeometryCollection { geometries } => return collection(geometries, purpose),
+    };
+    // A height may follow.
+    let flat = |at: Position| at.as_slice().first_chunk().copied().ok_or("a position needs two numbers");
+    let parts = parts.into_iter().map(|part| part.into_iter().map(flat).collect());
+    let mut parts: Vec<Vec<_>> = parts.collect::<Result<_, _>>()?;
+    for (index, ring) in parts.iter_mut().enumerate().filter(|_| shape == Shape::Area) {
+        wind(ring, outlines.binary_search(&index).is_ok());
+    }
+    Ok(Geometry { shape, parts })
+}
+
+/// A GIS makes one of a line or an area that it has clipped or mended.
+fn collection(members: Vec<geojson::Geometry>, purpose: Purpose) -> Result<Geometry, String> {
+    let all =
+        members.into_iter().map(|member| parts(member.value, purpose)).collect::<Result<Vec<_>, _>>()?;
+    Ok(all
+        .into_iter()
+        .reduce(|one, other| purpose.merge(one, other))
+        .unwrap_or(Geometry { shape: Shape::Point, parts: Vec::new() }))
+}

@@ -1,0 +1,43 @@
+//! GIS files of every format, as features in longitude and latitude. This knows nothing of roads or plans.
+
+mod archive;
+mod arcs;
+mod attributes;
+mod code_page;
+mod crs;
+mod dataset;
+mod dbf;
+mod exports;
+mod format;
+mod found;
+mod geojson;
+mod geometry;
+mod geopackage;
+mod kml;
+mod named;
+mod of_plan;
+mod osm;
+mod pbf;
+mod purpose;
+mod reader;
+mod region;
+mod shapefile;
+mod shapes;
+mod wkt;
+pub mod write;
+mod xml;
+
+pub use attributes::{Attributes, Fields, is_same_word};
+pub use crs::Crs;
+pub(crate) use crs::Taker;
+pub(crate) use dataset::{Contents, Feature};
+pub use dataset::{Dataset, Source};
+pub use format::Format;
+pub(crate) use format::{is_shapefile, is_sheet};
+pub use geometry::{Geometry, Shape};
+pub(crate) use of_plan::{OWN_TRENCH, RATE, is_of_plan, strip_plan};
+pub(crate) use osm::{RAILS, WATERS, is_barrier};
+pub(crate) use purpose::Purpose;
+pub(crate) use reader::{Reader, facts, may_hold_sites_too};
+pub(crate) use region::Region;
+pub(crate) use wkt::column as column_of_shapes;

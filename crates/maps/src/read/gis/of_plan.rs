@@ -1,0 +1,34 @@
+//! A plan's own features, when it is read again as roads, sites or existing cable.
+
+use super::attributes::Fields;
+
+/// Marks existing cable that an earlier plan dug, so that no rent is due on it.
+pub const OWN_TRENCH: &str = "own_trench";
+/// The price of a metre.
+pub const RATE: &str = "rate";
+
+/// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
+pub fn is_of_plan(fields: &Fields) -> bool {
+    let marks: &[_] = match fields.text(&["kind"]).as_deref() {
+        Some("cable") => &["metres", "from_name"],
+        Some("site") => &["served"],
+        Some("town") => &["connected"],
+        _ => &[],
+    };
+    fields.text(marks).is_some()
+}
+
+/// Leaves of a plan's feature only what it had from its road or its site, and whether the plan dug it.
+pub fn strip_plan(fields: &mut Fields) {
+    if is_of_plan(fields) {
+        fields.set(OWN_TRENCH, (fields.text(&["status"]).as_deref() == Some("new")).then_some(true));
+        let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
+        // Before 0.4 these could only be its road's or its site's.
+        let of_tree: &[_] = match ["premises_beyond", "premises"].map(|mark| fields.get(mark).is_some()) {
+            [true, _] => &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase"],
+            [_, true] => &["exchange", "route_metres", "cost_share", "served_at", "connection_cost", "phase"],
+            _ => &[],
+        };
+        own.iter().chain(of_tree).for_each(|name| fields.remove(name));
+    }
+}

@@ -1,0 +1,121 @@
+//! XML as small trees, one at a time, so that a large file is never held whole.
+
+use super::dataset::Fault;
+use crate::Budget;
+use quick_xml::encoding::DecodingReader;
+use quick_xml::escape::resolve_predefined_entity;
+use quick_xml::events::{BytesStart, Event};
+
+/// Those who walk a tree recurse.
+const MOST_DEPTH: usize = 100;
+const BYTES_PER_ELEMENT: usize = 400;
+const BYTES_PER_LETTER: usize = 8;
+
+#[derive(Default)]
+pub struct Element {
+    /// Without its namespace.
+    pub tag: String,
+    attributes: Vec<(String, String)>,
+    pub text: String,
+    pub children: Vec<Element>,
+}
+
+impl Element {
+    fn of(start: &BytesStart) -> Result<Self, Fault> {
+        let mut attributes = Vec::new();
+        for attribute in start.attributes().with_checks(false) {
+            let attribute = attribute?;
+            let value = attribute.normalized_value(quick_xml::XmlVersion::Implicit1_0)?;
+            attributes.push((attribute.key.as_ref().to_owned(), value.into_owned()));
+        }
+        Ok(Self { tag: start.local_name().as_ref().to_owned(), attributes, ..Self::default() })
+    }
+
+    pub fn attribute(&self, name: &str) -> Option<&str> {
+        self.attributes.iter().find(|(own, _)| own == name).map(|(_, value)| &**value)
+    }
+
+    pub fn all(&self, tag: &'static str) -> impl Iterator<Item = &Self> {
+        self.children.iter().filter(move |child| child.tag == tag)
+    }
+
+    /// Of its first child with this tag, unless that is blank.
+    pub fn text_of(&self, tag: &'static str) -> Option<&str> {
+        self.all(tag).next().map(|child| child.text.trim()).filter(|text| !text.is_empty())
+    }
+}
+
+/// Shows each element as it ends, with those that it lies in. One that `take` takes is not kept in its parent.
+pub fn read(
+    bytes: &[u8],
+    budget: &Budget,
+    mut take: impl FnMut(&Element, &[Element]) -> Result<bool, Fault>,
+) -> Result<(), Fault> {
+    let mut reader = quick_xml::Reader::from_reader(DecodingReader::new(bytes));
+    reader.config_mut().expand_empty_elements = true;
+    budget.spend(BYTES_PER_LETTER * bytes.len())?;
+    // Each open element comes with what was held when it began.
+    let (mut open, mut marks, mut held, mut buffer) = (Vec::<Element>::new(), Vec::new(), 0, Vec::new());
+    loop {
+        buffer.clear();
+        let mut add =
+            |text: &str| open.last_mut().into_iter().for_each(|element| element.text.push_str(text));
+        match reader.read_event_into(&mut buffer).map_err(|error| format!("its XML is damaged: {error}"))? {
+            Event::Decl(head) => {
+                head.encoder().into_iter().for_each(|own| reader.get_mut().set_encoding(own))
+            }
+            Event::Start(_) if marks.len() >= MOST_DEPTH => Err("its XML is nested too deeply")?,
+            Event::Start(start) => {
+                marks.push(held);
+                held += BYTES_PER_ELEMENT + 4 * BYTES_PER_LETTER * start.attributes_raw().len();
+                budget.borrow(held)?;
+                open.push(Element::of(&start)?);
+            }
+            Event::End(_) => {
+                let (element, mark) = open.pop().zip(marks.pop()).ok_or("its XML is damaged")?;
+                if take(&element, &open)? {
+                    held = mark;
+                } else if let Some(parent) = open.last_mut() {
+                    parent.children.push(element);
+                }
+            }
+            Event::Text(text) => add(&text.xml10_content()),
+            Event::CData(text) => add(&text.xml10_content()),
+            Event::GeneralRef(entity) => match entity.resolve_char_ref()? {
+                Some(letter) => add(letter.encode_utf8(&mut [0; 4])),
+                // HTML's own, such as `&nbsp;`, stand only in descriptions.
+                None => add(resolve_predefined_entity(&entity.xml10_content()).unwrap_or(" ")),
+            },
+            Event::Eof if marks.is_empty() => return Ok(()),
+            Event::Eof => Err("the file is cut short")?,
+            _ => {}
+        }
+    }
+}
+
+/// The rows of an HTML table that have two cells each.
+pub fn pairs(html: &str) -> Vec<[String; 2]> {
+    let mut reader = quick_xml::Reader::from_str(html);
+    let config = reader.config_mut();
+    (config.check_end_names, config.allow_unmatched_ends, config.allow_dangling_amp) = (false, true, true);
+    let (mut pairs, mut cells) = (Vec::new(), Vec::<String>::new());
+    loop {
+        let mut add = |text: &str| cells.last_mut().into_iter().for_each(|cell| cell.push_str(text));
+        match reader.read_event() {
+            Ok(Event::Start(start)) => match &*start.name().as_ref().to_lowercase() {
+                "tr" => cells.clear(),
+                "td" | "th" => cells.push(String::new()),
+                _ => {}
+            },
+            Ok(Event::End(end)) if end.name().as_ref().eq_ignore_ascii_case("tr") => {
+                pairs.extend(<[String; 2]>::try_from(std::mem::take(&mut cells)).ok());
+            }
+            Ok(Event::Text(text)) => add(&text.html_content()),
+            Ok(Event::GeneralRef(entity)) => {
+                add(resolve_predefined_entity(&entity.html_content()).unwrap_or(" "))
+            }
+            Ok(Event::Eof) | Err(_) => return pairs,
+            Ok(_) => {}
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! A planner's files, in whatever format, as features, tables and sites. This knows nothing of prices or graphs.
+
+mod choice;
+pub mod gis;
+pub mod place;
+pub mod report;
+pub mod sheet;
+pub mod site;
+pub mod sites;
+pub mod table;
+pub mod tags;

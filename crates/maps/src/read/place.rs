@@ -1,0 +1,154 @@
+//! Where a drop may end: at a point, or anywhere on a building's walls.
+
+use crate::earth::{self, Plane, Position, STEPS_PER_DEGREE};
+use geo::line_intersection::{LineIntersection, line_intersection};
+use geo::{Coord, Line};
+use serde::{Deserialize, Serialize};
+
+/// A spot this near a wall is on it, since positions are rounded.
+const SAME_METRES: f64 = 0.02;
+
+/// A building's rings, and none for a point. A legend holds one for each building, so it is short: each corner is the steps east
+/// and north from the one before, and a ring's first from the site's position.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outline(Vec<Vec<i64>>);
+
+impl Outline {
+    pub fn new(at: Position, rings: &[Vec<Position>]) -> Self {
+        let steps =
+            |corner| earth::beside(at, corner).map(|degrees| (degrees * STEPS_PER_DEGREE).round() as i64);
+        let ring = |ring: &Vec<Position>| {
+            let mut corners = Vec::from_iter(ring.iter().copied().map(steps));
+            corners.dedup();
+            if corners.len() > 1 && corners.first() == corners.last() {
+                corners.pop();
+            }
+            // So that two drawings of one building are equal.
+            let least = (0..corners.len()).min_by_key(|&corner| corners[corner]).unwrap_or(0);
+            corners.rotate_left(least);
+            if corners.len() > 2 && corners.get(1) > corners.last() {
+                corners[1..].reverse();
+            }
+            let before = [steps(at)].into_iter().chain(corners.iter().copied());
+            before.zip(&corners).flat_map(|(from, to)| [to[0] - from[0], to[1] - from[1]]).collect()
+        };
+        Self(rings.iter().map(ring).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+pub struct Place {
+    /// Of a building, its middle.
+    pub at: Position,
+    /// From there to the farthest corner.
+    pub radius: f64,
+    plane: Plane,
+    walls: Vec<Line>,
+}
+
+impl Place {
+    pub fn point(at: Position) -> Self {
+        Self { at, radius: 0.0, plane: Plane::at(at), walls: Vec::new() }
+    }
+
+    pub fn new(at: Position, outline: &Outline) -> Self {
+        let mut place = Self::point(at);
+        for ring in &outline.0 {
+            let follow = |last: &mut Position, step: &[i64; 2]| {
+                *last = [0, 1].map(|axis| last[axis] + step[axis] as f64 / STEPS_PER_DEGREE);
+                Some(place.plane.flat(*last))
+            };
+            let corners = Vec::from_iter(ring.as_chunks().0.iter().scan(at, follow));
+            let sides = corners.iter().zip(corners.iter().cycle().skip(1));
+            place.walls.extend(sides.map(|(&from, &to)| Line::new(from, to)));
+        }
+        place.radius = place.walls.iter().map(|wall| length(wall.start)).fold(0.0, f64::max);
+        place
+    }
+
+    pub fn is_point(&self) -> bool {
+        self.walls.is_empty()
+    }
+
+    /// A point is its own one corner.
+    pub fn corners(&self) -> impl Iterator<Item = Position> {
+        let corners = self.walls.iter().map(|wall| self.plane.position(wall.start));
+        corners.chain(self.is_point().then_some(self.at))
+    }
+
+    /// The corners of a box round it.
+    pub fn bounds(&self) -> [Position; 2] {
+        self.corners().fold([self.at; 2], |[low, high], corner| earth::bounds([low, high, corner]))
+    }
+
+    /// The shortest drop to a spot. It has no length if the spot is in the building.
+    pub fn drop_to(&self, spot: Position) -> [Position; 2] {
+        if self.is_point() {
+            return [self.at, spot];
+        }
+        let (end, metres) = self.nearest(self.plane.flat(spot));
+        [if metres <= SAME_METRES { spot } else { earth::to_centimetres(self.plane.position(end)) }, spot]
+    }
+
+    pub fn metres(&self, spot: Position) -> f64 {
+        self.nearest(self.plane.flat(spot)).1
+    }
+
+    /// How far along a segment it comes nearest, as a share, and how near. `None` if that is further than `most`.
+    pub fn foot(&self, segment: [Position; 2], most: f64) -> Option<(f64, f64)> {
+        let of_middle = Some(self.plane.foot(segment)).filter(|foot| foot.1 <= most + self.radius)?;
+        if self.is_point() {
+            return Some(of_middle);
+        }
+        let of_walls = self.approaches(segment).min_by(|one, other| one.1.total_cmp(&other.1));
+        of_walls.filter(|foot| foot.1 <= most)
+    }
+
+    /// The same for each spot where a segment may be nearest to a building: opposite a corner, through a wall, and at its ends.
+    pub fn approaches(&self, segment: [Position; 2]) -> impl Iterator<Item = (f64, f64)> {
+        let road = Line::new(self.plane.flat(segment[0]), self.plane.flat(segment[1]));
+        let of_wall = move |&wall: &Line| {
+            let crossing = match line_intersection(road, wall) {
+                Some(LineIntersection::SinglePoint { intersection, .. }) => Some(intersection),
+                _ => None,
+            };
+            crossing.into_iter().chain([wall.start]).map(move |from| {
+                let (share, foot) = foot(road, from);
+                (share, length(foot - from))
+            })
+        };
+        let ends = [(0.0, road.start), (1.0, road.end)].into_iter().filter(|_| !self.is_point());
+        self.walls.iter().flat_map(of_wall).chain(ends.map(|(share, end)| (share, self.nearest(end).1)))
+    }
+
+    /// Its nearest point, and how far that is.
+    fn nearest(&self, spot: Coord) -> (Coord, f64) {
+        let is_east = |wall: &&Line| {
+            (wall.start.y > spot.y) != (wall.end.y > spot.y)
+                && spot.x < wall.start.x + (spot.y - wall.start.y) / wall.dy() * wall.dx()
+        };
+        if self.walls.iter().filter(is_east).count() % 2 == 1 {
+            return (spot, 0.0);
+        }
+        let feet = self.walls.iter().map(|&wall| foot(wall, spot).1).map(|foot| (foot, length(foot - spot)));
+        feet.min_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or((Coord::zero(), length(spot)))
+    }
+}
+
+fn dot(one: Coord, other: Coord) -> f64 {
+    one.x * other.x + one.y * other.y
+}
+
+fn length(step: Coord) -> f64 {
+    dot(step, step).sqrt()
+}
+
+/// The nearest point of a line, after its share.
+fn foot(line: Line, from: Coord) -> (f64, Coord) {
+    let step = line.delta();
+    let share = (dot(from - line.start, step) / dot(step, step).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+    (share, line.start + step * share)
+}

@@ -1,0 +1,220 @@
+//! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
+
+use super::gis::{Dataset, Fields, Format, Geometry, Purpose, Shape, Taker, strip_plan};
+use super::place::Outline;
+use super::sheet::columns::{
+    Column, ID, LATITUDE, LONGITUDE, NAME, PREMISES, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
+};
+use super::site::Site;
+use super::table::{Hints, Numbers, Row, Table, yes_or_no};
+use crate::earth::{self, Position};
+use crate::error::quote;
+use crate::{Budget, ImportError};
+use geo::Centroid;
+use std::collections::HashMap;
+use steiner::format::Amount;
+
+const COLUMNS: [Column; 11] =
+    [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE];
+/// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
+const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source", "1.000", "1,000"];
+const BYTES_PER_ROW: usize = 800;
+const MOST_PREMISES: f64 = 1e8;
+const MOST_REVENUE: f64 = 1e12;
+
+pub struct Sites<'a> {
+    /// One for each row.
+    pub all: Vec<Site>,
+    pub table: Table<'a>,
+    /// Which columns were not read.
+    pub remark: Option<String>,
+}
+
+struct Reading<'a> {
+    table: &'a Table<'a>,
+    hints: &'a Hints,
+    is_osm: bool,
+    has_sources: bool,
+    revenues: Numbers,
+    premises: Numbers,
+    axes: [Numbers; 2],
+}
+
+impl<'a> Sites<'a> {
+    /// `plural` is what the user calls them. The file may also hold `lines`, if it is theirs too.
+    pub fn read(
+        dataset: &Dataset<'a>,
+        plural: &str,
+        lines: Option<&Dataset>,
+        hints: &Hints,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
+        let mut table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
+        table.refuse_strays(dataset, lines, "expected a point or an area, found a line")?;
+        if table.rows.is_empty() {
+            return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
+        }
+        table.require(if table.has(X) && !table.has(LATITUDE) { &[X, Y] } else { &[LATITUDE, LONGITUDE] })?;
+        if let Some(given) = hints.crs.as_ref().filter(|_| !table.is_layer) {
+            given.offer_to(if table.has(LATITUDE) { Taker::Sheet } else { Taker::Needy });
+        }
+        let letters: usize = table.headings.iter().map(String::len).sum();
+        budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
+        let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
+        let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
+        // Many layers say under this name where their data is from.
+        let sources =
+            || table.rows.iter().map(|row| table.cell(row, SOURCE).text).filter(|text| !text.is_empty());
+        let is_flag = |text: &str| yes_or_no(text).is_some() || MARKS.contains(&&*text.to_lowercase());
+        let has_sources = sources().next().is_none() || sources().any(is_flag);
+        if !has_sources {
+            table.notes.push("The `source` column holds no 1 or 0, so no site is an exchange.".into());
+        }
+        let reading = Reading {
+            table: &table,
+            hints,
+            is_osm,
+            has_sources,
+            revenues,
+            premises: table.numbers(PREMISES),
+            axes,
+        };
+        let (remark, all) = (table.unread(&COLUMNS)?, table.each(|row| reading.site(row))?);
+        Ok(Self { all, table, remark })
+    }
+
+    /// Each site whose id an earlier one has, and that one.
+    pub fn twins(&self) -> Vec<[usize; 2]> {
+        let mut firsts = HashMap::new();
+        let pairs =
+            self.all.iter().enumerate().map(|(own, site)| [own, *firsts.entry(&site.id).or_insert(own)]);
+        pairs.filter(|[own, first]| own != first).collect()
+    }
+
+    /// For when other files name them by their ids.
+    pub fn require_ids(&self) -> Result<(), ImportError> {
+        let table = &self.table;
+        table.require(&[ID])?;
+        if table.has_rival_ids {
+            let fault = "its features have ids of their own, and the same ones in another order as a property; call the one that counts `id`";
+            return Err(ImportError::in_file(table.file, fault));
+        }
+        table.each(|row| match table.cell(row, ID) {
+            id if id.text.is_empty() => Err(id.expected("an id")),
+            _ => Ok(()),
+        })?;
+        let Some(&[own, first]) = self.twins().first() else { return Ok(()) };
+        let (id, first) = (table.cell(&table.rows[own], ID), table.row_name(table.rows[first].number));
+        Err(id.fault(&format!("{} is also the id in {first}", quote(id.text))))
+    }
+}
+
+impl Reading<'_> {
+    fn site(&self, row: &Row) -> Result<Site, ImportError> {
+        let cell = |column| self.table.cell(row, column);
+        let text = |column| Some(cell(column).text).filter(|text| !text.is_empty()).map(str::to_owned);
+        let mut fields = self.fields(row);
+        let id = text(ID).unwrap_or_else(|| row.number.to_string());
+        let address =
+            || Some(format!("{} {}", fields.text(&["addr:street"])?, fields.text(&["addr:housenumber"])?));
+        let french = || {
+            let parts = [
+                fields.text(&["numero"]),
+                fields.text(&["rep", "suffixe"]),
+                Some(fields.text(&["nom_voie", "voie_nom"])?),
+            ];
+            Some(Vec::from_iter(parts.into_iter().flatten()).join(" "))
+        };
+        let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
+        strip_plan(&mut fields);
+        let is_source = self.has_sources && cell(SOURCE).flag()? == Some(true);
+        let flag = if self.has_sources && !self.is_osm { SOURCE } else { &[] };
+        // What an address file calls these stays, so that a plan can be joined to that file.
+        [&ID[..3], &NAME[..1], &SERVE[..1], REVENUE, &PREMISES[..1], REQUIRED, flag]
+            .concat()
+            .into_iter()
+            .for_each(|name| fields.remove(name));
+        let is_required = cell(REQUIRED).flag()? == Some(true);
+        if is_required && cell(SERVE).flag()? == Some(false) {
+            return Err(cell(REQUIRED).fault("it is required, but its `serve` is 0"));
+        }
+        Ok(Site {
+            vertex: None,
+            id,
+            name,
+            at: self.place(row)?,
+            is_building: row.geometry.as_ref().is_some_and(|geometry| geometry.shape == Shape::Area),
+            outline: row.geometry.as_ref().map(outline).unwrap_or_default(),
+            is_unwanted: cell(SERVE).flag()? == Some(false) && !is_source,
+            is_source,
+            is_required,
+            premises: text(PREMISES).map(|_| self.premises(row)).transpose()?,
+            fee: None,
+            is_connected: false,
+            revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
+            attributes: fields.into(),
+            stated_revenue: None,
+            stays: false,
+        })
+    }
+
+    fn fields(&self, row: &Row) -> Fields {
+        if let Some(attributes) = &row.attributes {
+            return attributes.fields();
+        }
+        let is_place =
+            |heading: &str| [LATITUDE, LONGITUDE, X, Y].iter().any(|column| column.contains(&heading));
+        let cells = self.table.headings.iter().zip(row.cells.iter().map(|cell| cell.text.trim()));
+        let cells = cells.filter(|(heading, text)| !text.is_empty() && !is_place(heading));
+        cells.fold(Fields::default(), |fields, (heading, text)| fields.with(heading, text))
+    }
+
+    fn revenue(&self, row: &Row) -> Result<Amount, ImportError> {
+        let (cell, what) = (self.table.cell(row, REVENUE), "a revenue from 0 to a million million");
+        let text = self.revenues.read(&cell, what)?;
+        let fits = text.parse().is_ok_and(|revenue: f64| revenue <= MOST_REVENUE);
+        Amount::parse(&text).filter(|_| fits).ok_or_else(|| cell.expected(what))
+    }
+
+    fn premises(&self, row: &Row) -> Result<u32, ImportError> {
+        let (cell, what) =
+            (self.table.cell(row, PREMISES), "a whole number of premises, from 0 to 100 million");
+        let count = self.premises.read(&cell, what)?.parse().unwrap_or(f64::NAN);
+        let fits = count.fract() == 0.0 && (0.0..=MOST_PREMISES).contains(&count);
+        fits.then_some(count as u32).ok_or_else(|| cell.expected(what))
+    }
+
+    fn place(&self, row: &Row) -> Result<Option<Position>, ImportError> {
+        let table = self.table;
+        if table.is_layer {
+            return match &row.geometry {
+                Some(Geometry { shape: Shape::Area, parts }) => Ok(Some(middle(parts))),
+                Some(Geometry { parts, .. }) if parts.concat().len() == 1 => Ok(Some(parts[0][0])),
+                Some(_) => Err(table.row_fault(row, "it has several points; make each a feature of its own")),
+                None if self.is_osm => Ok(None),
+                None => Err(table.row_fault(row, "it has no shape")),
+            };
+        }
+        let [x, y] = if table.has(LATITUDE) { [LONGITUDE, LATITUDE] } else { [X, Y] }
+            .map(|axis| table.cell(row, axis));
+        let Some(crs) = self.hints.crs.as_ref().filter(|_| !table.has(LATITUDE)) else {
+            let latitude = y.degrees("latitude", 90.0)?;
+            return Ok(Some([x.degrees("longitude", 180.0)?, latitude]));
+        };
+        let number = |axis: usize, cell| {
+            self.axes[axis].read(cell, "a number").map(|text| text.parse().unwrap_or(f64::NAN))
+        };
+        crs.degrees([number(0, &x)?, number(1, &y)?]).map(Some).map_err(|fault| x.fault(&fault))
+    }
+}
+
+fn outline(Geometry { shape, parts }: &Geometry) -> Outline {
+    if *shape == Shape::Area { Outline::new(middle(parts), parts) } else { Outline::default() }
+}
+
+/// A building's is the middle of its walls.
+fn middle(rings: &[Vec<Position>]) -> Position {
+    let ring = |ring: &Vec<Position>| Vec::from_iter(ring.iter().map(|&at| earth::beside(rings[0][0], at)));
+    let walls: geo::MultiLineString = rings.iter().map(ring).collect();
+    walls.centroid().map_or(rings[0][0], |middle| earth::wrapped(middle.into()))
+}

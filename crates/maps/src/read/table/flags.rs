@@ -1,0 +1,16 @@
+//! Yes and no, as people write them.
+
+/// A spreadsheet writes these in its user's language, and numbers as their cells are formatted.
+pub fn yes_or_no(text: &str) -> Option<bool> {
+    let text = text.to_lowercase();
+    let is_whole = |(_, decimals): &(&str, &str)| {
+        ![0, 3].contains(&decimals.len()) && decimals.bytes().all(|digit| digit == b'0')
+    };
+    match text.split_once(['.', ',']).filter(is_whole).map_or(&*text, |parts| parts.0) {
+        "1" | "true" | "t" | "yes" | "y" => Some(true),
+        "0" | "false" | "f" | "no" | "n" => Some(false),
+        "ja" | "wahr" | "waar" | "oui" | "vrai" | "sí" | "sì" | "verdadero" | "vero" => Some(true),
+        "nein" | "nee" | "falsch" | "onwaar" | "non" | "faux" | "falso" => Some(false),
+        _ => None,
+    }
+}

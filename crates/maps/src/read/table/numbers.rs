@@ -1,0 +1,115 @@
+//! Numbers as people write them. `1,200` is twelve hundred in London and a little over one in Berlin, so it is read only
+//! where its column, or the user, shows which.
+
+use super::decimal_mark::{CURRENCIES, DecimalMark};
+use super::rows::{Cell, Table};
+use crate::ImportError;
+use crate::error::quote;
+use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
+
+impl DecimalMark {
+    /// The mark that a number must have, if it makes sense with only one.
+    fn shown_by(cell: &Cell) -> Option<Self> {
+        match Self::BOTH.map(|mark| !cell.is_number && mark.read(cell.text).is_some()) {
+            [true, false] => Some(Self::Point),
+            [false, true] => Some(Self::Comma),
+            _ => None,
+        }
+    }
+}
+
+/// What the numbers of one column show about each decimal mark.
+pub struct Numbers {
+    /// That one of them has it, and that one of those also has the other between its thousands.
+    is_used: [bool; 2],
+    has_thousands: [bool; 2],
+    given: Option<DecimalMark>,
+    usual: Option<DecimalMark>,
+    /// The first that the column has.
+    currency: Option<char>,
+}
+
+impl Table<'_> {
+    /// Points in coordinates show little, since they are pasted from elsewhere. Commas come from the user's settings.
+    pub fn places_have(&self, mark: DecimalMark) -> bool {
+        let mut places =
+            self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
+        places.any(|cell| cell.text.contains(mark.letter()))
+    }
+
+    /// For a sheet of costs, which has no places. Some spreadsheets put commas between the cells in every country.
+    pub fn beside_places(mut self, have_commas: bool) -> Self {
+        self.usual_mark.take_if(|_| have_commas);
+        self
+    }
+
+    pub fn numbers(&self, column: Column) -> Numbers {
+        let usual = self.places_have(DecimalMark::Comma).then_some(DecimalMark::Comma).or(self.usual_mark);
+        // A price or a length may well have three decimals. A revenue hardly has, so all else must speak for the point: commas
+        // between the cells, points in the coordinates, and no `1.200`, whose last zero is of no use in a fraction.
+        let is_round = |row| {
+            let cell = self.cell(row, column);
+            DecimalMark::shown_by(&cell).is_none()
+                && cell.text.contains('.')
+                && cell.text.trim_matches(CURRENCIES).trim().ends_with('0')
+        };
+        let is_sure = |&mark: &DecimalMark| {
+            mark == DecimalMark::Point
+                && !self.is_layer
+                && self.places_have(mark)
+                && !self.rows.iter().any(is_round)
+        };
+        let usual = usual.filter(|mark| column != REVENUE || is_sure(mark));
+        let mut numbers = Numbers {
+            is_used: [false; 2],
+            has_thousands: [false; 2],
+            given: self.given_mark,
+            usual,
+            currency: None,
+        };
+        for cell in self.rows.iter().map(|row| self.cell(row, column)) {
+            numbers.currency = numbers.currency.or(currency(cell.text));
+            if let Some(mark) = DecimalMark::shown_by(&cell) {
+                numbers.is_used[mark as usize] = true;
+                numbers.has_thousands[mark as usize] |= cell.text.contains(mark.other().letter());
+            }
+        }
+        numbers
+    }
+}
+
+fn currency(text: &str) -> Option<char> {
+    text.chars().find(|letter| CURRENCIES.contains(letter))
+}
+
+impl Numbers {
+    /// With a point for its decimal mark, and nothing between its thousands. `what` says what was expected.
+    pub fn read(&self, cell: &Cell, what: &str) -> Result<String, ImportError> {
+        if let Some((own, first)) = currency(cell.text).zip(self.currency).filter(|(own, first)| own != first)
+        {
+            return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
+        }
+        match DecimalMark::BOTH.map(|mark| mark.read(cell.text)) {
+            [Some(point), Some(comma)] if point != comma && !cell.is_number => match self.mark_of(cell.text) {
+                Some(mark) => Ok([point, comma][mark as usize].clone()),
+                None => Err(cell.fault(&format!(
+                    "{} is {point} if the decimal mark is a point, and {comma} if it is a comma; say which with \
+                     --decimal-mark",
+                    quote(cell.text)
+                ))),
+            },
+            [point, comma] => point.or(comma).ok_or_else(|| cell.expected(what)),
+        }
+    }
+
+    /// For a number with one separator, and three digits after it.
+    fn mark_of(&self, text: &str) -> Option<DecimalMark> {
+        let own = if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma };
+        let [is_used, is_other_used] = [own, own.other()].map(|mark| self.is_used[mark as usize]);
+        // Most who count in euros put points between their thousands.
+        let is_usual = self.usual == Some(own) && !(own == DecimalMark::Point && text.contains('€'));
+        let is_decimal = !is_other_used && (is_used || is_usual);
+        let marks_thousands = !is_used && self.has_thousands[own.other() as usize];
+        self.given.or(is_decimal.then_some(own)).or(marks_thousands.then_some(own.other()))
+    }
+}

@@ -1,0 +1,82 @@
+//! What `bridge`, `tunnel` and `layer` say of a line, as OpenStreetMap and the layers made from it have them.
+
+use crate::read::gis::Fields;
+use crate::read::table::yes_or_no;
+
+pub const BRIDGE: &str = "bridge";
+pub const TUNNEL: &str = "tunnel";
+/// Besides a plain yes. Some databases write that as -1.
+const KINDS: &[&str] = &[
+    "-1",
+    "aqueduct",
+    "avalanche_protector",
+    "boardwalk",
+    BRIDGE,
+    "cantilever",
+    "covered",
+    "culvert",
+    "flooded",
+    "low_water_crossing",
+    "movable",
+    "simple_brunnel",
+    "suspension",
+    "swing",
+    "trestle",
+    TUNNEL,
+    "viaduct",
+];
+const NOTHING: &[&str] = &["", "-", "building_passage", "n/a", "nan", "<na>", "none", "null", "passage"];
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Level {
+    /// Lines that pass through one position are joined only if this is the same.
+    pub layer: i8,
+    /// No bridge and no tunnel, whatever its layer. Only then can a drop lead to it, or be barred by it.
+    pub is_on_ground: bool,
+}
+
+impl Level {
+    pub fn of(fields: &Fields) -> Self {
+        let [is_bridge, is_tunnel] = [BRIDGE, TUNNEL].map(|tag| is(fields, tag));
+        let layers = fields.text(&["layer"]).unwrap_or_default();
+        let layer = Fields::items(&layers)
+            .iter()
+            .map(|text| text.parse().unwrap_or(0.0) as i8)
+            .find(|&layer| layer != 0);
+        Self {
+            layer: layer.unwrap_or(i8::from(is_bridge) - i8::from(is_tunnel)),
+            is_on_ground: !is_bridge && !is_tunnel,
+        }
+    }
+}
+
+/// Whether it is a [`BRIDGE`] or a [`TUNNEL`] from end to end. A plan lists the values along a cable with semicolons.
+pub fn is(fields: &Fields, tag: &str) -> bool {
+    fields
+        .text(&[tag])
+        .is_some_and(|text| Fields::items(&text).iter().all(|word| meaning(word) == Some(true)))
+}
+
+/// [`BRIDGE`] or [`TUNNEL`], if it is either.
+pub fn structure(fields: &Fields) -> Option<&'static str> {
+    [BRIDGE, TUNNEL].into_iter().find(|tag| is(fields, tag))
+}
+
+/// Each tag whose word is not known, and so counts as no.
+pub fn unknown_words(fields: &Fields) -> impl Iterator<Item = String> {
+    [BRIDGE, TUNNEL].into_iter().filter_map(|tag| {
+        let text = fields.text(&[tag])?;
+        Fields::items(&text).iter().any(|word| meaning(word).is_none()).then(|| format!("{tag}={text}"))
+    })
+}
+
+pub fn says_no(word: &str) -> bool {
+    meaning(word) == Some(false)
+}
+
+fn meaning(word: &str) -> Option<bool> {
+    let word = word.trim().to_lowercase();
+    yes_or_no(&word)
+        .or(KINDS.contains(&&*word).then_some(true))
+        .or(NOTHING.contains(&&*word).then_some(false))
+}
