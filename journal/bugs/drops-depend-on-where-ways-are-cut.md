@@ -16,7 +16,16 @@ Links, ties and drops round a barrier also moved with the order of the lines, th
 | Andorra, with existing cable and `--snap 5` | +1.9% | -0.056% |
 
 **What an end still means.** By the documented rules, a line's end is joined to a line within 0.2 m, a route's end to a town within 50 m, and a built drop is the site's at its end.
-A cut in such a place makes another network. Cutting Andorra adds 13 such junctions, which are the likely cause of what is left there.
+A cut in such a place makes another network. That is all that is left. We cut the ways at every node, and then at all but those within 0.2 m of another line:
+
+| Buildings of | Optimum | Cut at every node | Nodes spared | Cut at the rest |
+|---|---|---|---|---|
+| Aachen | 4,423,527.95 | +1.84 | 54 | +1.85 |
+| Lauf | 6,124,801.01 | -8.35 | 5 | -8.35 |
+| Andorra | 21,970,564.30 | -1,636.18 | 28 | -3.77 |
+| Andorra, with existing cable, cut too, and `--snap 5` | 15,906,277.63 | -8,888.86 | 28 | -0.47 |
+
+The last column is under two in a million, which fits the rounding: each piece is priced to 0.01, and a drop within 2 cm of a cut ends there.
 To join at every bend within 0.2 m would mend most of that, and would join roads that only cross. It was not tried.
 
 **Test.** `crates/maps/tests/imports/redrawn.rs`: 300 random maps cost the same, within 0.15, when merged, cut, turned, shuffled, drawn twice or given more points.
