@@ -9,7 +9,7 @@ from typing import Any
 import networkx as nx
 
 from .answer import Answer
-from .instance import Edge, Instance, Node
+from .instance import BITS, MASK, Edge, Instance, Node
 
 # The numbers of two vertices.
 Pair = tuple[int, int]
@@ -18,10 +18,11 @@ Pair = tuple[int, int]
 class Bundles(Instance[Node]):
     """`what-if` names an edge by its ends. So each but the cheapest of a bundle leads to a vertex of its own, and on for nothing."""
 
-    def _cheapest_edges(self) -> dict[Pair, Edge]:
-        edges, graph = super()._cheapest_edges(), self._graph
+    def _least_weights(self) -> tuple[dict[int, Any], int]:
+        (weights, bare), graph = super()._least_weights(), self._graph
+        pairs = [(key >> BITS, key & MASK) for key in sorted(weights)]
         # For the ends of each bundle: each of its edges, and its pairs in the file. The first pair bears the weight.
-        self._bundles = {pair: [(edge, [pair])] for pair, edge in edges.items()}
+        self._bundles = {pair: [(self._cheapest_edge(*pair), [pair])] for pair in pairs}
         self._middles: dict[int, tuple[Any, ...]] = {}
         listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
         for name in listed:
@@ -30,9 +31,14 @@ class Bundles(Instance[Node]):
             if edge.weight != math.inf and start != end and not any(self._is_same(name, own.name) for own, _ in bundle):
                 middle = len(graph) + len(self._middles) + 1
                 self._middles[middle] = name
-                edges[start, middle], edges[end, middle] = edge, Edge(0, name)
+                weights[start << BITS | middle], weights[end << BITS | middle] = edge.weight, 0
                 bundle.append((edge, [(start, middle), (end, middle)]))
-        return edges
+        return weights, bare
+
+    def _in_order(self, keys: Iterable[int]) -> list[int]:
+        """Those of the middles come last, as they were added."""
+        listed, count = list(keys), len(self._bundles)
+        return sorted(listed[:count]) + listed[count:]
 
     def _vertex_count(self) -> int:
         return len(self._graph) + len(self._middles)

@@ -11,9 +11,13 @@ import networkx as nx
 
 from .answer import Answer
 from .errors import GridwiseError, Infeasible
-from .weights import as_decimal, bound_like, ensure_amount, is_decimal, total, value, widened
+from .weights import as_text, bound_like, ensure_amount, exact_total, is_amount, is_decimal, total, value, widened
 
 Node = TypeVar("Node", bound=Hashable)
+
+# The key of two vertices is one integer, with the lower number above so many bits.
+BITS = 29
+MASK = (1 << BITS) - 1
 
 
 class Edge(NamedTuple):
@@ -36,42 +40,47 @@ class Instance(Generic[Node]):
         is_of_streets = "crs" in graph.graph
         if graph.is_directed() and not is_of_streets:
             raise nx.NetworkXNotImplemented("not implemented for directed graphs, other than OSMnx's")
-        attributes = {key for *_, data in graph.edges(data=True) for key in data}
-        if is_of_streets and weight == "weight" and weight not in attributes:
-            weight = "length"
-        if graph.edges and weight not in (None, *attributes) and (attributes or weight != "weight"):
-            choices = ", ".join([*sorted(map(repr, attributes)), "None"])
-            raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
-        self._graph, self._weight = graph, weight
-        bare = [ends for *ends, data in graph.edges(data=True) if weight in attributes and weight not in data]
-        self._notes = [f"Edges with no {weight!r}, which weigh 1: {len(bare)}, such as {tuple(bare[0])!r}."] if bare else []
-        for note in self._notes:
-            warnings.warn(note, stacklevel=3)
-        self._numbers = {node: number for number, node in enumerate(graph, 1)}
+        is_stated = _has_attribute(graph, weight)
+        if is_of_streets and weight == "weight" and not is_stated:
+            weight, is_stated = "length", _has_attribute(graph, "length")
+        if weight is not None and not is_stated and graph.edges:
+            attributes = {key for _, _, data in graph.edges(data=True) for key in data}
+            if attributes or weight != "weight":
+                choices = ", ".join([*sorted(map(repr, attributes)), "None"])
+                raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
+        self._graph, self._weight, self._nodes = graph, weight, list(graph)
+        self._numbers = {node: number for number, node in enumerate(self._nodes, 1)}
         offered = _prizes(graph, prizes)
         self._required = dict.fromkeys([*terminals, *(node for node in offered if offered[node] == math.inf)])
         for node in [*self._required, *offered]:
             self.number(node)
         self._has_prizes, self._offered = prizes is not None, list(offered)
-        self._prizes = {
-            node: offered[node] for node in graph if offered.get(node) and node not in self._required
-        }
-        self._edges = self._cheapest_edges()
+        optional = (node for node, prize in offered.items() if prize and node not in self._required)
+        self._prizes = {node: offered[node] for node in sorted(optional, key=self.number)}
+        weights, bare = self._least_weights()
+        self._notes = []
+        if bare and is_stated:
+            first = next((one, other) for one, other, data in graph.edges(data=True) if weight not in data)
+            self._notes.append(f"Edges with no {weight!r}, which weigh 1: {bare}, such as {first!r}.")
+            warnings.warn(self._notes[0], stacklevel=3)
 
-        self.file = self._file()
+        self.file = self._file(weights)
         self.name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
-        weights = [*(edge.weight for edge in self._edges.values()), *self._prizes.values()]
-        self.may_be_rounded = not all(map(is_decimal, weights))
+        one_of_each_type = {type(amount): amount for amount in [*weights.values(), *self._prizes.values()]}
+        self.may_be_rounded = not all(map(is_decimal, one_of_each_type.values()))
 
-    def _file(self) -> bytes:
+    def _file(self, weights: Mapping[int, Any]) -> bytes:
         sites = [f"T {number}" for number in sorted(self._numbers[node] for node in self._required)]
-        sites += [f"TP {self._numbers[node]} {as_decimal(prize)}" for node, prize in self._prizes.items()]
+        sites += [f"TP {self._numbers[node]} {as_text(prize)}" for node, prize in self._prizes.items()]
         lines = [
-            *["SECTION Graph", f"Nodes {self._vertex_count()}", f"Edges {len(self._edges)}"],
-            *(f"E {start} {end} {as_decimal(edge.weight)}" for (start, end), edge in self._edges.items()),
+            *["SECTION Graph", f"Nodes {self._vertex_count()}", f"Edges {len(weights)}"],
+            *[f"E {key >> BITS} {key & MASK} {as_text(weights[key])}" for key in self._in_order(weights)],
             *["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF"],
         ]
         return "\n".join(lines).encode()
+
+    def _in_order(self, keys: Iterable[int]) -> list[int]:
+        return sorted(keys)
 
     def _vertex_count(self) -> int:
         return len(self._graph)
@@ -79,20 +88,51 @@ class Instance(Generic[Node]):
     def _weight_of(self, data: Mapping[str, Any]) -> Any:
         return 1 if self._weight is None else data.get(self._weight, 1)
 
-    def _cheapest_edges(self) -> dict[tuple[int, int], Edge]:
-        """By the numbers of their ends, the lower first. Forbidden edges are left out."""
-        graph, edges = self._graph, dict[tuple[int, int], Edge]()
-        listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
-        for name in listed:
-            weight = self._weight_of(graph.edges[name])
-            ensure_amount(weight, f"edge {name!r} has the weight")
-            edge = Edge(widened(weight), name)
-            start, end = sorted(self._numbers[node] for node in name[:2])
-            if edge.weight != math.inf and (
-                (start, end) not in edges or edge.weight < edges[start, end].weight
-            ):
-                edges[start, end] = edge
-        return dict(sorted(edges.items()))
+    def _least_weights(self) -> tuple[dict[int, Any], int]:
+        """By the key of their ends, without forbidden edges. Also counts the edges that state no weight.
+
+        This runs for millions of edges, so it makes no object for one, and calls nothing for a plain number.
+        """
+        numbers, attribute, is_directed = self._numbers, self._weight, self._graph.is_directed()
+        weights, bare, is_multigraph = dict[int, Any](), 0, self._graph.is_multigraph()
+        for one, neighbours in self._graph.adjacency():
+            start = numbers[one]
+            for other, between in neighbours.items():
+                end = numbers[other]
+                if start > end and not is_directed:
+                    continue
+                key = start << BITS | end if start < end else end << BITS | start
+                for data in between.values() if is_multigraph else (between,):
+                    weight = data.get(attribute)
+                    if type(weight) not in (float, int) or not 0 <= weight < math.inf:
+                        bare += attribute not in data
+                        weight = self._checked_weight(one, other, data)
+                        if weight == math.inf:
+                            continue
+                    if weight < weights.setdefault(key, weight):
+                        weights[key] = weight
+        return weights, bare
+
+    def _checked_weight(self, one: Node, other: Node, data: Mapping[str, Any]) -> Any:
+        weight = self._weight_of(data)
+        if not is_amount(weight):
+            for name in self._names(one, other):
+                ensure_amount(self._weight_of(self._graph.edges[name]), f"edge {name!r} has the weight")
+        return widened(weight)
+
+    def _names(self, one: Node, other: Node) -> list[Any]:
+        """Of the edges that lead from one to the other."""
+        between = self._graph.get_edge_data(one, other)
+        if between is None:
+            return []
+        return [(one, other, key) for key in between] if self._graph.is_multigraph() else [(one, other)]
+
+    def _cheapest_edge(self, start: int, end: int) -> Edge:
+        """The first of them, between these two numbers."""
+        one, other = self.node(min(start, end)), self.node(max(start, end))
+        names = self._names(one, other) + (self._names(other, one) if self._graph.is_directed() else [])
+        edges = (Edge(widened(self._weight_of(self._graph.edges[name])), name) for name in names)
+        return min(edges, key=lambda edge: edge.weight)
 
     def start(self, start: nx.Graph[Node] | Iterable[tuple[Node, Node]] | None) -> bytes:
         """The section that goes in front of the file. A node that is gone gets 0, which is no vertex."""
@@ -108,14 +148,14 @@ class Instance(Generic[Node]):
         return self._numbers[node]
 
     def node(self, number: int) -> Node:
-        return list(self._numbers)[number - 1]
+        return self._nodes[number - 1]
 
     def tree(self, answer: Answer) -> nx.Graph[Node]:
         if answer["status"] == "infeasible":
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
-        chosen = [self._edges[min(edge[:2]), max(edge[:2])] for edge in answer["edges"]]
+        chosen = [self._cheapest_edge(start, end) for start, end, _ in answer["edges"]]
         tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
         # A tree that may lie anywhere and has no edge is the node of the highest prize.
         alone = [] if chosen or self._required else sorted(self._prizes, key=lambda node: -value(self._prizes[node]))[:1]
@@ -131,9 +171,7 @@ class Instance(Generic[Node]):
             cost = total([cost, tree.graph["forgone"]])
         status, bound = answer["status"], answer["lower_bound"] or 0
         # The file holds only the first digits of a fraction.
-        if status == "optimal" and sum(map(value, [*(edge.weight for edge in chosen), *forgone])) != value(
-            bound
-        ):
+        if status == "optimal" and exact_total([*(edge.weight for edge in chosen), *forgone]) != value(bound):
             status = "optimal_rounded"
         tree.graph.update(
             job=answer["job"],
@@ -149,6 +187,10 @@ class Instance(Generic[Node]):
         if mended := answer["start"]:
             tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
         return tree
+
+
+def _has_attribute(graph: nx.Graph[Node], name: str | None) -> bool:
+    return name is not None and any(name in data for _, _, data in graph.edges(data=True))
 
 
 def _prizes(graph: nx.Graph[Node], prizes: Mapping[Node, Any] | str | None) -> dict[Node, Any]:

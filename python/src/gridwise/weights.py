@@ -13,15 +13,21 @@ FRACTIONS = Context(prec=60, rounding=ROUND_FLOOR)
 EXACT = Context(prec=MAX_PREC)
 
 
+def is_amount(amount: Any) -> bool:
+    """Text is none, since `"1,200"` cannot be read for sure."""
+    return isinstance(amount, (float, int, Decimal, Real)) and not (amount != amount or amount < 0)
+
+
 def ensure_amount(amount: Any, what: str) -> None:
-    """Text is refused, since `"1,200"` cannot be read for sure."""
-    if not isinstance(amount, (Real, Decimal)) or amount != amount or amount < 0:
+    if not is_amount(amount):
         raise ValueError(f"{what} {amount!r}; it must be a number, and zero or more")
 
 
 def widened(weight: Any) -> Any:
     """In Python's own type. NumPy's would wrap or round as they are added and compared."""
-    if isinstance(weight, Integral):
+    if isinstance(weight, float):
+        return float(weight)
+    if isinstance(weight, (int, Integral)):
         return int(weight)
     return weight if isinstance(weight, (Decimal, Rational)) else float(weight)
 
@@ -45,11 +51,23 @@ def as_decimal(weight: Any) -> Decimal:
     """A float stands for the decimal that it prints as. The result is never more than the weight's value."""
     if isinstance(weight, Decimal):
         return weight
-    if isinstance(weight, Integral):
+    if isinstance(weight, (int, Integral)):
         return Decimal(int(weight))
     if isinstance(weight, Rational):
         return FRACTIONS.divide(int(weight.numerator), int(weight.denominator))
     return Decimal(repr(float(weight)))
+
+
+def as_text(weight: Any) -> str:
+    """As `as_decimal` prints it. For most numbers `repr` does the same, several times faster."""
+    return repr(weight) if type(weight) in (float, int) and 1e-4 <= weight < 1e16 else f"{as_decimal(weight)}"
+
+
+def exact_total(weights: list[Any]) -> Fraction:
+    """Of their values. Decimals add up much faster than fractions."""
+    decimals = (as_decimal(weight) for weight in weights if not isinstance(weight, Fraction))
+    fractions = (weight for weight in weights if isinstance(weight, Fraction))
+    return sum(fractions, Fraction(reduce(EXACT.add, decimals, Decimal(0))))
 
 
 def value(weight: Any) -> Fraction:
