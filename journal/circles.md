@@ -33,12 +33,17 @@ The first version counted a bare `#[test]` function and a `mod` line as uses, an
 
 Calls of methods, since that takes types. Two files that each add methods to one type may call each other unseen.
 
-## What is left
+## The large crates
 
-A folder that still has a circle is named in its crate's test, by `assert_circles_only_in`, which fails once it is mended.
-In `peer/network` the circle is real: sending dials, a new connection receives, and admitting a message may send one.
-Moving `Network`'s fields to another file would pass the test and change nothing, so that was not done.
+`protocol`, `steiner` and `proof` kept their layers, and yet 77, 97 and 54 of their imports lay on circles. Some fifty moves of one type or function ended nearly all of them.
+The count had made the work look larger than it was: one alias, `Time`, beside the host's events tied up most of `protocol/base`.
 
-`protocol`, `steiner` and `proof` keep their layers, but 77, 77 and 46 of their imports lie on circles. `maps` has 164.
-None of the four has this test yet. Nor have `search`, whose `problem.rs` holds both the plain values and the traits that
-need everything else, and `local`, whose `Options` belong below `run.rs`.
+Five circles were real, and needed a change of design.
+
+| Circle | Now |
+|---|---|
+| A search makes cursors, and each cursor tells the search which bound leads | Both hold a `LedPart` |
+| The scheduler starts methods, and these start whole solvers, which have schedulers | Its caller hands it the way to make one |
+| An argument has regions, whose cases have arguments | A region lists its cases, and the argument checks them |
+| An epoch asked the outbox for the number of sites, and the outbox sends epochs | It takes the settings |
+| In `peer/network`, sending dials, a new connection receives, and admitting a message may send one | A link and the admission have their own state, and are handed a closure to dial or to nudge. Moving `Network`'s fields to another file would have passed the test and changed nothing |

@@ -7,7 +7,7 @@ Class 2. Fixed.
 **Cause.** A [late peer](revoked-machine-submits-through-one-peer.md) keeps what it stored before the revocation, and asks whichever peer spoke last how long ago that was.
 One that had joined since, was wiped or had been late itself did not know, and then every record counted as written since.
 
-**Fix.** Such a peer asks the live members, for up to 3 s, while it canvasses the keepers (`peer/http/late.rs`).
+**Fix.** Such a peer asks the live members, for up to 3 s, while it canvasses the keepers (`peer/late.rs`).
 
 **Test.** `a_late_peer_keeps_its_old_proof_though_only_one_peer_saw_the_revocation_succeed`, in `crates/cli/tests/end_to_end/late.rs`.
 

@@ -6,7 +6,7 @@ Class 5. Open.
 
 **Cause.** That is the price of [keeping the thief's word out](revoked-machine-submits-through-one-peer.md). A finished node cannot be verified but by searching it, since a thief can forge its receipt, and a merged ledger does not say who finished what.
 
-**Fix.** A peer that has heard *nobody* since before the revocation succeeded now keeps everything (`peer/http/late.rs`). Until then only one that had been down did.
+**Fix.** A peer that has heard *nobody* since before the revocation succeeded now keeps everything (`peer/late.rs`). Until then only one that had been down did.
 
 For two or more there is none. A peer that never met the thief may have had its word through another. So it would need the testimony of every peer that it has heard since, and of all that those have heard, through restarts too.
 Any of them may be dead or wiped by then, and a mistake is a false proof. Dropping costs only time, and nothing that a quorum has acknowledged.

@@ -9,7 +9,7 @@ showed a running job as `optimal`. A priority, a resumption and a ledger went th
 
 **Fix.** A peer now knows when it has learnt too late, and needs no guess for that. `revoke` signs [a second and a third line](a-token-follows-an-unseen-revocation.md) only once a quorum has stored the first. A peer that gets them together,
 from another peer, from the operator or in a new file, is *late*, and notes that with its revocations. It inverts the fingerprint on its messages, so that only other late peers hear it.
-It asks one that was in time what a quorum holds of every job, and how long ago the revocation succeeded. Then it starts again (`peer/http/late.rs`, `protocol/vouched.rs`). Of the records that it has written since then, it drops
+It asks one that was in time what a quorum holds of every job, and how long ago the revocation succeeded. Then it starts again (`peer/late.rs`, `protocol/vouched.rs`). Of the records that it has written since then, it drops
 ledgers, priorities, every end and bound that the quorum lacks, and every job that it lacks. Each peer reads only its own clock, and if no live peer has seen the revocation succeed, every record counts as written since.
 Files and verified trees stay. It need not know whom it has heard, so a word that came through other peers goes too.
 

@@ -7,11 +7,6 @@ use std::fs;
 /// In every folder of the crate, imports go one way. A folder within it counts as one file, and so does
 /// what its `mod.rs` defines.
 pub fn assert_no_circles(manifest_folder: &str) {
-    assert_circles_only_in(manifest_folder, &[]);
-}
-
-/// The same, but for these folders. One that has lost its circles must leave the list.
-pub fn assert_circles_only_in(manifest_folder: &str, folders: &[&str]) {
     let modules = Modules::read(|module| {
         let files = match module.join("/").as_str() {
             "" => ["lib.rs".into(), "main.rs".into()],
@@ -22,19 +17,13 @@ pub fn assert_circles_only_in(manifest_folder: &str, folders: &[&str]) {
             .find_map(|file| fs::read_to_string(format!("{manifest_folder}/src/{file}")).ok())
             .unwrap()
     });
-    let mut faults = circular_imports(&modules);
-    for folder in folders {
-        let count = faults.extract_if(.., |(place, _)| place == folder).count();
-        assert!(count > 0, "`{folder}` has no circle now: take it off the list");
-    }
-    let faults: Vec<_> = faults.into_iter().map(|(_, import)| import).collect();
+    let faults = circular_imports(&modules);
     assert!(faults.is_empty(), "these imports lie on circles:\n{}", faults.join("\n"));
 }
 
 type Imports = BTreeMap<(Path, Path), BTreeSet<String>>;
 
-/// Each with its folder.
-fn circular_imports(modules: &Modules) -> Vec<(String, String)> {
+fn circular_imports(modules: &Modules) -> Vec<String> {
     let mut imports = Imports::new();
     for Use { mut user, mut home, name } in modules.uses() {
         let folder = user.iter().zip(&home).take_while(|(one, other)| one == other).count();
@@ -44,12 +33,7 @@ fn circular_imports(modules: &Modules) -> Vec<(String, String)> {
     }
     let show = |module: &Path| if module.is_empty() { "the root".into() } else { module.join("/") };
     let circular = imports.iter().filter(|((user, home), _)| reached(&imports, home).contains(user));
-    circular
-        .map(|((user, home), names)| {
-            let folder = user[..user.len().max(home.len()) - 1].join("/");
-            (folder, format!("{} uses {}: {names:?}", show(user), show(home)))
-        })
-        .collect()
+    circular.map(|((user, home), names)| format!("{} uses {}: {names:?}", show(user), show(home))).collect()
 }
 
 fn reached<'a>(imports: &'a Imports, start: &'a Path) -> BTreeSet<&'a Path> {

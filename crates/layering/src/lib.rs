@@ -3,7 +3,7 @@
 mod circles;
 mod modules;
 
-pub use circles::{assert_circles_only_in, assert_no_circles};
+pub use circles::assert_no_circles;
 
 use std::fs;
 use std::path::Path;

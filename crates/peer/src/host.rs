@@ -207,7 +207,7 @@ impl Host {
                     readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),
-                    revoked_connections: counters.revoked_connections.load(Ordering::Relaxed),
+                    revoked_connections: self.network.admission.revoked_connections.load(Ordering::Relaxed),
                     memory_shortages: self.memory_shortages,
                     messages_dropped: counters.messages_dropped.load(Ordering::Relaxed),
                 });
@@ -235,7 +235,7 @@ impl Host {
     fn perform(&mut self, effect: Effect) -> Option<Event> {
         match effect {
             // A record that is written now could not be told from one that the revoked machine has spoilt.
-            Effect::Write(id, key, _) if key.job().is_some() && self.network.is_being_judged() => {
+            Effect::Write(id, key, _) if key.job().is_some() && self.network.admission.is_being_judged() => {
                 return Some(Event::Written(id, Err("this peer has missed a machine's revocation".into())));
             }
             Effect::Write(id, key, value) => return self.use_disk(key, Operation::Write(id, value)),

@@ -18,6 +18,7 @@ mod contacts;
 mod gap_file;
 mod host;
 mod http;
+mod late;
 mod library;
 pub mod loader;
 mod lodgers;
@@ -56,5 +57,5 @@ fn since_1970() -> std::time::Duration {
 
 #[test]
 fn imports_go_one_way() {
-    layering::assert_circles_only_in(env!("CARGO_MANIFEST_DIR"), &["network"]);
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
 }

@@ -144,7 +144,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     api_runtime.spawn(http::forget_orphans(state.clone()));
     api_runtime.spawn(http::keep_timelines(state.clone()));
     api_runtime.spawn(http::list_for_smaller_peers(state.clone()));
-    let is_vouched_for = http::until_vouched_for(state.clone(), options.data.clone(), last_run);
+    let is_vouched_for = crate::late::until_vouched_for(state.clone(), options.data.clone(), last_run);
     let server =
         api_runtime.block_on(http::Server::bind(&options.api, options.company_certificate.clone(), state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = WIRE_VERSION, "started");

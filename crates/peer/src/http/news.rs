@@ -32,7 +32,7 @@ const BETWEEN_SAVES: u64 = 60;
 
 fn is_sure(state: &State) -> bool {
     let touch = *state.touch.borrow();
-    !state.network.is_being_judged()
+    !state.network.admission.is_being_judged()
         && touch.holds()
         && touch.pauses == state.news.pauses_made_good.load(Ordering::Relaxed)
 }

@@ -24,7 +24,7 @@ pub struct State {
     pub(super) me: PeerId,
     pub(super) sites: Sites,
     pub(super) fleet: FleetFile,
-    pub(super) revocations: Arc<Revocations>,
+    pub(crate) revocations: Arc<Revocations>,
     pub(super) rounds: rounds::Rounds,
     pub(super) touch: tokio::sync::watch::Receiver<Touch>,
     pub(super) news: News,
@@ -35,7 +35,7 @@ pub struct State {
     pub(super) unanswered: unanswered::Unanswered,
     pub(super) audit: Arc<audit::Audit>,
     pub(super) requests: requests::Requests,
-    pub(super) network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     pub(super) ticket_key: [u8; 32],
     pub(super) questions: mpsc::Sender<Question>,
     pub(super) endings: broadcast::Sender<String>,
@@ -123,7 +123,7 @@ impl State {
         self.question(|caller| Question::IsForgotten(job, caller)).await
     }
 
-    pub(super) async fn ask(&self, request: Request) -> Outcome<Reply> {
+    pub(crate) async fn ask(&self, request: Request) -> Outcome<Reply> {
         let credential = caller::credential();
         self.question(|caller| Question::Request(request, credential, caller)).await
     }
@@ -156,7 +156,7 @@ impl State {
         tokio::spawn(list).await.map_err(|error| ErrorKind::Unavailable.because(error))?
     }
 
-    pub(super) async fn members(&self) -> Outcome<(Vec<MemberView>, Option<KeepersView>)> {
+    pub(crate) async fn members(&self) -> Outcome<(Vec<MemberView>, Option<KeepersView>)> {
         match self.ask(Request::Fleet).await? {
             Reply::Fleet(members, keepers) => Ok((members, keepers)),
             other => Err(other.into()),

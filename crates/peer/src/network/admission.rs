@@ -5,20 +5,19 @@
 //! A message is dropped if its sender still admits a machine that is revoked, since it may be passing on that one's word.
 //! So is one whose sender counts the sites differently, or is [late](crate::access::Revocations::is_late).
 
-use super::Network;
-use super::questions::{Topic, exchange};
+use super::questions::{Answerers, Topic, exchange};
 use crate::access::{Fingerprint, Revocations};
 use crate::clock::Moment;
 use crate::lock;
 use api::Serial;
-use protocol::{Bytes, Lane};
+use protocol::Bytes;
 use quinn::{Connection, ConnectionError, VarInt};
 use rustls::pki_types::CertificateDer;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
+use tokio::sync::watch;
 
 /// Why a connection was closed.
 const REVOKED: VarInt = VarInt::from_u32(1);
@@ -31,14 +30,14 @@ pub struct Machine {
     pub connection: Connection,
     serial: Option<Serial>,
     /// Held while its revocations are fetched, so that a burst of messages asks once.
-    fetching: Mutex<()>,
+    fetching: tokio::sync::Mutex<()>,
 }
 
 impl Machine {
     pub fn at(connection: Connection, revocations: &Revocations) -> Arc<Self> {
         let chain = connection.peer_identity().and_then(|chain| chain.downcast::<Vec<CertificateDer>>().ok());
         let serial = chain.and_then(|chain| revocations.meet_machine(chain.first()?));
-        Arc::new(Self { connection, serial, fetching: Mutex::new(()) })
+        Arc::new(Self { connection, serial, fetching: tokio::sync::Mutex::new(()) })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -47,7 +46,35 @@ impl Machine {
     }
 }
 
-impl Network {
+/// Whom this peer listens to.
+pub struct Admission {
+    revocations: Arc<Revocations>,
+    /// While this peer is late: the last one that it has heard which is not.
+    pub in_time: watch::Sender<Option<SocketAddr>>,
+    /// When it first took a message that might be a revoked machine's word, since 1970.
+    pub first_heard: OnceLock<Duration>,
+    /// When it last took one, or else when it started.
+    last_heard: Mutex<Moment>,
+    excused: Mutex<Option<Instant>>,
+    /// With machines that are revoked.
+    pub revoked_connections: AtomicU64,
+    /// How often others have said that of this one.
+    rejections: AtomicU64,
+}
+
+impl Admission {
+    pub(super) fn new(revocations: Arc<Revocations>) -> Self {
+        Self {
+            revocations,
+            in_time: watch::Sender::default(),
+            first_heard: OnceLock::new(),
+            last_heard: Mutex::new(Moment::now()),
+            excused: Mutex::default(),
+            revoked_connections: AtomicU64::default(),
+            rejections: AtomicU64::default(),
+        }
+    }
+
     /// Hangs up on a machine that is revoked.
     pub(super) fn admits(&self, machine: &Machine) -> bool {
         let revoked = machine.serial.map(|serial| self.revocations.holder(serial));
@@ -55,7 +82,7 @@ impl Network {
             return true;
         }
         machine.connection.close(REVOKED, b"");
-        let count = self.counters.revoked_connections.fetch_add(1, Ordering::Relaxed) + 1;
+        let count = self.revoked_connections.fetch_add(1, Ordering::Relaxed) + 1;
         if count.is_power_of_two() {
             let (address, name) =
                 (machine.connection.remote_address(), revoked.flatten().map(|one| one.name));
@@ -64,30 +91,22 @@ impl Network {
         false
     }
 
-    /// Returns when the connection is over. Until then it passes each revocation on at once, by an empty message.
-    pub(super) async fn watch_over(self: &Arc<Self>, machine: &Machine, address: SocketAddr) {
-        loop {
-            let count = self.revocations.count();
-            if !self.admits(machine) {
-                return;
-            }
-            tokio::select! {
-                () = self.revocations.more_than(count) => self.send(address, Lane::Urgent, Bytes::default()),
-                reason = machine.connection.closed() => return self.note_rejection(address, &reason),
-            }
-        }
-    }
-
-    fn note_rejection(&self, by: SocketAddr, reason: &ConnectionError) {
+    pub(super) fn note_rejection(&self, by: SocketAddr, reason: &ConnectionError) {
         if matches!(reason, ConnectionError::ApplicationClosed(close) if close.error_code == REVOKED)
-            && (self.counters.rejections.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two()
+            && (self.rejections.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two()
         {
             tracing::error!(%by, "another peer says that this machine's credential is revoked");
         }
     }
 
     /// What the protocol may see of a message, once this peer holds its sender's revocations.
-    pub(super) async fn clear(self: &Arc<Self>, machine: &Machine, message: &[u8]) -> Option<Bytes> {
+    /// A sender that is behind is given a `nudge`.
+    pub(super) async fn clear(
+        &self,
+        machine: &Machine,
+        message: &[u8],
+        nudge: impl FnOnce(),
+    ) -> Option<Bytes> {
         let (&theirs, message): (&Fingerprint, _) = message.split_first_chunk()?;
         if !self.revocations.includes(theirs) {
             let _fetching = machine.fetching.lock().await;
@@ -107,7 +126,7 @@ impl Network {
             return None;
         }
         if !is_sender_late.is_some_and(|is_sender_late| !is_sender_late || is_late || self.is_excusing()) {
-            self.send(machine.address(), Lane::Urgent, Bytes::default());
+            nudge();
             return None;
         }
         if !self.is_being_judged() {
@@ -146,26 +165,16 @@ impl Network {
         lock(&self.excused).is_some_and(|since| since.elapsed() < TIME_TO_FOLLOW)
     }
 
-    /// `None` if that peer does not answer.
-    pub async fn fetch_revocations(self: &Arc<Self>, address: SocketAddr) -> Option<()> {
-        self.learn(self.ask(address, Topic::Revocations, &[]).await?).await
-    }
-
-    async fn learn(&self, text: Vec<u8>) -> Option<()> {
+    pub(super) async fn learn(&self, text: Vec<u8>) -> Option<()> {
         let revocations = self.revocations.clone();
         tokio::task::spawn_blocking(move || revocations.learn(&String::from_utf8_lossy(&text))).await.ok()
     }
 
-    /// Whether that peer now has the revocation on its disk.
-    pub async fn hand_over(self: &Arc<Self>, address: SocketAddr, revocation: &str) -> bool {
-        self.ask(address, Topic::Revoke, revocation.as_bytes()).await.is_some_and(|answer| answer == [1])
-    }
-
-    pub(super) fn answer_about_revocations(&self) {
+    pub(super) fn answer_about_revocations(&self, answerers: &Answerers) {
         let revocations = self.revocations.clone();
-        self.answer_with(Topic::Revocations, move |_| revocations.text().into_bytes());
+        answerers.add(Topic::Revocations, move |_| revocations.text().into_bytes());
         let revocations = self.revocations.clone();
-        self.answer_with(Topic::Revoke, move |line| {
+        answerers.add(Topic::Revoke, move |line| {
             revocations.learn(&String::from_utf8_lossy(line));
             vec![u8::from(revocations.save().is_ok())]
         });

@@ -1,16 +1,15 @@
 //! Everything on its way to one address.
 
 use super::latest::Topics;
-use super::{HANDSHAKE_TIMEOUT, Network};
-use crate::access::Fingerprint;
+use crate::access::{Fingerprint, Revocations};
 use protocol::{Bytes, Lane};
 use quinn::Connection;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A connection that leaves a message unacknowledged and says nothing for this long is given up. QUIC would
 /// back off for ever longer, and be slow to notice that a partition has healed.
@@ -32,11 +31,13 @@ const ROOM_FOR_VOTES: usize = 32 << 20;
 const PRIORITIES_A_LANE: u32 = 1 << 28;
 pub const MOST_STREAMS: u32 = 768;
 
+/// The right to dial a link, which holds the earliest time for that.
+pub type DialTurn = OwnedMutexGuard<Instant>;
+
 pub struct Link {
     pub address: SocketAddr,
     pub topics: Topics,
     newest: watch::Sender<Option<Connection>>,
-    /// Held while dialling. It holds the earliest time for the next dial.
     dialling: Arc<Mutex<Instant>>,
     lanes: [Semaphore; LEAST_BYTES.len()],
     messages: AtomicU32,
@@ -102,17 +103,17 @@ impl Link {
 
     /// A message that meets a dead connection is sent again on a new one, so even the first message to a
     /// restarted peer arrives.
-    pub async fn deliver(self: &Arc<Self>, network: &Arc<Network>, parcel: Parcel) -> bool {
+    pub async fn deliver(&self, parcel: Parcel, revocations: &Revocations, dial: impl Fn(DialTurn)) -> bool {
         let stale = Instant::now() + SHELF_LIFE;
         let in_lane = self.lanes[parcel.lane].acquire_many(parcel.bytes_in_lane());
         let Ok(_in_lane) = tokio::time::timeout_at(stale, in_lane).await else { return false };
         let number = self.messages.fetch_add(1, Ordering::Relaxed);
         while Instant::now() < stale {
-            let Ok(connection) = tokio::time::timeout_at(stale, self.connection(network)).await else {
+            let Ok(connection) = tokio::time::timeout_at(stale, self.connection(&dial)).await else {
                 break;
             };
             // Whoever hears it would take itself for up to date. A newer fingerprint would vouch for too much.
-            if parcel.revocations != network.revocations.fingerprint() {
+            if parcel.revocations != revocations.fingerprint() {
                 break;
             }
             tokio::select! {
@@ -125,7 +126,8 @@ impl Link {
         false
     }
 
-    pub async fn connection(self: &Arc<Self>, network: &Arc<Network>) -> Connection {
+    /// While there is none, it has its owner `dial`.
+    pub async fn connection(&self, dial: impl Fn(DialTurn)) -> Connection {
         let mut newest = self.newest.subscribe();
         loop {
             let open = newest.borrow_and_update().clone().filter(|open| open.close_reason().is_none());
@@ -135,28 +137,22 @@ impl Link {
             tokio::select! {
                 biased;
                 _ = newest.changed() => {}
-                mut turn = self.dialling.clone().lock_owned() => {
-                    // The dial is a task of its own, since it serves later messages too.
-                    let (network, link) = (network.clone(), self.clone());
-                    tokio::spawn(async move {
-                        link.dial(&network, &mut turn).await;
-                        network.release(link);
-                    });
-                }
+                turn = self.dialling.clone().lock_owned() => dial(turn),
             }
         }
     }
 
-    async fn dial(&self, network: &Arc<Network>, earliest: &mut Instant) {
+    /// Waits until a dial is allowed, and says whether one is still needed.
+    pub async fn is_dial_due(&self, earliest: &mut Instant) -> bool {
         let mut newest = self.newest.subscribe();
         if *earliest > Instant::now() {
             sleep_until(*earliest).await;
         }
         if newest.borrow_and_update().as_ref().is_some_and(|open| open.close_reason().is_none()) {
-            return;
+            return false;
         }
         *earliest = Instant::now() + REDIAL;
-        let _ = timeout(HANDSHAKE_TIMEOUT, network.dial(self.address)).await;
+        true
     }
 }
 

@@ -1,11 +1,9 @@
 //! Questions from one host to another, which the protocol never sees.
 
-use super::Network;
 use crate::lock;
 use protocol::MAX_MESSAGE_BYTES;
 use quinn::{Connection, RecvStream, SendStream};
-use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -55,50 +53,20 @@ impl From<Topic> for Limits {
     }
 }
 
-pub type Answerer = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+type Answerer = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 
-impl Network {
-    /// Until this is called, such questions get no answer. The answerer may block.
-    pub fn answer_with(&self, topic: Topic, answerer: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) {
-        lock(&self.answerers).push((topic, Arc::new(answerer)));
+#[derive(Default)]
+pub struct Answerers(Mutex<Vec<(Topic, Answerer)>>);
+
+impl Answerers {
+    pub fn add(&self, topic: Topic, answerer: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) {
+        lock(&self.0).push((topic, Arc::new(answerer)));
     }
 
-    /// `None` if the peer is out of reach. Any runtime may await it.
-    pub async fn ask(
-        self: &Arc<Self>,
-        address: SocketAddr,
-        topic: Topic,
-        question: &[u8],
-    ) -> Option<Vec<u8>> {
-        self.ask_within(topic.into(), address, topic, question).await
-    }
-
-    pub async fn ask_within(
-        self: &Arc<Self>,
-        limits: Limits,
-        address: SocketAddr,
-        topic: Topic,
-        question: &[u8],
-    ) -> Option<Vec<u8>> {
-        let (network, question) = (self.clone(), question.to_vec());
-        let ask = async move {
-            let link = network.link(address);
-            let ask = async { exchange(&link.connection(&network).await, topic, &question, limits).await };
-            let answer = timeout(limits.time, ask).await.ok().flatten();
-            network.release(link);
-            answer
-        };
-        self.runtime.spawn(ask).await.ok()?
-    }
-
-    pub(super) async fn answer(
-        self: Arc<Self>,
-        (sender, mut receiver): (SendStream, RecvStream),
-    ) -> Option<()> {
+    pub async fn answer(self: Arc<Self>, (sender, mut receiver): (SendStream, RecvStream)) -> Option<()> {
         let question = receiver.read_to_end(MOST_BYTES).await.ok()?;
         let asked = *question.first()?;
-        let (topic, answerer) =
-            lock(&self.answerers).iter().find(|(topic, _)| *topic as u8 == asked)?.clone();
+        let (topic, answerer) = lock(&self.0).iter().find(|(topic, _)| *topic as u8 == asked)?.clone();
         say(sender, topic, &tokio::task::spawn_blocking(move || answerer(&question[1..])).await.ok()?).await
     }
 }

@@ -6,9 +6,8 @@
 //!
 //! If the fleet has no quorum without the late peers, they may hold the last copies, and keep all.
 
-use super::news::hears_quorum;
-use super::state::State;
 use crate::access::Revocations;
+use crate::http::{State, hears_quorum};
 use crate::network::Topic;
 use crate::store::Note;
 use futures_util::{StreamExt, stream};
@@ -35,7 +34,7 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
         // Its quorum would then be the late peers themselves.
         let vouch = async { asked.ask(Request::Vouch).await.ok() };
         let both = || runtime.block_on(async { tokio::join!(vouch, find_age(&asked, question)) });
-        match (!asked.network.is_excusing()).then(both) {
+        match (!asked.network.admission.is_excusing()).then(both) {
             Some((Some(Reply::Vouched(vouched)), age)) => {
                 postcard::to_stdvec(&(age, &vouched[..])).unwrap_or_default()
             }
@@ -56,13 +55,14 @@ pub async fn until_vouched_for(state: Arc<State>, data: PathBuf, last_run: Durat
         };
         let Some(mut vouched) = vouched else {
             tracing::warn!("the fleet has no quorum without the peers that missed it, so this one keeps all");
-            state.network.excuse();
+            state.network.admission.excuse();
             continue;
         };
         // A peer that was only down has saved its ledgers again at the start, and nothing while it was being judged.
         if last_run < vouched.since {
-            vouched.since =
-                vouched.since.max(state.network.first_heard.get().copied().unwrap_or(Duration::MAX));
+            vouched.since = vouched
+                .since
+                .max(state.network.admission.first_heard.get().copied().unwrap_or(Duration::MAX));
         }
         let (revocations, data) = (state.revocations.clone(), data.clone());
         let note = move || revocations.save().and_then(|()| vouched.write(&data));
@@ -94,7 +94,7 @@ async fn find_age(state: &State, missed: &[u8]) -> Option<Duration> {
 
 /// `None` if they hear no quorum. `refused` is when one was first asked in vain.
 async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option<Note> {
-    let (mut in_time, mut pause) = (state.network.in_time.subscribe(), BETWEEN_TRIES);
+    let (mut in_time, mut pause) = (state.network.admission.in_time.subscribe(), BETWEEN_TRIES);
     loop {
         let peer = (*in_time.wait_for(Option::is_some).await.ok()?)?;
         let (began, time, missed) =
@@ -104,7 +104,9 @@ async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option
             Some(Ok((age, vouched))) => {
                 let since = match age {
                     // It has heard nobody since then, so all that it has written is its own.
-                    Some(age) if state.network.alone_for() > age.saturating_add(began.elapsed()) => {
+                    Some(age)
+                        if state.network.admission.alone_for() > age.saturating_add(began.elapsed()) =>
+                    {
                         Duration::MAX
                     }
                     age => age.and_then(|age| time.checked_sub(age)).unwrap_or_default(),
@@ -115,7 +117,7 @@ async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option
             Some(_) => {}
             // A whole site may be asking over one thin link.
             None => {
-                state.network.put_off_judgement();
+                state.network.admission.put_off_judgement();
                 pause = (pause * 2).min(LOOK_FOR_QUORUM);
             }
         }
@@ -127,7 +129,7 @@ async fn ask_those_in_time(state: &State, refused: &OnceLock<Instant>) -> Option
 /// machine may have chosen this peer's keepers.
 async fn until_quorum_is_late(state: &State, refused: &OnceLock<Instant>) {
     while !(hears_quorum(state).await
-        && (refused.get().is_some() || state.network.in_time.borrow().is_none()))
+        && (refused.get().is_some() || state.network.admission.in_time.borrow().is_none()))
     {
         sleep(BETWEEN_TRIES).await;
     }
