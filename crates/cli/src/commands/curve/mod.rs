@@ -151,7 +151,7 @@ impl Args {
                 gap: self.gap.filter(|&gap| gap_ppm(gap).is_some()),
             };
             let trials = match &fleet {
-                Some(fleet) => round.on_fleet(fleet)?,
+                Some(fleet) => round.on_fleet(fleet, file_bytes)?,
                 None => round.here(self.threads.count(), file_bytes, &stop)?,
             };
             curve.add(trials);

@@ -14,12 +14,15 @@ use maps::curve::{Curve, Price, Trial};
 use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, Loaded, gap_ppm};
 use protocol::Found;
-use rayon::prelude::*;
+use rayon::ScopeFifo;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 
 /// What a solve may take, for each byte of its file.
 const MEMORY_FACTOR: u64 = 100;
+/// A map packs to less than this part of its size.
+const PACKING_FACTOR: usize = 4;
 /// After a stop, for a first tree and the workers' last reports.
 const PATIENCE: Duration = Duration::from_millis(600);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -96,35 +99,51 @@ impl Round<'_> {
         Ok(self.curve.trial(&file, answer)?)
     }
 
-    pub fn on_fleet(&self, fleet: &Remote) -> Result<Vec<Trial>> {
-        let pack = |price| anyhow::Ok(Upload::new(&self.curve.variant(price, &Budget::unlimited())?)?);
-        let files = self.prices.par_iter().map(pack).collect::<Result<Vec<_>>>()?;
-        let answers = fleet.session(async |session| {
-            let client = session.client.clone().for_batch(files.iter().map(|file| file.0.len()).sum());
-            let screen = MultiProgress::new();
-            let see_through = async |(price, file): (&Price, &Upload)| {
-                let name = self.curve.name_of(price);
-                let parameters = SubmitParameters {
-                    name: Some(name.clone()),
-                    time_limit: self.time_limit.map(|limit| limit.as_secs_f64()),
-                    gap: self.gap,
-                    round: self.settings.round.clone(),
-                    assurance: Some(self.settings.assurance),
-                    ..SubmitParameters::default()
+    /// Each variant is sent once it is made, and each answer is read while the others are still being solved.
+    pub fn on_fleet(&self, fleet: &Remote, file_bytes: usize) -> Result<Vec<Trial>> {
+        rayon::in_place_scope_fifo(|threads| {
+            fleet.session(async |session| {
+                let client =
+                    session.client.clone().for_batch(file_bytes / PACKING_FACTOR * self.prices.len());
+                let screen = MultiProgress::new();
+                let see_through = async |price| {
+                    let pack =
+                        move || anyhow::Ok(Upload::new(&self.curve.variant(price, &Budget::unlimited())?)?);
+                    let (name, file) = (self.curve.name_of(price), beside(threads, pack).await??);
+                    let line = Line::new(&screen, &name);
+                    let answer = client.submit(&self.parameters(&name), &file).await.context(name.clone())?;
+                    let lost = format!("{name}: job {} goes on, but cannot be followed", answer.job);
+                    let answer = session.wait(&answer.job, Some(&answer), &line).await.context(lost)?;
+                    line.announce(show::summary(&answer));
+                    beside(threads, move || Ok(self.curve.trial(&Upload::unpack(&file.0)?, answer)?)).await?
                 };
-                let (line, answer) = (
-                    Line::new(&screen, &name),
-                    client.submit(&parameters, file).await.context(name.clone())?,
-                );
-                let lost = format!("{name}: job {} goes on, but cannot be followed", answer.job);
-                let answer = session.wait(&answer.job, Some(&answer), &line).await.context(lost)?;
-                line.announce(show::summary(&answer));
-                anyhow::Ok(answer)
-            };
-            try_join_all(self.prices.iter().zip(&files).map(see_through)).await
-        })?;
-        let trial =
-            |(file, answer): (Upload, Answer)| Ok(self.curve.trial(&Upload::unpack(&file.0)?, answer)?);
-        files.into_par_iter().zip(answers).map(trial).collect()
+                try_join_all(self.prices.iter().rev().map(see_through)).await
+            })
+        })
     }
+
+    fn parameters(&self, name: &str) -> SubmitParameters {
+        SubmitParameters {
+            name: Some(name.into()),
+            time_limit: self.time_limit.map(|limit| limit.as_secs_f64()),
+            gap: self.gap,
+            round: self.settings.round.clone(),
+            assurance: Some(self.settings.assurance),
+            ..SubmitParameters::default()
+        }
+    }
+}
+
+fn beside<'a, T: Send + 'a>(
+    threads: &ScopeFifo<'a>,
+    work: impl FnOnce() -> T + Send + 'a,
+) -> oneshot::Receiver<T> {
+    let (sender, result) = oneshot::channel();
+    threads.spawn_fifo(|_| {
+        // After an error nobody waits for the rest.
+        if !sender.is_closed() {
+            _ = sender.send(work());
+        }
+    });
+    result
 }
