@@ -1,6 +1,7 @@
 //! Sixteen numbers in one cache line, worked on with the widest vector instructions that the CPU has.
 //!
-//! All of this must be inlined into a [`vectorise`] block, or it runs without those instructions.
+//! All of this must be inlined into a [`vectorise`] block, or it runs without those instructions. An inner loop should
+//! not `zip`: whether that is inlined is luck, and a call spills every vector register.
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use std::ops::{Add, Div, Mul, Sub};
@@ -38,8 +39,8 @@ pub trait Simd: pulp::Simd {
     #[inline(always)]
     fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
         let mut sums = Lanes::default();
-        for (sum, row) in sums.0.iter_mut().zip(rows) {
-            *sum = row.get(self).sum();
+        for (lane, row) in rows.iter().enumerate() {
+            sums.0[lane] = row.get(self).sum();
         }
         sums.get(self)
     }

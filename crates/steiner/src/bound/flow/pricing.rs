@@ -79,12 +79,13 @@ impl Flow {
     #[inline(always)]
     fn round_potentials<S: Simd>(&mut self, simd: S, root: Vertex) {
         let (width, factor) = (self.width, Wide::splat(simd, self.prices.scale.factor()));
-        let limits = self.average[row(root, width)].iter().zip(&self.ceilings);
+        let (floors, ceilings) = (&self.average[row(root, width)], &self.ceilings[..width]);
         for &vertex in &self.live {
             let mut sum = WholeLanes::default();
-            let rows = self.rounded[row(vertex, width)].iter_mut().zip(&self.average[row(vertex, width)]);
-            for ((rounded, potential), (floor, ceiling)) in rows.zip(limits.clone()) {
-                *rounded = ((potential.get(simd) - floor.get(simd)) * factor).round(ceiling);
+            let potentials = &self.average[row(vertex, width)];
+            for (place, rounded) in self.rounded[row(vertex, width)].iter_mut().enumerate() {
+                let height = potentials[place].get(simd) - floors[place].get(simd);
+                *rounded = (height * factor).round(&ceilings[place]);
                 sum.add_larger(simd, rounded, rounded);
             }
             self.row_sums[vertex as usize] = sum.sum();
@@ -110,10 +111,9 @@ impl Flow {
         for (index, (link, reduced)) in (0..).zip(links.iter().zip(&mut self.prices.reduced)) {
             // What is climbed from the tail is the higher of the two ends less the tail.
             let mut higher = WholeLanes::default();
-            for (first, second) in
-                rounded[row(link.ends[0], width)].iter().zip(&rounded[row(link.ends[1], width)])
-            {
-                higher.add_larger(simd, first, second);
+            let (first, second) = (&rounded[row(link.ends[0], width)], &rounded[row(link.ends[1], width)]);
+            for place in 0..width {
+                higher.add_larger(simd, &first[place], &second[place]);
             }
             let rest = scale.apply(link.cost) - self.rebate - i64::from(higher.sum());
             let mut is_near = false;

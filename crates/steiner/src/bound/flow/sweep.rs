@@ -24,8 +24,8 @@ impl Flow {
         for batch in self.order.chunks(LANES) {
             for (slot, &index) in batch.iter().enumerate() {
                 let overflow = measure(simd, &pipes[index as usize], &flows[row(index, width)], pressures);
-                for (sums, sum) in overflows.iter_mut().zip(overflow) {
-                    sums[slot].set(sum);
+                for kind in 0..overflow.len() {
+                    overflows[kind][slot].set(overflow[kind]);
                 }
             }
             let excess = [simd.sums(&overflows[0]), simd.sums(&overflows[1])];
@@ -69,9 +69,10 @@ impl Flow {
         self.freshness = (self.freshness / (1.0 + 0.3 * self.freshness)).max(FLOW_LEAST_FRESHNESS);
         let stride = Wide::splat(simd, state.stride);
         for &vertex in &self.live {
-            let row = row(vertex, self.width);
-            let rows = state.potentials[row.clone()].iter_mut().zip(&mut state.pressures[row.clone()]);
-            for ((potential, pressure), average) in rows.zip(&mut self.average[row]) {
+            let potentials = &mut state.potentials[row(vertex, self.width)];
+            let pressures = &mut state.pressures[row(vertex, self.width)];
+            for (place, average) in self.average[row(vertex, self.width)].iter_mut().enumerate() {
+                let (potential, pressure) = (&mut potentials[place], &mut pressures[place]);
                 let (old, new) = (potential.get(simd), pressure.get(simd));
                 average.set(new.mul_add(fresh, average.get(simd) * stale));
                 potential.set((new - old).mul_add(stride, old));
@@ -92,10 +93,10 @@ impl Flow {
         let (table, unit) = (&state.potentials, state.penalty);
         let mut total = f64::from(state.count.correction() * unit);
         for (pipe, flows) in state.pipes.iter().zip(state.flows.chunks_exact(width)) {
-            let ends = table[row(pipe.ends[0], width)].iter().zip(&table[row(pipe.ends[1], width)]);
+            let (first, second) = (&table[row(pipe.ends[0], width)], &table[row(pipe.ends[1], width)]);
             let mut climbs = Wide::splat(simd, 0.0);
-            for (flow, (first, second)) in flows.iter().zip(ends) {
-                climbs = flow.get(simd).mul_add(first.get(simd) - second.get(simd), climbs);
+            for (place, flow) in flows.iter().enumerate() {
+                climbs = flow.get(simd).mul_add(first[place].get(simd) - second[place].get(simd), climbs);
             }
             total += f64::from(
                 pipe.cost[0] * pipe.capacity[0] + pipe.cost[1] * pipe.capacity[1] - climbs.sum() * unit,
@@ -116,8 +117,8 @@ impl Flow {
         for (index, pipe) in (0..).zip(&state.pipes) {
             for (end, half) in [(pipe.ends[0], -0.5), (pipe.ends[1], 0.5)] {
                 let flows = &state.flows[row(index, self.width)];
-                for (pressure, flow) in state.pressures[row(end, self.width)].iter_mut().zip(flows) {
-                    pressure.set(flow.get(simd).mul_add(Wide::splat(simd, half), pressure.get(simd)));
+                for (place, pressure) in state.pressures[row(end, self.width)].iter_mut().enumerate() {
+                    pressure.set(flows[place].get(simd).mul_add(Wide::splat(simd, half), pressure.get(simd)));
                 }
             }
         }
@@ -151,8 +152,8 @@ fn measure<S: Simd>(simd: S, pipe: &Pipe, flows: &[Lanes], pressures: &[Cell<Lan
     let second = &pressures[row(pipe.ends[1], flows.len())];
     let (high, low) = (Wide::splat(simd, pipe.capacity[0]), Wide::splat(simd, -pipe.capacity[1]));
     let [mut forward, mut backward, mut counts] = [Wide::splat(simd, 0.0); 3];
-    for (flow, (first, second)) in flows.iter().zip(first.iter().zip(second)) {
-        let wish = flow.get(simd) + first.get().get(simd) - second.get().get(simd);
+    for (place, flow) in flows.iter().enumerate() {
+        let wish = flow.get(simd) + first[place].get().get(simd) - second[place].get().get(simd);
         forward = forward.add_where_above(wish, high, wish);
         backward = backward.add_where_above(low, wish, wish);
         counts = counts.add_where_above(wish, high, Wide::splat(simd, 1.0));
@@ -167,7 +168,8 @@ fn reroute<S: Simd>(simd: S, pipe: &Pipe, flows: &mut [Lanes], pressures: &[Cell
     let first = &pressures[row(pipe.ends[0], flows.len())];
     let second = &pressures[row(pipe.ends[1], flows.len())];
     let (high, low) = (Wide::splat(simd, pipe.capacity[0]), Wide::splat(simd, -pipe.capacity[1]));
-    for (flow, (first, second)) in flows.iter_mut().zip(first.iter().zip(second)) {
+    for (place, flow) in flows.iter_mut().enumerate() {
+        let (first, second) = (&first[place], &second[place]);
         let (old, at_first, at_second) = (flow.get(simd), first.get().get(simd), second.get().get(simd));
         let new = (old + at_first - at_second).min(high).max(low);
         flow.set(new);
