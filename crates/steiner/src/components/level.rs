@@ -1,5 +1,7 @@
-//! The subtrees that have the same number of terminals, by their sets and by their vertices.
+//! The subtrees that have the same number of terminals, by their sets and by place.
 
+use super::filed::Filed;
+use super::footprints::{Cells, Footprints};
 use super::survey::Place;
 use crate::graph::Vertex;
 use search::Cost;
@@ -26,8 +28,8 @@ pub(super) struct Set<'a> {
     pub splits: &'a [Split],
 }
 
-/// Two sets whose subtrees may meet at a vertex.
-#[derive(Clone, Copy)]
+/// Two sets whose subtrees may meet at a vertex. The first is no smaller.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Split {
     pub sizes: [u16; 2],
     pub indices: [u32; 2],
@@ -36,8 +38,19 @@ pub(super) struct Split {
 }
 
 impl Split {
+    #[inline]
     pub fn halves<'a>(&self, levels: &'a Levels) -> [Set<'a>; 2] {
-        [0, 1].map(|half| levels[usize::from(self.sizes[half]) - 1].sets.get(self.indices[half]))
+        [self.sets(0, levels).get(self.indices[0]), self.sets(1, levels).get(self.indices[1])]
+    }
+
+    #[inline]
+    pub fn members<'a>(&self, levels: &'a Levels) -> [&'a [Place]; 2] {
+        [self.sets(0, levels).members(self.indices[0]), self.sets(1, levels).members(self.indices[1])]
+    }
+
+    #[inline]
+    fn sets<'a>(&self, half: usize, levels: &'a Levels) -> &'a Sets {
+        &levels[usize::from(self.sizes[half]) - 1].sets
     }
 }
 
@@ -82,6 +95,7 @@ impl Sets {
         self.worths[index as usize]
     }
 
+    #[inline]
     pub fn get(&self, index: u32) -> Set<'_> {
         let (from, to) = (self.starts[index as usize], self.starts[index as usize + 1]);
         let (labels, splits) = (&self.labels[from[0]..to[0]], &self.splits[from[1]..to[1]]);
@@ -95,39 +109,27 @@ impl Sets {
 
 pub(super) struct Level {
     pub sets: Sets,
-    /// The labels again, vertex after vertex, each with the index of its set. Those are in order.
-    labels: Vec<Label>,
-    /// Empty if there are no labels.
-    starts: Vec<u32>,
+    pub footprints: Footprints,
+    /// Only for sets of one terminal: the labels again by vertex, each with that terminal's place.
+    pub paths: Filed<Label>,
 }
 
 impl Level {
-    pub fn new(mut sets: Sets, vertices: usize) -> Self {
+    pub fn new(mut sets: Sets, vertices: usize, cells: &mut Cells) -> Self {
         sets.labels.shrink_to_fit();
-        let mut starts = vec![0; if sets.labels.is_empty() { 0 } else { vertices + 2 }];
-        sets.labels.iter().for_each(|label| starts[label.key as usize + 2] += 1);
-        (2..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
-        let mut labels = vec![Label::default(); sets.labels.len()];
-        for (index, set) in (0..).zip(sets.iter()) {
-            for &Label { cost, key } in set.labels {
-                labels[starts[key as usize + 1] as usize] = Label { cost, key: index };
-                starts[key as usize + 1] += 1;
-            }
+        let footprints =
+            cells.footprints(sets.iter().map(|set| (set.members, set.labels.iter().map(|label| label.key))));
+        let mut paths = Filed::default();
+        if sets.size == 1 {
+            let by_vertex = |index| {
+                sets.get(index).labels.iter().map(move |&label| (label.key, Label { key: index, ..label }))
+            };
+            paths = Filed::new(vertices, (0..sets.count() as u32).flat_map(by_vertex));
         }
-        Self { sets, labels, starts }
-    }
-
-    /// There must be some labels.
-    #[inline]
-    pub fn at(&self, vertex: Vertex) -> &[Label] {
-        &self.labels[self.starts[vertex as usize] as usize..self.starts[vertex as usize + 1] as usize]
-    }
-
-    pub fn cost_at(&self, vertex: Vertex, index: u32) -> Option<Cost> {
-        self.at(vertex).iter().find(|label| label.key == index).map(|label| label.cost)
+        Self { sets, footprints, paths }
     }
 
     pub fn label_count(&self) -> usize {
-        self.labels.len()
+        self.sets.label_count()
     }
 }

@@ -8,6 +8,8 @@
 //! Every test is strict and depends only on costs, so the result does not depend on the order of the work.
 //! `docs/reference/arguments.md` states the tests, and the checker runs them again.
 
+mod filed;
+mod footprints;
 mod level;
 mod pairing;
 mod sharing;
@@ -23,6 +25,8 @@ use crate::tuning::{
     LISTING_MOST_RISE, LISTING_SIZES_AHEAD, LISTING_WORK_PER_SPLIT, METHOD_MOST_BYTES, UNFINISHED_ROOT_FACTOR,
 };
 use crate::{Technique, ladder};
+use filed::Filed;
+use footprints::Cells;
 use level::{Label, Level, Levels, Sets, Split};
 use pairing::Pairer;
 use proof::format::Window;
@@ -34,6 +38,7 @@ use survey::{Place, Survey};
 pub(crate) struct Listing {
     survey: Survey,
     levels: Levels,
+    cells: Cells,
     pairer: Pairer,
     spreader: Spreader,
     work: u64,
@@ -50,7 +55,8 @@ impl Listing {
         let survey = Survey::new(graph, added, vertices)?;
         let (pairer, spreader, work) =
             (Pairer::new(&survey), Spreader::new(&survey), 2 * pass_work(&survey.graph));
-        Some(Self { survey, levels: Levels::default(), pairer, spreader, work })
+        let cells = Cells::new(&survey);
+        Some(Self { survey, levels: Levels::default(), cells, pairer, spreader, work })
     }
 
     /// The work that a technique is guessed to take on what it lists.
@@ -97,7 +103,7 @@ impl Listing {
     /// by over the share `rise`, it adds nothing and returns false. `goes_on` is told its work so far.
     pub fn grow(&mut self, rise: f64, goes_on: &dyn Fn(u64) -> bool) -> bool {
         let widest = self.label_counts().max().unwrap_or(self.survey.graph.vertex_count());
-        // Each label is filed twice, and once more while its size is made.
+        // A label may be copied while its size is made, and its set's splits and footprints take as much again.
         let room = (METHOD_MOST_BYTES / (3 * size_of::<Label>())).saturating_sub(self.label_counts().sum());
         let most = ((1.0 + rise) * widest as f64).min(room as f64) as usize;
         let level = self.next_level(&|work, found| found <= most && goes_on(work));
@@ -106,7 +112,7 @@ impl Listing {
 
     /// `goes_on` is also told how many splits or labels the size has so far.
     fn next_level(&mut self, goes_on: &dyn Fn(u64, usize) -> bool) -> Option<Level> {
-        let Self { survey, levels, pairer, spreader, work } = self;
+        let Self { survey, levels, cells, pairer, spreader, work } = self;
         let (size, mut splits) = (levels.len() + 1, Vec::new());
         let halves = (size.div_ceil(2)..size).map(|larger| [&levels[larger - 1], &levels[size - larger - 1]]);
         for halves in halves.filter(|[_, smaller]| smaller.label_count() > 0) {
@@ -119,17 +125,17 @@ impl Listing {
         }
         let unions = if size == 1 { Unions::of_terminals(survey) } else { Unions::new(levels, &splits) };
         let mut sets = Sets::new(size);
-        for (members, splits) in unions.members.chunks(size).zip(&unions.splits) {
-            *work += spreader.spread(survey, levels, members, splits, &mut sets);
+        for (index, members) in (0..).zip(unions.members.chunks(size)) {
+            *work += spreader.spread(survey, levels, members, unions.splits.at(index), &mut sets);
             goes_on(*work, sets.label_count()).then_some(())?;
         }
-        Some(Level::new(sets, survey.graph.vertex_count()))
+        Some(Level::new(sets, survey.graph.vertex_count(), cells))
     }
 
-    /// The edges of a cheapest tree for each component so far whose lowest terminal is at home. If all are, they join
+    /// The edges of a cheapest tree for each component so far that is wanted, by its sorted terminals. If all are, they join
     /// the terminals from the first size on, with the added edges, and hold an optimal tree once it is complete.
-    pub fn union(&self, is_home: &dyn Fn(Vertex) -> bool) -> Vec<EdgeId> {
-        union::edges(&self.survey, &self.levels, is_home)
+    pub fn union(&self, is_wanted: &dyn Fn(&[Vertex]) -> bool) -> Vec<EdgeId> {
+        union::edges(&self.survey, &self.levels, is_wanted)
     }
 
     /// See [`sharing::sharers`].
@@ -158,34 +164,36 @@ pub(crate) fn window(graph: &Graph, vertices: Vec<Vertex>, kept: &[EdgeId]) -> W
 /// The sets of the next size, each with the ways to make it.
 struct Unions {
     members: Vec<Place>,
-    splits: Vec<Vec<Split>>,
+    splits: Filed<Split>,
 }
 
 impl Unions {
+    /// Each one's index is its place.
     fn of_terminals(survey: &Survey) -> Self {
-        let terminals = survey.graph.terminals();
-        let members = terminals.iter().filter_map(|&vertex| survey.place_of(vertex)).collect();
-        Self { members, splits: vec![Vec::new(); terminals.len()] }
+        let count = survey.terminals.len();
+        Self { members: (0..count as Place).collect(), splits: Filed::new(count, std::iter::empty()) }
     }
 
     fn new(levels: &Levels, splits: &[Split]) -> Self {
         let size = levels.len() + 1;
-        let mut members = Vec::with_capacity(size * splits.len());
+        let mut all = Vec::with_capacity(size * splits.len());
         for split in splits {
-            let first = members.len();
-            split.halves(levels).iter().for_each(|half| members.extend_from_slice(half.members));
-            members[first..].sort_unstable();
+            let [larger, smaller] = split.members(levels);
+            let first = all.len();
+            all.extend_from_slice(larger);
+            all.extend_from_slice(smaller);
+            all[first..].sort_unstable();
         }
-        let mut unions = Self { members: Vec::new(), splits: Vec::new() };
-        let mut places = FxHashMap::with_capacity_and_hasher(splits.len(), Default::default());
-        for (members, &split) in members.chunks(size).zip(splits) {
-            let place = *places.entry(members).or_insert_with(|| {
-                unions.members.extend_from_slice(members);
-                unions.splits.push(Vec::new());
-                unions.splits.len() - 1
-            });
-            unions.splits[place].push(split);
-        }
-        unions
+        let mut members = Vec::new();
+        let mut known = FxHashMap::with_capacity_and_hasher(splits.len(), Default::default());
+        let index = |own| {
+            *known.entry(own).or_insert_with(|| {
+                members.extend_from_slice(own);
+                (members.len() / size - 1) as u32
+            })
+        };
+        let indices = Vec::from_iter(all.chunks(size).map(index));
+        let splits = Filed::new(members.len() / size, indices.iter().copied().zip(splits.iter().copied()));
+        Self { members, splits }
     }
 }

@@ -3,6 +3,7 @@
 //! A tree can drop either half, join that half's terminals again, and join them to the other half by a bottleneck.
 //! Two subtrees meet only if neither costs more than that.
 
+use super::footprints::Footprint;
 use super::level::{Level, Split};
 use super::survey::{Survey, ToSet};
 use crate::tuning::{WORK_PER_LOOKUP, WORK_PER_READ};
@@ -10,50 +11,75 @@ use search::Cost;
 
 pub(super) struct Pairer {
     to_set: ToSet,
-    /// For each set of the smaller size, its bottleneck to the present one plus 1. That is 0 if it is not known, and
-    /// 1 if nothing more is wanted of the two.
-    between: Vec<Cost>,
+    /// The sets of the smaller size whose footprints may meet the present one's, and whether each is among them.
     partners: Vec<u32>,
+    is_partner: Vec<bool>,
+    /// By junction, the present set's label, or `Cost::MAX`.
+    costs: Vec<Cost>,
 }
 
 impl Pairer {
     pub fn new(survey: &Survey) -> Self {
-        Self { to_set: ToSet::new(survey.terminals.len()), between: Vec::new(), partners: Vec::new() }
+        let (to_set, costs) =
+            (ToSet::new(survey.terminals.len()), vec![Cost::MAX; survey.graph.vertex_count()]);
+        Self { to_set, partners: Vec::new(), is_partner: Vec::new(), costs }
     }
 
     /// Adds the splits of one set of the larger size with those of the smaller, and returns its work.
     pub fn pair(&mut self, survey: &Survey, levels: [&Level; 2], index: u32, splits: &mut Vec<Split>) -> u64 {
-        let (set, smaller) = (levels[0].sets.get(index), levels[1]);
-        let sizes = levels.map(|level| level.sets.size as u16);
-        let end = if sizes[0] == sizes[1] { index } else { u32::MAX };
+        let (count, mut reads) = self.find_partners(levels, index);
+        if count == 0 {
+            return WORK_PER_READ * reads as u64;
+        }
+        let (set, sizes) =
+            (levels[0].sets.get(index), [levels[0].sets.size as u16, levels[1].sets.size as u16]);
         self.to_set.forget();
-        self.between.resize(self.between.len().max(smaller.sets.count()), 0);
-        let mut meetings = 0;
-        for own in set.labels {
-            let others = smaller.at(own.key);
-            meetings += 2 + others.len() as u64;
-            for other in others.iter().take_while(|other| other.key < end) {
-                let known = &mut self.between[other.key as usize];
-                if *known == 0 {
-                    let members = smaller.sets.members(other.key).iter();
-                    let mut each = members.map(|&member| self.to_set.get(survey, set.members, member));
-                    let least = each.try_fold(Cost::MAX, |least, next| (next > 0).then(|| least.min(next)));
-                    *known = 1 + least.unwrap_or(0);
-                    self.partners.push(other.key);
-                }
-                let between = *known - 1;
-                if between > 0
-                    && own.cost <= set.worth + between
-                    && other.cost <= smaller.sets.worth(other.key) + between
-                    && !survey.graph.is_terminal(own.key)
-                {
-                    *known = 1;
-                    splits.push(Split { sizes, indices: [index, other.key], between });
+        for own in set.labels.iter().filter(|own| !survey.graph.is_terminal(own.key)) {
+            self.costs[own.key as usize] = own.cost;
+        }
+        for &partner in &self.partners[..count] {
+            self.is_partner[partner as usize] = false;
+            let (other, mut between) = (levels[1].sets.get(partner), Cost::MAX);
+            for &member in other.members {
+                between = between.min(self.to_set.get(survey, set.members, member));
+            }
+            let (own_most, most) = (set.worth + between, other.worth + between);
+            let mut labels = other.labels.iter();
+            if between > 0
+                && labels.any(|label| self.costs[label.key as usize] <= own_most && label.cost <= most)
+            {
+                splits.push(Split { sizes, indices: [index, partner], between });
+            }
+            reads += (other.labels.len() - labels.len()) / 2;
+        }
+        set.labels.iter().for_each(|own| self.costs[own.key as usize] = Cost::MAX);
+        WORK_PER_READ * (reads + set.labels.len()) as u64 + WORK_PER_LOOKUP * count as u64
+    }
+
+    /// Returns how many there are, and its reads.
+    fn find_partners(&mut self, [larger, smaller]: [&Level; 2], index: u32) -> (usize, usize) {
+        let (end, mut reads) = (if larger.sets.size == smaller.sets.size { index } else { u32::MAX }, 0);
+        self.is_partner.resize(self.is_partner.len().max(smaller.sets.count()), false);
+        self.partners.resize(self.is_partner.len() + 1, 0);
+        let mut count = 0;
+        for own in larger.footprints.by_set.at(index) {
+            let others = smaller.footprints.by_cell.at(own.key);
+            reads += 8 + others.len() / 8;
+            for some in others.chunks(u64::BITS as usize) {
+                let bit = |other: &Footprint| u64::from(own.members & other.members == 0);
+                let mut disjoint = some.iter().rev().fold(0, |bits, other| 2 * bits + bit(other));
+                while disjoint != 0 {
+                    let other = &some[disjoint.trailing_zeros() as usize];
+                    disjoint &= disjoint - 1;
+                    let is_known = &mut self.is_partner[other.key as usize];
+                    let is_new = (own.vertices & other.vertices != 0) & (other.key < end) & !*is_known;
+                    // Written always and kept only if new, which spares a branch that cannot be predicted.
+                    self.partners[count] = other.key;
+                    count += usize::from(is_new);
+                    *is_known |= is_new;
                 }
             }
         }
-        let work = WORK_PER_READ * meetings + WORK_PER_LOOKUP * self.partners.len() as u64;
-        self.partners.drain(..).for_each(|partner| self.between[partner as usize] = 0);
-        work
+        (count, reads)
     }
 }

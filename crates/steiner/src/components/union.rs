@@ -1,30 +1,30 @@
 //! The edges of the components that a listing has found.
 
-use super::level::Levels;
+use super::level::{Label, Levels, Set};
 use super::survey::Survey;
 use crate::graph::{EdgeId, Vertex};
 use rustc_hash::FxHashMap;
 use search::Cost;
 
-/// A label, by the size and the index of its set.
-#[derive(Clone, Copy)]
-struct Subtree {
-    size: usize,
-    index: u32,
-    vertex: Vertex,
-    cost: Cost,
-}
+/// A label, by the index of its set and its vertex.
+type Subtree = (u32, Vertex);
 
-pub(super) fn edges(survey: &Survey, levels: &Levels, is_home: &dyn Fn(Vertex) -> bool) -> Vec<EdgeId> {
+pub(super) fn edges(survey: &Survey, levels: &Levels, is_wanted: &dyn Fn(&[Vertex]) -> bool) -> Vec<EdgeId> {
     let mut used = vec![false; survey.graph.edges().len()];
-    let mut open: Vec<_> = (1..=levels.len()).flat_map(|size| components(survey, levels, size)).collect();
-    open.retain(|&Subtree { size, index, vertex, .. }| {
-        let members =
-            levels[size - 1].sets.members(index).iter().map(|&place| survey.terminals[place as usize]);
-        members.chain([vertex]).map(|terminal| survey.vertices[terminal as usize]).min().is_some_and(is_home)
-    });
-    while let Some(subtree) = open.pop() {
-        take_apart(survey, levels, subtree, &mut used, &mut open);
+    let mut open = Vec::from_iter((1..=levels.len()).map(|size| components(survey, levels, size, is_wanted)));
+    let mut costs = vec![Cost::MAX; survey.graph.vertex_count()];
+    while let Some(mut subtrees) = open.pop() {
+        subtrees.sort_unstable();
+        subtrees.dedup();
+        for subtrees in subtrees.chunk_by(|a, b| a.0 == b.0) {
+            let set = levels[open.len()].sets.get(subtrees[0].0);
+            set.labels.iter().for_each(|label| costs[label.key as usize] = label.cost);
+            for &(_, end) in subtrees {
+                let fork = follow_back(survey, &costs, end, &mut used);
+                take_apart(levels, set, Label { cost: costs[fork as usize], key: fork }, &mut open);
+            }
+            set.labels.iter().for_each(|label| costs[label.key as usize] = Cost::MAX);
+        }
     }
     let mut edges: Vec<_> =
         survey.origins.iter().zip(used).filter_map(|(&edge, used)| used.then_some(edge)).collect();
@@ -33,51 +33,50 @@ pub(super) fn edges(survey: &Survey, levels: &Levels, is_home: &dyn Fn(Vertex) -
 }
 
 /// A component of an optimal tree is a subtree as seen from each of its terminals, and so is found from each.
-fn components(survey: &Survey, levels: &Levels, size: usize) -> Vec<Subtree> {
-    let level = &levels[size - 1];
-    let (mut finds, mut members) = (Vec::new(), Vec::<u32>::new());
-    for (place, &vertex) in (0..).zip(&survey.terminals).filter(|_| level.label_count() > 0) {
-        for label in level.at(vertex).iter().filter(|label| label.cost > 0) {
-            finds.push(Subtree { size, index: label.key, vertex, cost: label.cost });
-            members.extend(level.sets.members(label.key).iter().chain([&place]));
+fn components(
+    survey: &Survey,
+    levels: &Levels,
+    size: usize,
+    is_wanted: &dyn Fn(&[Vertex]) -> bool,
+) -> Vec<Subtree> {
+    let (mut finds, mut members) = (Vec::new(), Vec::new());
+    for (index, set) in (0..).zip(levels[size - 1].sets.iter()) {
+        for label in set.labels.iter().filter(|label| survey.graph.is_terminal(label.key) && label.cost > 0) {
+            finds.push(((index, label.key), label.cost));
+            let own = set.members.iter().map(|&place| survey.terminals[place as usize]).chain([label.key]);
+            members.extend(own.map(|terminal| survey.vertices[terminal as usize]));
         }
     }
     members.chunks_mut(size + 1).for_each(<[_]>::sort_unstable);
     let mut counts = FxHashMap::<_, usize>::default();
-    let mut members = members.chunks(size + 1);
-    finds.retain(|find| {
-        let count = counts.entry((members.next(), find.cost)).or_default();
+    let last_find = |((subtree, cost), members)| {
+        let count = counts.entry((members, cost)).or_default();
         *count += 1;
-        *count == size + 1
-    });
-    finds
+        (*count == size + 1 && is_wanted(members)).then_some(subtree)
+    };
+    finds.into_iter().zip(members.chunks(size + 1)).filter_map(last_find).collect()
 }
 
-/// It came by an edge, or is the sum of two halves, or is where a path starts.
-fn take_apart(
-    survey: &Survey,
-    levels: &Levels,
-    subtree: Subtree,
-    used: &mut [bool],
-    open: &mut Vec<Subtree>,
-) {
-    let (Subtree { size, index, vertex, cost }, graph) = (subtree, &survey.graph);
-    let level = &levels[size - 1];
-    for next in graph.neighbours(vertex).iter().filter(|next| next.cost <= cost) {
-        let before = cost - next.cost;
-        if (before == 0 || !graph.is_terminal(next.vertex))
-            && level.cost_at(next.vertex, index) == Some(before)
-        {
-            used[next.edge as usize] = true;
-            return open.push(Subtree { vertex: next.vertex, cost: before, ..subtree });
-        }
+/// Uses the edges by which one set's label came to the vertex, and returns where it started.
+fn follow_back(survey: &Survey, costs: &[Cost], mut vertex: Vertex, used: &mut [bool]) -> Vertex {
+    let graph = &survey.graph;
+    while let Some(next) = graph.neighbours(vertex).iter().find(|next| {
+        let before = costs[next.vertex as usize];
+        before.saturating_add(next.cost) == costs[vertex as usize]
+            && (before == 0 || !graph.is_terminal(next.vertex))
+    }) {
+        (used[next.edge as usize], vertex) = (true, next.vertex);
     }
-    let halves = level.sets.get(index).splits.iter().filter_map(|split| {
-        let [first, second] = [0, 1].map(|half| {
-            let (size, index) = (usize::from(split.sizes[half]), split.indices[half]);
-            Some(Subtree { size, index, vertex, cost: levels[size - 1].cost_at(vertex, index)? })
-        });
-        Some([first?, second?]).filter(|[first, second]| first.cost + second.cost == cost)
-    });
-    open.extend(halves.take(1).flatten());
+    vertex
+}
+
+/// Opens two halves whose sum is this label. A set of one terminal has none.
+fn take_apart(levels: &Levels, set: Set, Label { cost, key }: Label, open: &mut [Vec<Subtree>]) {
+    let cost_of = |half: &Set| half.labels.iter().find(|label| label.key == key).map(|label| label.cost);
+    let mut splits = set.splits.iter();
+    if let Some(split) =
+        splits.find(|split| split.halves(levels).iter().map(cost_of).sum::<Option<_>>() == Some(cost))
+    {
+        (0..2).for_each(|half| open[usize::from(split.sizes[half]) - 1].push((split.indices[half], key)));
+    }
 }

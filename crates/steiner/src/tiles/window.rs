@@ -116,7 +116,7 @@ impl Home<'_> {
         let is_complete = VirtualEdges::complete(&mut listing, &stop);
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
         is_complete.then_some(())?;
-        let edges = listing.union(&|vertex| homes[vertex as usize] == self.number);
+        let edges = listing.union(&|terminals| homes[terminals[0] as usize] == self.number);
         let mut sheet = Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() };
         drop(listing);
         if self.atlas.part.settings().assurance != Assurance::Plain {

@@ -13,7 +13,7 @@ use std::collections::BinaryHeap;
 /// The terminals sit in a row, such that the bottleneck of two is the widest gap between them.
 pub(super) type Rank = u32;
 
-/// A mark, and a vertex or the number of a set.
+/// A mark, and a vertex or a rank.
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
 pub(super) struct Entry(pub u64, pub u32);
@@ -77,14 +77,17 @@ impl<'v> Ground<'v> {
         Ok(ground)
     }
 
+    #[inline]
     pub fn links(&self, vertex: Vertex) -> &[Entry] {
         &self.links[self.begins[vertex as usize]..self.begins[vertex as usize + 1]]
     }
 
+    #[inline]
     pub fn rank_of(&self, vertex: Vertex) -> Option<Rank> {
         self.ranks[vertex as usize]
     }
 
+    #[inline]
     pub fn bottleneck(&self, a: Rank, b: Rank) -> Cost {
         let (left, right) = (a.min(b) as usize, a.max(b) as usize);
         let Some(k) = (right - left).checked_ilog2() else { return 0 };
@@ -92,8 +95,9 @@ impl<'v> Ground<'v> {
     }
 
     /// The least from a terminal to any of these sorted ones.
+    #[inline]
     pub fn bottleneck_to(&self, ranks: &[Rank], rank: Rank) -> Cost {
-        let (before, after) = ranks.split_at(ranks.partition_point(|&other| other < rank));
+        let (before, after) = ranks.split_at(ranks.iter().filter(|&&other| other < rank).count());
         let to = |other: Option<&Rank>| other.map_or(Cost::MAX, |&other| self.bottleneck(rank, other));
         to(before.last()).min(to(after.first()))
     }

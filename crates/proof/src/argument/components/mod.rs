@@ -6,6 +6,7 @@
 mod ground;
 mod growth;
 mod marks;
+mod traces;
 mod windows;
 
 pub(crate) use windows::kept_graph;
@@ -59,7 +60,7 @@ fn list(view: &View, meter: Meter) -> Checked<u64> {
         };
         let paths = sizes.first().and_then(Option::as_ref);
         let sets = plans.into_iter().map(|(ranks, pairs)| grower.grow(ranks, &pairs, paths));
-        let size = Size::new(sets.collect::<Checked<_>>()?, vertices);
+        let size = Size::new(sets.collect::<Checked<_>>()?, ground);
         if let Some(size) = &size {
             size.confirm(ground)?;
             largest = sizes.len() + 1;
