@@ -131,6 +131,45 @@ fn a_window_takes_no_more_work_than_it_states_and_its_receipt_is_for_it_alone() 
     assert!(!passes(Window { kept: window.kept[1..].into(), receipt: Some(receipt), ..window.clone() }));
 }
 
+/// The first window has the strip's one end, and the second all of it.
+#[test]
+fn a_receipt_outlasts_new_prices_only_if_its_window_has_the_same_bottlenecks() {
+    let mut outlasted = 0;
+    for seed in 0..400 {
+        let random = &mut Random::seed_from_u64(seed);
+        let graph = strip(random);
+        let terminals = Vec::from_iter(graph.terminals());
+        let mut listing = Listing { homes: vec![1; 30], ..keeping(&graph, all_edges(&graph), 20) };
+        listing.windows.push(Window { number: 1, ..listing.windows[0].clone() });
+        listing.windows[0].vertices.truncate(15);
+        for _ in 0..6 {
+            listing
+                .added
+                .push((terminals.choose_multiple_array(random).unwrap(), random.random_range(1..30)));
+        }
+        let (receipt, _) = check_window(&graph, &listing, &listing.windows[0], NEVER).unwrap();
+        (listing.windows[0].receipt, listing.windows[0].work) = (Some(receipt), 0);
+        let bottlenecks = |listing: &Listing| {
+            let mut table = [[MAX_COST; 30]; 30];
+            (0..30).for_each(|vertex| table[vertex][vertex] = 0);
+            for &([a, b], cost) in listing.added.iter().cycle().take(36) {
+                for (row, [from, to]) in (0..15).flat_map(|row| [(row, [a, b]), (row, [b, a])]) {
+                    table[row][to as usize] =
+                        table[row][to as usize].min(table[row][from as usize].max(cost));
+                }
+            }
+            table.map(|row| row[..15].to_vec())
+        };
+        let before = bottlenecks(&listing);
+        listing.added[0].1 += random.random_range(1..10);
+        if after(&graph, Step::Keep(listing.clone())).is_ok() {
+            assert_eq!(bottlenecks(&listing), before, "seed {seed}");
+            outlasted += 1;
+        }
+    }
+    assert!((100..350).contains(&outlasted), "{outlasted}");
+}
+
 #[test]
 fn malformed_steps_are_rejected() {
     let graph = Graph::simplified(3, [([0, 1], 1), ([1, 2], 1 << 50)].into_iter(), [0, 2].into_iter());

@@ -3,7 +3,6 @@
 use super::filed::Filed;
 use super::footprints::{Cells, Footprints};
 use super::survey::Place;
-use crate::graph::Vertex;
 use search::Cost;
 
 /// By size, from 1.

@@ -67,12 +67,17 @@ impl Listing {
     /// Grows it to its end, unless it shows that it has none, as on roads. Returns whether it is complete.
     pub fn complete_if_shrinking(&mut self, stop: &dyn Fn() -> bool) -> bool {
         let most_work = self.guess_of(Technique::Components) as u64;
-        // In a listing that ends, the rise from one size to the next falls fast.
-        let rise = |sizes: usize| LISTING_MOST_RISE / (1.0 + sizes as f64).powi(3);
-        while !self.is_complete() && self.grow(rise(self.levels.len()), &|work| work < most_work && !stop()) {
-        }
+        while !self.is_complete()
+            && self.grow(ending_rise(self.levels.len()), &|work| work < most_work && !stop())
+        {}
         tracing::trace!(labels = ?Vec::from_iter(self.label_counts()), work = self.work(), "listed");
         self.is_complete()
+    }
+
+    /// Whether each size so far would have let [`Self::complete_if_shrinking`] go on.
+    pub fn is_shrinking(&self) -> bool {
+        let mut steps = self.label_counts().zip(self.label_counts().skip(1)).zip(1..);
+        steps.all(|((before, next), sizes)| next as f64 <= (1.0 + ending_rise(sizes)) * before as f64)
     }
 
     pub fn work(&self) -> u64 {
@@ -142,6 +147,21 @@ impl Listing {
     pub fn sharers(&self, homes: &[u64], own: u64) -> Vec<u64> {
         sharing::sharers(&self.levels, homes, own)
     }
+}
+
+/// In a listing that ends, the rise from one size to the next falls fast.
+fn ending_rise(sizes: usize) -> f64 {
+    LISTING_MOST_RISE / (1.0 + sizes as f64).powi(3)
+}
+
+/// How many bits of noise a listing has, and the added edges with theirs, cheapest first.
+pub(crate) fn noisy_edges(graph: &Graph, added: &[Edge]) -> (u32, Vec<Edge>) {
+    let shift = survey::shift_for(graph, added).unwrap_or_default();
+    let noisy = survey::with_noise(graph, shift);
+    let mut edges =
+        Vec::from_iter(added.iter().map(|&edge| Edge { cost: noisy(edge.ends, edge.cost), ..edge }));
+    edges.sort_unstable_by_key(|edge| (edge.cost, edge.ends));
+    (shift, edges)
 }
 
 /// What the checker needs to repeat the listings of these windows.

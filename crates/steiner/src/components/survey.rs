@@ -27,9 +27,7 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn new(whole: &Graph, added: &[Edge], vertices: Vec<Vertex>) -> Option<Self> {
-        let shift = shift_for(whole, added)?;
-        let choices = ((1 << shift) / whole.vertex_count() as Cost).max(1);
-        let noisy = |ends, cost: Cost| (cost << shift) + noise(ends, choices);
+        let noisy = with_noise(whole, shift_for(whole, added)?);
         let noisy_here = |(Edge { ends, cost }, origin)| {
             (Edge { ends, cost: noisy(ends.map(|end| vertices[end as usize]), cost) }, origin)
         };
@@ -105,6 +103,12 @@ pub(super) fn shift_for(whole: &Graph, added: &[Edge]) -> Option<u32> {
     (TOO_DEAR / 4)
         .checked_div(capped_sum(whole.edges().iter().chain(added).map(|edge| edge.cost + 1)))?
         .checked_ilog2()
+}
+
+/// From an edge's ends and its cost.
+pub(super) fn with_noise(whole: &Graph, shift: u32) -> impl Fn([Vertex; 2], Cost) -> Cost {
+    let choices = ((1 << shift) / whole.vertex_count() as Cost).max(1);
+    move |ends, cost| (cost << shift) + noise(ends, choices)
 }
 
 /// One of so many choices, as `docs/reference/arguments.md` defines it.

@@ -72,6 +72,22 @@ fn the_union_holds_an_optimum_and_the_checker_agrees() {
     assert!(2 * left < before, "{left} of {before} edges are left");
 }
 
+/// A cell has more vertices than a footprint has bits for, and searches go on long enough to need their heap.
+#[test]
+fn wide_cells_lose_no_component() {
+    for seed in 0..20 {
+        let graph = streets(seed, 60);
+        let terminals =
+            graph.terminals().iter().copied().choose_multiple(&mut Pcg64Mcg::seed_from_u64(seed), 6);
+        let graph = Graph::new(graph.vertex_count(), graph.edges().into(), terminals);
+        if Listing::new(&graph, &[]).is_some() {
+            let union = complete(&graph).union(&|_| true);
+            assert_eq!(optimum(&graph.with_edges(union.iter().copied())), optimum(&graph), "seed {seed}");
+            assert!(passes(&graph, &union), "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn the_checker_rejects_a_listing_that_was_cut_short() {
     let mut caught = 0;

@@ -7,11 +7,13 @@ use proof::format::{Listing, Window, WindowReceipt};
 
 pub(super) const UNMEASURED: u64 = u64::MAX;
 
-/// Its receipt, and the work that a certificate should state. `None` if it is stopped or rejected.
+/// Its receipt, and the work that a certificate should state. `None` if it is stopped or rejected, which is a bug unless
+/// the window `is_guess`.
 pub(crate) fn check_window(
     graph: &Graph,
     listing: &Listing,
     window: &Window,
+    is_guess: bool,
     stop: Stop,
 ) -> Option<(WindowReceipt, u64)> {
     let edges = graph.edges_among(&window.vertices).map(|(_, edge)| graph.edges()[edge as usize]);
@@ -23,6 +25,8 @@ pub(crate) fn check_window(
         stop,
     );
     if let Some(why) = verdict.as_ref().err().filter(|_| !stop()) {
+        tracing::trace!(window.number, %why);
+        (!is_guess).then_some(())?;
         debug_assert!(false, "{why}");
         tracing::error!("{}", super::failure(why.clone()));
     }

@@ -2,12 +2,14 @@
 //!
 //! The map is cut into *homes*. A first round gives advice on each: prices for virtual edges, where its listing would not
 //! end without them, and how far its subtrees reach. A second lists each home's components within a *window* that is
-//! wide enough for those, and has the checker pass that. Windows that prove too narrow are listed again, and so are all
-//! if an optimum of what they leave uses a virtual edge. One worker alone does not come here, since windows overlap.
+//! wide enough for those. Windows that prove too narrow are listed again, and so are those whose prices are raised because
+//! an optimum of what they leave uses a virtual edge. Meanwhile other tiles have the checker pass each window.
+//! One worker alone does not come here, since windows overlap.
 
 mod atlas;
 mod cells;
 mod runner;
+mod sheets;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -17,21 +19,24 @@ pub(crate) use atlas::{Shelf, after_first_pass};
 pub(crate) use runner::run;
 pub(crate) use task::{KIND, Round};
 
+use crate::components;
 use crate::effort::Effort;
 use crate::graph::{Edge, EdgeId, Graph};
 use crate::heuristic::Tree;
-use crate::tuning::{SLICE_WORK, TILE_SPARE_RINGS};
+use crate::tuning::SLICE_WORK;
 use crate::virtual_edges::{Margins, Trials, Verdict};
-use crate::{components, share};
-use atlas::Atlas;
+use crate::{Assurance, share, tasks};
+use atlas::{Atlas, Original};
 use cells::Cell;
 use proof::format::{Argument, Listing};
 use search::flaws::{Flaw, is_planted};
-use search::tasks::Batch;
+use search::tasks::{Batch, Output};
 use search::{Context, Cost, Failure};
+use sheets::widen;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use task::{Kind, Sheet};
+use task::{Kind, Passed, Sheet};
 use window::Home;
 
 /// The side of whoever presolves.
@@ -42,6 +47,10 @@ pub(crate) struct Tiling {
     stage: Stage,
     /// By window. Each is about the present windows and prices.
     sheets: Vec<Option<Sheet>>,
+    /// By window, the work of its last listing. The dearest are handed out first.
+    weights: Vec<u64>,
+    /// Those of the sheets, by their numbers. Nothing waits for them but the last turn.
+    checks: Option<(Vec<u8>, Batch)>,
     trials: Option<Trials>,
     /// The cost of the trials' last tree that it has offered.
     offered: Cost,
@@ -53,6 +62,8 @@ enum Stage {
     HandedOut(Batch),
     Answered,
     Trying,
+    /// With the last turn, whose windows lack their receipts.
+    Checking(Box<Turn>),
 }
 
 pub(crate) enum Turn {
@@ -74,8 +85,17 @@ impl Tiling {
 
     /// It hands out that round first.
     pub fn resume(shelf: Arc<Shelf>, round: Round) -> Self {
-        let sheets = (0..round.homes).map(|_| None).collect();
-        Self { shelf, round, stage: Stage::ToHandOut, sheets, trials: None, offered: Cost::MAX }
+        let (sheets, weights) = (0..round.homes).map(|_| (None, 0)).unzip();
+        Self {
+            shelf,
+            round,
+            stage: Stage::ToHandOut,
+            sheets,
+            weights,
+            checks: None,
+            trials: None,
+            offered: Cost::MAX,
+        }
     }
 
     /// Whether what it has found is about this graph.
@@ -95,6 +115,7 @@ impl Tiling {
                 return Ok(Turn::Bookmark(self.round.bookmark()));
             }
             Stage::ToHandOut => {
+                self.post_checks(context);
                 self.stage = Stage::HandedOut(context.board().post(self.round.tasks(&original.block)));
                 if context.best().is_none() {
                     let first = original.solution(&atlas.part.first_tree().vertices(atlas.graph()));
@@ -105,13 +126,26 @@ impl Tiling {
             Stage::HandedOut(batch) => {
                 if let Some(outputs) = batch.advance(run, &|| context.interrupted())? {
                     for (number, output) in self.round.numbers().into_iter().zip(outputs) {
-                        self.sheets[usize::from(number)] = Sheet::decode(&output, atlas)?;
+                        let sheet = Sheet::decode(&output, atlas)?;
+                        self.weights[usize::from(number)] = sheet.as_ref().map_or(0, |sheet| sheet.work);
+                        self.sheets[usize::from(number)] = sheet;
                     }
                     self.stage = Stage::Answered;
                 }
                 return Ok(Turn::Paused);
             }
-            Stage::Answered => return Ok(self.conclude_round(atlas)),
+            Stage::Answered => return Ok(self.conclude_round(original, context)),
+            Stage::Checking(last) => {
+                let Some((numbers, batch)) = &mut self.checks else { return Ok(Turn::GaveUp) };
+                let Some(outputs) = batch.advance(run, &|| context.interrupted())? else {
+                    return Ok(Turn::Paused);
+                };
+                let (last, outputs) = (
+                    std::mem::replace(&mut **last, Turn::Paused),
+                    numbers.iter().copied().zip(outputs).collect(),
+                );
+                return self.add_receipts(last, outputs);
+            }
             Stage::Trying => {}
         }
         let Some(trials) = &mut self.trials else { return Ok(Turn::GaveUp) };
@@ -126,22 +160,46 @@ impl Tiling {
         }
         Ok(match verdict {
             None => Turn::Paused,
-            Some(Verdict::Proved(listing, rest)) => Tree::spanning(atlas.graph(), &trials.best)
-                .map_or(Turn::GaveUp, |tree| Turn::Proved(listing, rest, tree)),
-            Some(Verdict::TryAgain) => {
-                trials.try_prices();
+            Some(Verdict::Proved(listing, rest)) => {
+                let Some(tree) = Tree::spanning(atlas.graph(), &trials.best) else { return Ok(Turn::GaveUp) };
+                self.stage = Stage::Checking(Turn::Proved(listing, rest, tree).into());
                 Turn::Paused
             }
-            Some(Verdict::ListAgain) => {
-                if let Kind::List { added, .. } = &mut self.round.kind {
-                    *added = trials.added();
+            // To list the few windows of one more raise takes less than to try the prices everywhere first.
+            Some(Verdict::TryAgain | Verdict::ListAgain) => {
+                if let Kind::List { added, windows, .. } = &mut self.round.kind {
+                    let before = std::mem::replace(added, trials.added());
+                    for number in sheets::outdated(atlas, windows, [&before, added]) {
+                        self.sheets[number] = None;
+                    }
                 }
-                self.list_afresh()
+                self.list_the_rest()
             }
         })
     }
 
-    fn conclude_round(&mut self, atlas: &Atlas) -> Turn {
+    /// A check that was posted before goes on, or keeps its output. One whose sheet is gone is withdrawn.
+    fn post_checks(&mut self, context: &dyn Context) {
+        let check = |number| Some((number, self.sheets[usize::from(number)].as_ref()?.check.clone()?));
+        let (numbers, checks) = self.dearest_first().filter_map(check).unzip();
+        self.checks = Some((numbers, context.board().post(checks)));
+    }
+
+    fn add_receipts(&mut self, mut last: Turn, outputs: Vec<(u8, Output)>) -> Result<Turn, Failure> {
+        let (Turn::Kept(listing, _) | Turn::Proved(listing, ..)) = &mut last else { return Ok(last) };
+        for (number, output) in outputs {
+            let window = &mut listing.windows[usize::from(number)];
+            if let Some((receipt, work)) = tasks::decode::<Passed>(&output)? {
+                (window.receipt, window.work) = (Some(receipt), work);
+            } else if self.sheets[usize::from(number)].take_if(|sheet| sheet.is_guess).is_none() {
+                return Ok(Turn::GaveUp);
+            }
+        }
+        Ok(if self.sheets.iter().any(Option::is_none) { self.list_the_rest() } else { last })
+    }
+
+    fn conclude_round(&mut self, original: &Original, context: &dyn Context) -> Turn {
+        let atlas = &*original.atlas;
         if self.round.numbers().iter().any(|&number| self.sheets[usize::from(number)].is_none()) {
             return Turn::GaveUp;
         }
@@ -168,11 +226,16 @@ impl Tiling {
             sheets.map(|((number, cells), sheet)| Home { atlas, homes, number }.witness(cells, sheet));
         let listing = components::witness(graph, added, windows.collect());
         let listing = Listing { homes: Home { atlas, homes, number: 0 }.all_homes(), ..listing };
-        if added.is_empty() || is_planted(Flaw::PricedListingReduces) {
-            return Turn::Kept(listing, edges);
+        self.stage = if added.is_empty() || is_planted(Flaw::PricedListingReduces) {
+            Stage::Checking(Turn::Kept(listing, edges).into())
+        } else {
+            self.trials.get_or_insert_with(|| trials_of(atlas, added, &[])).try_listing(listing, &edges);
+            Stage::Trying
+        };
+        if is_checked(atlas) {
+            self.round.add_checks(&original.block, &mut self.sheets);
         }
-        self.trials.get_or_insert_with(|| trials_of(atlas, added, &[])).try_listing(listing, &edges);
-        self.stage = Stage::Trying;
+        self.post_checks(context);
         Turn::Paused
     }
 
@@ -185,24 +248,33 @@ impl Tiling {
         edges: &[EdgeId],
     ) -> Turn {
         self.trials = (!added.is_empty()).then(|| trials_of(atlas, &added, edges));
+        let is_guessed = added.is_empty() && is_checked(atlas);
+        if is_guessed {
+            sheets::guess(atlas, &windows, edges, &mut self.sheets);
+        } else {
+            self.sheets.fill_with(|| None);
+        }
         self.round.kind = Kind::List { atlas: atlas.name, added, windows, numbers: Vec::new() };
-        let Some(trials) = &mut self.trials else { return self.list_afresh() };
+        let Some(trials) = &mut self.trials else {
+            // Guesses are the answers to a round of no tiles.
+            return if is_guessed { Turn::Paused } else { self.list_the_rest() };
+        };
         trials.try_prices();
         self.stage = Stage::Trying;
         Turn::Paused
     }
 
-    fn list_afresh(&mut self) -> Turn {
-        self.sheets.fill_with(|| None);
-        self.list_the_rest()
+    fn dearest_first(&self) -> impl Iterator<Item = u8> + use<> {
+        let mut numbers = Vec::from_iter(0..self.round.homes);
+        numbers.sort_by_key(|&number| Reverse(self.weights[usize::from(number)]));
+        numbers.into_iter()
     }
 
     fn list_the_rest(&mut self) -> Turn {
+        let rest =
+            self.dearest_first().filter(|&number| self.sheets[usize::from(number)].is_none()).collect();
         if let Kind::List { numbers, .. } = &mut self.round.kind {
-            *numbers = (0..)
-                .zip(&self.sheets)
-                .filter_map(|(number, sheet)| sheet.is_none().then_some(number))
-                .collect();
+            *numbers = rest;
             tracing::trace!(?numbers, "handing out");
         }
         self.stage = Stage::ToMark;
@@ -210,28 +282,13 @@ impl Tiling {
     }
 }
 
+fn is_checked(atlas: &Atlas) -> bool {
+    atlas.part.settings().assurance != Assurance::Plain
+}
+
 fn trials_of(atlas: &Atlas, added: &[Edge], known: &[EdgeId]) -> Trials {
     let mut trials = Trials::new(atlas.part.clone());
     (trials.margins, trials.was_complete) = (Margins::of_edges(added, atlas.graph().terminals()), true);
     trials.learn(&[known, &atlas.part.first_tree().edges].concat());
     trials
-}
-
-/// Gives each window that lacks a cell that others share with it all of those, and some to spare. Returns their numbers.
-fn widen(atlas: &Atlas, windows: &mut [Vec<Cell>], sheets: &[Option<Sheet>]) -> Vec<usize> {
-    let mut widened = Vec::new();
-    for (number, window) in windows.iter_mut().enumerate() {
-        let shared = sheets.iter().flatten().flat_map(|sheet| &sheet.shared);
-        let needed =
-            || shared.clone().filter(|(_, windows)| windows >> number & 1 == 1).map(|&(cell, _)| cell);
-        let lacking = needed().filter(|cell| window.binary_search(cell).is_err()).count();
-        if lacking > 0 && !is_planted(Flaw::WindowsStayNarrow) {
-            tracing::trace!(number, lacking);
-            window.extend(atlas.cells.widened(needed(), TILE_SPARE_RINGS));
-            window.sort_unstable();
-            window.dedup();
-            widened.push(number);
-        }
-    }
-    widened
 }

@@ -3,7 +3,7 @@
 use super::atlas::Atlas;
 use super::cells::Cell;
 use crate::graph::{Edge, EdgeId, TOO_DEAR};
-use crate::tasks::foreign;
+use crate::tasks::{self, foreign};
 use proof::format::{MOST_WINDOWS, WindowReceipt};
 use search::Failure;
 use search::tasks::{Block, Task};
@@ -25,7 +25,7 @@ pub(crate) struct Round {
 pub(super) enum Kind {
     /// Each home is solved with a thin margin around it, unchecked, to find its prices and how far its subtrees reach.
     Advise,
-    /// The windows of these `numbers` are listed with the `added` edges, and checked.
+    /// The windows of these `numbers` are listed with the `added` edges.
     List { atlas: u64, added: Vec<Edge>, windows: Vec<Vec<Cell>>, numbers: Vec<u8> },
 }
 
@@ -39,9 +39,17 @@ pub(super) struct Sheet {
     pub shared: Vec<(Cell, u64)>,
     /// The virtual edges that it advises.
     pub added: Vec<Edge>,
-    /// With the checker's work.
-    pub receipt: Option<(WindowReceipt, u64)>,
+    /// That of its listing.
+    pub work: u64,
+    /// It was put together from advice, so the checker may well turn it down.
+    pub is_guess: bool,
+    /// The task that checks it, once there is one.
+    #[serde(skip)]
+    pub check: Option<Task>,
 }
+
+/// The output of a check, with the work that a certificate should state.
+pub(super) type Passed = Option<(WindowReceipt, u64)>;
 
 impl Round {
     /// `None` if the draft is not a round's.
@@ -59,6 +67,17 @@ impl Round {
         let round = Block::new(self.bookmark());
         let task = |number| Task::new(KIND, vec![atlas.clone(), round.clone(), Block::new(vec![number])]);
         self.numbers().into_iter().map(task).collect()
+    }
+
+    /// Gives each of its windows' sheets a check, unless it has one. That is a tile with the sheet for a fourth input.
+    pub(super) fn add_checks(&self, atlas: &Block, sheets: &mut [Option<Sheet>]) {
+        let round = Block::new(self.bookmark());
+        for (number, sheet) in (0..).zip(sheets) {
+            let Some(sheet) = sheet.as_mut().filter(|sheet| sheet.check.is_none()) else { continue };
+            let inputs =
+                vec![atlas.clone(), round.clone(), Block::new(vec![number]), tasks::block(&Some(&*sheet))];
+            sheet.check = Some(Task::new(KIND, inputs));
+        }
     }
 
     /// The window that each tile is.

@@ -12,7 +12,7 @@ fn spoil(advice: &mut Sheet) {
 
 #[test]
 fn bad_advice_costs_only_rounds() {
-    let (mut widened, mut repriced) = (0, 0);
+    let (mut widened, mut repriced, mut guessed) = (0, 0, 0);
     for seed in 0..40 {
         let settings = Settings::default().with_assurance(Assurance::Verify);
         let shelf = Arc::new(Shelf::new(streets(seed, 24).into(), settings));
@@ -23,6 +23,7 @@ fn bad_advice_costs_only_rounds() {
                 Turn::Paused if matches!(tiling.stage, Stage::Answered) => {
                     match tiling.round.kind.clone() {
                         Kind::Advise => tiling.sheets.iter_mut().flatten().for_each(spoil),
+                        Kind::List { numbers, .. } if numbers.is_empty() => guessed += 1,
                         Kind::List { added, .. } => match last.replace(added.clone()) {
                             Some(before) if before == added => widened += 1,
                             Some(_) => repriced += 1,
@@ -36,7 +37,9 @@ fn bad_advice_costs_only_rounds() {
                 Turn::Kept(_, edges) => {
                     assert_eq!(optimum(&graph.with_edges(edges)), optimum(graph), "seed {seed}")
                 }
-                Turn::Proved(listing, rest, tree) => {
+                Turn::Proved(mut listing, rest, tree) => {
+                    // Each window that was not listed again still has the right receipt.
+                    listing.windows.iter_mut().for_each(|window| window.work = 0);
                     let mut checker = search_of(graph, tree.cost);
                     checker
                         .play(
@@ -51,6 +54,7 @@ fn bad_advice_costs_only_rounds() {
         }
     }
     assert!(widened >= 5 && repriced >= 2, "{widened} rounds had wider windows, and {repriced} new prices");
+    assert!(guessed >= 2, "{guessed} began with guesses");
 }
 
 #[test]

@@ -2,18 +2,17 @@
 
 use super::atlas::Atlas;
 use super::cells::Cell;
-use super::task::{Kind, Round, Sheet};
+use super::task::{Kind, Passed, Round, Sheet};
 use crate::bottlenecks::among;
 use crate::components::{self, Listing};
 use crate::evidence::check_window;
 use crate::graph::{Edge, EdgeId, Vertex};
 use crate::part::Part;
-use crate::tuning::{
-    TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, VIRTUAL_SAMPLE_SIZE, WINDOW_BYTES_PER_EDGE,
-};
+use crate::tuning::{TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, WINDOW_BYTES_PER_EDGE};
 use crate::virtual_edges::VirtualEdges;
 use crate::{Assurance, Technique};
 use proof::format::Window;
+use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -45,11 +44,11 @@ impl Home<'_> {
     pub fn witness(&self, cells: &[Cell], sheet: &Sheet) -> Window {
         let (atlas, mut shared) = (self.atlas, vec![0; self.homes.len()]);
         sheet.shared.iter().for_each(|&(cell, windows)| shared[cell as usize] = windows);
-        let (vertices, (receipt, work)) = (atlas.cells.vertices(cells), sheet.receipt.unzip());
+        let vertices = atlas.cells.vertices(cells);
         let shared =
             vertices.iter().map(|&vertex| shared[atlas.cells.of[vertex as usize] as usize]).collect();
         let window = components::window(atlas.graph(), vertices, &sheet.edges);
-        Window { number: self.number, shared, receipt, work: work.unwrap_or(window.work), ..window }
+        Window { number: self.number, shared, ..window }
     }
 
     /// By vertex.
@@ -70,6 +69,7 @@ impl Home<'_> {
             all.edges.extend(sheet.edges);
             all.shared.extend(sheet.shared);
             all.added.extend(sheet.added);
+            all.work += sheet.work;
         }
         Some(all)
     }
@@ -78,31 +78,32 @@ impl Home<'_> {
     fn advise_within(&self, window: &[Cell], stop: &AtomicBool) -> Option<Sheet> {
         let (cells, whole) = (&self.atlas.cells, self.atlas.graph());
         let vertices = cells.vertices(window);
-        let (graph, origins) = self.with_room(&vertices, stop, || whole.induced(&vertices))?;
+        let is_home = |&vertex: &Vertex| self.homes[cells.of[vertex as usize] as usize] == self.number;
         let mut sheet = Sheet::default();
-        let mut note = |listing: &Listing| sheet.shared = self.shared(listing, &vertices);
-        let mut plain = self.with_room(&vertices, stop, || Listing::new(&graph, &[]))??;
-        // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
-        let stopped = || stop.load(Relaxed);
-        let ends = plain.complete_if_shrinking(&stopped)
-            || plain.label_counts().count() >= VIRTUAL_SAMPLE_SIZE
-                && VirtualEdges::complete(&mut plain, &stopped);
-        let (edges, added) = if ends {
-            note(&plain);
-            (plain.union(&|_| true), Vec::new())
-        } else {
-            drop(plain);
-            let settings = self.atlas.part.settings().with_assurance(Assurance::Plain);
-            let part = settings
-                .uses(Technique::VirtualEdges)
-                .then(|| Part::new(graph, Vec::new(), settings, self.atlas.part.solver))?;
-            VirtualEdges::new(part.into()).advise(&mut note, stop)?
+        let mut note = |listing: &Listing| {
+            (sheet.shared, sheet.work) = (self.shared(listing, &vertices), listing.work())
         };
+        let mut plain =
+            self.with_room(&vertices, stop, || Listing::within(whole, &[], vertices.clone()))??;
+        let stopped = || stop.load(Relaxed);
+        VirtualEdges::sample(&mut plain, &stopped).then_some(())?;
+        // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
+        if plain.is_shrinking() && VirtualEdges::complete(&mut plain, &stopped) {
+            note(&plain);
+            return Some(Sheet { edges: plain.union(&|terminals| terminals.iter().any(is_home)), ..sheet });
+        }
+        let settings = self.atlas.part.settings().with_assurance(Assurance::Plain);
+        settings.uses(Technique::VirtualEdges).then_some(())?;
+        let sample = FxHashSet::from_iter(plain.union(&|_| true));
+        drop(plain);
+        let (graph, origins) = self.with_room(&vertices, stop, || whole.induced(&vertices))?;
+        let sample = Vec::from_iter((0..).zip(&origins).filter(|it| sample.contains(it.1)).map(|it| it.0));
+        let part = Part::new(graph, Vec::new(), settings, self.atlas.part.solver);
+        let (edges, added) = VirtualEdges::new(part.into()).advise(&sample, &mut note, stop)?;
         // No virtual edge joins two homes. Their prices would not agree, and an optimum would take the lower of each.
-        let is_home =
-            |vertex: Vertex| self.homes[cells.of[vertices[vertex as usize] as usize] as usize] == self.number;
+        let added = among(added, vertices.len(), |vertex| is_home(&vertices[vertex as usize]));
         let in_whole = |edge: Edge| Edge { ends: edge.ends.map(|end| vertices[end as usize]), ..edge };
-        sheet.added = among(added, vertices.len(), is_home).into_iter().map(in_whole).collect();
+        sheet.added = added.into_iter().map(in_whole).collect();
         sheet.edges = edges.into_iter().map(|edge: EdgeId| origins[edge as usize]).collect();
         Some(sheet)
     }
@@ -117,13 +118,25 @@ impl Home<'_> {
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
         is_complete.then_some(())?;
         let edges = listing.union(&|terminals| homes[terminals[0] as usize] == self.number);
-        let mut sheet = Sheet { edges, shared: self.shared(&listing, &vertices), ..Sheet::default() };
-        drop(listing);
-        if self.atlas.part.settings().assurance != Assurance::Plain {
-            let listing = proof::format::Listing { homes, ..components::witness(graph, added, Vec::new()) };
-            sheet.receipt = Some(check_window(graph, &listing, &self.witness(cells, &sheet), &stop)?);
-        }
-        Some(sheet)
+        Some(Sheet {
+            edges,
+            shared: self.shared(&listing, &vertices),
+            work: listing.work(),
+            ..Sheet::default()
+        })
+    }
+
+    pub fn check(&self, cells: &[Cell], added: &[Edge], sheet: &Sheet, stop: &AtomicBool) -> Passed {
+        let (graph, window, started) =
+            (self.atlas.graph(), self.witness(cells, sheet), std::time::Instant::now());
+        let listing = proof::format::Listing {
+            homes: self.all_homes(),
+            ..components::witness(graph, added, Vec::new())
+        };
+        self.with_room(&window.vertices, stop, || ())?;
+        let passed = check_window(graph, &listing, &window, sheet.is_guess, &|| stop.load(Relaxed));
+        tracing::trace!(self.number, took = ?started.elapsed(), passed = passed.is_some(), "tile checked");
+        passed
     }
 
     /// For a step that copies the window, as every thread does when a round begins. With no room, the tile is stopped.

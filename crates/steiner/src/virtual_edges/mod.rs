@@ -85,14 +85,19 @@ impl VirtualEdges {
             + GUESS_VIRTUAL_PER_TERMINAL * size.terminals as f64
     }
 
-    /// Works until one listing has ended, which it shows, and its prices seem to do. Returns the edges that it has
-    /// listed, and the virtual ones.
+    /// Works until one listing has ended, which it shows, and its prices seem to do. It begins with the edges of a
+    /// [sample](Self::sample). Returns the edges that it has listed, and the virtual ones.
     pub fn advise(
         mut self,
+        sample: &[EdgeId],
         show: &mut dyn FnMut(&Listing),
         stop: &AtomicBool,
     ) -> Option<(Vec<EdgeId>, Vec<Edge>)> {
         let stopped = || stop.load(Ordering::Relaxed);
+        self.trials.learn(sample);
+        let effort = &mut Effort::new(0, &stopped);
+        (self.stage, self.sample_size) = (self.price(effort), 2 * VIRTUAL_SAMPLE_SIZE);
+        self.work = effort.spent() + 1;
         while !self.trials.was_complete || matches!(self.stage, Stage::Trying) {
             let size = Size::of(self.trials.part.graph());
             let goes_on = !stopped() && self.work_left() <= rival_work(size).max(Self::guess(size));
@@ -102,6 +107,12 @@ impl VirtualEdges {
         }
         let added = self.trials.added();
         Some((self.trials.listed, added))
+    }
+
+    /// Lists the small components that the first LP gets. Returns false if that would be too much.
+    pub fn sample(listing: &mut Listing, stop: &dyn Fn() -> bool) -> bool {
+        let may_go_on = |listing: &Listing| listing.forecast() <= listing.guess_of(Technique::CutLp);
+        (0..VIRTUAL_SAMPLE_SIZE).all(|_| grow(listing, stop) && may_go_on(listing))
     }
 
     /// Grows a listing with tried prices to its end. Returns false if that would be too much.

@@ -1,6 +1,6 @@
 //! A window's graph with noise on its costs, and the bottlenecks between its terminals.
 
-use super::windows::View;
+use super::windows::{View, Way};
 use crate::argument::parallel::Tally;
 use crate::format::Ends;
 use crate::rejection::ensure;
@@ -27,6 +27,8 @@ pub(super) struct Ground<'v> {
     pub nearest: Vec<(Cost, Vertex)>,
     pub ranked: Vec<Vertex>,
     ranks: Vec<Option<Rank>>,
+    /// For each vertex, its home and the windows that are known to have it.
+    pub holders: Vec<[u64; 2]>,
     /// `widest[k][rank]` is the widest of the 2^k gaps that follow the rank.
     widest: Vec<Vec<Cost>>,
 }
@@ -35,20 +37,15 @@ impl<'v> Ground<'v> {
     pub fn new(view: &'v View, tally: &mut Tally) -> Checked<Self> {
         let View { graph, listing, window, .. } = view;
         let (shift, count) = (listing.shift, window.vertices.len());
-        ensure!(shift < 64, "the costs are too large");
         tally.spend(8 * graph.vertex_count() + 64 * listing.added.len())?;
-        // A tree has fewer edges than the graph has vertices, so its noise is less than one unit.
-        let range = ((1u128 << shift) / graph.vertex_count().max(1) as u128).max(1);
         let mut room = (MAX_COST / 4) >> shift;
         // An edge is met from both ends, and takes room once.
         let mut noisy = |ends: Ends, cost: Cost, is_paid: bool| {
-            ensure!(cost > 0, "an edge costs nothing");
-            ensure!(cost < (MAX_COST / 4) >> shift && (is_paid || cost < room), "the costs are too large");
+            ensure!(is_paid || cost < room, "the costs are too large");
             room -= if is_paid { 0 } else { cost + 1 };
-            Ok((cost << shift) + ((range * u128::from(draw(ends))) >> 64) as Cost)
+            view.noise.on(ends, cost)
         };
-        let added = listing.added.iter().map(|&(ends, cost)| Ok((noisy(ends, cost, false)?, ends)));
-        let added = added.collect::<Checked<Vec<_>>>()?;
+        listing.added.iter().try_for_each(|&(ends, cost)| noisy(ends, cost, false).map(drop))?;
         let kept: FxHashSet<_> = window.kept.iter().collect();
         let mut has_kept = vec![false; count];
         window
@@ -69,11 +66,14 @@ impl<'v> Ground<'v> {
             begins.push(links.len());
         }
         let (nearest, ranks) = (vec![(Cost::MAX, Vertex::MAX); count], vec![None; count]);
-        let mut ground = Self { view, links, begins, nearest, ranked: Vec::new(), ranks, widest: Vec::new() };
+        let holders =
+            (0..count as Vertex).map(|number| [view.home_of(number), view.sharers_of(number)]).collect();
+        let mut ground =
+            Self { view, holders, links, begins, nearest, ranked: Vec::new(), ranks, widest: Vec::new() };
         let terminals = (0..).zip(&window.vertices).filter(|&(_, &vertex)| graph.is_terminal(vertex));
         let terminals: Vec<_> = terminals.map(|(number, _)| number).collect();
         ground.find_nearest(&terminals, tally)?;
-        ground.rank_terminals(&terminals, added_ways(view, added)?);
+        ground.rank_terminals(&terminals, view.added_ways.clone());
         Ok(ground)
     }
 
@@ -156,29 +156,4 @@ impl<'v> Ground<'v> {
             .collect();
         self.ranked = ranked;
     }
-}
-
-/// A length, and two terminals that can be joined by stretches of no more.
-type Way = (Cost, Vertex, Vertex);
-
-/// The bottlenecks that the added edges give between the window's terminals, by way of any others.
-fn added_ways(view: &View, mut added: Vec<(Cost, Ends)>) -> Checked<Vec<Way>> {
-    added.sort_unstable();
-    let (mut sets, mut ways) = (Sets::new(view.graph.vertex_count()), Vec::new());
-    // For each set that has grown, one of its terminals in the window.
-    let mut members = FxHashMap::default();
-    for (cost, ends) in added {
-        ensure!(ends.iter().all(|&end| view.graph.is_terminal(end)), "no such edge can be added");
-        let [a, b] = ends.map(|end| members.get(&sets.root(end)).copied().or(view.number_of(end)));
-        if sets.join(ends[0], ends[1], cost) {
-            ways.extend(a.zip(b).map(|(a, b)| (cost, a, b)));
-            members.extend(a.or(b).map(|member| (sets.root(ends[0]), member)));
-        }
-    }
-    Ok(ways)
-}
-
-fn draw([a, b]: Ends) -> u64 {
-    let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-    mix(mix((u64::from(a.min(b)) << 32) + u64::from(a.max(b))))
 }

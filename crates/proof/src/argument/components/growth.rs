@@ -188,7 +188,8 @@ impl<'g, 'm> Grower<'g, 'm> {
         self.tally.spend(work)?;
         let halves = pairs.iter().flat_map(|pair| pair.sets).fold(u64::MAX, |all, half| all & half.sharers);
         let (homes, sharers) = entries.iter().fold((0, halves), |(homes, sharers), entry| {
-            (homes | ground.view.home_of(entry.1), sharers & ground.view.sharers_of(entry.1))
+            let [home, holders] = ground.holders[entry.1 as usize];
+            (homes | home, sharers & holders)
         });
         ensure!(
             homes & ground.view.own == 0 || homes & !sharers == 0,

@@ -6,28 +6,37 @@
 mod ground;
 mod growth;
 mod marks;
+mod noise;
 mod traces;
 mod windows;
 
 pub(crate) use windows::kept_graph;
 
-use super::parallel::Account;
+use super::parallel::{Account, threads};
 use crate::format::{Listing, Window, WindowReceipt};
 use crate::meter::Meter;
 use crate::{Checked, Graph, Stop};
 use ground::{Ground, Rank};
 use growth::{Grower, Pair};
 use marks::Size;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use windows::View;
 
 pub(crate) fn check(graph: &Graph, listing: &Listing, stop: Stop) -> Checked {
     windows::check_fit(graph, listing)?;
-    for window in &listing.windows {
-        let view = &View::new(graph, listing, window)?;
-        if window.receipt.is_none_or(|receipt| receipt != view.receipt()) {
-            list(view, Meter::new(window.work, stop))?;
-        }
+    let lacks_receipt = |window: &&Window| {
+        let is_right =
+            |receipt| View::new(graph, listing, window).is_ok_and(|view| view.receipt() == receipt);
+        !window.receipt.is_some_and(is_right)
+    };
+    let open: Vec<_> = if threads() > 1 {
+        listing.windows.par_iter().filter(lacks_receipt).collect()
+    } else {
+        listing.windows.iter().filter(lacks_receipt).collect()
+    };
+    for window in open {
+        list(&View::new(graph, listing, window)?, Meter::new(window.work, stop))?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 
 use super::ground::{Ground, Rank};
 use crate::Vertex;
-use crate::argument::ones;
+use crate::argument::bits::ones;
 
 /// What a set has in one region.
 #[derive(Clone, Copy)]
