@@ -163,8 +163,16 @@ pub(crate) const TILE_LEAST_SIZE: (usize, usize) = (250, 10_000);
 /// The rings of cells around a home that its advice looks at, and how many times its own cells that may be.
 pub(crate) const TILE_ADVICE_RINGS: u32 = 3;
 pub(crate) const TILE_MOST_WIDENING: usize = 4;
-/// The rings that a window gets beyond what it is known to need. One that is too narrow costs a round.
-pub(crate) const TILE_SPARE_RINGS: u32 = 2;
+/// The rings that a window gets beyond what it is known to need. One that goes from advice straight to its check gets
+/// more: with one ring a sixth of those failed, which costs two rounds.
+pub(crate) const TILE_SPARE_RINGS: u32 = 1;
+pub(crate) const TILE_UNLISTED_SPARE_RINGS: u32 = 2;
+/// A home is listed without prices if its sample's last size has at most so many times the labels of the one before.
+/// That is up to 1.21 on rasters, and 1.35 or more on roads.
+pub(crate) const TILE_MOST_UNPRICED_GROWTH: f64 = 1.28;
+/// What a listing with no virtual edges leaves is solved while it is checked, which takes about a third of this.
+/// A harder map goes to the ordinary presolve, which can share it and save it.
+pub(crate) const TILE_TRIAL_WORK_PER_TERMINAL: u64 = 100_000;
 
 // ---- virtual edges
 

@@ -67,17 +67,12 @@ impl Listing {
     /// Grows it to its end, unless it shows that it has none, as on roads. Returns whether it is complete.
     pub fn complete_if_shrinking(&mut self, stop: &dyn Fn() -> bool) -> bool {
         let most_work = self.guess_of(Technique::Components) as u64;
-        while !self.is_complete()
-            && self.grow(ending_rise(self.levels.len()), &|work| work < most_work && !stop())
-        {}
+        // In a listing that ends, the rise from one size to the next falls fast.
+        let rise = |sizes: usize| LISTING_MOST_RISE / (1.0 + sizes as f64).powi(3);
+        while !self.is_complete() && self.grow(rise(self.levels.len()), &|work| work < most_work && !stop()) {
+        }
         tracing::trace!(labels = ?Vec::from_iter(self.label_counts()), work = self.work(), "listed");
         self.is_complete()
-    }
-
-    /// Whether each size so far would have let [`Self::complete_if_shrinking`] go on.
-    pub fn is_shrinking(&self) -> bool {
-        let mut steps = self.label_counts().zip(self.label_counts().skip(1)).zip(1..);
-        steps.all(|((before, next), sizes)| next as f64 <= (1.0 + ending_rise(sizes)) * before as f64)
     }
 
     pub fn work(&self) -> u64 {
@@ -95,13 +90,16 @@ impl Listing {
         largest.map_or(!self.levels.is_empty(), |place| self.levels.len() >= 2 * (place + 1))
     }
 
-    /// Its work, if it goes on growing for a while as it did with the last size. Size 0 has a label at each vertex.
-    /// Growth is against the widest size before, since the last few may well go from one label to five.
+    /// Its work, if it goes on growing for a while as it did with the last size.
     pub fn forecast(&self) -> f64 {
+        self.work() as f64 * self.growth().powi(LISTING_SIZES_AHEAD).max(UNFINISHED_ROOT_FACTOR)
+    }
+
+    /// The last size's labels against the widest size's before it, since the last few may well go from one label to five.
+    /// Size 0 has a label at each vertex.
+    pub fn growth(&self) -> f64 {
         let mut counts = self.label_counts().rev().chain([self.survey.graph.vertex_count()]);
-        let growth =
-            counts.next().zip(counts.max()).map_or(1.0, |(last, before)| last as f64 / before.max(1) as f64);
-        self.work() as f64 * growth.powi(LISTING_SIZES_AHEAD).max(UNFINISHED_ROOT_FACTOR)
+        counts.next().zip(counts.max()).map_or(1.0, |(last, before)| last as f64 / before.max(1) as f64)
     }
 
     /// Adds the next size. If it may not go on, would outgrow its memory, or that size has more labels than all before it
@@ -147,11 +145,6 @@ impl Listing {
     pub fn sharers(&self, homes: &[u64], own: u64) -> Vec<u64> {
         sharing::sharers(&self.levels, homes, own)
     }
-}
-
-/// In a listing that ends, the rise from one size to the next falls fast.
-fn ending_rise(sizes: usize) -> f64 {
-    LISTING_MOST_RISE / (1.0 + sizes as f64).powi(3)
 }
 
 /// How many bits of noise a listing has, and the added edges with theirs, cheapest first.

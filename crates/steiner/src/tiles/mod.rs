@@ -23,7 +23,7 @@ use crate::components;
 use crate::effort::Effort;
 use crate::graph::{Edge, EdgeId, Graph};
 use crate::heuristic::Tree;
-use crate::tuning::SLICE_WORK;
+use crate::tuning::{SLICE_WORK, TILE_SPARE_RINGS, TILE_TRIAL_WORK_PER_TERMINAL, TILE_UNLISTED_SPARE_RINGS};
 use crate::virtual_edges::{Margins, Trials, Verdict};
 use crate::{Assurance, share, tasks};
 use atlas::{Atlas, Original};
@@ -159,7 +159,13 @@ impl Tiling {
             original.solution(&trials.best).into_iter().for_each(|found| context.offer(found));
         }
         Ok(match verdict {
-            None => Turn::Paused,
+            None => {
+                let most_work = TILE_TRIAL_WORK_PER_TERMINAL * atlas.cells.count() as u64;
+                if let Some(listing) = trials.abandon_unpriced(most_work) {
+                    self.stage = Stage::Checking(Turn::Kept(listing, sheets::edges(&self.sheets)).into());
+                }
+                Turn::Paused
+            }
             Some(Verdict::Proved(listing, rest)) => {
                 let Some(tree) = Tree::spanning(atlas.graph(), &trials.best) else { return Ok(Turn::GaveUp) };
                 self.stage = Stage::Checking(Turn::Proved(listing, rest, tree).into());
@@ -204,19 +210,21 @@ impl Tiling {
             return Turn::GaveUp;
         }
         let (graph, homes) = (atlas.graph(), &atlas.cells.homes(self.round.homes));
-        let mut edges: Vec<_> =
-            self.sheets.iter().flatten().flat_map(|sheet| &sheet.edges).copied().collect();
-        edges.sort_unstable();
-        edges.dedup();
+        let edges = sheets::edges(&self.sheets);
         let Kind::List { added, windows, .. } = &mut self.round.kind else {
             let home = |number| atlas.cells.widened(Home { atlas, homes, number }.cells(), 1);
             let mut windows: Vec<_> = (0..self.round.homes).map(home).collect();
-            widen(atlas, &mut windows, &self.sheets);
-            let advised = self.sheets.iter().flatten().flat_map(|sheet| &sheet.added).copied().collect();
+            let advised =
+                Vec::from_iter(self.sheets.iter().flatten().flat_map(|sheet| &sheet.added).copied());
+            let spare = if advised.is_empty() { TILE_UNLISTED_SPARE_RINGS } else { TILE_SPARE_RINGS };
+            widen(atlas, &mut windows, &self.sheets, spare);
             return self.take_advice(atlas, windows, advised, &edges);
         };
-        for number in widen(atlas, windows, &self.sheets) {
-            self.sheets[number] = None;
+        for number in widen(atlas, windows, &self.sheets, TILE_SPARE_RINGS) {
+            match &mut self.sheets[number] {
+                Some(sheet) if is_checked(atlas) => sheets::stretch(atlas, windows, number, sheet),
+                sheet => *sheet = None,
+            }
         }
         if self.sheets.iter().any(Option::is_none) {
             return self.list_the_rest();
@@ -226,7 +234,9 @@ impl Tiling {
             sheets.map(|((number, cells), sheet)| Home { atlas, homes, number }.witness(cells, sheet));
         let listing = components::witness(graph, added, windows.collect());
         let listing = Listing { homes: Home { atlas, homes, number: 0 }.all_homes(), ..listing };
-        self.stage = if added.is_empty() || is_planted(Flaw::PricedListingReduces) {
+        // A trial knows nothing of roles.
+        let has_roles = graph.roles().next().is_some();
+        self.stage = if added.is_empty() && has_roles || is_planted(Flaw::PricedListingReduces) {
             Stage::Checking(Turn::Kept(listing, edges).into())
         } else {
             self.trials.get_or_insert_with(|| trials_of(atlas, added, &[])).try_listing(listing, &edges);
@@ -250,7 +260,7 @@ impl Tiling {
         self.trials = (!added.is_empty()).then(|| trials_of(atlas, &added, edges));
         let is_guessed = added.is_empty() && is_checked(atlas);
         if is_guessed {
-            sheets::guess(atlas, &windows, edges, &mut self.sheets);
+            sheets::deal_out(atlas, &windows, edges, &mut self.sheets);
         } else {
             self.sheets.fill_with(|| None);
         }

@@ -6,11 +6,23 @@ use super::task::Sheet;
 use crate::components::noisy_edges;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, EdgeId};
-use crate::tuning::TILE_SPARE_RINGS;
 use search::flaws::{Flaw, is_planted};
 
-/// Gives each window that lacks a cell that others share with it all of those, and some to spare. Returns their numbers.
-pub(super) fn widen(atlas: &Atlas, windows: &mut [Vec<Cell>], sheets: &[Option<Sheet>]) -> Vec<usize> {
+/// Of all sheets, sorted.
+pub(super) fn edges(sheets: &[Option<Sheet>]) -> Vec<EdgeId> {
+    let mut edges: Vec<_> = sheets.iter().flatten().flat_map(|sheet| &sheet.edges).copied().collect();
+    edges.sort_unstable();
+    edges.dedup();
+    edges
+}
+
+/// Gives each window that lacks a cell that others share with it all of those, and rings to spare. Returns their numbers.
+pub(super) fn widen(
+    atlas: &Atlas,
+    windows: &mut [Vec<Cell>],
+    sheets: &[Option<Sheet>],
+    spare: u32,
+) -> Vec<usize> {
     let mut widened = Vec::new();
     for (number, window) in windows.iter_mut().enumerate() {
         let shared = sheets.iter().flatten().flat_map(|sheet| &sheet.shared);
@@ -19,7 +31,7 @@ pub(super) fn widen(atlas: &Atlas, windows: &mut [Vec<Cell>], sheets: &[Option<S
         let lacking = needed().filter(|cell| window.binary_search(cell).is_err()).count();
         if lacking > 0 && !is_planted(Flaw::WindowsStayNarrow) {
             tracing::trace!(number, lacking);
-            window.extend(atlas.cells.widened(needed(), TILE_SPARE_RINGS));
+            window.extend(atlas.cells.widened(needed(), spare));
             window.sort_unstable();
             window.dedup();
             widened.push(number);
@@ -29,19 +41,26 @@ pub(super) fn widen(atlas: &Atlas, windows: &mut [Vec<Cell>], sheets: &[Option<S
 }
 
 /// With no virtual edges, listing the windows would only find the advice's `edges` again. So each is taken to keep
-/// those that it has, and to share all that it can.
-pub(super) fn guess(atlas: &Atlas, windows: &[Vec<Cell>], edges: &[EdgeId], advice: &mut [Option<Sheet>]) {
+/// those that it has.
+pub(super) fn deal_out(atlas: &Atlas, windows: &[Vec<Cell>], edges: &[EdgeId], advice: &mut [Option<Sheet>]) {
     let holders = holders(atlas, windows);
     let holders_of = |&edge: &EdgeId| {
         let [a, b] = atlas.graph().edges()[edge as usize].ends.map(|end| atlas.cells.of[end as usize]);
         (edge, holders[a as usize] & holders[b as usize])
     };
     let edges = Vec::from_iter(edges.iter().map(holders_of));
-    for (number, (cells, sheet)) in windows.iter().zip(advice.iter_mut().flatten()).enumerate() {
+    for (number, sheet) in advice.iter_mut().flatten().enumerate() {
         sheet.edges = edges.iter().filter(|edge| edge.1 >> number & 1 == 1).map(|edge| edge.0).collect();
-        sheet.shared = cells.iter().map(|&cell| (cell, holders[cell as usize] & !(1 << number))).collect();
-        sheet.is_guess = true;
+        stretch(atlas, windows, number, sheet);
     }
+}
+
+/// Guesses that the sheet of a narrower window holds for this one, if it shares all that it can.
+pub(super) fn stretch(atlas: &Atlas, windows: &[Vec<Cell>], number: usize, sheet: &mut Sheet) {
+    let holders = holders(atlas, windows);
+    sheet.shared =
+        windows[number].iter().map(|&cell| (cell, holders[cell as usize] & !(1 << number))).collect();
+    (sheet.is_guess, sheet.check) = (true, None);
 }
 
 /// The windows whose listings differ with these two lists of added edges.

@@ -8,7 +8,9 @@ use crate::components::{self, Listing};
 use crate::evidence::check_window;
 use crate::graph::{Edge, EdgeId, Vertex};
 use crate::part::Part;
-use crate::tuning::{TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_WIDENING, WINDOW_BYTES_PER_EDGE};
+use crate::tuning::{
+    TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_UNPRICED_GROWTH, TILE_MOST_WIDENING, WINDOW_BYTES_PER_EDGE,
+};
 use crate::virtual_edges::VirtualEdges;
 use crate::{Assurance, Technique};
 use proof::format::Window;
@@ -87,8 +89,9 @@ impl Home<'_> {
             self.with_room(&vertices, stop, || Listing::within(whole, &[], vertices.clone()))??;
         let stopped = || stop.load(Relaxed);
         VirtualEdges::sample(&mut plain, &stopped).then_some(())?;
+        tracing::trace!(labels = ?Vec::from_iter(plain.label_counts()), "sampled");
         // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
-        if plain.is_shrinking() && VirtualEdges::complete(&mut plain, &stopped) {
+        if plain.growth() <= TILE_MOST_UNPRICED_GROWTH && VirtualEdges::complete(&mut plain, &stopped) {
             note(&plain);
             return Some(Sheet { edges: plain.union(&|terminals| terminals.iter().any(is_home)), ..sheet });
         }

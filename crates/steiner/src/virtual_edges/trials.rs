@@ -98,6 +98,15 @@ impl Trials {
         self.start(self.relaxed(&self.part.graph().with_edges(kept.iter().copied())), Scope::Listed(listing));
     }
 
+    /// Gives back a listing that has no virtual edges, once its trial has taken more than this. Any method may go on from it.
+    pub fn abandon_unpriced(&mut self, most_work: u64) -> Option<Listing> {
+        let is_due = |Solving { solver, scope, .. }: &mut Solving| {
+            solver.work() > most_work && matches!(scope, Scope::Listed(listing) if listing.added.is_empty())
+        };
+        let Scope::Listed(listing) = self.solving.take_if(is_due)?.scope else { return None };
+        Some(listing)
+    }
+
     /// Goes on with what it was told to try. `None` if that takes more effort.
     pub fn advance(&mut self, effort: &mut Effort, stop: &AtomicBool) -> Option<Verdict> {
         while let Some(Solving { solver, .. }) = &mut self.solving {
