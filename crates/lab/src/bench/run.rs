@@ -101,9 +101,10 @@ impl Bench {
         let (answer, answer_file) = (Answer::parse(text).ok(), dir.join("answer.json"));
         fs::write(&answer_file, text)?;
         let wrong = match &answer {
-            Some(answer) if answer.status == history::Status::Failed => {
-                Some(format!("the job failed: {}", reply.last_error))
-            }
+            Some(answer) if answer.status == history::Status::Failed => Some(format!(
+                "the job failed: {}",
+                reply.field("failure").as_str().unwrap_or("no reason is given")
+            )),
             Some(answer) => self.fault(row, answer, &answer_file),
             None if reply.cut_off => None,
             None => Some(format!("no answer: {}", reply.last_error)),
