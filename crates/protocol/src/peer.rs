@@ -363,7 +363,7 @@ impl Peer {
         }
         out.stats.jobs_swept += jobs.swept() as u64;
         // 3. Work, now that it is known which jobs have ended and which plans stand.
-        schedule.advance(on_beat, jobs, overlay, out);
+        schedule.advance(on_beat, jobs, answers, overlay, out);
         // 4. Gossip, so that it carries the claims that step 3 has made. A peer that leaves says so after its last.
         let is_leaving_now = schedule.has_left() && !self.has_left;
         spread.gossip.advance(on_beat, is_leaving_now, jobs, overlay, out);

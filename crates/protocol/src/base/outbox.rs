@@ -19,8 +19,10 @@ use std::time::Duration;
 pub struct Outbox {
     pub timing: Timing,
     pub rng: Pcg64Mcg,
-    /// Nothing is decided by these, apart from what the roster tells users.
+    /// Nothing is decided by these.
     pub stats: Stats,
+    /// By its workers, and by their presolves' pools.
+    pub threads_in_use: usize,
     /// By the machines that it is known to have, since a peer that has just booted has yet to hear from most.
     pub is_site_large: bool,
     /// Its disk may lack something that the fleet has held for a while. The others do not count on it meanwhile.
@@ -45,6 +47,7 @@ impl Outbox {
             timing: config.timing,
             rng: Pcg64Mcg::seed_from_u64(config.incarnation),
             stats: Stats { threads: config.threads, ..Stats::default() },
+            threads_in_use: 0,
             is_site_large: false,
             is_behind: true,
             identity: Identity(search::mix(config.incarnation)),

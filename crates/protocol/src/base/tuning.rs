@@ -206,8 +206,6 @@ in_beats! {
     reserve_wait = 3 / 10;
     /// A helper keeps a block for this long after its last use, which outlasts a planner's work between two batches.
     block_kept = 30;
-    /// A presolve whose file is on its way here is kept this long from thieves that are at work.
-    wait_for_thief = 8;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// The same where either is new, so that a new job hardly waits.

@@ -115,7 +115,7 @@ impl Member {
             age: 0,
             is_alive: true,
             threads: count(out.threads()),
-            busy: count(out.stats.busy),
+            busy: count(out.threads_in_use),
             is_unfit,
             is_behind: out.is_behind,
             memory: out.config().memory,

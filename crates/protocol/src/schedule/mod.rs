@@ -2,6 +2,7 @@
 
 mod fitting;
 mod hindsight;
+mod machines;
 mod placement;
 mod pool;
 mod queue;
@@ -147,7 +148,14 @@ impl Schedule {
         self.set_aside.propose(&mut self.setbacks, jobs, answers, overlay, out);
     }
 
-    pub fn advance(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
+    pub fn advance(
+        &mut self,
+        on_beat: bool,
+        jobs: &mut Jobs,
+        answers: &Answers,
+        overlay: &mut Overlay,
+        out: &mut Outbox,
+    ) {
         let Self { pool, placement, thief, victim, roll_call, setbacks, .. } = self;
         // What may run here: how many threads, which work, and which jobs.
         pool.take_stock(jobs, out);
@@ -158,11 +166,10 @@ impl Schedule {
         victim.push_new_plans(pool, jobs, overlay, out);
         thief.take_early_gifts(pool, jobs, out);
         pool.promote_standby(jobs, out);
-        placement.advance(on_beat, pool, jobs, overlay, out);
+        placement.advance(on_beat, pool, jobs, answers.keepers.epochs(), overlay, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(on_beat, jobs, overlay, out);
         pool.exchange_tasks(on_beat, jobs, overlay, out);
-        out.stats.busy = pool.busy().min(out.threads());
         victim.serve(pool, jobs, overlay, out);
         // Threads that are still free look for work elsewhere.
         thief.advance(pool, jobs, overlay, out);
@@ -170,6 +177,7 @@ impl Schedule {
         // All that has decided which jobs are worth their memory.
         pool.admit(jobs, overlay, out);
         out.stats.busy = pool.busy().min(out.threads());
+        out.threads_in_use = (pool.busy() + pool.threads_in_pools(None)).min(out.threads());
         if pool.is_leaving() {
             Victim::hand_over(pool, jobs, overlay, out);
         }

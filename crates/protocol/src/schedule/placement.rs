@@ -4,10 +4,12 @@
 //! of the others is late, so one that turns out to be no better off passes the presolve on. Each says that it has taken
 //! it, and one that is silent costs a `retry` and not a lease. Stealing evens out whatever this gets wrong.
 //!
-//! A long presolve that shares its machine moves in the same way, soon after a draft, but only to a machine that is idle.
+//! A running presolve that shares its machine moves in the same way, if it loses little, but only to a machine that is idle.
 
 use super::Pool;
 use super::queue::End;
+use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
 use crate::base::holder::Holder;
 use crate::base::message::{Body, Placed, Subtree, Taken};
 use crate::base::outbox::Outbox;
@@ -18,7 +20,7 @@ use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use rand::seq::SliceRandom;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Placement {
@@ -38,6 +40,8 @@ struct Machine {
     threads: usize,
     presolves: usize,
     is_idle: bool,
+    /// A gateway or a keeper parses every job's file, ahead of its own presolve.
+    has_duties: bool,
 }
 
 impl Placement {
@@ -81,6 +85,7 @@ impl Placement {
         on_beat: bool,
         pool: &mut Pool,
         jobs: &mut Jobs,
+        epochs: &Epochs,
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
@@ -95,24 +100,31 @@ impl Placement {
             self.shunned.retain(|_, until| out.now() < *until);
             due.extend(jobs.running().map(|job| job.id));
         }
+        let each_has_a_machine = !due.is_empty() && jobs.running().count() <= overlay.roster.len();
         let is_free_to_go = |job: &&Job| {
             let waits = pool.queue.len_of(job.id) > 0 && pool.workers_on(job.id) == 0;
             is_unplanned(job)
-                && if waits { !pool.is_kept_from_thieves(job, out) } else { pool.could_move(job, out) }
+                && if waits {
+                    !pool.is_kept_from_thieves(job, out)
+                } else {
+                    pool.could_move(job, each_has_a_machine, out)
+                }
         };
         let mut due = Vec::from_iter(due.into_iter().filter_map(|job| jobs.get(job)).filter(is_free_to_go));
         if due.is_empty() || pool.is_leaving() {
             return;
         }
-        // The largest file stays, and the next largest get the nearest machines.
-        due.sort_by_key(|job| Reverse(job.spec.file.length));
-        due.rotate_left(1);
-        let due = Vec::from_iter(due.into_iter().map(|job| job.id));
         let mut held = jobs.running().filter(|job| is_unplanned(job) && pool.holds(job.id)).count();
-        let mut machines = self.machines(jobs, overlay, out);
+        // The largest files get the nearest machines, and the nearest is this one unless it has a presolve already.
+        due.sort_by_key(|job| Reverse(job.spec.file.length));
+        if held == due.len() {
+            due.rotate_left(1);
+        }
+        let due = Vec::from_iter(due.into_iter().map(|job| job.id));
+        let mut machines = self.machines(jobs, epochs, overlay, out);
         for id in due {
             let Some(job) = jobs.wake(id) else { continue };
-            let (threads, is_running) = (out.threads(), pool.could_move(job, out));
+            let (threads, is_running) = (out.threads(), pool.could_move(job, each_has_a_machine, out));
             let is_better = |one: &&mut Machine| {
                 let is_idle = one.is_idle && one.presolves == 0 && one.threads * held > threads;
                 (threads == 0 || one.presolves * threads < (held - 1) * one.threads)
@@ -122,7 +134,7 @@ impl Placement {
             // The bits of floats that are not negative are in their order.
             let best = machines.iter_mut().filter(is_better).min_by_key(|one| {
                 let load = one.presolves as f64 / one.threads as f64;
-                (load.to_bits(), out.is_abroad(one.peer), !one.is_idle, Reverse(one.threads))
+                (load.to_bits(), out.is_abroad(one.peer), !one.is_idle, Reverse(one.threads), one.has_duties)
             });
             if let Some(best) = best.filter(|best| self.send(job, best.peer, pool, out)) {
                 (best.presolves, held) = (best.presolves + 1, held - 1);
@@ -131,7 +143,7 @@ impl Placement {
     }
 
     /// The others, in random order, so that peers which place jobs at the same moment seldom choose alike.
-    fn machines(&self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> Vec<Machine> {
+    fn machines(&self, jobs: &Jobs, epochs: &Epochs, overlay: &Overlay, out: &mut Outbox) -> Vec<Machine> {
         let mut presolves = BTreeMap::<PeerId, usize>::new();
         for job in jobs.running().filter(|job| is_unplanned(job)) {
             let sent_to = self.unanswered.get(&job.id).map(|sent| sent.to);
@@ -140,7 +152,9 @@ impl Placement {
             }
         }
         let is_welcome = |peer: &PeerId| self.shunned.get(peer).is_none_or(|&until| out.now() >= until);
-        let usable = out.config().sites_in_use().flat_map(|site| overlay.usable(site)).copied();
+        let keepers = epochs.all().flat_map(Epoch::keepers).map(|keeper| keeper.peer);
+        let on_duty = BTreeSet::from_iter(keepers.chain(overlay.gateways()));
+        let usable = out.config().sites_in_use().flat_map(|site| overlay.whole_site(site, out));
         let members = usable
             .filter(|peer| *peer != out.me() && is_welcome(peer))
             .filter_map(|peer| overlay.roster.get(peer));
@@ -150,6 +164,7 @@ impl Placement {
                 threads: member.threads(),
                 presolves: presolves.get(&member.peer).copied().unwrap_or(0),
                 is_idle: member.is_idle(),
+                has_duties: on_duty.contains(&member.peer),
             }));
         machines.shuffle(&mut out.rng);
         machines

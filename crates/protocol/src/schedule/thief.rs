@@ -75,6 +75,7 @@ impl Thief {
         }
         // Until its claims are known, a roll call would take the gift for an orphan.
         job.hints.hurry();
+        pool.to_place.extend(gift.plan.is_none().then_some(job.id));
         out.stats.steals += 1;
         out.stats.steals_across_sites += u64::from(across_sites);
         out.note(Note::Stole { job: job.id.to_string(), from, across_sites, subtrees });
@@ -125,10 +126,14 @@ impl Thief {
             return self.stop(out);
         }
         let mut ready = ready_jobs(jobs);
-        ready.retain(|&(job, _)| jobs.get(job).is_some_and(|job| !pool.cannot_start(job, jobs, out)));
+        ready.retain(|&(job, _)| jobs.get(job).is_some_and(|job| !pool.cannot_start(job)));
         if ready.is_empty() {
             *self = Self { early_gifts: std::mem::take(&mut self.early_gifts), ..Self::default() };
             return;
+        }
+        // A presolve takes the threads that look free here. A second is placed here only if no machine has fewer.
+        if pool.has_presolve(jobs, out) {
+            ready.retain(|(_, plan)| plan.is_some());
         }
         let idle = self.idle.get_or_insert_with(|| Idle::new(overlay, out));
         if ready.iter().any(|job| idle.ready.binary_search(job).is_err()) {
@@ -254,9 +259,10 @@ pub(super) fn ask(
 ) {
     let worth_moving =
         if out.is_abroad(victim) { out.timing.least_age_abroad() } else { out.timing.least_age_at_home() };
-    out.stats.steal_requests += 1;
-    let is_busy = out.stats.busy > 0;
-    out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline, is_busy }));
+    if !ready.is_empty() {
+        out.stats.steal_requests += 1;
+        out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline }));
+    }
 }
 
 /// A peer, at home or abroad, that lately claimed a large subtree of one of the jobs.

@@ -29,8 +29,8 @@ fn is_wanted(steal: &Steal, job: JobId, jobs: &Jobs) -> bool {
 
 fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
     // A presolve that was placed here waits for its file, or it would go straight back to those that have that.
-    let wait = if steal.is_busy { out.timing.wait_for_thief() } else { out.timing.retry() };
-    let awaits_file = |job: &Job| !job.file.is_held() && out.since(job.hints.watched_since()) < wait;
+    let awaits_file =
+        |job: &Job| !job.file.is_held() && out.since(job.hints.watched_since()) < out.timing.retry();
     is_wanted(steal, job, jobs)
         && jobs.get(job).is_some_and(|job| !awaits_file(job) && !pool.is_kept_from_thieves(job, out))
 }
@@ -66,12 +66,7 @@ impl Victim {
         let Some(made) = made.filter(|_| jobs.running().filter_map(Job::search).count() == 1) else { return };
         let abroad = (0..out.config().sites).filter(|&site| site != out.me().site);
         for &thief in abroad.filter_map(|site| overlay.usable(site).first()) {
-            let steal = Steal {
-                ready: vec![made],
-                min_age: out.timing.least_age_at_home(),
-                lifeline: true,
-                is_busy: false,
-            };
+            let steal = Steal { ready: vec![made], min_age: out.timing.least_age_at_home(), lifeline: true };
             self.forget(thief);
             self.waiting.insert(0, Waiting { thief, steal, until: out.now() + out.timing.lifeline() });
         }

@@ -3,14 +3,17 @@
 use super::stage::{Stage, job};
 use super::steady;
 use crate::dice::Dice;
-use crate::workload::Library;
+use crate::workload::{Library, Subject};
 use crate::world::{Damage, Sighting, World};
 use protocol::{Note, Reply, Request, Site, Ticket};
 use std::time::Duration;
 
 /// Three sites of idle machines that have their keepers. Each presolve takes 40 s, in one step.
 fn fleet(size: usize, threads: usize, jobs: usize, file_bytes: usize, seed: u64) -> (Stage, Ticket) {
-    let subjects = (0..jobs).map(|_| job(1, file_bytes)).collect();
+    fleet_for(size, threads, (0..jobs).map(|_| job(1, file_bytes)).collect(), seed)
+}
+
+fn fleet_for(size: usize, threads: usize, subjects: Vec<Subject>, seed: u64) -> (Stage, Ticket) {
     let mut world = World::new(steady(3, Duration::from_secs(40)), Library::new(subjects), Dice::new(seed));
     let ranked =
         Vec::from_iter((0..3 * size).map(|one| world.add_machine((one / size) as Site, threads, vec![0])));
@@ -90,4 +93,48 @@ fn a_small_job_passes_presolves_that_are_slow_to_yield() {
     };
     assert_eq!(workers_after(&mut fleet, 0..4, 8.0), 3, "the fourth waits for one of them");
     assert_eq!(workers_after(&mut fleet, 4..5, 0.3), 4);
+}
+
+/// The machines of the first site, in the order of their roles.
+fn first_site(fleet: &Stage) -> Vec<usize> {
+    let mut site = Vec::from_iter(0..fleet.ranked.len() / 3);
+    site.sort_by_key(|&machine| fleet.world.machines[machine].id.rank());
+    site
+}
+
+#[test]
+fn a_quarter_that_comes_file_by_file_fills_its_own_site_first_and_doubles_up_nowhere() {
+    let mut all = Vec::new();
+    for (size, place) in [(14, 0), (14, 13), (20, 19), (37, 0), (37, 36)] {
+        let files = (0..40).map(|number| job(1, 2_100_000 - 50_000 * number));
+        let (mut fleet, ticket) = fleet_for(size, 8, files.collect(), 1);
+        let first = first_site(&fleet)[place];
+        for number in 0..40 {
+            fleet.submit_with(ticket.clone(), first, number..number + 1);
+            fleet.wait(0.02);
+        }
+        let took = 0.8 + time_to_start(&mut fleet, 40);
+        let busy = busy(&fleet);
+        let (at_home, most) = (busy[..size].iter().sum::<usize>(), *busy.iter().max().unwrap());
+        println!("3 x {size}, at {place}: {took:.2} s, {at_home} at home, {most} at one peer");
+        all.push(at_home == size && most == 1 && took < 6.0);
+    }
+    assert!(!all.contains(&false));
+}
+
+#[test]
+fn a_leaf_reaches_every_idle_machine_of_other_sites() {
+    let (mut fleet, ticket) = fleet(20, 8, 60, 0, 1);
+    fleet.submit_with(ticket, first_site(&fleet)[19], 0..60);
+    assert!(time_to_start(&mut fleet, 60) <= 0.3 && busy(&fleet) == [1; 60]);
+}
+
+#[test]
+fn keepers_and_gateways_get_a_presolve_last() {
+    let (mut fleet, ticket) = fleet(20, 8, 12, 0, 1);
+    let site = first_site(&fleet);
+    fleet.submit_with(ticket, site[2], 0..12);
+    time_to_start(&mut fleet, 12);
+    let busy = busy(&fleet);
+    assert!(fleet.world.keepers().iter().chain(&site[..2]).all(|&machine| busy[machine] == 0));
 }

@@ -156,3 +156,30 @@ fn one_standby_ends_the_job_of_a_planner_that_has_become_slow() {
         assert!(fleet.seconds_to_end() < 17.0);
     }
 }
+
+#[test]
+fn tasks_take_no_threads_from_another_jobs_presolve() {
+    let mut fleet = fleet(3, vec![map(4000), map(4000), map(4000), job(1, 0).with_tiles(4000, 1)], 1);
+    fleet.submit(0, 0..3);
+    fleet.wait(2.0);
+    fleet.submit(0, 3..4);
+    fleet.wait(5.0);
+    let workers = fleet.world.machines.iter().map(|machine| machine.process.as_ref().unwrap().workers());
+    // The first map has one worker and four threads.
+    assert_eq!(Vec::from_iter(workers), [5, 1, 1]);
+}
+
+#[test]
+fn a_few_tasks_find_the_few_idle_machines() {
+    let maps = (0..18).map(|_| map(4000));
+    let mut fleet = fleet(60, maps.chain([job(1, 0).with_tiles(10, 50)]).collect(), 1);
+    fleet.submit(0, 0..18);
+    fleet.wait(5.0);
+    fleet.submit(0, 18..19);
+    fleet.wait(1.0);
+    let ran = fleet
+        .log
+        .iter()
+        .filter(|(_, machine, seen)| machine % 3 == 0 && matches!(seen, Sighting::RanTask(_)));
+    assert_eq!(std::collections::BTreeSet::from_iter(ran.map(|&(_, machine, _)| machine)).len(), 2);
+}

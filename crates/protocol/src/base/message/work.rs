@@ -23,8 +23,6 @@ pub struct Steal {
     pub min_age: Duration,
     /// A lifeline is remembered for a few beats, even by a peer with nothing to give.
     pub lifeline: bool,
-    /// Whether some of the thief's threads are at work.
-    pub is_busy: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

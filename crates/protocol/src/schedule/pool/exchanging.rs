@@ -34,7 +34,7 @@ impl Pool {
             // It may overtake the job's summary.
             Tasks::Offer { planner, more } => {
                 errands.entry((id, planner)).or_insert_with(new).on_offer(out);
-                offer_at_home(id, planner, more as usize, |_| false, overlay, out);
+                offer_at_home(id, planner, more as usize, |_| false, jobs, overlay, out);
             }
             Tasks::Give { .. } => {
                 errands.entry((id, from)).or_insert_with(new).on_give((id, from), message, blocks, out)
@@ -77,7 +77,7 @@ impl Pool {
                 });
                 dispatch.post(tasks, out);
             }
-            Notice::Began(name) => dispatch.hold(name, out.me(), out),
+            Notice::Began(name) => dispatch.on_began(name, out),
             Notice::Finished(name, output) => {
                 self.on_output(job, name, output, (out.me(), out.config().boot()), out)
             }
@@ -197,7 +197,7 @@ impl Pool {
             let plans = |slot: &Slot| slot.job == id && slot.task.is_planner() && !slot.is_aborted();
             let is_planned = workers.any(plans) || (presolves.is_paused(id) && queue.len_of(id) > 0);
             if is_planned {
-                dispatch.advance(blocks, overlay, out)
+                dispatch.advance(blocks, jobs, overlay, out)
             } else {
                 dispatch.close_all(out)
             }
@@ -209,8 +209,8 @@ impl Pool {
         // A job that is drawn earlier takes the threads of later ones, as their tasks end.
         let is_errand =
             |slot: &Slot| slot.is_active() && slot.task.errand().is_some_and(|it| it.planner != out.me());
-        let mut left =
-            (self.free_threads(out) + self.workers.count(is_errand)).saturating_sub(self.threads_in_pools());
+        let mut left = (self.free_threads(out) + self.workers.count(is_errand))
+            .saturating_sub(self.threads_in_pools(None));
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
             let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs));
             let threads = job.map_or(0, |job| left.max(self.due_beside_searches(job, jobs, out)));
@@ -268,7 +268,9 @@ impl Pool {
         if !is_owed && !is_queue_served {
             return false;
         }
-        (self.free_threads(out) > 0 || (is_owed && self.take_from_searches(jobs, out)))
+        // A planner's pool waits for its own tasks. Any other presolve's threads are at work.
+        (self.free_threads(out) > self.threads_in_pools(Some(id))
+            || (is_owed && self.take_from_searches(jobs, out)))
             && self.workers.len() < self.throttle.most_workers(out)
     }
 }

@@ -3,12 +3,12 @@
 use super::Pool;
 use super::task::Task;
 use super::workers::Slot;
-use crate::Order;
 use crate::base::outbox::Outbox;
 use crate::base::task::Means;
 use crate::base::tuning::PRESOLVE_THREADS_PER_FIT;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
+use crate::{JobId, Order};
 
 impl Pool {
     /// The presolves divide by weight the threads that no search has, and each has at least what its weight is due.
@@ -62,15 +62,15 @@ impl Pool {
         }
         let is_claimed = |slot: &Slot| slot.is_active() && slot.task.errand().is_none();
         while on_beat
-            && self.workers.count(is_claimed) + self.threads_in_pools() > out.threads()
+            && self.workers.count(is_claimed) + self.threads_in_pools(None) > out.threads()
             && self.take_from_searches(jobs, out)
         {}
     }
 
-    /// What presolves use beyond their workers' own threads.
-    pub(super) fn threads_in_pools(&self) -> usize {
+    /// What presolves use beyond their workers' own threads, `except` for that job's.
+    pub fn threads_in_pools(&self, except: Option<JobId>) -> usize {
         let more = |slot: &Slot| match slot.task {
-            Task::Presolve { means, .. } if slot.is_active() => means.threads - 1,
+            Task::Presolve { means, .. } if slot.is_active() && Some(slot.job) != except => means.threads - 1,
             _ => 0,
         };
         self.workers.iter().map(more).sum()

@@ -152,14 +152,16 @@ impl Pool {
         }
     }
 
-    /// Whether its presolve has run here for long, and would lose little elsewhere, or soon make that up with more threads.
-    pub fn could_move(&self, job: &Job, out: &Outbox) -> bool {
+    /// Whether its presolve has had a turn here, and would lose little elsewhere, or soon make that up with more threads.
+    /// Where each job `has_a_machine`, no other move needs the idle one, so a few seconds count as little.
+    pub fn could_move(&self, job: &Job, has_a_machine: bool, out: &Outbox) -> bool {
         let service = job.hints.service;
         let is_worth_it = |threads: usize| {
             service.undrafted * TURN_PER_LOSS <= service.total
+                || (has_a_machine && service.undrafted <= out.timing.long_presolve())
                 || threads * THREADS_PER_RESTART <= out.threads()
         };
-        service.is_long(out)
+        service.total >= out.timing.slice()
             && self.workers.any(|slot| {
                 slot.job == job.id
                     && slot.is_active()
@@ -189,13 +191,14 @@ impl Pool {
 
     /// Whether a free thread would be of no use to this job, for want of memory or because some job must run alone.
     /// Two such peers would steal it from each other without end, and it would be at neither when its turn came.
-    pub fn cannot_start(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        let is_crowded = || {
-            self.workers.any(|slot| slot.is_active() && slot.task.is_planner())
-                && self.is_crowded_out(job, jobs, out)
-        };
-        self.workers.any(|slot| slot.bars(job))
-            || (job.search().is_none() && (job.file.lacks_memory() || is_crowded()))
+    pub fn cannot_start(&self, job: &Job) -> bool {
+        self.workers.any(|slot| slot.bars(job)) || (job.search().is_none() && job.file.lacks_memory())
+    }
+
+    /// Whether it holds a presolve, other than one whose file may never come.
+    pub fn has_presolve(&self, jobs: &Jobs, out: &Outbox) -> bool {
+        let will_run = |job: &Job| job.file.is_held() || job.elapsed(out) < out.timing.lease();
+        jobs.running().any(|job| job.search().is_none() && self.holds(job.id) && will_run(job))
     }
 }
 

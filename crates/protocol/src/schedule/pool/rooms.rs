@@ -107,14 +107,6 @@ impl Pool {
             || self.workers.any(|slot| slot.job == job.id && slot.task.errand().is_none())
     }
 
-    /// Whether the job's presolve would have to wait for those that hold rooms.
-    pub(super) fn is_crowded_out(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        let mut space = Space::new(out.config().memory, self.throttle.limit());
-        let tenants = self.rooms.tenants.keys().filter_map(|&other| jobs.get(other));
-        let others = tenants.filter(|other| other.id != job.id && other.search().is_none());
-        !others.chain([job]).all(|job| space.add(job, out))
-    }
-
     /// Returns what the tenants' files and plans take.
     fn share_rooms(&mut self, wanted: &[&Job], out: &Outbox) -> Mib {
         let Rooms { queue, tenants, charged } = &mut self.rooms;

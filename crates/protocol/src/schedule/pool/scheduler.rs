@@ -148,7 +148,7 @@ impl Pool {
         let will_have_thread = has_thread || self.workers.any(|slot| !slot.is_active());
         let free = if will_have_thread { self.free_threads(out) } else { 0 };
         // A presolve's pool gives way to a job's first worker only.
-        if free > if own > 0 { self.threads_in_pools() } else { 0 } {
+        if free > if own > 0 { self.threads_in_pools(None) } else { 0 } {
             return has_thread;
         }
         let place = self.place(job, own + 1, out);

@@ -11,6 +11,7 @@ use crate::PeerId;
 use crate::base::bookmark::is_bookmark;
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
+use crate::schedule::machines::idle_machines;
 use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
 
@@ -37,8 +38,11 @@ impl Pool {
                 .for_each(|slot| slot.abort(out));
         } else if self.workers.len() == 0 {
             if on_beat {
-                self.standby =
-                    jobs.running().find(|job| drawn(job, overlay, out) == Some(out.me())).map(|job| job.id);
+                let is_idle = idle_machines(jobs, overlay, out);
+                self.standby = jobs
+                    .running()
+                    .find(|job| drawn(job, &is_idle, overlay, out) == Some(out.me()))
+                    .map(|job| job.id);
             }
             let job = self.standby.and_then(|job| jobs.wake(job));
             let Some(job) = job.filter(|job| job.is_ready() && job.search().is_none()) else { return };
@@ -52,7 +56,7 @@ impl Pool {
 }
 
 /// An idle peer of the planner's site, or of the next if it is alone there. A root that is shared as tasks has none.
-fn drawn(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
+fn drawn(job: &Job, is_idle: impl Fn(PeerId) -> bool, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
     let is_due = job.plans.draft().is_some_and(|(_, draft)| !is_bookmark(&draft))
         && job.elapsed(out) >= out.timing.long_presolve()
         && !job.hints.was_invited_within(out.timing.block_kept(), out)
@@ -60,8 +64,7 @@ fn drawn(job: &Job, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
         && job.is_up_to_date();
     let planner = overlay.roster.peer_of(job.hints.presolver(out).filter(|_| is_due)?)?;
     let is_able = |peer: &PeerId| {
-        *peer != planner
-            && overlay.roster.get(*peer).is_some_and(|it| it.is_idle() && job.fit.suits(it.capacity()))
+        is_idle(*peer) && overlay.roster.get(*peer).is_some_and(|it| job.fit.suits(it.capacity()))
     };
     (planner.site..out.config().sites).chain(0..planner.site).find_map(|site| {
         let able = overlay.usable(site).iter().copied().filter(is_able);

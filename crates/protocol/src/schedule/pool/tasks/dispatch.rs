@@ -11,6 +11,8 @@ use crate::base::tuning::{
     OFFERS_PER_TASK, SLOW_TASK_FACTOR, SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
 };
 use crate::overlay::Overlay;
+use crate::schedule::machines::idle_machines;
+use crate::truth::Jobs;
 use crate::{JobId, MAX_BLOB_BYTES, PeerId, Time};
 use rand::seq::IteratorRandom;
 use search::mix;
@@ -38,6 +40,8 @@ struct Open {
     task: Task,
     serial: u64,
     posted: Time,
+    /// The planner has nothing else to do, so its pool's threads are free.
+    is_awaited: bool,
     /// Which of its inputs travel with it.
     is_enclosed: Vec<bool>,
     holders: Vec<PeerId>,
@@ -92,7 +96,14 @@ impl Dispatch {
                 let is_enclosed = task.inputs().iter().map(is_enclosed).collect();
                 self.open.insert(
                     task.name(),
-                    Open { task, serial: self.serial, posted: out.now(), is_enclosed, holders: Vec::new() },
+                    Open {
+                        task,
+                        serial: self.serial,
+                        posted: out.now(),
+                        is_awaited: false,
+                        is_enclosed,
+                        holders: Vec::new(),
+                    },
                 );
             }
         }
@@ -142,6 +153,14 @@ impl Dispatch {
         returned.iter().for_each(|&name| self.release(name, from));
     }
 
+    /// The planner runs this one itself, so it waits for all that it posted with it.
+    pub fn on_began(&mut self, name: Name, out: &Outbox) {
+        if let Some(&Open { posted, is_awaited: false, .. }) = self.open.get(&name) {
+            self.open.values_mut().for_each(|open| open.is_awaited |= open.posted == posted);
+        }
+        self.hold(name, out.me(), out);
+    }
+
     pub fn hold(&mut self, name: Name, holder: PeerId, out: &Outbox) {
         let Some(open) = self.open.get_mut(&name).filter(|open| !open.holders.contains(&holder)) else {
             return;
@@ -176,16 +195,17 @@ impl Dispatch {
         self.helpers.retain(|_, helper| !helper.held.is_empty() || !has_lapsed(helper.heard));
     }
 
-    /// What a free thread of this peer would run.
+    /// What a free thread of this peer would run. While the planner works on, the helpers have a head start.
     pub fn next_for_own_thread(&self, out: &mut Outbox) -> Option<Task> {
         let me = out.me();
-        let next = self.waiting.values().next().copied();
+        let mut is_due = |open: &Open| open.is_awaited || out.is_due(open.posted + out.timing.steal());
+        let next = self.waiting.values().copied().find(|name| is_due(&self.open[name]));
         let next =
             next.or_else(|| self.slow(out).into_iter().find(|name| self.open[name].holders != [me]))?;
         Some(self.open[&next].task.clone())
     }
 
-    pub fn advance(&mut self, blocks: &mut Blocks, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, blocks: &mut Blocks, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let mut slow = self.slow(out);
         if self.waiting.is_empty() && slow.is_empty() {
             return;
@@ -210,7 +230,7 @@ impl Dispatch {
                 }
             }
         }
-        self.offer(self.waiting.len() + slow.len(), overlay, out);
+        self.offer(self.waiting.len() + slow.len(), jobs, overlay, out);
     }
 
     /// Those that one peer has held for too long, once none is waiting.
@@ -263,7 +283,7 @@ impl Dispatch {
     }
 
     /// The longer tasks wait, the more peers are asked. Other sites make up what this one lacks.
-    fn offer(&mut self, tasks: usize, overlay: &Overlay, out: &mut Outbox) {
+    fn offer(&mut self, tasks: usize, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         if tasks == 0 || self.offered.is_some_and(|last| !out.is_due(last + out.timing.retry())) {
             return;
         }
@@ -272,7 +292,7 @@ impl Dispatch {
         let waited = 1 + out.since(self.began).div_duration_f64(out.timing.beat) as usize;
         let (wanted, planner) = (tasks.saturating_mul(OFFERS_PER_TASK * waited), out.me());
         let helps = |peer| self.helpers.get(&peer).is_some_and(|helper| helper.threads > 0);
-        let lacking = wanted - offer_at_home(self.job, planner, wanted, helps, overlay, out);
+        let lacking = wanted - offer_at_home(self.job, planner, wanted, helps, jobs, overlay, out);
         let abroad = Vec::from_iter(out.config().sites_in_use().filter(|&site| site != planner.site));
         for &site in abroad.iter().filter(|_| lacking > 0) {
             // Either may be dead.
@@ -290,10 +310,12 @@ pub fn offer_at_home(
     planner: PeerId,
     count: usize,
     helps: impl Fn(PeerId) -> bool,
+    jobs: &Jobs,
     overlay: &Overlay,
     out: &mut Outbox,
 ) -> usize {
-    let is_free = |peer| helps(peer) || overlay.roster.get(peer).is_some_and(|member| member.is_idle());
+    let is_idle = idle_machines(jobs, overlay, out);
+    let is_free = |peer| helps(peer) || is_idle(peer);
     let others = overlay.usable(out.me().site).iter().copied().filter(|&peer| count > 0 && peer != out.me());
     let mut peers = Vec::from_iter(others);
     peers.sort_by_cached_key(|&peer| (!is_free(peer), mix(job.short() ^ peer.rank())));
