@@ -226,6 +226,9 @@ impl Tiling {
                 sheet => *sheet = None,
             }
         }
+        if !sheets::join_all(atlas, &edges, added) {
+            self.sheets.iter_mut().for_each(|sheet| _ = sheet.take_if(|sheet| sheet.is_guess));
+        }
         if self.sheets.iter().any(Option::is_none) {
             return self.list_the_rest();
         }

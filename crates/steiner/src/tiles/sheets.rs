@@ -16,6 +16,17 @@ pub(super) fn edges(sheets: &[Option<Sheet>]) -> Vec<EdgeId> {
     edges
 }
 
+/// Whether the terminals are connected, as a trial needs. Guesses may leave them apart.
+pub(super) fn join_all(atlas: &Atlas, edges: &[EdgeId], added: &[Edge]) -> bool {
+    let (graph, mut sets) = (atlas.graph(), DisjointSets::new(atlas.graph().vertex_count()));
+    edges
+        .iter()
+        .map(|&edge| &graph.edges()[edge as usize])
+        .chain(added)
+        .for_each(|edge| _ = sets.join(edge.ends));
+    graph.terminals().windows(2).all(|pair| sets.find(pair[0]) == sets.find(pair[1]))
+}
+
 /// Gives each window that lacks a cell that others share with it all of those, and rings to spare. Returns their numbers.
 pub(super) fn widen(
     atlas: &Atlas,

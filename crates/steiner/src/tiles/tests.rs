@@ -13,9 +13,9 @@ fn spoil(advice: &mut Sheet) {
 #[test]
 fn bad_advice_costs_only_rounds() {
     let (mut widened, mut repriced, mut guessed) = (0, 0, 0);
-    for seed in 0..40 {
+    for seed in 0..100 {
         let settings = Settings::default().with_assurance(Assurance::Verify);
-        let shelf = Arc::new(Shelf::new(streets(seed, 24).into(), settings));
+        let shelf = Arc::new(Shelf::new(streets(seed, if seed < 40 { 24 } else { 48 }).into(), settings));
         let Some(graph) = shelf.atlas().map(Atlas::graph) else { continue };
         let (mut tiling, context, mut last) = (Tiling::new(shelf.clone(), 4), &mut Unheeded(|| false), None);
         loop {
