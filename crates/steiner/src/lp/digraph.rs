@@ -1,11 +1,10 @@
 //! A graph seen as arcs that point away from a root, some of which have been ruled out.
 
 use crate::bound::{Direction, arc};
+use crate::frontier::Frontier;
 use crate::graph::{Graph, Role, Vertex};
 use crate::hub::Hub;
 use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// An arc's number is that of [`crate::bound::arc`], so `arc ^ 1` is its reverse.
 pub type Arc = u32;
@@ -242,8 +241,8 @@ impl Digraph {
     ) -> Vec<u64> {
         let mut distance = vec![u64::MAX; self.vertex_count()];
         sources.iter().for_each(|&source| distance[source as usize] = 0);
-        let mut queue: BinaryHeap<_> = sources.iter().map(|&source| Reverse((0, source))).collect();
-        while let Some(Reverse((reached, vertex))) = queue.pop() {
+        let mut queue = Frontier::new(sources.iter().copied());
+        while let Some((reached, vertex)) = queue.pop() {
             if reached > distance[vertex as usize] {
                 continue;
             }
@@ -253,7 +252,7 @@ impl Digraph {
                 let through = reached.saturating_add(lengths[arc]).min(u64::MAX - 1);
                 if self.alive[arc] && through <= farthest && through < distance[next as usize] {
                     distance[next as usize] = through;
-                    queue.push(Reverse((through, next)));
+                    queue.push(through, next);
                 }
             }
         }

@@ -12,6 +12,7 @@ use super::digraph::{Arc, Digraph};
 use super::falling::Member;
 use super::focus::Focus;
 use super::places::{PLACES, Places};
+use super::region::{Column, Lender, Region};
 use super::row::Row;
 use super::shard::{Board, Shard};
 use super::variables::Variables;
@@ -46,6 +47,22 @@ pub(super) struct Run {
     threads: usize,
 }
 
+struct Built {
+    shards: Vec<Shard>,
+    /// For each arc, the shard whose copy of it counts, and the cost of its variable.
+    owners: Vec<u16>,
+    costs: Vec<f64>,
+    /// The nonzeros of the rows that do not move.
+    asleep_size: usize,
+}
+
+/// The rows of one shard, by their places in the LP.
+#[derive(Clone, Default)]
+struct Lot {
+    rows: Vec<u32>,
+    size: usize,
+}
+
 impl Run {
     /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
     pub fn go_on(&mut self, quota: u64, effort: &mut Effort) -> bool {
@@ -59,14 +76,6 @@ impl Run {
         left.start += count as usize;
         left.start == left.end || effort.interrupted()
     }
-}
-
-/// What some rows add up to on an arc.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Column {
-    paid: f64,
-    /// Their weight.
-    load: f64,
 }
 
 impl Steps {
@@ -85,16 +94,14 @@ impl Steps {
     /// What these rows add up to on each arc, with those that are frozen already.
     pub(super) fn freeze<'a>(&self, digraph: &Digraph, rows: impl Iterator<Item = &'a Row>) -> Vec<Column> {
         let mut columns = self.frozen_columns(digraph);
-        for (arc, Column { paid, load }) in self.columns(digraph, rows) {
-            let column = &mut columns[arc as usize];
-            *column = Column { paid: column.paid + paid, load: column.load + load };
-        }
+        let (region, arcs) = Lender::new(columns.len()).lend(|numbers| Region::new(rows, numbers));
+        add_up(&mut columns, &arcs, &self.columns(digraph, &region, &arcs));
         columns
     }
 
     fn frozen_columns(&self, digraph: &Digraph) -> Vec<Column> {
-        let mut columns = self.frozen.to_vec();
-        columns.resize(digraph.alive.len(), Column::default());
+        let mut columns = bytemuck::zeroed_vec(digraph.alive.len());
+        columns.iter_mut().zip(&*self.frozen).for_each(|(column, &frozen)| *column = frozen);
         columns
     }
 
@@ -122,14 +129,18 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) -> Option<Run> {
-        let (mut shards, owners, costs) = self.shards(graph, (rows, focus), values, thin, effort)?;
+        let (regions, awake_size) = self.regions(graph.0, rows, focus, effort);
+        let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
+        let Built { mut shards, owners, costs, asleep_size } =
+            self.shards(graph, rows, (&regions, asleep), values, thin, effort)?;
         let board = Board::new(&mut shards, values.len(), effort)?;
         let work: u64 = shards.iter().map(Shard::work).sum();
-        let first_work = 30 * work + 8 * rows.iter().map(|row| row.arcs().len() as u64).sum::<u64>();
+        let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
         effort.spend(first_work);
+
         Some(Run { shards, board, owners, costs, left: 0..count, threads: effort.threads() })
     }
 
@@ -177,87 +188,89 @@ impl Steps {
     }
 
     /// The row that pays the root's toll must make up for whatever the many other cuts at the root do.
-    fn row_weight(&self, digraph: &Digraph, row: &Row) -> f64 {
-        let pays_toll = digraph.root_toll > 0 && 2.0 * row.dual > digraph.root_toll as f64;
+    fn row_weight(&self, digraph: &Digraph, dual: f64) -> f64 {
+        let pays_toll = digraph.root_toll > 0 && 2.0 * dual > digraph.root_toll as f64;
         let most =
             HEAVIEST_ROW_WEIGHT * if pays_toll { 2.0 * (digraph.sinks.len() as f64).sqrt() } else { 1.0 };
-        (row.dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
+        (dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
     }
 
-    /// The rows by region, in about equal shares. A quarter of the threads is left for what runs beside the LP.
-    fn regions(&self, digraph: &Digraph, all: &[Row], awake: Vec<u32>, threads: usize) -> Vec<Vec<u32>> {
-        let rows = || awake.iter().map(|&row| &all[row as usize]);
-        let total: usize = rows().map(size).sum();
+    /// The rows that are awake, by region and in about equal shares, and their nonzeros. A quarter of the threads is
+    /// left for what runs beside the LP.
+    fn regions(
+        &self,
+        digraph: &Digraph,
+        rows: &[Row],
+        focus: Option<&Focus>,
+        effort: &mut Effort,
+    ) -> (Vec<Lot>, usize) {
+        let awake = focus.map_or_else(|| (0..rows.len() as u32).collect(), |focus| focus.awake.clone());
+        let threads = effort.threads();
+        let mut for_all = |read: &(dyn Fn(&Row) -> usize + Sync)| {
+            let stretches = awake.chunks(effort.stretch(awake.len()).max(SHARD_SIZES[0]));
+            effort
+                .share(stretches, |some, _| {
+                    Vec::from_iter(some.iter().map(|&row| read(&rows[row as usize]) as u32))
+                })
+                .concat()
+        };
+        let lengths = for_all(&|row| row.arcs().len());
+        let (total, nonzeros) = (lengths.iter().map(size).sum(), lengths.iter().map(|&it| it as usize).sum());
+
         let count = (threads - threads / 4).min(total / SHARD_SIZES[0]).max(total / SHARD_SIZES[1]);
         if count <= 1 {
-            return vec![awake];
+            return (vec![Lot { rows: awake, size: total }], nonzeros);
         }
         let places = self.places.get_or_init(|| Places::new(digraph));
-        let places: Vec<usize> = rows().map(|row| places.of(row)).collect();
+        let places = for_all(&|row| places.of(row));
         let (mut sizes, mut before) = ([0; PLACES], 0);
-        places.iter().zip(rows()).for_each(|(&place, row)| sizes[place] += size(row));
-        let region_of = sizes.map(|size| {
+        places.iter().zip(&lengths).for_each(|(&place, length)| sizes[place as usize] += size(length));
+        let mut lots = vec![Lot::default(); count];
+        let lot_of = sizes.map(|size| {
             before += size;
-            (before - size / 2) * count / (total + 1)
+            let lot: usize = (before - size / 2) * count / (total + 1);
+            lots[lot].size += size;
+            lot
         });
-        let mut regions = vec![vec![]; count];
-        awake.iter().zip(places).for_each(|(&row, place)| regions[region_of[place]].push(row));
-        regions
+        awake.iter().zip(places).for_each(|(&row, place)| lots[lot_of[place as usize]].rows.push(row));
+        (lots, nonzeros)
     }
 
-    /// For the arcs that are in any of these rows.
-    fn columns<'a>(&self, digraph: &Digraph, rows: impl Iterator<Item = &'a Row>) -> Vec<(Arc, Column)> {
-        let (mut slots, mut columns) = (vec![0u32; digraph.alive.len()], Vec::new());
-        for row in rows {
-            let weight = self.row_weight(digraph, row);
-            for (arcs, dual) in [(row.plus(), row.dual), (row.minus(), -row.dual)] {
-                for &arc in arcs {
-                    let slot = &mut slots[arc as usize];
-                    if *slot == 0 {
-                        columns.push((arc, Column::default()));
-                        *slot = columns.len() as u32;
-                    }
-                    let column = &mut columns[*slot as usize - 1].1;
-                    *column = Column { paid: column.paid + dual, load: column.load + weight };
-                }
-            }
-        }
-        columns
+    fn columns(&self, digraph: &Digraph, region: &Region, arcs: &[Arc]) -> Vec<Column> {
+        region.columns(arcs.len(), |dual| self.row_weight(digraph, dual))
     }
 
-    /// Also returns, for each arc, the shard whose copy of it counts, and the cost of its variable.
     /// The steps satisfy the condition of Pock and Chambolle 2011 for any positive weights.
     fn shards(
         &self,
         (digraph, chains): (&Digraph, Option<&Chains>),
-        (rows, focus): (&[Row], Option<&Focus>),
+        rows: &[Row],
+        (lots, asleep): (&[Lot], &[u32]),
         values: &[f64],
         thin: f64,
         effort: &mut Effort,
-    ) -> Option<(Vec<Shard>, Vec<u16>, Vec<f64>)> {
-        let Digraph { costs, sizes, alive, .. } = digraph;
-        let regions = {
-            let awake = focus.map_or_else(|| (0..rows.len() as u32).collect(), |focus| focus.awake.clone());
-            self.regions(digraph, rows, awake, effort.threads())
+    ) -> Option<Built> {
+        let (Digraph { costs, sizes, alive, .. }, lender) = (digraph, Lender::new(values.len()));
+        let sum_up = |some: &[u32]| {
+            let (region, arcs) =
+                lender.lend(|numbers| Region::new(some.iter().map(|&row| &rows[row as usize]), numbers));
+            (self.columns(digraph, &region, &arcs), region, arcs)
         };
-        let sum_up = |_, region: &[u32]| self.columns(digraph, region.iter().map(|&row| &rows[row as usize]));
         let (mut columns, mut owners) = (self.frozen_columns(digraph), vec![0; values.len()]);
-        for (index, parts) in (0..).zip(for_each(&regions, rows, values.len(), effort, sum_up)?) {
-            for (arc, Column { paid, load }) in parts {
-                let column = &mut columns[arc as usize];
-                (*column, owners[arc as usize]) =
-                    (Column { paid: column.paid + paid, load: column.load + load }, index);
-            }
+        let mut regions = Vec::new();
+        for (index, (own, region, arcs)) in
+            (0..).zip(for_each(lots, lots, effort, |_, lot| sum_up(&lot.rows))?)
+        {
+            add_up(&mut columns, &arcs, &own);
+            arcs.iter().for_each(|&arc| owners[arc as usize] = index);
+            regions.push((index, region, arcs));
         }
-        let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
-        let asleep = effort
-            .share(asleep.chunks(effort.stretch(asleep.len()).max(SHARD_SIZES[0])), |some, _| {
-                sum_up(0, some)
-            });
-        for (arc, Column { paid, load }) in asleep.into_iter().flatten() {
-            let column = &mut columns[arc as usize];
-            *column = Column { paid: column.paid + paid, load: column.load + load };
-        }
+        let sums = effort.share(asleep.chunks(SHARD_SIZES[0]), |some, _| {
+            let (own, region, arcs) = sum_up(some);
+            (own, arcs, region.size())
+        });
+        let asleep_size = sums.iter().map(|sum| sum.2).sum();
+        sums.into_iter().for_each(|(own, arcs, _)| add_up(&mut columns, &arcs, &own));
         let mut costs: Vec<f64> = costs.iter().flat_map(|&cost| [cost as f64; 2]).collect();
         let variables =
             chains.map(|chains| Variables::new(chains, |arc| columns[arc].load > 0.0, &mut costs));
@@ -271,54 +284,67 @@ impl Steps {
                 && variables.beside(arc as Arc).is_empty()
         };
         // An arc that costs nothing stays at 1.
-        let plays: Vec<bool> =
-            (0..values.len()).map(|arc| alive[arc] && cost(arc) > 0.0 && !hopeless(arc)).collect();
+        let plays = |arc: usize| alive[arc] && cost(arc) > 0.0 && !hopeless(arc);
         let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
-        let build = |index: usize, region: &[u32]| {
-            let is_stray = |&arc: &usize| values[arc] > 0.0 && plays[arc] && columns[arc].load == 0.0;
-            let strays = (0..if index == 0 && focus.is_none() { values.len() } else { 0 })
-                .filter(is_stray)
-                .map(|arc| arc as Arc);
-            let mut shard = Shard::new(rows, region, &plays, &variables, &Vec::from_iter(strays));
+        let build = |lot: &Lot, (index, region, arcs): (u16, Region, Vec<Arc>)| {
+            let is_stray = |&arc: &usize| columns[arc].load == 0.0 && values[arc] > 0.0 && plays(arc);
+            let strays = (0..if index == 0 && asleep.is_empty() { values.len() } else { 0 }).filter(is_stray);
+            let strays = Vec::from_iter(strays.map(|arc| arc as Arc));
+            let plays = Vec::from_iter(arcs.iter().map(|&arc| plays(arc as usize)));
+            let (mut shard, _) = lender.lend(|numbers| {
+                arcs.iter().for_each(|&arc| _ = numbers.of(arc));
+                Shard::new(&region, numbers, &plays, &variables, &strays)
+            });
             shard.set_arcs(thin, digraph.highest_value(), |arc| Member {
                 anchor: values[arc],
                 weight: self.dual_share * (columns[arc].load + 1e-3 * self.typical_dual) / arc_weight(arc),
                 slope: cost(arc) - columns[arc].paid,
                 discount: ARC_DISCOUNT * size(arc),
             });
-            for (line, row) in shard.rows.iter().map(|&row| &rows[row as usize]).enumerate() {
-                let add = |(sum, load): (f64, f64), &arc: &Arc| {
-                    let (value, plays) = (values[arc as usize], f64::from(u8::from(plays[arc as usize])));
-                    (sum + value, load + plays * (value + IDLE_ARC_WEIGHT))
-                };
-                let [plus, minus] = [row.plus(), row.minus()].map(|arcs| arcs.iter().fold((0.0, 0.0), add));
+            let term = |(&arc, plays): (&Arc, bool)| {
+                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + IDLE_ARC_WEIGHT))
+            };
+            let terms = Vec::from_iter(arcs.iter().zip(plays).map(term));
+            let add = |(sum, load): (f64, f64), &arc: &u32| {
+                (sum + terms[arc as usize].0, load + terms[arc as usize].1)
+            };
+            for (line, place) in shard.rows.iter_mut().enumerate() {
+                let row = &region.rows[*place as usize];
+                let (plus, minus) = region.sides(row);
+                let (plus, minus) = (plus.iter().fold((0.0, 0.0), add), minus.iter().fold((0.0, 0.0), add));
                 let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
-                let step = self.dual_share * self.row_weight(digraph, row) / load.max(IDLE_ARC_WEIGHT);
-                shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least()), step, row.dual);
+                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(IDLE_ARC_WEIGHT);
+                shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least), step, row.dual);
+                *place = lot.rows[*place as usize];
             }
             shard
         };
-        Some((for_each(&regions, rows, values.len(), effort, build)?, owners, costs))
+        Some(Built { shards: for_each(lots, regions, effort, build)?, owners, costs, asleep_size })
     }
 }
 
-/// In a shard. Most of a long cut is in the one before.
-fn size(row: &Row) -> usize {
-    4 + row.arcs().len().min(10 + row.arcs().len() / 8)
+/// Of a row of this length, in a shard. Most of a long cut is in the one before.
+fn size(&length: &u32) -> usize {
+    4 + length.min(10 + length / 8) as usize
 }
 
-/// What is made for all regions takes several times as much as the graph, so each looks for a stop and asks for room.
-fn for_each<T: Send>(
-    regions: &[Vec<u32>],
-    rows: &[Row],
-    arcs: usize,
+/// What is made for all lots takes several times as much as the graph, so each looks for a stop and asks for room.
+fn for_each<Input: Send, T: Send>(
+    lots: &[Lot],
+    inputs: impl IntoIterator<Item = Input>,
     effort: &mut Effort,
-    make: impl Fn(usize, &[u32]) -> T + Sync,
+    make: impl Fn(&Lot, Input) -> T + Sync,
 ) -> Option<Vec<T>> {
-    let made = effort.share(regions.iter().enumerate(), |(index, region), effort| {
-        let total: usize = region.iter().map(|&row| size(&rows[row as usize])).sum();
-        let bytes = SHARD_BYTES_PER_SIZE * total + size_of::<u32>() * arcs;
-        if effort.interrupted() { None } else { search::with_room(bytes, || make(index, region)) }
+    let made = effort.share(lots.iter().zip(inputs), |(lot, input), effort| {
+        if effort.interrupted() {
+            None
+        } else {
+            search::with_room(SHARD_BYTES_PER_SIZE * lot.size, || make(lot, input))
+        }
     });
     made.into_iter().collect()
+}
+
+fn add_up(columns: &mut [Column], arcs: &[Arc], parts: &[Column]) {
+    arcs.iter().zip(parts).for_each(|(&arc, &part)| columns[arc as usize] += part);
 }

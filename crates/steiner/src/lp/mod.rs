@@ -27,6 +27,7 @@ mod parity;
 mod place;
 mod places;
 mod projection;
+mod region;
 mod rims;
 pub(crate) mod row;
 mod saved;

@@ -7,7 +7,7 @@ use super::differences::Differences;
 use super::digraph::Arc;
 use super::falling::{Falling, Member};
 use super::matrix::{LANES, Matrix, SignedVector};
-use super::row::Row;
+use super::region::{Numbers, Region};
 use super::side::Side;
 use super::variables::Variables;
 use crate::bound::lanes::once;
@@ -41,36 +41,48 @@ pub(super) struct Shard {
 pub(super) struct Board([Vec<AtomicU32>; 2]);
 
 impl Shard {
-    /// Takes the rows with these `indices`, their arcs that `play`, and some `further` arcs that are in no row.
-    /// It holds all the variables of a chain, or none.
-    pub fn new(all: &[Row], indices: &[u32], plays: &[bool], variables: &Variables, further: &[Arc]) -> Self {
-        let differences =
-            Differences::new(&Vec::from_iter(indices.iter().map(|&row| &all[row as usize])), plays);
-        let (mut lengths, mut arcs, mut chains) = (vec![0u32; plays.len()], further.to_vec(), vec![]);
+    /// Takes the region's rows, their arcs that `play`, and some `further` arcs that are in no row. It holds all the
+    /// variables of a chain, or none. `plays` goes by the region's `numbers`, and the shard's rows by their places there.
+    pub fn new(
+        region: &Region,
+        numbers: &mut Numbers,
+        plays: &[bool],
+        variables: &Variables,
+        further: &[Arc],
+    ) -> Self {
+        let differences = Differences::new(region, plays);
+        let (mut lengths, mut chains) = (vec![0u32; plays.len()], vec![]);
+        let mut arcs = Vec::from_iter(further.iter().map(|&arc| numbers.of(arc)));
         for &(arc, _) in differences.entries() {
             if lengths[arc as usize] == 0 {
-                match variables.beside(arc) {
-                    [] => arcs.push(arc),
-                    chain => chains.push(chain),
+                lengths[arc as usize] = 1;
+                let chain = variables.beside(numbers.arcs[arc as usize]);
+                if chain.is_empty() {
+                    arcs.push(arc)
+                } else {
+                    chains.push(chain)
                 }
-                variables.beside(arc).iter().chain([&arc]).for_each(|&arc| lengths[arc as usize] = 1);
+                for &arc in chain {
+                    lengths.get_mut(numbers.of(arc) as usize).into_iter().for_each(|length| *length = 1);
+                }
             }
             lengths[arc as usize] += 1;
         }
-        let length = |arc: Arc| lengths.get(arc as usize).map_or(0, |length| length.saturating_sub(1));
+        let length = |arc: u32| lengths.get(arc as usize).map_or(0, |length| length.saturating_sub(1));
         let mut arcs = by_length(&arcs, length).1;
         let primal = Side::new(arcs.len(), true);
         arcs.resize(primal.len(), NOWHERE);
         // Most cuts cross a chain at its last arc, so that has the longest line.
-        chains.sort_by_cached_key(|chain| (chain.len(), length(chain[chain.len() - 1])));
-        let falling = Falling::new(chains.chunks(LANES).map(|chains| bundle(chains, &mut arcs)).collect());
+        chains.sort_by_cached_key(|chain| (chain.len(), length(numbers.of(chain[chain.len() - 1]))));
+        let falling =
+            Falling::new(chains.chunks(LANES).map(|chains| bundle(chains, numbers, &mut arcs)).collect());
         let arc_lengths = Vec::from_iter(arcs.iter().map(|&arc| length(arc)));
-        let (row_lengths, rows) = by_length(&Vec::from_iter(0..indices.len() as u32), |row| {
+        let (row_lengths, rows) = by_length(&Vec::from_iter(0..region.rows.len() as u32), |row| {
             differences.of(row as usize).len() as u32
         });
         let (mut by_arc, mut by_row) =
             (Matrix::new(&arc_lengths, rows.len()), Matrix::new(&row_lengths, arcs.len()));
-        let (mut arc_lines, mut row_lines) = (lengths, vec![0; rows.len()]);
+        let (mut arc_lines, mut row_lines) = (vec![0; numbers.arcs.len()], vec![0; rows.len()]);
         lines(&arcs).for_each(|(line, arc)| arc_lines[arc] = line as u32);
         (0..).zip(&rows).for_each(|(line, &row)| row_lines[row as usize] = line);
         for (row, &line) in row_lines.iter().enumerate() {
@@ -87,6 +99,7 @@ impl Shard {
             by_length(&Vec::from_iter(0..links.len() as u32), |link| depths[links[link as usize].0 as usize])
                 .1;
         let link = |&link: &u32| links[link as usize];
+        arcs.iter_mut().for_each(|arc| *arc = *numbers.arcs.get(*arc as usize).unwrap_or(&NOWHERE));
         Self {
             falling,
             links: order
@@ -97,7 +110,7 @@ impl Shard {
             primal,
             dual: Side::new(rows.len(), false),
             arcs,
-            rows: rows.iter().map(|&row| indices[row as usize]).collect(),
+            rows,
             arc_moves: by_row.operand(),
             row_moves: by_arc.operand(),
             by_arc,
@@ -217,11 +230,11 @@ fn lines(arcs: &[Arc]) -> impl Iterator<Item = (usize, usize)> {
 }
 
 /// Adds the lines of these chains, side by side, and returns how many blocks that took.
-fn bundle(chains: &[&[Arc]], arcs: &mut Vec<Arc>) -> u32 {
+fn bundle(chains: &[&[Arc]], numbers: &mut Numbers, arcs: &mut Vec<u32>) -> u32 {
     let length = chains.iter().map(|chain| chain.len()).max().unwrap_or(0);
     for place in 0..length {
         let arc = |lane| chains.get(lane).and_then(|chain: &&[Arc]| chain.get(place)).copied();
-        arcs.extend((0..LANES).map(|lane| arc(lane).unwrap_or(NOWHERE)));
+        arcs.extend((0..LANES).map(|lane| arc(lane).map_or(NOWHERE, |arc| numbers.of(arc))));
     }
     length as u32
 }

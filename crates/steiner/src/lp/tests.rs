@@ -2,6 +2,7 @@ use super::differences::Differences;
 use super::digraph::Digraph;
 use super::focus::Focus;
 use super::gradient::Steps;
+use super::region::{Lender, Region};
 use super::row::{Kind, Row};
 use super::separate::seek_cuts;
 use super::visits::Visits;
@@ -140,7 +141,11 @@ fn differences_add_up_to_the_rows_and_are_short_for_nested_cuts() {
         .map(|first| Row::new(Kind::Cut(first % 2), (first..first + 40).map(|arc| 2 * arc + first % 2), []))
         .collect();
     let wanted: Vec<bool> = (0..200).map(|arc| arc % 7 != 0).collect();
-    let differences = Differences::new(&Vec::from_iter(&rows), &wanted);
+    let (region, _) = Lender::new(200).lend(|numbers| {
+        (0..200).for_each(|arc| _ = numbers.of(arc));
+        Region::new(rows.iter(), numbers)
+    });
+    let differences = Differences::new(&region, &wanted);
     let value = |arc: u32| i64::from(arc).pow(3);
     let signed = |&(arc, is_negative): &(u32, bool)| if is_negative { -value(arc) } else { value(arc) };
     let mut sums: Vec<i64> =

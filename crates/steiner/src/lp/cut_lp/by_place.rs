@@ -7,8 +7,8 @@ use crate::graph::Vertex;
 use crate::lp::cases::{Case, Cases, Leaf};
 use crate::lp::digraph::Arc;
 use crate::lp::focus::Focus;
-use crate::lp::gradient::Column;
 use crate::lp::place::{Ground, Names, grounds};
+use crate::lp::region::Column;
 use crate::lp::row::reduced_costs;
 use crate::tuning::{
     CASES_ENOUGH, CASES_MOST_DEPTH, CASES_MOST_TRIES, CASES_ROUND_LEAVES, CASES_ROUNDS, CASES_SPLIT_LEAVES,
