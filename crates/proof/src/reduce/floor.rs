@@ -38,7 +38,7 @@ impl Remainder {
     /// What the moves show, up to `target`.
     pub fn floor(self, target: Cost, moves: &[Move], stop: Stop) -> Checked<Floor> {
         let mut search = Search::new(Arc::new(self.problem), target, follow);
-        search.play_unless(moves, stop)?;
+        search.play_for_bound(moves, stop)?;
         Ok(Floor { whole: self.whole, cost: floor_of(self.summary, &search) })
     }
 }

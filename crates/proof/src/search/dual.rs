@@ -47,7 +47,7 @@ pub(super) fn apply(
     dual: &Dual,
     is_leaf: &[bool],
     proved: &mut Vec<Proved>,
-    target: Cost,
+    (target, rules_out): (Cost, bool),
     stop: Poll,
 ) -> Checked<Cost> {
     ensure!((1..=MAX_COST).contains(&dual.scale), "the scale is out of range");
@@ -63,8 +63,9 @@ pub(super) fn apply(
     let streets = if has_sites { Streets::new(&entries, is_leaf, dual.root) } else { Streets::default() };
     let prices = Prices::new(problem, node, &entries, streets, dual, proved, stop)?;
     go_on(stop)?;
+
     Ok(match problem.slack(prices.bound, dual.scale, target) {
-        Some(slack) if eliminate(problem, node, &entries, dual.root, &prices, slack) => {
+        Some(slack) if !rules_out || eliminate(problem, node, &entries, dual.root, &prices, slack) => {
             problem.round_up(prices.bound, dual.scale)
         }
         _ => Cost::MAX,
@@ -282,7 +283,10 @@ fn eliminate(
     prices: &Prices,
     slack: Scaled,
 ) -> bool {
-    let [from_root, to_leaf] = both_distances(problem, node, entries, root, prices, slack + 1);
+    let rough = |sources, flip| any_lengths(node, entries, prices, sources, flip, slack);
+    let [from_root, to_leaf] = rough(vec![root], 1)
+        .and_then(|from_root| Some([from_root, rough(leaves(problem, node, root).collect(), 0)?]))
+        .unwrap_or_else(|| both_distances(problem, node, entries, root, prices, slack + 1));
     for head in node.vertices() {
         for (arc, tail) in entries.of(head) {
             node.is_open[arc] &=
@@ -302,8 +306,38 @@ pub(super) fn both_distances(
     prices: &Prices,
     cap: Scaled,
 ) -> [Vec<Scaled>; 2] {
-    let leaves = node.vertices().filter(|&vertex| problem.is_terminal[vertex as usize] && vertex != root);
+    let leaves = leaves(problem, node, root);
     [distances(node, entries, prices, root..=root, 1, cap), distances(node, entries, prices, leaves, 0, cap)]
+}
+
+fn leaves(problem: &Problem, node: &Node, root: Vertex) -> impl Iterator<Item = Vertex> {
+    node.vertices().filter(move |&vertex| problem.is_terminal[vertex as usize] && vertex != root)
+}
+
+/// The lengths of any paths, if none that it meets takes over a third of the `slack`. Then they rule out just what the
+/// [`distances`] would: all that is out of reach. That is so for the empty dual with which a map of sites begins.
+fn any_lengths(
+    node: &Node,
+    entries: &Entries,
+    prices: &Prices,
+    mut queue: Vec<Vertex>,
+    flip: usize,
+    slack: Scaled,
+) -> Option<Vec<Scaled>> {
+    let (mut lengths, mut visited, most) = (vec![slack + 1; node.vertices().len()], 0, slack / 3);
+    queue.iter().for_each(|&source| lengths[source as usize] = 0);
+    while let Some(&vertex) = queue.get(visited) {
+        for (arc, next) in entries.of(vertex).filter(|&(arc, _)| node.is_open[arc ^ flip]) {
+            let through =
+                Some(lengths[vertex as usize] + prices.reduced[arc ^ flip]).filter(|&it| it <= most)?;
+            if lengths[next as usize] > slack {
+                lengths[next as usize] = through;
+                queue.push(next);
+            }
+        }
+        visited += 1;
+    }
+    Some(lengths)
 }
 
 /// Dijkstra's algorithm against the open arcs, or along them if `flip` is 1. No distance exceeds `cap`.
@@ -334,4 +368,29 @@ fn distances(
         let Some(Reverse((reached, vertex))) = queue.pop() else { return distance };
         level.extend((reached == distance[vertex as usize]).then_some(vertex));
     }
+}
+
+#[test]
+fn any_lengths_are_no_shorter_than_the_distances_and_reach_the_same_vertices() {
+    use rand::{Rng, SeedableRng};
+    let (random, mut found) = (&mut rand_pcg::Pcg64Mcg::seed_from_u64(0), 0);
+    for _ in 0..2000 {
+        let ends = (0..20).map(|_| random.random_range(1..12)).collect::<Vec<Vertex>>();
+        let ends =
+            std::collections::BTreeSet::from_iter(ends.iter().map(|&to| [random.random_range(0..to), to]));
+        let problem = Problem::new(12, ends.into_iter().map(|ends| (ends, 1)), 0..12);
+        let mut node = Node::new(&problem);
+        node.restrict(&super::known::Known::new(&problem.is_terminal));
+        let entries = node.drop_dead_ends(&problem);
+        node.is_open.iter_mut().for_each(|is_open| *is_open &= random.random_bool(0.7));
+        let reduced = node.arcs().map(|_| random.random_range(0..9)).collect();
+        let (prices, slack) = (Prices { bound: 0, reduced, absence: vec![] }, random.random_range(0..150));
+        let flip = random.random_range(0..2);
+        let Some(any) = any_lengths(&node, &entries, &prices, vec![0], flip, slack) else { continue };
+        for (any, least) in any.into_iter().zip(distances(&node, &entries, &prices, 0..1, flip, slack + 1)) {
+            assert!(if any > slack { least > slack } else { least <= any && 3 * any <= slack });
+        }
+        found += 1;
+    }
+    assert!((500..1800).contains(&found), "{found}");
 }

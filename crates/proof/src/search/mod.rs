@@ -137,7 +137,7 @@ impl Search {
         match next {
             Move::Assume(literal) => self.assume(*literal),
             Move::Retract => self.retract(),
-            Move::Bound(dual) => self.raise_bound(|search| search.apply(dual, stop)),
+            Move::Bound(dual) => self.raise_bound(|search| search.apply(dual, true, stop)),
             Move::Parents(offers) => self.raise_bound(|search| {
                 parents::apply(&search.problem, &mut search.known, offers, search.target)
             }),
@@ -165,6 +165,13 @@ impl Search {
             go_on(stop)?;
             self.make_polling(next, stop, stop).map_err(|why| why.at(format_args!("move {index}")))
         })
+    }
+
+    /// The same for the bound alone. What a last dual rules out is not worked out, which is nearly half of its check.
+    pub(crate) fn play_for_bound(&mut self, moves: &[Move], stop: Stop) -> Checked {
+        let [earlier @ .., Move::Bound(last)] = moves else { return self.play_unless(moves, stop) };
+        self.play_unless(earlier, stop)?;
+        self.raise_bound(|search| search.apply(last, false, stop))
     }
 
     /// One move that stands for all that it has made.
@@ -273,12 +280,19 @@ impl Search {
         Ok(())
     }
 
-    fn apply(&mut self, dual: &Dual, stop: Poll) -> Checked<Cost> {
+    fn apply(&mut self, dual: &Dual, rules_out: bool, stop: Poll) -> Checked<Cost> {
         self.known.ensure_required(dual.root)?;
         dual.table.sinks.iter().try_for_each(|&sink| self.known.ensure_required(sink))?;
         let mut node = self.node();
-        let bound =
-            dual::apply(&self.problem, &mut node, dual, &self.is_leaf, &mut self.proved, self.target, stop)?;
+        let bound = dual::apply(
+            &self.problem,
+            &mut node,
+            dual,
+            &self.is_leaf,
+            &mut self.proved,
+            (self.target, rules_out),
+            stop,
+        )?;
         for vertex in node.vertices().filter(|&vertex| node.is_required[vertex as usize]) {
             self.known.learn(Literal { vertex, inside: true });
         }

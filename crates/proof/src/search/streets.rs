@@ -52,7 +52,9 @@ impl Streets {
     }
 
     pub fn begin_layer(&mut self, vertices: &[Vertex]) {
-        self.listed = vertices.iter().filter_map(|&vertex| self.place(vertex)).collect();
+        self.listed.clear();
+        let places = vertices.iter().filter_map(|&vertex| self.places.get(vertex as usize));
+        self.listed.extend(places.filter(|&&place| place != NOWHERE));
         self.listed.sort_unstable();
     }
 
