@@ -1,10 +1,12 @@
 //! A plan as it is stored and sent: the edges that presolve fixed, and the parts that it left.
 
 use crate::branch::Engine;
+use crate::disjoint_sets::DisjointSets;
 use crate::evidence::Evidence;
 use crate::graph::{Edge, EdgeId, Graph, Role, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::lift::{Fold, Settled};
+use crate::origins::Origins;
 use crate::tuning::MOST_PARTS;
 use crate::{Assurance, Settings};
 use proof::format::PieceId;
@@ -37,7 +39,7 @@ pub(crate) struct PartBlueprint {
     pub roles: Option<Vec<(Vertex, Role)>>,
     pub first_tree: Vec<EdgeId>,
     /// The instance's edges that each edge stands for. That of a kernel's site may have none.
-    pub origins: Vec<Vec<EdgeId>>,
+    pub origins: Origins,
     /// Its name in the proof, if there is one.
     pub piece: Option<PieceId>,
     /// The bound to begin with, if the bounds have raced on it.
@@ -131,7 +133,7 @@ impl PartBlueprint {
         let roles = self.roles.get_or_insert_default();
         roles.extend(other.roles.iter().flatten().map(|&(vertex, role)| (place(vertex), role)));
         roles.retain(|&(vertex, role)| vertex != hinge || role.is_hub());
-        self.origins.extend(other.origins);
+        other.origins.iter().for_each(|own| self.origins.push_with(|edges| edges.extend(own)));
         self.bound += other.bound;
         self.is_handed_over &= other.is_handed_over;
     }
@@ -142,7 +144,7 @@ impl PartBlueprint {
         self.vertex_count as usize <= graph.vertex_count()
             && vertices.into_iter().all(|&vertex| vertex < self.vertex_count)
             && self.first_tree.iter().all(|&edge| (edge as usize) < self.edges.len())
-            && self.origins.len() == self.edges.len()
+            && self.origins.iter().len() == self.edges.len()
             && self.origins.iter().all(|edges| are_edges_of(graph, edges))
             && self.is_searchable()
     }
@@ -151,24 +153,20 @@ impl PartBlueprint {
     fn is_searchable(&self) -> bool {
         let is_proper = |edge: &Edge| (1..=TOO_DEAR).contains(&edge.cost) && edge.ends[0] != edge.ends[1];
         self.edges.iter().all(is_proper) && !self.terminals.is_empty() && {
-            let graph = self.graph();
-            Tree::spanning(&graph, &vec![true; graph.vertex_count()]).is_some()
+            let mut sets = DisjointSets::new(self.vertex_count as usize);
+            self.edges.iter().for_each(|edge| _ = sets.splice(edge.ends));
+            self.terminals.iter().all(|&terminal| sets.find(terminal) == sets.find(self.terminals[0]))
         }
     }
 }
 
 /// The tree of a part that is nearest to a tree of the `instance`, which has the vertices that are `inside`.
-pub(crate) fn project(
-    instance: &Graph,
-    inside: &[bool],
-    part: &Graph,
-    origins: impl Iterator<Item = impl AsRef<[EdgeId]>>,
-) -> Option<Tree> {
+pub(crate) fn project(instance: &Graph, inside: &[bool], part: &Graph, origins: &Origins) -> Option<Tree> {
     let is_inside =
         |&edge: &EdgeId| instance.edges()[edge as usize].ends.iter().all(|&end| inside[end as usize]);
     let mut chosen = vec![false; part.vertex_count()];
     let is_used = |own: &[EdgeId]| !own.is_empty() && own.iter().all(is_inside);
-    for (edge, _) in part.edges().iter().zip(origins).filter(|(_, own)| is_used(own.as_ref())) {
+    for (edge, _) in part.edges().iter().zip(origins.iter()).filter(|(_, own)| is_used(own)) {
         edge.ends.iter().for_each(|&end| chosen[end as usize] = true);
     }
     heuristic::mended(part, &chosen)

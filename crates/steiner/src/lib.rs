@@ -32,6 +32,7 @@ mod lift;
 pub mod lp;
 mod method;
 mod nested;
+mod origins;
 mod part;
 mod partition;
 mod plan;

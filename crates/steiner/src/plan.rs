@@ -7,6 +7,7 @@ use crate::format::Model;
 use crate::graph::{EdgeId, Graph, capped_sum};
 use crate::heuristic::Tree;
 use crate::lift::{self, Fold};
+use crate::origins::Origins;
 use crate::part::Part;
 use crate::schedule::{new_solver, saved_root};
 use crate::{Assurance, Settings, bitmap};
@@ -26,7 +27,7 @@ pub(crate) struct Plan {
     fixed_cost: Cost,
     fixed: Vec<EdgeId>,
     folds: Vec<Fold>,
-    parts: Vec<(Arc<SharedSearch>, Vec<Vec<EdgeId>>)>,
+    parts: Vec<(Arc<SharedSearch>, Origins)>,
     problems: Vec<Arc<dyn Problem>>,
     evidence: Option<(Evidence, Arc<Reading>)>,
     pieces: Vec<(PieceId, Fingerprint)>,
@@ -100,7 +101,7 @@ impl search::Plan for Plan {
         for ((part, origins), solution) in self.parts.iter().zip(solutions) {
             let tree = Tree::new(part.graph(), part.edges_of(solution));
             cost = capped_sum([cost, tree.cost]);
-            edges.extend(tree.edges.into_iter().flat_map(|edge| &origins[edge as usize]));
+            edges.extend(tree.edges.into_iter().flat_map(|edge| origins.of(edge)));
         }
         // The parts' first trees may be too dear to be a solution. The tree that the file was accepted for is not.
         let quick = (!self.model.admits(cost)).then(|| self.model.fallback()).flatten();
@@ -116,8 +117,8 @@ impl search::Plan for Plan {
     fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {
         let Some(tree) = self.model.tree_of(whole) else { return Vec::new() };
         let inside = tree.vertices(&self.model.graph);
-        let nearest = |(part, origins): &(Arc<SharedSearch>, Vec<Vec<EdgeId>>)| {
-            let tree = project(&self.model.graph, &inside, part.graph(), origins.iter())?;
+        let nearest = |(part, origins): &(Arc<SharedSearch>, Origins)| {
+            let tree = project(&self.model.graph, &inside, part.graph(), origins)?;
             let bytes = bitmap::pack(&tree.vertices(part.graph()));
             Some(Solution { cost: part.cost_of(&bytes)?, bytes })
         };

@@ -12,6 +12,7 @@ use crate::reduce::Piece;
 use crate::schedule::Scheduled;
 use crate::{Assurance, Technique};
 use search::Failure;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 pub(super) struct Subproblem {
@@ -32,7 +33,7 @@ impl Subproblem {
     pub fn cold(part: PartBlueprint, history: &Arc<History>, assurance: Assurance, seed: u64) -> Self {
         let graph = part.graph();
         let mut network = Network::new(&graph, history.clone(), Trail::default());
-        network.rename_edges(|edge| history.join_all(&part.origins[edge as usize]));
+        network.rename_edges(|edge| history.join_all(part.origins.of(edge)));
         network.remember_tree(&graph, &Tree::new(&graph, part.first_tree.clone()));
         let scheduled = Scheduled::resume(Piece::new(network, seed), &part);
         let has_roles = part.roles.is_some();
@@ -45,10 +46,14 @@ impl Subproblem {
 
     /// The piece's network must be the part's graph.
     pub fn warm(part: PartBlueprint, mut scheduled: Scheduled, assurance: Assurance) -> Self {
-        let (derivation, trail) = Derivation::of_part(&part.graph(), assurance).unzip();
+        let (derivation, trail) = Derivation::of_part(
+            &scheduled.race_graph().map_or_else(|| Cow::Owned(part.graph()), Cow::Borrowed),
+            assurance,
+        )
+        .unzip();
         scheduled.piece.start_afresh(trail.unwrap_or_default());
         scheduled.piece.raise_bound(part.bound);
-        scheduled.piece.snapshot();
+        scheduled.snapshot();
         Self { part: Some(part), derivation, pieces: vec![scheduled], work: 0, barred: Vec::new() }
     }
 

@@ -1,6 +1,7 @@
 //! Which of the instance's edges an edge of the working graph stands for.
 
 use crate::graph::EdgeId;
+use crate::origins::Origins;
 use crate::share::lock;
 use std::sync::Mutex;
 
@@ -37,7 +38,21 @@ impl History {
     pub fn expand(&self, origins: impl IntoIterator<Item = Origin>) -> Vec<EdgeId> {
         let mut pending: Vec<Origin> = origins.into_iter().collect();
         let mut edges = Vec::with_capacity(pending.len());
-        let joins = lock(&self.joins);
+        self.unfold(&lock(&self.joins), &mut pending, &mut edges);
+        edges
+    }
+
+    /// The same for each by itself.
+    pub fn expand_each(&self, origins: impl Iterator<Item = Origin>) -> Origins {
+        let (joins, mut pending, mut all) = (lock(&self.joins), Vec::new(), Origins::default());
+        for origin in origins {
+            pending.push(origin);
+            all.push_with(|edges| self.unfold(&joins, &mut pending, edges));
+        }
+        all
+    }
+
+    fn unfold(&self, joins: &[[Origin; 2]], pending: &mut Vec<Origin>, edges: &mut Vec<EdgeId>) {
         while let Some(origin) = pending.pop() {
             match origin.checked_sub(self.first_joined) {
                 _ if origin == NOTHING => {}
@@ -45,6 +60,5 @@ impl History {
                 None => edges.push(origin),
             }
         }
-        edges
     }
 }

@@ -124,8 +124,8 @@ impl Piece {
             return None;
         }
         let (graph, own) = self.snapshot()?;
-        let origins = self.network.edges().map(|(_, wire)| self.network.history.expand([wire.origin]));
-        let tree = project(instance, inside, &graph, origins).filter(|tree| tree.cost < own.cost)?;
+        let tree =
+            project(instance, inside, &graph, &self.network.origins()).filter(|tree| tree.cost < own.cost)?;
         self.adopt(&graph, &tree);
         Some(tree)
     }

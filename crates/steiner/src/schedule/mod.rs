@@ -27,6 +27,7 @@ pub(crate) use solver::new_solver;
 use crate::blueprint::PartBlueprint;
 use crate::branch::Engine;
 use crate::graph::Graph;
+use crate::heuristic::Tree;
 use crate::nested::NewSolver;
 use crate::part::Part;
 use crate::reduce::{self, Piece, Reduction, Run};
@@ -37,6 +38,7 @@ use choice::Task;
 use forecasts::Forecasts;
 use prover::Prover;
 use race::Race;
+use std::borrow::Cow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -139,9 +141,19 @@ impl Scheduled {
         }
     }
 
+    /// The piece's snapshot, if a race has it already.
+    pub fn race_graph(&self) -> Option<&Graph> {
+        self.race.as_deref().map(Race::graph)
+    }
+
+    /// Sees that the piece has a best tree.
+    pub fn snapshot(&mut self) {
+        snapshot(&mut self.piece, self.race.as_deref());
+    }
+
     /// What is left to search, if anything.
     pub fn blueprint(&mut self) -> Option<PartBlueprint> {
-        let (graph, tree) = self.piece.snapshot()?;
+        let (graph, tree) = snapshot(&mut self.piece, self.race.as_deref())?;
         let last_race = self.race.as_ref().map_or(self.forecasts.last_race, |race| race.summary());
         let saved_root = self.race.as_ref().and_then(|race| race.save_root());
         Some(PartBlueprint {
@@ -155,6 +167,9 @@ impl Scheduled {
 
     /// As much of that as its identity takes.
     pub fn outline(&mut self) -> Option<PartBlueprint> {
+        if let Some(graph) = self.race_graph() {
+            return Some(self.outline_of(graph));
+        }
         let graph = (!self.piece.is_solved()).then(|| self.piece.network.snapshot())?;
         Some(self.outline_of(&graph))
     }
@@ -172,7 +187,7 @@ impl Scheduled {
             is_handed_over: self.is_handed_over,
             forecasts: Vec::new(),
             bound: self.piece.lower_bound() - network.fixed_cost,
-            origins: network.edges().map(|(_, wire)| network.history.expand([wire.origin])).collect(),
+            origins: network.origins(),
         }
     }
 
@@ -327,8 +342,17 @@ impl Scheduled {
         if let Err(failure) = network.prune(&useless, race.gap().cutoff, &pruning.notes, run) {
             return self.bar(pruning.technique, failure, run);
         }
+        crate::share::discard(race);
         reduce::tidy(network, run);
         tracing::trace!(edges, left = network.edge_count(), "pruned");
         self.forecasts.notice_change(1.0 - network.edge_count() as f64 / edges as f64);
     }
+}
+
+/// As [`Piece::snapshot`], which a race spares.
+fn snapshot<'a>(piece: &mut Piece, race: Option<&'a Race>) -> Option<(Cow<'a, Graph>, Tree)> {
+    let Some(race) = race else { return piece.snapshot().map(|(graph, tree)| (Cow::Owned(graph), tree)) };
+    let tree = race.tree();
+    piece.adopt(race.graph(), &tree);
+    Some((Cow::Borrowed(race.graph()), tree))
 }

@@ -76,6 +76,13 @@ pub(crate) fn threads() -> usize {
     rayon::current_thread_index().map_or(1, |_| growing::started().unwrap_or_else(rayon::current_num_threads))
 }
 
+/// Drops millions of small blocks on another thread, if there is one.
+pub(crate) fn discard(value: impl Send + 'static) {
+    if threads() > 1 {
+        rayon::spawn(|| drop(value));
+    }
+}
+
 /// How many workers are worth waking for a network with this many vertices.
 pub(crate) fn workers_for(vertices: usize) -> usize {
     threads().min(1 + vertices / ITEMS_PER_TASK)

@@ -4,6 +4,7 @@ use super::Network;
 use crate::format::disguise;
 use crate::graph::{Edge, Graph, Role};
 use crate::heuristic::{Tree, follow_vertices};
+use crate::origins::Origins;
 use search::Cost;
 
 impl Network {
@@ -15,6 +16,11 @@ impl Network {
         let edges = self.edges().map(|(_, wire)| Edge { ends: wire.ends, cost: wire.cost }).collect();
         let roles = self.terminals().map(|terminal| (terminal, self.role(terminal)));
         Graph::new(self.nodes.len(), edges, self.terminals().collect()).with_roles(roles)
+    }
+
+    /// Those of the latest snapshot's edges.
+    pub fn origins(&self) -> Origins {
+        self.history.expand_each(self.edges().map(|(_, wire)| wire.origin))
     }
 
     /// For a graph that has come with no roles, and not from a file.
