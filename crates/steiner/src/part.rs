@@ -8,7 +8,8 @@ use crate::graph::{Edge, EdgeId, Graph, Neighbour, Role, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
 use crate::tuning::{
-    MESH_FEWEST_EDGES, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE, REACH_MOST_REDUCED_EDGES,
+    MESH_FEWEST_EDGES, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE,
+    REACH_MOST_REDUCED_EDGES, SITES_MOST_EDGES_EACH, SITES_MOST_REDUCED_EDGES,
 };
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
@@ -61,6 +62,14 @@ impl Size {
         1.0 - (2.0 * self.rim_points as f64 / (self.edges + 1) as f64).min(MOST_RIM_SHARE)
     }
 
+    /// Whether it is a large map with a site every few streets. The tests by distances take a seventh of that, for as much
+    /// work as they save the LP, and half of theirs is on one thread (journal/a-million-premises.md).
+    pub fn is_full_of_sites(self) -> bool {
+        self.edges > SITES_MOST_REDUCED_EDGES
+            && self.edges < SITES_MOST_EDGES_EACH * self.narrow_sites
+            && !self.is_fine_mesh()
+    }
+
     /// Whether it is a large map whose sites have a reach. Tests by distances take longer there than they save the LP.
     pub fn is_left_to_the_lp(self) -> bool {
         self.edges > REACH_MOST_REDUCED_EDGES && self.rim_points > 2 * self.terminals
@@ -87,7 +96,8 @@ pub(crate) fn rim_points<'a>(
             3 => is_between(link.vertex),
             _ => is_leaf(site) && *known.entry(link.vertex).or_insert_with(|| is_between(link.vertex)),
         };
-        links(site).iter().filter(|link| link.cost == toll).filter(is_on_rim).count().saturating_sub(1)
+        let nearest = || links(site).iter().filter(|link| link.cost == toll);
+        nearest().nth(1).map_or(0, |_| nearest().filter(is_on_rim).count().saturating_sub(1))
     };
     terminals.map(of_site).sum()
 }

@@ -233,6 +233,9 @@ pub(crate) const TREEWIDTH_SLACK: usize = 64;
 pub(crate) const SITES_MOST_ORDERED_EDGES: usize = 50_000;
 /// Sites end no full component, so the listing gives up on such a map.
 pub(crate) const SITES_MOST_LISTED_EDGES: usize = 10_000;
+/// A larger map, with fewer edges than this for each site, has its cut LP before any test by distances.
+pub(crate) const SITES_MOST_REDUCED_EDGES: usize = 60_000;
+pub(crate) const SITES_MOST_EDGES_EACH: usize = 8;
 /// One join may make no more partitions than this.
 pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
 
@@ -698,6 +701,8 @@ pub(crate) const LOCAL_SEARCH_MOST_EDGES: usize = 300_000;
 pub(crate) const FIRST_TREE_MOST_ROUNDS: usize = 3;
 /// On a smaller graph the checker has read the file before a thread for that would pay.
 pub(crate) const FIRST_TREE_BESIDE_EDGES: usize = CHECK_BESIDE_EDGES;
+/// With more, a draft or a tree of the pieces ends its rounds.
+pub(crate) const FIRST_TREE_MOST_AWAITED_SITES: usize = 50_000;
 /// Where terminals lie close together, the reductions finish in about the time of a few rounds.
 pub(crate) const FIRST_TREE_EDGES_PER_TERMINAL: usize = 12;
 /// On cities, anything from 4 to 8 ends 2 to 8% above the optimum, and 1 up to 27%.

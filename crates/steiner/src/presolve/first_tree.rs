@@ -5,7 +5,10 @@ use super::source::Source;
 use crate::graph::Graph;
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
-use crate::tuning::{FIRST_TREE_DROP_WEIGHT, FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_MOST_ROUNDS};
+use crate::tuning::{
+    FIRST_TREE_DROP_WEIGHT, FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_MOST_AWAITED_SITES,
+    FIRST_TREE_MOST_ROUNDS,
+};
 use crate::{Settings, Technique};
 
 /// In about the time of reading the file. `None` if the terminals cannot be joined.
@@ -32,6 +35,11 @@ pub(super) fn improve(
         offer(&tree);
     }
     tree
+}
+
+/// Whether a round takes seconds. The rounds then end early, since a draft and all other threads would wait for them.
+pub(super) fn has_long_rounds(graph: &Graph) -> bool {
+    graph.leaves().count() > FIRST_TREE_MOST_AWAITED_SITES
 }
 
 /// On one thread, the rounds delay the proof, and the first gains most.

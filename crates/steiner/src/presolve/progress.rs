@@ -121,6 +121,11 @@ impl<'a> Progress<'a> {
         let _ = self.news.send(news);
     }
 
+    /// Whether the pieces have had trees of their own.
+    pub fn has_offered(&self) -> bool {
+        lock(&self.tally).offered.is_some()
+    }
+
     pub fn is_finished(&self) -> bool {
         lock(&self.tally).all_finished()
     }

@@ -122,7 +122,9 @@ impl Workers<'_> {
                         let grow = || (self.grow)().inspect(|tree| batch.progress.offer(tree));
                         let trees = held.into_iter().chain(self.trees.grown.clone().unwrap_or_else(grow));
                         let best = trees.min_by_key(|tree| tree.cost);
-                        let stop = || conditions.stopped() || batch.progress.is_finished();
+                        let is_slow = first_tree::has_long_rounds(self.graph);
+                        let is_late = || is_slow && (pause.load(Relaxed) || batch.progress.has_offered());
+                        let stop = || conditions.stopped() || is_late() || batch.progress.is_finished();
                         let improve = |tree| {
                             let offer = &mut |tree: &Tree| batch.progress.offer(tree);
                             first_tree::improve(self.graph, tree, (self.settings, threads), &stop, offer)

@@ -35,11 +35,11 @@ pub(crate) struct Notes {
 }
 
 impl Notes {
-    pub(super) fn new(map: &impl Map, model: &Model) -> Self {
+    pub(super) fn new(map: &impl Map, forest: Cost) -> Self {
         let roles = (0..map.vertex_count() as Vertex).map(|vertex| map.role(vertex));
         Self {
             first_joined: map.edge_limit(),
-            forest: forest(model, &streets_of(model)),
+            forest,
             joins: Vec::new(),
             folds: Vec::new(),
             has_prizes: roles.clone().any(|role| matches!(role, Role::Prize | Role::Relay)),

@@ -34,6 +34,7 @@ use proof::format::Edit;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64Mcg;
+use rayon::prelude::*;
 use reducer::{Reducer, WORK_PER_EDIT};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -45,6 +46,8 @@ struct Rounds<'a> {
     edits: Vec<Edit>,
     notes: Notes,
     is_due: Vec<bool>,
+    /// Some may have gone since.
+    alive: Vec<Vertex>,
     /// The kernel is the same for any seed of presolve, and any number of threads.
     random: Pcg64Mcg,
     work: u64,
@@ -74,12 +77,13 @@ pub(crate) fn kernel(
     settings: Settings,
     stop: &AtomicBool,
 ) -> (Option<Kernel>, u64) {
-    let Some(model) = sites::model_of(map) else { return (None, 0) };
+    let Some((model, forest)) = sites::model_of(map) else { return (None, 0) };
     let mut rounds = Rounds {
         edits: Vec::new(),
-        notes: Notes::new(map, &model),
+        notes: Notes::new(map, forest),
         is_due: vec![true; model.vertices().len()],
         random: Pcg64Mcg::seed_from_u64(0),
+        alive: model.vertices().collect(),
         work: 0,
         scale,
         settings,
@@ -93,12 +97,12 @@ pub(crate) fn kernel(
 
 impl Rounds<'_> {
     /// One for every so many of the vertices that are left, and at least one.
-    fn sample(&mut self, spacing: usize, prefers: impl Fn(&Self, Vertex) -> bool) -> Vec<Vertex> {
-        let mut all = Vec::from_iter(self.model.vertices().filter(|&vertex| self.model.is_alive(vertex)));
-        let count = all.len().div_ceil(spacing);
-        if all.iter().filter(|&&vertex| prefers(self, vertex)).count() >= count {
-            all.retain(|&vertex| prefers(self, vertex));
-        }
+    fn sample(&mut self, spacing: usize, prefers: impl Fn(&Self, Vertex) -> bool + Sync) -> Vec<Vertex> {
+        self.alive = self.alive.par_iter().copied().filter(|&vertex| self.model.is_alive(vertex)).collect();
+        let count = self.alive.len().div_ceil(spacing);
+        let preferred: Vec<_> =
+            self.alive.par_iter().copied().filter(|&vertex| prefers(self, vertex)).collect();
+        let mut all = if preferred.len() >= count { preferred } else { self.alive.clone() };
         all.partial_shuffle(&mut self.random, count).0.to_vec()
     }
 

@@ -2,12 +2,13 @@
 
 use super::model::{Clause, ClauseId, HARD, Junction, MOST_TOTAL, Members, Model, Way, Weight, is_subset};
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{EdgeId, Neighbour, Role, Vertex};
-use crate::tuning::PROBE_MOST_MEMBERS_PER_EDGE;
+use crate::graph::{EdgeId, Neighbour, Role, Vertex, capped_sum};
+use crate::tuning::{ITEMS_PER_TASK, PROBE_MOST_MEMBERS_PER_EDGE};
+use rayon::prelude::*;
 use search::Cost;
 
 /// A graph that is simple, and whose costs are positive.
-pub(crate) trait Map {
+pub(crate) trait Map: Sync {
     fn vertex_count(&self) -> usize;
     /// All edges are below this.
     fn edge_limit(&self) -> EdgeId;
@@ -15,20 +16,44 @@ pub(crate) trait Map {
     fn links(&self, vertex: Vertex) -> &[Neighbour];
 }
 
-/// Each way is named by its edge. `None` unless the streets hang together, and costs are moderate.
-pub(super) fn model_of(map: &impl Map) -> Option<Model> {
-    let vertices = 0..map.vertex_count() as Vertex;
+/// Each way is named by its edge. Also returns what it costs to lay every street. `None` unless the streets hang together,
+/// and costs are moderate.
+pub(super) fn model_of(map: &impl Map) -> Option<(Model, Cost)> {
+    let roles = Vec::from_iter((0..map.vertex_count() as Vertex).map(|vertex| map.role(vertex)));
+    let mut is_leaf = Vec::from_iter(roles.iter().map(|role| role.is_leaf()));
     // If all are leaves, the last stays a terminal.
-    let terminals = vertices.clone().filter(|&vertex| map.role(vertex) != Role::Junction);
-    let anchor = terminals.clone().next_back().filter(|_| terminals.clone().all(|it| map.role(it).is_leaf()));
-    let is_leaf = |vertex| map.role(vertex).is_leaf() && anchor != Some(vertex);
-    let (mut total, mut tolls, mut sets) = (0u128, 0u128, DisjointSets::new(vertices.len()));
+    let home = roles.iter().position(|&role| role != Role::Junction && !role.is_leaf());
+    let home = home.or_else(|| is_leaf.iter().rposition(|&it| it))?;
+    is_leaf[home] = false;
+    let (model, streets) =
+        rayon::join(|| with_clauses(map, &is_leaf), || span_streets(map, &is_leaf, home as Vertex));
+    let ((model, weights), (forest, costs)) = (model?, streets?);
+    (weights + costs < MOST_TOTAL as u128).then_some((model, forest))
+}
+
+/// The cost of their minimum spanning tree, and twice that of all.
+fn span_streets(map: &impl Map, is_leaf: &[bool], home: Vertex) -> Option<(Cost, u128)> {
+    let is_street =
+        |&at: &Vertex| !is_leaf[at as usize] && (map.role(at) != Role::Junction || !map.links(at).is_empty());
+    let (corners, mut streets) = (Vec::from_iter((0..is_leaf.len() as Vertex).filter(is_street)), Vec::new());
+    for &from in &corners {
+        let links =
+            map.links(from).iter().filter(|link| from < link.vertex && !is_leaf[link.vertex as usize]);
+        streets.extend(links.map(|link| (link.cost, [from, link.vertex])));
+    }
+    streets.sort_unstable_by_key(|street| street.0);
+    let mut sets = DisjointSets::new(is_leaf.len());
+    let forest = capped_sum(streets.iter().filter(|street| sets.splice(street.1)).map(|street| street.0));
+    let total = streets.iter().map(|street| 2 * u128::from(street.0)).sum();
+    corners.iter().all(|&corner| sets.find(corner) == sets.find(home)).then_some((forest, total))
+}
+
+/// With the total of its weights.
+fn with_clauses(map: &impl Map, is_leaf: &[bool]) -> Option<(Model, u128)> {
+    let (vertices, is_leaf) = (0..is_leaf.len() as Vertex, |vertex: Vertex| is_leaf[vertex as usize]);
     let junction = |vertex| {
         let links = if is_leaf(vertex) { &[] } else { map.links(vertex) };
-        let streets = links.iter().filter(|link| !is_leaf(link.vertex)).inspect(|link| {
-            total += u128::from(link.cost);
-            sets.join([vertex, link.vertex]);
-        });
+        let streets = links.iter().filter(|link| !is_leaf(link.vertex));
         let ways =
             streets.map(|link| Way { to: link.vertex, name: link.edge, cost: link.cost as Weight }).collect();
         Junction {
@@ -37,11 +62,9 @@ pub(super) fn model_of(map: &impl Map) -> Option<Model> {
             ..Junction::default()
         }
     };
-    let mut model = Model::new(vertices.clone().map(junction).collect());
-    let home = sets.find(vertices.clone().find(|&vertex| model[vertex].is_terminal)?);
-    let is_street =
-        |&vertex: &Vertex| !is_leaf(vertex) && (model[vertex].is_terminal || !map.links(vertex).is_empty());
-    vertices.clone().filter(is_street).all(|vertex| sets.find(vertex) == home).then_some(())?;
+    let mut model =
+        Model::new(vertices.clone().into_par_iter().with_min_len(ITEMS_PER_TASK).map(junction).collect());
+    let (mut total, mut tolls) = (0u128, 0u128);
     let mut room =
         PROBE_MOST_MEMBERS_PER_EDGE * vertices.clone().map(|it| map.links(it).len()).sum::<usize>() / 2;
     let mut links = Vec::new();
@@ -64,7 +87,7 @@ pub(super) fn model_of(map: &impl Map) -> Option<Model> {
         }
         model.touched.clear();
     }
-    Some(model)
+    Some((model, total))
 }
 
 /// Packs nested clauses into sites again. What may be left out gets an edge to the `fallback` of one of its members.
@@ -93,6 +116,7 @@ pub(super) fn pack(mut model: Model, fallback: impl Fn(Vertex) -> Vertex) -> Vec
     sites.extend(
         model.vertices().filter_map(|vertex| site(prize_of(&mut model, vertex).into_iter(), &fallback)),
     );
+    crate::share::discard(model);
     sites
 }
 

@@ -70,6 +70,7 @@ impl Reduction {
             Self::Cheap if edges > CHEAP_MOST_BLIND_EDGES && piece.network.size().plain_share() < 0.5 => {
                 return;
             }
+            Self::Cheap if piece.network.size().is_full_of_sites() => {}
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Prizes => {

@@ -60,11 +60,21 @@ pub(super) fn next(
             if reduction == Reduction::Prizes { size.counted_plain_share() } else { size.plain_share() };
         (known.work(size.edges) + lost as f64) / known.share(pruned) / plain.powi(2)
     };
-    let allowed = Reduction::ALL.into_iter().filter(|reduction| reduction.is_allowed(settings));
+    let waits = awaits_lp(size, known, race, settings);
+    let is_due = |reduction: Reduction| !waits || matches!(reduction, Reduction::Prizes | Reduction::Cheap);
+    let allowed = Reduction::ALL.into_iter().filter(|&it| it.is_allowed(settings) && is_due(it));
     match least(allowed, forecast) {
         (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
         _ => proof,
     }
+}
+
+/// Whether the dearer reductions wait until the cut LP has ruled out what it can.
+fn awaits_lp(size: Size, known: &Forecasts, race: Option<&Race>, settings: Settings) -> bool {
+    size.is_full_of_sites()
+        && Engine::Cuts.is_allowed(size, settings)
+        && known.last_race.forecasts[Prover::Search(Engine::Cuts).index()].is_none()
+        && race.is_none_or(|race| race.pruning().is_none())
 }
 
 /// With the forecast that a reduction has to beat.

@@ -63,7 +63,8 @@ impl<'a> Pass<'a> {
         for &base in &rooted.order {
             for near in voronoi.region(base) {
                 let reached = voronoi.labels[near as usize].distance;
-                for next in graph.neighbours(near) {
+                // Nothing is joined by way of a leaf.
+                for next in graph.neighbours(near).iter().filter(|next| !graph.is_leaf(next.vertex)) {
                     let far = voronoi.labels[next.vertex as usize];
                     let (length, known) =
                         (reached + next.cost + far.distance, &mut shortest[far.base as usize]);

@@ -8,6 +8,7 @@ use crate::lift::Fold;
 use crate::probing::{self, Kernel, Map, Scale};
 use crate::reduce::Run;
 use crate::reduce::history::{NOTHING, Origin};
+use crate::share;
 use search::Failure;
 
 impl Map for Network {
@@ -77,7 +78,8 @@ impl Network {
         kernel.folds = folds.into_iter().map(fold).collect();
         kernel.fixed =
             self.fixed.iter().copied().chain(sure.into_iter().map(|(name, _)| origin(name))).collect();
-        *self = Self { trail: std::mem::take(&mut self.trail), ..kernel };
+        kernel.trail = std::mem::take(&mut self.trail);
+        share::discard(std::mem::replace(self, kernel));
         hanger.into_iter().for_each(|hanger| self.mark_if_leaf(hanger));
         if self.terminal_count > 1 {
             self.compact();
