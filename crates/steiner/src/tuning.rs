@@ -92,6 +92,8 @@ pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
 pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
 /// It has an ascent first if its tree forgoes one in so many prizes, since what that rules out is what does not pay.
 pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
+/// The ascent that roots such a map has 98% of its bound after this work, and would take ten times as long.
+pub(crate) const REACH_ROOTING_WORK_PER_EDGE: u64 = 700;
 /// A group with so many edges has more than its rim.
 pub(crate) const GIANT_GROUP_EDGES: usize = if cfg!(test) { 4 } else { 1000 };
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
@@ -411,7 +413,8 @@ pub(crate) const LP_SMALL_CREEP: f64 = 1e-3;
 /// Once the cuts are in, the steps get this many times their share of a round.
 pub(crate) const LP_LATE_STEPS: u64 = 5;
 /// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
-pub(crate) const LP_FEWEST_RULED_OUT: f64 = 0.03;
+/// The second is for long chains, whose rounds gain little by it.
+pub(crate) const LP_FEWEST_RULED_OUT: [f64; 2] = [0.03, 0.2];
 /// They are sought again once the gap has shrunk to this share.
 pub(crate) const LP_RULING_OUT_GAP: f64 = 0.6;
 /// Nor are they sought while the gap would pay for so many paths across the map, as it does at first on a large one.
@@ -544,10 +547,12 @@ pub(crate) const CREEP_REACH: f64 = 0.2;
 pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
 /// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
 pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
-/// The most cuts again, for the walk that goes from each sink to the next.
-pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
+/// The most cuts again, for the walk that goes from each sink to the next. The second is for long chains.
+pub(crate) const TOUR_MOST_CUTS_PER_SINK: [usize; 2] = [8, 2];
 /// After so many relabels for each junction that its last search reached, its flow searches again.
 pub(crate) const TOUR_RELABELS_PER_JUNCTION: f64 = 0.3;
+/// One counts once more for each so many links of its junction.
+pub(crate) const TOUR_LINKS_PER_RELABEL: usize = 8;
 /// A vertex has its feeds from the start if at most so many arcs enter it.
 pub(crate) const PLAIN_JUNCTION_MOST_WAYS: usize = 6;
 /// A search goes on until this share of the missing flow is in reach. The second is for long chains.
@@ -730,6 +735,14 @@ pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
 pub(crate) const SUPPORT_FURTHER_TERMINALS: u64 = 1000;
 /// A search of it that the LP must wait for gets this share of that work.
 pub(crate) const SUPPORT_SHARE: f64 = 0.3;
+/// Among long chains the tree is first patched once the cuts fall short by less than the first, and then by the second.
+pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
+/// The least difference from the tree that puts a street in a window, before the cuts are in and after.
+pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
+/// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
+pub(crate) const PATCH_MOST_STREETS: usize = 600;
+/// For each edge of its graph. That pays for a root and a few dives.
+pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
 /// A dive begins once the cuts fall short by less than this.
 pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
 pub(crate) const DIVE_MOST_STEPS: usize = 30;
@@ -773,6 +786,8 @@ pub(crate) const MOST_NOTED_WORK: u64 = 1 << 33;
 pub(crate) const NUMBERS_PER_STEP: usize = 8;
 /// About the work of checking a bound: for each edge, and for each number in its notes.
 pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
+/// To close a gap far below this share of the cost is no news that a check should hurry for.
+pub(crate) const CHECK_DULL_GAP: f64 = 1e-3;
 /// The checker follows each sink's potential along every arc of the chains that the LP passes over.
 pub(crate) const CHAINS_CHECK_WORK_PER_EDGE: u64 = 1_200;
 /// On a graph of so many edges a check gets a thread of its own. Tests have small graphs, and must get there too.

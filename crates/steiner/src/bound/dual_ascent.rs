@@ -39,7 +39,7 @@ pub fn noted_dual_ascent(
     stop: &dyn Fn() -> bool,
     notes: &Notes,
 ) -> Option<Dual> {
-    ascend_from(arc_costs(graph), graph, root, stop, notes)
+    ascend_from(arc_costs(graph), graph, root, u64::MAX, stop, notes)
 }
 
 /// A shortest-path tree that prefers the arcs which `dual` has paid for.
@@ -83,17 +83,18 @@ fn arc_costs(graph: &Graph) -> Vec<Cost> {
     graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect()
 }
 
-/// The same, with these costs for the arcs.
+/// The same, with these costs for the arcs. Among sites it is cut short after the `budget`.
 pub(crate) fn ascend_from(
     costs: Vec<Cost>,
     graph: &Graph,
     root: Vertex,
+    budget: u64,
     stop: &dyn Fn() -> bool,
     notes: &Notes,
 ) -> Option<Dual> {
     if let Some(hub) = sites::hub_at(graph, root) {
         let (ways, costs) = sites::ways(graph, root, costs.clone());
-        let mut ascent = Ascent::new(&ways, root, costs, notes);
+        let mut ascent = Ascent { budget, ..Ascent::new(&ways, root, costs, notes) };
         let (sites, tolls) =
             Sites::new(graph, &ways, hub, &mut ascent.dual.reduced, &mut ascent.raises, stop);
         (ascent.sites, ascent.dual.bound) = (Some(sites), tolls);
@@ -155,6 +156,7 @@ impl Sighting {
 struct Ascent<'a> {
     graph: &'a Graph,
     dual: Dual,
+    budget: u64,
     /// The root, and the terminals that still have cuts to raise.
     active: Vec<bool>,
     sites: Option<Sites<'a>>,
@@ -184,6 +186,7 @@ impl<'a> Ascent<'a> {
             graph,
             dual: Dual { root, bound: 0, reduced, work: 0 },
             active: (0..vertices as Vertex).map(|vertex| graph.is_terminal(vertex)).collect(),
+            budget: u64::MAX,
             sites: None,
             members: Vec::new(),
             level: 0,
@@ -212,8 +215,8 @@ impl<'a> Ascent<'a> {
                 let Dual { bound, reduced, .. } = &mut self.dual;
                 queue.extend(sites.stragglers(bound, reduced, &mut self.active).into_iter().map(entry));
             }
-            let Some(Reverse((_, terminal))) = queue.pop().filter(|_| turn % turns_per_poll > 0 || !stop())
-            else {
+            let goes_on = || self.dual.work < self.budget && (turn % turns_per_poll > 0 || !stop());
+            let Some(Reverse((_, terminal))) = queue.pop().filter(|_| goes_on()) else {
                 break;
             };
             // A little slack saves rebuilding the component for every raise.

@@ -14,9 +14,9 @@ use super::rims::Chain;
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
-    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS, TOUR_MOST_CUTS_PER_SINK,
-    TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS,
-    WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
+    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS, TOUR_LINKS_PER_RELABEL,
+    TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS,
+    WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -155,7 +155,11 @@ impl<'a> Flow<'a> {
         self.open(sink);
         let mut rows = vec![];
         let range = if surplus.is_some() { self.range() } else { usize::MAX };
-        let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
+        let most = if self.skims {
+            SKIM_CUTS_PER_SINK
+        } else {
+            TOUR_MOST_CUTS_PER_SINK[usize::from(self.chains.are_long())]
+        };
         while rows.len() < most && self.fill(enough, range) {
             rows.push(self.cut(sink));
             surplus.into_iter().for_each(|surplus| self.pledge(surplus));
@@ -225,7 +229,11 @@ impl<'a> Flow<'a> {
         for inlet in self.inlets.drain(..) {
             let state = &mut self.states[inlet.vertex as usize];
             let taken = (-std::mem::take(&mut state.room)).min(i32::MAX.into()) as i32;
-            state.excess = state.excess.saturating_add(taken).saturating_add(std::mem::take(&mut missing));
+            // At the root, which is the first way to a prize, it would be lost. Later that is wanted, to show wide cuts.
+            let is_passed =
+                state.is_source && self.chains.are_long() && self.creep > WIDE_CUTS_RATIONED_CREEP;
+            let made_up = if is_passed { 0 } else { std::mem::take(&mut missing) };
+            state.excess = state.excess.saturating_add(taken).saturating_add(made_up);
             // What it sent may be flow that only turned back.
             let is_entered =
                 || !self.chains.are_long() || self.chains.inflow(inlet.vertex, self.values) >= nearly_whole;
@@ -359,7 +367,8 @@ impl<'a> Flow<'a> {
             let taken = room.min(excess.into()) as i32;
             self.states[tail as usize].room -= i64::from(taken);
             self.arrived = self.arrived.saturating_add(taken);
-            self.work += 5 * self.slots(tail).len() as u64;
+            let degree = self.slots(tail).len();
+            self.work += 5 * degree as u64;
             let (mut excess, mut lowest) = (excess - taken, u32::MAX);
             for slot in self.slots(tail) {
                 let Link { tail: head, twin, .. } = self.links[slot];
@@ -379,7 +388,9 @@ impl<'a> Flow<'a> {
             let state = &mut self.states[tail as usize];
             state.excess = excess;
             if excess > 0 && lowest < u32::MAX && relabels > 0 {
-                (state.label, relabels) = (lowest + 1, relabels - 1);
+                // A whole network of built cable is one junction, with thousands of links.
+                (state.label, relabels) =
+                    (lowest + 1, relabels.saturating_sub(1 + degree / TOUR_LINKS_PER_RELABEL));
                 self.active.push_back(tail);
             }
         }

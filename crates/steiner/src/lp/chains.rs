@@ -146,9 +146,14 @@ impl Chains {
 
     pub fn inlets(&self, digraph: &Digraph, sink: Vertex) -> Cow<'_, [Inlet]> {
         match digraph.is_leaf(sink) {
-            true => self.inlets[span(&self.first_inlets, sink)].into(),
+            true => self.inlets_of_leaf(sink).into(),
             false => self.inlets_by(digraph, [(sink, None)].into_iter()).into(),
         }
+    }
+
+    #[inline]
+    pub fn inlets_of_leaf(&self, leaf: Vertex) -> &[Inlet] {
+        &self.inlets[span(&self.first_inlets, leaf)]
     }
 
     #[inline]

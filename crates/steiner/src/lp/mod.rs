@@ -40,6 +40,7 @@ mod tests;
 mod tour;
 mod variables;
 mod visits;
+mod windows;
 mod witness;
 mod zero_half;
 
@@ -47,3 +48,4 @@ pub(crate) use ascent::first_cuts;
 pub(crate) use cut_lp::Stretch;
 pub use cut_lp::{CutLp, threads_for};
 pub use saved::Saved;
+pub(crate) use windows::{Extent, Window};

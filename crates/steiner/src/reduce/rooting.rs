@@ -13,6 +13,8 @@ use crate::format::disguise::at_most_one_of;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
+use crate::part::Size;
+use crate::tuning::REACH_ROOTING_WORK_PER_EDGE;
 use proof::format::{Leaf, Rooting};
 use search::Cost;
 use std::cmp::Reverse;
@@ -27,6 +29,8 @@ pub(super) struct Unrooted<'a> {
     anchor: Vertex,
     /// Those that the dual grows towards, in order.
     first: Vec<Vertex>,
+    /// Of the ascent.
+    budget: u64,
 }
 
 impl<'a> Unrooted<'a> {
@@ -43,13 +47,17 @@ impl<'a> Unrooted<'a> {
         let mut first = first_places(graph, hub, tree, &places);
         first.sort_unstable();
         let is_rooted = first.len() == places.len();
-        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first })
+        // There it can rule out nothing else.
+        let only_roots = Size::of(graph).is_left_to_the_lp() && !hub.forgoes_many(&tree.edges);
+        let budget =
+            if only_roots { REACH_ROOTING_WORK_PER_EDGE * graph.edges().len() as u64 } else { u64::MAX };
+        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget })
     }
 
     pub fn ascend(&self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
         let mut costs: Vec<_> = self.graph.edges().iter().flat_map(|edge| [edge.cost; 2]).collect();
         self.places.iter().for_each(|link| costs[self.arc_to(link)] = self.cost_in_dual(link));
-        ascend_from(costs, self.graph, self.hub.vertex, stop, notes)
+        ascend_from(costs, self.graph, self.hub.vertex, self.budget, stop, notes)
     }
 
     fn arc_to(&self, place: &Neighbour) -> usize {

@@ -5,11 +5,12 @@
 
 use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::evidence::{Notes, PassedBound, Trail, checks_beside};
-use crate::graph::Graph;
+use crate::graph::{Graph, Role, capped_sum};
 use crate::method::{Gap, Rest, Witness};
 use crate::share::{self, Background};
 use crate::tuning::{
-    ASCENT_WORK_PER_EDGE, CHECK_BESIDE_GAIN, CHECK_WORK_PER_EDGE, UNPAID_RATIO, WORK_PER_LOOKUP,
+    ASCENT_WORK_PER_EDGE, CHECK_BESIDE_GAIN, CHECK_DULL_GAP, CHECK_WORK_PER_EDGE, UNPAID_RATIO,
+    WORK_PER_LOOKUP,
 };
 use search::Cost;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,7 @@ pub(super) struct Showing {
     /// About what the last check took. The cuts round sites hold far more vertices than their rows say.
     last_work: u64,
     has_ascended: bool,
+    tolls: Option<Cost>,
     check: Option<Background<(Option<PassedBound>, u64)>>,
 }
 
@@ -84,9 +86,11 @@ impl Showing {
         stop: &dyn Fn() -> bool,
     ) -> Option<Rest> {
         let known = checked.max(self.claimed);
+        let tolls = *self.tolls.get_or_insert_with(|| tolls(graph));
+        let dull = CHECK_DULL_GAP * gap.cutoff.saturating_sub(tolls) as f64;
         let is_due = |bound: Cost, work: u64| {
-            let left =
-                gap.cutoff.saturating_sub(bound) as f64 / gap.cutoff.saturating_sub(known).max(1) as f64;
+            let seen = |bound: Cost| gap.cutoff.saturating_sub(bound) as f64 + dull;
+            let left = seen(bound) / seen(known).max(1.0);
             let work = work.max(self.last_work) + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
             bound > known && self.earned as f64 >= work as f64 * (1.0 + UNPAID_RATIO as f64 * left)
         };
@@ -110,4 +114,10 @@ impl Showing {
             None => return None,
         })
     }
+}
+
+/// The part of every tree's cost that no user sees.
+fn tolls(graph: &Graph) -> Cost {
+    let tolled = graph.roles().filter(|&(_, role)| role.is_site() || role == Role::HangingHub);
+    capped_sum(tolled.map(|(at, _)| graph.toll(at)))
 }

@@ -164,7 +164,8 @@ impl CutLp {
             }
         };
         let mut dear = dual.room(dearest).map(|room| look(room, effort));
-        let fewest = LP_FEWEST_RULED_OUT * self.digraph.edge_count() as f64;
+        let fewest =
+            LP_FEWEST_RULED_OUT[usize::from(self.has_long_chains())] * self.digraph.edge_count() as f64;
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
             notes.dual(|| self.witness(graph, &dual, told, effort));

@@ -14,13 +14,15 @@ mod sweeping;
 pub(crate) use stretches::Stretch;
 
 use crate::effort::Effort;
-use crate::graph::Vertex;
+use crate::graph::{Graph, Vertex};
+use crate::heuristic::Tree;
 use crate::lp::chains::Chains;
 use crate::lp::digraph::{Arc, Digraph};
 use crate::lp::focus::Spell;
 use crate::lp::gradient::Steps;
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::{Kind, Row};
+use crate::lp::windows::{Extent, Survey, Window};
 use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL};
 use rand_pcg::Pcg64Mcg;
 use state::{Round, Sweeping};
@@ -174,6 +176,12 @@ impl CutLp {
     pub fn grow_tree(&self, turn: usize, effort: &mut Effort) -> Option<Vec<bool>> {
         let chains = self.chains.as_deref().filter(|chains| chains.are_long())?;
         crate::lp::farthest_first::grow(&self.digraph, chains, &self.values, turn, effort)
+    }
+
+    /// Those in which the values and the tree differ. There are none without chains.
+    pub(crate) fn windows(&self, graph: &Graph, tree: &Tree, extent: Extent, seed: u64) -> Vec<Window> {
+        let Self { digraph, chains: Some(chains), values, .. } = self else { return vec![] };
+        Survey { digraph, chains, values, tree: &self.arcs_of(graph, tree) }.windows(extent, seed)
     }
 
     /// The number of nonzeros.

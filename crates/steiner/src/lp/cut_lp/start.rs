@@ -136,6 +136,11 @@ impl CutLp {
 
     /// Shows it the best tree, by which each place knows its share of the gap.
     pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
+        self.aim = self.arcs_of(graph, tree).into();
+    }
+
+    /// For each arc, whether the tree has it.
+    pub(super) fn arcs_of(&self, graph: &Graph, tree: &Tree) -> Vec<bool> {
         let mut aim = vec![false; self.values.len()];
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);
@@ -148,6 +153,6 @@ impl CutLp {
                 stack.push(next.vertex);
             }
         }
-        self.aim = aim.into();
+        aim
     }
 }

@@ -1,6 +1,6 @@
 //! Rounds the LP's values in all places at once, a little at a time, and lets the LP make good what that upsets.
 //!
-//! Each step is a whole round. So it waits until the cuts are in, except in the far smaller search of the support.
+//! Each step is a whole round. So it runs only within the far smaller windows of [`super::patches`].
 
 use super::Incumbent;
 use super::heuristic::{Heuristic, Input};
@@ -40,7 +40,7 @@ impl Heuristic for Dive {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::Diving)
-            && (!self.settings.uses(Technique::LpSupport) || relaxation.has_its_cuts())
+            && !self.settings.uses(Technique::LpSupport)
             && relaxation.has_long_chains()
             && (earned >= self.pause || relaxation.has_its_cuts() && !self.has_followed_cuts)
             && relaxation.shortfall < DIVE_SHORTFALL

@@ -4,6 +4,8 @@ mod dispute;
 mod dive;
 mod errand;
 mod heuristic;
+mod patches;
+mod patchwork;
 mod paths;
 mod support;
 
@@ -18,6 +20,7 @@ use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
 use heuristic::{Found, Heuristic, Input};
+use patches::Patches;
 use paths::Paths;
 use search::tasks::{Output, Task};
 use search::{Cost, Failure};
@@ -46,6 +49,7 @@ pub struct Rounding {
     paths: Turns<Paths>,
     dive: Turns<Dive>,
     support: Turns<Support>,
+    patches: Turns<Patches>,
     /// With threads to spare, the LP goes on meanwhile. One that is still busy misses a round.
     beside: Option<(Arc<Graph>, Found)>,
     /// The LP's value after its last round, and the cutoff that it last waited to see beaten.
@@ -67,6 +71,7 @@ impl Rounding {
             paths: Turns::new(Paths::new(settings)),
             dive: Turns::new(Dive::new(settings)),
             support: Turns::new(Support::new(settings)),
+            patches: Turns::new(Patches::new(settings)),
             beside: None,
             last_value: 0.0,
             waited_at: Cost::MAX,
@@ -94,8 +99,11 @@ impl Rounding {
         self.paths.take(input, beside, held, effort);
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
+        self.patches.take(input, beside, held, effort);
         let gain = relaxation.saddle_value - std::mem::replace(&mut self.last_value, relaxation.saddle_value);
-        if gain.abs() < ROUNDING_WAIT_SHARE * (held.cutoff() as f64 - relaxation.saddle_value) {
+        if (relaxation.has_its_cuts() || !relaxation.has_long_chains())
+            && gain.abs() < ROUNDING_WAIT_SHARE * (held.cutoff() as f64 - relaxation.saddle_value)
+        {
             self.catch_up(graph, held, effort);
         }
     }
@@ -109,6 +117,7 @@ impl Rounding {
         let stop = || found.cutoff() < cutoff || effort.interrupted();
         self.paths.wait(&stop);
         self.support.wait(&stop);
+        self.patches.wait(&stop);
         found.exchange(held);
         self.waited_at = cutoff;
     }

@@ -33,6 +33,7 @@ impl Heuristic for Support {
     fn is_due(&self, Input { graph, relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
+            && !relaxation.has_long_chains()
             && earned > LP_WORK_PER_ROUNDING * WORK_PER_VISIT * graph.edges().len() as u64
             && (relaxation.is_nearly_feasible() || relaxation.is_well_swept())
             // Focused runs outpace the creep, whose thin values then lift the guess above the optimum.

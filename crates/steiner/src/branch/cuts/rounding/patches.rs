@@ -1,0 +1,114 @@
+//! The search of the LP's support among long chains: each window in dispute is solved by itself.
+//!
+//! As one graph, their doubts would multiply. See `journal/patches.md`.
+
+use super::heuristic::{Heuristic, Input};
+use super::patchwork::Patchwork;
+use crate::branch::cuts::incumbent::Incumbent;
+use crate::effort::Effort;
+use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
+use crate::lp::Extent;
+use crate::nested::NewSolver;
+use crate::share::{self, lock};
+use crate::tuning::{
+    PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE, WORK_PER_VISIT,
+};
+use crate::{Assurance, Settings, Technique};
+use search::Cost;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct Patches {
+    settings: Settings,
+    /// The LP's work until the next pass.
+    pause: u64,
+    /// The passes in a row that gained nothing.
+    misses: u32,
+    passes: u64,
+}
+
+impl Patches {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, pause: 0, misses: 0, passes: 0 }
+    }
+}
+
+impl Heuristic for Patches {
+    const KIND: &'static str = "patches";
+
+    fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
+        self.settings.uses(Technique::Heuristics)
+            && self.settings.uses(Technique::LpSupport)
+            && relaxation.has_long_chains()
+            && earned >= self.pause
+            && relaxation.shortfall < PATCH_SHORTFALLS[usize::from(self.passes > 0)]
+            && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
+    }
+
+    fn can_wait(_: Input) -> bool {
+        false
+    }
+
+    fn run(
+        &mut self,
+        Input { graph, relaxation, solver, .. }: Input,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        let (best, before) = (held.tree(), effort.spent());
+        // Presolve needs a graph whose optimum fits.
+        if best.cost == TOO_DEAR {
+            return;
+        }
+        self.passes += 1;
+        let tolerance = PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())];
+        let extent = Extent { tolerance, most_streets: PATCH_MOST_STREETS };
+        let mut patchwork =
+            Patchwork::new(graph, &best, relaxation.windows(graph, &best, extent, self.passes));
+        effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
+        let solved = self.solve(&patchwork, solver, effort);
+        let gain = capped_sum(solved.into_iter().map(|(index, laid)| patchwork.put_in(index, laid)));
+        (gain > 0).then(|| patchwork.tree()).flatten().into_iter().for_each(|tree| held.offer(tree));
+        let work = effort.spent() - before;
+        tracing::trace!(windows = patchwork.count(), work, gain, "patches");
+        self.misses = if gain > 0 { 0 } else { self.misses + 1 };
+        self.pause = work.saturating_mul(2u64.saturating_pow(self.misses));
+    }
+}
+
+impl Patches {
+    /// The best edges that are found for each window, in their order.
+    fn solve(
+        &self,
+        patchwork: &Patchwork,
+        solver: NewSolver,
+        effort: &mut Effort,
+    ) -> Vec<(usize, Vec<EdgeId>)> {
+        let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
+        let queue = Mutex::new(0..patchwork.count());
+        let shares = effort.share(0..effort.threads().min(patchwork.count()), |_, effort| {
+            let (mut solved, mut work) = (vec![], 0);
+            let take_part = |stop: &AtomicBool| {
+                for index in std::iter::from_fn(|| lock(&queue).next()).take_while(|_| !stop.load(Relaxed)) {
+                    let Some(cutting) = patchwork.cut_out(index) else { continue };
+                    let (mut solver, size) = (
+                        solver(&cutting.graph, Cost::MAX, settings, self.passes),
+                        cutting.graph.edges().len() as u64,
+                    );
+                    solver.start_from(&cutting.in_tree);
+                    solver.run_in_pool(PATCH_WORK_PER_EDGE * size, stop);
+                    work += solver.work() + 5 * WORK_PER_VISIT * size;
+                    solved.push((index, cutting.in_the_whole(solver.best_edges())));
+                }
+            };
+            // Without a thread there is only less progress.
+            _ = share::alone(take_part, &|| effort.interrupted());
+            effort.spend(work);
+            solved
+        });
+        let mut solved = shares.concat();
+        solved.sort_unstable();
+        solved
+    }
+}
