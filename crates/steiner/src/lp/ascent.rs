@@ -79,7 +79,7 @@ pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -
     let dual = noted_dual_ascent(graph, digraph.root, &|| effort.interrupted(), &notes);
     effort.spend(dual.map_or(0, |dual| dual.work));
     let mut levels = Levels::new(digraph, WARM_CUTS_MOST_ARCS);
-    levels.grain = if digraph.thins_nests { FIRST_CUT_GRAIN } else { 0.0 };
+    levels.grain = if digraph.is_swept { FIRST_CUT_GRAIN } else { 0.0 };
     for layer in notes.layers_from(digraph.root).unwrap_or_default() {
         levels.add(&layer, 1.0, digraph.toll(layer.sink));
         if !effort.spend(100 + 30 * layer.vertices.len() as u64) {

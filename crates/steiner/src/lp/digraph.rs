@@ -19,8 +19,8 @@ pub struct Digraph {
     pub alive: Vec<bool>,
     /// Whether full components may share arcs and vertices. The dual then prices each of them by itself.
     pub allows_overlaps: bool,
-    /// Whether the LP starts from only some of each nest of long cuts. Sweeps pay for every arc of every row.
-    pub thins_nests: bool,
+    /// Whether it is a fine mesh, whose LP starts from other rows.
+    pub is_swept: bool,
     /// What each edge costs beyond the toll of a leaf.
     pub costs: std::sync::Arc<[Cost]>,
     /// The same without any other toll. Steps and tolerances go by these.
@@ -62,7 +62,7 @@ impl Digraph {
             required: vertices.map(|vertex| graph.is_terminal(vertex)).collect(),
             alive,
             allows_overlaps: false,
-            thins_nests: false,
+            is_swept: false,
             sizes: costs.clone(),
             root_toll: 0,
             with_prizes: None,

@@ -100,7 +100,8 @@ impl Reduction {
 }
 
 fn has_mostly_leaves(network: &Network) -> bool {
-    2 * network.terminals().filter(|&terminal| network.is_leaf(terminal)).count() > network.terminal_count()
+    2 * network.terminals().filter(|&terminal| network.role(terminal).is_site()).count()
+        > network.terminal_count()
 }
 
 /// Little but the degree tests, for a piece that is new.

@@ -19,8 +19,8 @@ use crate::method::{Gap, Method, Pruning, Turn};
 use crate::part::{Part, Size};
 use crate::separator::Regions;
 use crate::tuning::{
-    ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, LEAST_SAVED_ROOT_WORK, SLICE_WORK, TRAILING_UNBEGUN,
-    TURN_SHARE, UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
+    ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, SLICE_WORK, TRAILING_UNBEGUN, TURN_SHARE,
+    UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
 };
 use crate::virtual_edges::VirtualEdges;
 use search::{Context, Cost};
@@ -176,11 +176,7 @@ impl Race {
     /// The search with the cut LP, if its root is worth keeping.
     pub fn long_root(&self) -> Option<&Search> {
         match &self.states[Prover::Search(Engine::Cuts).index()] {
-            State::Search(search)
-                if search.root_work() >= LEAST_SAVED_ROOT_WORK || !self.part.saved_root.is_empty() =>
-            {
-                Some(search)
-            }
+            State::Search(search) if search.is_worth_saving() => Some(search),
             _ => None,
         }
     }

@@ -4,15 +4,16 @@
 //! tree that is finished gives an estimate of the rest.
 
 use super::leader::Estimate;
-use crate::Assurance;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Searcher};
 use crate::evidence::{Condensing, Notes, checks_beside};
 use crate::method::{Gap, Method, Pruning, Turn, Witness, ready};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LONG_SEARCH_FACTOR, UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
+    ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LEAST_SAVED_ROOT_WORK, LONG_SEARCH_FACTOR,
+    UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
 };
+use crate::{Assurance, Technique};
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
 
@@ -55,6 +56,12 @@ impl Search {
 
     pub fn is_at_root(&self) -> bool {
         self.tree.is_none()
+    }
+
+    /// A root that is swept starts afresh.
+    pub fn is_worth_saving(&self) -> bool {
+        let is_swept = self.will_catch_up && self.part.settings().uses(Technique::Sweeps);
+        !is_swept && (self.root_work() >= LEAST_SAVED_ROOT_WORK || !self.part.saved_root.is_empty())
     }
 
     pub fn save_root(&self) -> Option<Vec<u8>> {

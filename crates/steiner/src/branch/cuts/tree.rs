@@ -178,10 +178,12 @@ impl BranchAndCut {
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
         let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
+        let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
+        // Saved cuts lack the arcs that had been ruled out. A mesh would lose most of them, and never get back.
+        let saved = saved.filter(|_| !is_swept);
         let tree = held.tree();
         let mut digraph = self.orient(graph, &tree, saved.as_ref().map(|saved| saved.root), effort);
-        let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
-        digraph.thins_nests = is_swept;
+        digraph.is_swept = is_swept;
         let mut relaxation = match &saved {
             Some(saved) => CutLp::restore(graph, digraph, feeds, saved, effort),
             None => CutLp::new(digraph, feeds, effort),

@@ -8,8 +8,8 @@ use crate::lp::row::{Kind, Row, reduced_costs, tight_along_chains, tight_at_vert
 use crate::lp::visits::Visits;
 use crate::lp::{separate, tour, zero_half};
 use crate::tuning::{
-    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, ZERO_HALF_CREEP,
-    ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, SWEEP_LONGEST_HALVED,
+    ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -88,7 +88,7 @@ impl CutLp {
                 1.0 - (SPARE_MARGIN * self.shortfall).clamp(SPARE_SHORTFALLS[0], SPARE_SHORTFALLS[1]);
             let is_first = self.rounds == 0 && chains.are_long() && digraph.with_prizes.is_some();
             let (widened, skims) = (self.widened_values(), self.is_sweeping());
-            let (values, creep) = widened.as_ref().map_or((values, creep), |widened| (widened, &0.0));
+            let (values, creep) = widened.map_or((values, creep), |widened| (widened, &0.0));
             let tour = tour::Tour {
                 digraph,
                 chains,
@@ -126,31 +126,39 @@ impl CutLp {
 
     /// There are none until the values are close to obeying the plain cuts.
     fn zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
-        if !(self.wants_zero_half || self.allows_zero_half && self.is_focused())
-            || self.rounds < 2
-            || !self.is_nearly_feasible()
-            || self.creep >= ZERO_HALF_CREEP
-            || self.is_sweeping()
-        {
-            return vec![];
-        }
-        self.violated_zero_half_cuts(random, effort)
+        let are_due = match self.is_sweeping() {
+            true => self.allows_zero_half && self.is_well_swept(),
+            false => {
+                (self.wants_zero_half || self.allows_zero_half && self.is_focused())
+                    && self.rounds >= 2
+                    && self.is_nearly_feasible()
+                    && self.creep < ZERO_HALF_CREEP
+            }
+        };
+        if are_due { self.zero_half_cuts_of(&self.rows, &self.values, random, effort) } else { vec![] }
     }
 
-    pub(super) fn violated_zero_half_cuts(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Row> {
+    pub(super) fn zero_half_cuts_of(
+        &self,
+        rows: &[Row],
+        values: &[f64],
+        random: &mut impl Rng,
+        effort: &mut Effort,
+    ) -> Vec<Row> {
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let chains = self.chains.as_deref();
-        let mut tight = tight_at_vertices(&self.digraph, chains, &self.values, self.feeds);
+        let mut tight = tight_at_vertices(&self.digraph, chains, values, self.feeds);
         if let Some(chains) = chains {
-            let rows = self.rows.iter().chain(&tight);
-            tight.extend(tight_along_chains(chains, rows, &self.values, ZERO_HALF_TIGHT_SLACK));
+            let rows = rows.iter().chain(&tight);
+            tight.extend(tight_along_chains(chains, rows, values, ZERO_HALF_TIGHT_SLACK));
         }
-        let others = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
+        let others = rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
+        let others = others.filter(|row| !self.is_sweeping() || row.arcs().len() < SWEEP_LONGEST_HALVED);
         effort.spend(60 * tight.len() as u64);
         let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
         let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
         let rows: Vec<_> = others.chain(&tight).collect();
-        zero_half::violated_cuts(&rows, &self.values, most_arcs, random, effort)
+        zero_half::violated_cuts(&rows, values, most_arcs, random, effort)
     }
 }

@@ -27,6 +27,11 @@ pub(super) fn chains_of(digraph: &mut Digraph, feeds: bool) -> Option<Chains> {
     Some(chains)
 }
 
+/// Sweeps have an ascent of their own, and need no rows about junctions.
+fn is_swept(digraph: &Digraph, chains: Option<&Chains>) -> bool {
+    digraph.is_swept && chains.is_some_and(|chains| !chains.are_long())
+}
+
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
     pub fn new(mut digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
@@ -36,6 +41,7 @@ impl CutLp {
         let is_paid = 2.0 * toll.as_ref().map_or(0.0, |row| row.dual) >= digraph.root_toll as f64;
         let rows = match &digraph.with_prizes {
             _ if is_paid && chains.as_ref().is_some_and(Chains::are_long) => vec![],
+            _ if digraph.root_toll == 0 && is_swept(&digraph, chains.as_ref()) => vec![],
             Some(graph) => ascent::cuts_round_sites(graph, &digraph, effort),
             None => ascent::first_cuts(&digraph, effort),
         };
@@ -85,7 +91,7 @@ impl CutLp {
             rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
         let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
-        if chains.is_some() {
+        if chains.is_some() && !is_swept(&digraph, chains.as_ref()) {
             let add = || rows.extend(at_plain_junctions(&digraph, chains.as_ref(), feeds));
             search::with_room(JUNCTION_ROW_BYTES_PER_EDGE * digraph.edge_count(), add);
         }
@@ -119,7 +125,8 @@ impl CutLp {
     /// Takes a good tree as the first guess at the values.
     pub fn start_from(&mut self, graph: &Graph, tree: &Tree) {
         let gap = tree.cost as f64 - self.digraph.tolls() - self.rows.iter().map(|row| row.dual).sum::<f64>();
-        let is_cold = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_))).nth(1).is_none();
+        let is_cold = self.rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_))).nth(1).is_none()
+            && !is_swept(&self.digraph, self.chains.as_deref());
         self.steps.expect_gap(
             gap / self.digraph.sinks.len() as f64 * if is_cold { COLD_TYPICAL_DUAL } else { 1.0 },
         );

@@ -1,14 +1,13 @@
 //! What an LP remembers between the calls of a round.
 
-use crate::graph::Vertex;
-use crate::lp::digraph::Arc;
 use crate::lp::gradient::Run;
-use crate::lp::mending::Districts;
+use crate::lp::mesh::MeshLp;
 use crate::lp::row::Row;
 use crate::lp::visits::Visits;
-use rustc_hash::FxHashSet;
+use crate::share::Background;
 use search::tasks::Block;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 
 pub(super) struct Abroad {
     pub(super) map: Block,
@@ -18,16 +17,32 @@ pub(super) struct Abroad {
     pub flow_work: AtomicU64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Sweeping {
-    pub(super) order: std::sync::Arc<[Arc]>,
     /// Those of this round that are over.
     pub(super) runs: u32,
-    pub(super) districts: Districts,
-    /// The sinks whose last growths found cuts.
-    pub(super) restless: FxHashSet<Vertex>,
-    /// For each arc, from 1 if it has no reduced cost down to 0. Only a tight arc stands in the way of a new cut's price.
-    pub(super) tightness: std::sync::Arc<[f32]>,
+    /// It is made from the rows when it is first needed. From then on those only show what its last round left.
+    pub(super) mesh: Option<Box<MeshLp>>,
+    pub(super) ahead: Option<Ahead>,
+    /// How many of the rows it knows.
+    pub(super) known: usize,
+    /// What flows take the values to be.
+    pub(super) widths: Option<Vec<f64>>,
+}
+
+/// A mesh that has begun its next round on other threads.
+pub(super) struct Ahead {
+    /// Has it come back after this run.
+    pub(super) is_wanted: Arc<AtomicBool>,
+    /// With its work.
+    pub(super) task: Mutex<Background<(Box<MeshLp>, u64)>>,
+}
+
+/// A copy goes on from the rows.
+impl Clone for Sweeping {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 /// The rows that the values violate, as far as they have been found.

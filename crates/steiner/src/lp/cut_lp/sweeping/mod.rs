@@ -3,42 +3,38 @@
 //! The creep is their clock. It shrinks with each run, and the stiffness and all tolerances follow it. Should it run out
 //! before the root has ruled out much of the mesh, the gradient steps take over. See `journal/sweeps.md`.
 
+mod clock;
 #[cfg(test)]
 mod tests;
 
 use super::CutLp;
-use super::state::{Round, Sweeping};
+use super::state::{Ahead, Round, Sweeping};
 use crate::effort::Effort;
 use crate::lp::chains::Chains;
-use crate::lp::growth::Widths;
-use crate::lp::projection::{Projection, arcs_by_place};
-use crate::lp::row::{Kind, Row, at_plain_junctions};
+use crate::lp::gradient::Steps;
+use crate::lp::mesh::MeshLp;
+use crate::lp::row::at_plain_junctions;
+use crate::share::{Background, lock};
 use crate::tuning::{
-    GROWTH_RETRY_CHANCE, LEAST_DUAL_SHARE, SWEEP_CREEP_FACTOR, SWEEP_FIRST_CREEP, SWEEP_FIRST_STIFFNESS,
-    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING, SWEEP_LAST_CREEP,
-    SWEEP_LATE_CREEP, SWEEP_NEGLIGIBLE, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_SETTLED_POWER,
-    SWEEP_STIFFNESS_POWER, SWEEP_SUPPLE_SHARE, SWEEP_TIGHT_COST, SWEEP_ZERO_HALF_PERIOD, SWEEPS_PER_RUN,
+    LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_FIRST_CREEP, SWEEP_FLOW_LEEWAY,
+    SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_MOST_RUNS_AHEAD, SWEEP_RUNS_PER_ROUND,
+    SWEEP_SETTLED_CREEP, SWEEP_ZERO_HALF_RUN,
 };
-use rand::{Rng, SeedableRng};
+use clock::Clock;
+use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 impl CutLp {
-    /// For a root that has yet to take a step, or has just been restored.
+    /// For a root that has yet to take a step.
     pub fn begin_sweeping(&mut self) {
-        let creep = if self.rounds == 0 { SWEEP_FIRST_CREEP } else { self.creep };
-        let Some(chains) = self.chains.as_ref().filter(|it| !it.are_long() && creep >= SWEEP_LAST_CREEP)
-        else {
-            return;
-        };
+        let Some(chains) = self.chains.as_ref().filter(|it| !it.are_long()) else { return };
         // Sweeps keep no order along a chain, so its points become junctions, with feeds.
         if chains.long_ones().next().is_some() {
-            let chains = Chains::new(&self.digraph, false);
-            self.rows.retain(|row| row.dual > 0.0 || !matches!(row.kind, Kind::Feed(_) | Kind::Balance(_)));
-            self.rows.extend(at_plain_junctions(&self.digraph, Some(&chains), self.feeds));
-            self.chains = Some(chains.into());
+            self.chains = Some(Chains::new(&self.digraph, false).into());
         }
-        let order = arcs_by_place(&self.digraph).into();
-        (self.creep, self.sweeping) = (creep, Some(Sweeping { order, ..Sweeping::default() }));
+        (self.creep, self.sweeping) = (SWEEP_FIRST_CREEP, Some(Sweeping::default()));
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -56,10 +52,8 @@ impl CutLp {
     }
 
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
-    pub(super) fn widened_values(&self) -> Option<Vec<f64>> {
-        let stretch = 1.0 + SWEEP_FLOW_LEEWAY * self.creep.sqrt();
-        let width = |(arc, value): (usize, &f64)| value * stretch + SWEEP_FLOW_WIDENING * self.widening(arc);
-        self.is_sweeping().then(|| self.values.iter().enumerate().map(width).collect())
+    pub(super) fn widened_values(&self) -> Option<&Vec<f64>> {
+        self.sweeping.as_ref()?.widths.as_ref()
     }
 
     /// By how much a row about one vertex must be violated to be added.
@@ -67,111 +61,109 @@ impl CutLp {
         if self.is_sweeping() { SWEEP_FLOW_LEEWAY * self.creep.sqrt() } else { self.creep / 8.0 }
     }
 
-    #[inline]
-    fn widening(&self, arc: usize) -> f64 {
-        let tightness = self.sweeping.as_ref().and_then(|sweeping| sweeping.tightness.get(arc));
-        self.creep.sqrt() * tightness.map_or(1.0, |&tightness| tightness.into())
-    }
-
     /// A round, or the rest of one: flows, some runs with cheaper searches between them, and a supple run, in which the
     /// bound catches up. Returns false if it has paused.
     pub(super) fn seek_and_sweep(&mut self, effort: &mut Effort) -> bool {
         if self.is_swept_out() {
             // Steps of the usual size would throw the duals far off.
+            self.steps = Steps::new(&self.rows);
             (self.sweeping, self.steps.dual_share) = (None, LEAST_DUAL_SHARE);
+            self.rows.extend(at_plain_junctions(&self.digraph, self.chains.as_deref(), self.feeds));
             return self.go_on(effort);
         }
         let until = effort.spent().saturating_add(self.quota);
-        let all = SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0);
-        while let Some(Sweeping { runs, .. }) = self.sweeping
-            && runs < all
-            && !effort.interrupted()
-        {
-            if effort.spent() > until || !self.seek_for_run(runs, effort) {
-                return false;
-            }
-            self.sweep(1.0, effort);
-            self.creep *= SWEEP_CREEP_FACTOR;
-            self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs += 1);
-        }
-        if self.is_well_swept() {
-            self.sweep(SWEEP_SUPPLE_SHARE, effort);
-        }
-        self.sweeping.iter_mut().for_each(|sweeping| sweeping.runs = 0);
-        // Each round leaves other reduced costs, which rule out other arcs at the same gap.
-        self.last_gap = f64::INFINITY;
-        (self.rounds, self.saddle_value, self.round) = (self.rounds + 1, self.lagrangian(effort), Round::Due);
-        self.assert_invariants();
-        true
-    }
-
-    /// Returns false if it has paused.
-    fn seek_for_run(&mut self, run: u32, effort: &mut Effort) -> bool {
         if let Some(violated) = self.take_violated() {
             let violated = self.seek(violated, effort);
             self.add(violated);
         }
-        if !matches!(self.round, Round::Separated(_)) {
+        let is_due = matches!(self.round, Round::Separated(_));
+        let Some((mut mesh, mut runs)) = is_due.then(|| self.take_mesh(effort)).flatten() else {
             return false;
+        };
+        let (all, size) = (SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0), self.usual_size());
+        while runs < all && !effort.interrupted() {
+            // They need values with little noise.
+            let is_calm = self.creep < SWEEP_SETTLED_CREEP / 2.0 && runs == SWEEP_ZERO_HALF_RUN;
+            if is_calm && self.allows_zero_half {
+                let random = &mut Pcg64Mcg::from_rng(&mut self.random);
+                let (rows, values) =
+                    effort.beside(|effort| mesh.fractional_rows(effort), |_| mesh.widths(1.0, 0.0));
+                mesh.add(&self.zero_half_cuts_of(&rows, &values, random, effort), effort);
+            }
+            let clock = Clock { creep: self.creep, size };
+            // The first values are a tree's.
+            if runs > 0 || self.rounds > 0 {
+                clock.seek_cuts(&mut mesh, &mut self.random, effort);
+            }
+            clock.run(&mut mesh, effort);
+            (self.creep, runs) = (self.creep * SWEEP_CREEP_FACTOR, runs + 1);
+            if runs < all && effort.spent() > until {
+                self.sweeping =
+                    Some(Sweeping { runs, mesh: Some(mesh), known: self.rows.len(), ..Sweeping::default() });
+                return false;
+            }
         }
-        if run == 0 && self.rounds > 0 {
-            self.purge(effort);
+        if self.is_well_swept() {
+            Clock { creep: self.creep, size }.supple_run(&mut mesh, effort);
         }
-        // They need values with little noise.
-        let is_calm =
-            run == 0 || self.creep < SWEEP_SETTLED_CREEP / 2.0 && run.is_multiple_of(SWEEP_ZERO_HALF_PERIOD);
-        if is_calm && self.allows_zero_half && self.is_well_swept() {
-            let random = &mut Pcg64Mcg::from_rng(&mut self.random);
-            self.rows.extend(self.violated_zero_half_cuts(random, effort));
-        }
-        // The first values are a tree's.
-        if run > 0 || self.rounds > 0 {
-            self.renew_cuts(effort);
-        }
+        self.end_round(mesh, size, effort);
         true
     }
 
-    /// Swaps the cuts that have had no price for two runs for those that growths find.
-    fn renew_cuts(&mut self, effort: &mut Effort) {
-        let (digraph, values, enough) =
-            (&self.digraph, &self.values, 1.0 - SWEEP_GROWTH_LEEWAY * self.creep.sqrt());
-        let widths = Widths::new(digraph, |arc| values[arc] + SWEEP_GROWTH_WIDENING * self.widening(arc));
-        let chance = if self.is_well_swept() { GROWTH_RETRY_CHANCE } else { 1.0 };
-        let (Some(Sweeping { districts, restless, .. }), rows) = (&mut self.sweeping, &mut self.rows) else {
-            return;
+    /// With all that has happened since its last run, and the runs that this round has had. `None` after an interruption.
+    fn take_mesh(&mut self, effort: &mut Effort) -> Option<(Box<MeshLp>, u32)> {
+        let Self { sweeping, digraph, feeds, rows, values, creep, .. } = self;
+        let sweeping = sweeping.as_mut()?;
+        if let Some(Ahead { is_wanted, task }) = &sweeping.ahead {
+            is_wanted.store(true, Relaxed);
+            let (mesh, work) = lock(task).wait(&|| effort.interrupted())?;
+            (sweeping.mesh, sweeping.runs, *creep) = (Some(mesh), 1, *creep * SWEEP_CREEP_FACTOR);
+            effort.spend(work);
+        }
+        let Sweeping { runs, mesh, known, .. } = std::mem::take(sweeping);
+        // A decision may have made another sink.
+        let Some(mut mesh) = mesh.filter(|mesh| mesh.sink_count() == digraph.sinks.len()) else {
+            let new = || Box::new(MeshLp::new(digraph, *feeds, rows, values, effort));
+            let mesh = search::with_room(MESH_BYTES_PER_EDGE * digraph.edge_count(), new)?;
+            return Some((mesh, 0));
         };
-        let mended = districts.mend((&widths, values), rows, enough, &mut self.random, effort);
-        let sinks =
-            digraph.sinks.iter().filter(|sink| restless.contains(sink) || self.random.random_bool(chance));
-        let sinks = Vec::from_iter(sinks.copied());
-        let drop_idle = |_: &mut Effort| {
-            rows.retain_mut(|row| {
-                let Kind::Cut(_) = row.kind else { return true };
-                row.idle = if row.dual == 0.0 { row.idle + 1 } else { 0 };
-                row.idle < 2
-            });
-        };
-        let (grown, ()) = effort.beside(|effort| widths.narrow_cuts(&sinks, enough, effort), drop_idle);
-        *restless = grown.iter().filter_map(Row::sink).collect();
-        rows.extend(grown.into_iter().chain(mended));
+        mesh.keep_up_with(digraph, *feeds, effort);
+        mesh.add(&rows[known..], effort);
+        Some((mesh, runs))
     }
 
-    /// A run with this share of the stiffness. A stiff one moves the duals quickly, and leaves noise in them.
-    fn sweep(&mut self, share: f64, effort: &mut Effort) {
-        let decay = (self.creep / SWEEP_FIRST_CREEP).powf(SWEEP_STIFFNESS_POWER)
-            * (self.creep / SWEEP_SETTLED_CREEP).min(1.0).powf(SWEEP_SETTLED_POWER);
-        let (stiffness, negligible) =
-            (SWEEP_FIRST_STIFFNESS * self.usual_size() * decay, SWEEP_NEGLIGIBLE * self.creep);
-        let Some(Sweeping { order, tightness, .. }) =
-            self.sweeping.as_mut().filter(|_| !effort.interrupted())
-        else {
-            return;
-        };
-        let projection =
-            Projection { digraph: &self.digraph, order, stiffness: share * stiffness, negligible };
-        let reduced = projection.run(SWEEPS_PER_RUN, &mut self.rows, &mut self.values, effort);
-        let of = |reduced: &f64| (1.0 - reduced / (SWEEP_TIGHT_COST * stiffness)).clamp(0.0, 1.0) as f32;
-        *tightness = reduced.iter().map(of).collect();
+    /// Takes the mesh's values and rows. With threads to spare it goes on while those are judged, which is mostly serial.
+    fn end_round(&mut self, mut mesh: Box<MeshLp>, size: f64, effort: &mut Effort) {
+        let [leeway, widening] =
+            [SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING].map(|share| share * self.creep.sqrt());
+        let (rows, [values, widths]) = effort.beside(
+            |effort| mesh.rows(&self.digraph, effort),
+            |_| [mesh.widths(1.0, 0.0), mesh.widths(1.0 + leeway, widening)],
+        );
+        let mut sweeping = Sweeping { known: rows.len(), widths: Some(widths), ..Sweeping::default() };
+        if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && SWEEP_MOST_RUNS_AHEAD > 0 {
+            let (clock, mut random) =
+                (Clock { creep: self.creep, size }, Pcg64Mcg::from_rng(&mut self.random));
+            let (is_wanted, threads) = (Arc::new(AtomicBool::new(false)), effort.threads());
+            let flag = is_wanted.clone();
+            let task = Background::start(move |stop| {
+                let stopped = || stop.load(Relaxed);
+                let effort = &mut Effort::new(u64::MAX, &stopped).on_threads(threads);
+                for _ in (0..SWEEP_MOST_RUNS_AHEAD).take_while(|&run| run == 0 || !flag.load(Relaxed)) {
+                    clock.seek_cuts(&mut mesh, &mut random, effort);
+                    clock.run(&mut mesh, effort);
+                }
+                (mesh, effort.spent())
+            });
+            sweeping.ahead = Some(Ahead { is_wanted, task: Mutex::new(task) });
+        } else {
+            sweeping.mesh = Some(mesh);
+        }
+        (self.sweeping, self.rows, self.values) = (Some(sweeping), rows, values);
+        // Each round leaves other reduced costs, which rule out other arcs at the same gap.
+        self.last_gap = f64::INFINITY;
+        (self.rounds, self.saddle_value, self.round) = (self.rounds + 1, self.lagrangian(effort), Round::Due);
+        self.assert_invariants();
     }
 
     /// Of the arcs in use.

@@ -1,17 +1,16 @@
 //! Sweeps, growths and mending, against brute force and against the gradient steps.
 
+use crate::aside::Aside;
 use crate::bound::Direction;
+use crate::branch::Engine;
 use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Role};
 use crate::heuristic::quick_tree;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
-use crate::lp::growth::Widths;
-use crate::lp::mending::Districts;
-use crate::lp::row::{Kind, Row};
 use crate::lp::tests::grid;
-use crate::part::Size;
-use crate::{Assurance, Instance, Settings, Technique};
+use crate::part::{Part, Size};
+use crate::{Assurance, Instance, Settings, Technique, bare_search};
 use local::{Options, Outcome};
 use oracle::Case;
 use rand::{Rng, SeedableRng};
@@ -37,14 +36,25 @@ fn mesh(side: u32, sites: u32, seed: u64) -> (Case, Graph) {
     (Case { vertices, edges: triples, terminals, decimals: 0 }, graph)
 }
 
+fn digraph(graph: &Graph) -> Digraph {
+    let mut digraph = Digraph::new(graph, 0).with_leaves(graph);
+    digraph.is_swept = true;
+    digraph
+}
+
+fn swept(graph: &Graph, feeds: bool, effort: &mut Effort) -> CutLp {
+    let mut relaxation = CutLp::new(digraph(graph), feeds, effort);
+    relaxation.start_from(graph, &quick_tree(graph).unwrap());
+    relaxation.begin_sweeping();
+    relaxation
+}
+
 #[test]
 fn sweeps_lose_no_optimum_and_nearly_always_reach_it() {
     let mut reached = 0;
     for seed in 0..100 {
         let ((case, graph), effort) = (mesh(8, 6, seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
-        let mut relaxation = CutLp::new(Digraph::new(&graph, 0).with_leaves(&graph), true, effort);
-        relaxation.start_from(&graph, &quick_tree(&graph).unwrap());
-        relaxation.begin_sweeping();
+        let mut relaxation = swept(&graph, true, effort);
         (relaxation.allows_zero_half, relaxation.quota) = (true, [u64::MAX, 5000, 0][seed as usize % 3]);
         let (optimum, mut bound) = (case.optimum().unwrap(), 0);
         while relaxation.is_sweeping() {
@@ -58,38 +68,53 @@ fn sweeps_lose_no_optimum_and_nearly_always_reach_it() {
 }
 
 #[test]
-fn every_grown_or_mended_cut_parts_its_sink_from_the_root_and_is_violated() {
-    let mut counts = [0; 4];
-    for seed in 0..40 {
-        let ((_, graph), random) = (mesh(20, 25, seed), &mut Pcg64Mcg::seed_from_u64(seed));
-        let (mut digraph, effort) =
-            (Digraph::new(&graph, 0).with_leaves(&graph), &mut Effort::new(u64::MAX, &|| false));
-        let (mut cuts, mut districts) = (Vec::<Row>::new(), Districts::default());
-        for (generation, count) in counts.iter_mut().enumerate() {
-            digraph.alive.iter_mut().for_each(|is_alive| *is_alive &= random.random_bool(0.95));
-            digraph.compact();
-            cuts.iter_mut().for_each(|cut| cut.drop_dead_arcs(&digraph.alive));
-            let values = Vec::from_iter(digraph.alive.iter().map(|_| 0.7 * random.random::<f64>().powi(8)));
-            let widths = Widths::new(&digraph, |arc| values[arc]);
-            cuts = match generation {
-                0 => widths.narrow_cuts(&digraph.sinks, 0.99, effort),
-                _ => districts.mend((&widths, &values), &cuts, 0.99, random, effort),
-            };
-            for cut in &mut cuts {
-                let (Kind::Cut(sink), mut lengths) = (cut.kind, vec![0; values.len()]) else {
-                    panic!("{cut:?}")
+fn every_cut_parts_its_sink_from_the_root_while_arcs_die_and_vertices_are_decided() {
+    let mut count = 0;
+    for seed in 0..12 {
+        let ((_, graph), effort) = (mesh(24, 30, seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        let (mut relaxation, random) =
+            (swept(&graph, seed % 4 < 3, effort), &mut Pcg64Mcg::seed_from_u64(seed));
+        let inside = quick_tree(&graph).unwrap().vertices(&graph);
+        for round in 0..4 {
+            relaxation.improve(effort);
+            for cut in relaxation.rows.iter().step_by(3) {
+                let (Some(sink), mut lengths) = (cut.sink(), vec![0; relaxation.values.len()]) else {
+                    continue;
                 };
                 cut.arcs().iter().for_each(|&arc| lengths[arc as usize] += 1);
-                let crossings = digraph.distances(&[0], Direction::Along, &lengths, u64::MAX)[sink as usize];
-                assert!(
-                    crossings > 0 && !lengths.contains(&2) && cut.slack(&values) < 0.0,
-                    "seed {seed}: {cut:?}"
-                );
-                (cut.dual, *count) = (1.0, *count + 1);
+                let crossings = relaxation.digraph.distances(&[sink], Direction::Against, &lengths, 0)[0];
+                assert!(crossings > 0 && !lengths.contains(&2), "seed {seed}: {cut:?}");
+                count += 1;
+            }
+            for vertex in
+                (0..20).map(|_| random.random_range(1..24 * 24)).filter(|&at| round == 2 || !inside[at])
+            {
+                relaxation.decide(vertex as u32, inside[vertex]);
             }
         }
     }
-    assert!(counts.iter().all(|&count| count > 50), "{counts:?}");
+    assert!(count > 1000, "{count}");
+}
+
+#[test]
+fn a_root_that_was_saved_late_gets_as_far_as_a_cold_one() {
+    let ((_, graph), effort) = (mesh(50, 100, 0), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+    let mut relaxation = swept(&graph, true, effort);
+    for room in [1 << 20, 1 << 20, 200, 200] {
+        relaxation.improve(effort);
+        relaxation.evaluate(&graph, relaxation.saddle_value as u64 + room, &Default::default(), effort);
+    }
+    let [cold, resumed] = [vec![], relaxation.save(&graph).encode()].map(|saved| {
+        let first = bare_search(graph.clone(), Settings::default()).part.clone();
+        let part = Part::new(graph.clone(), quick_tree(&graph).unwrap().edges, first.settings, first.solver);
+        let part = Part { saved_root: saved.into(), ..part };
+        let (mut searcher, mut bound) = (Engine::Cuts.searcher(part.into(), Default::default()), 0);
+        searcher.jump(&[]);
+        let context = &mut search::Unheeded(|| false);
+        searcher.expand(&mut Aside(context, |raised: u64| bound = raised.max(bound)), 100_000_000);
+        bound
+    });
+    assert!(cold > 100 * TOLL && resumed == cold, "{cold} and {resumed}");
 }
 
 #[test]
