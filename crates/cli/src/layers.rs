@@ -120,8 +120,12 @@ impl Opened {
 
     /// The answer to this very instance that it holds, as such or as a plan. Of several it is the last.
     pub fn own_answer(&self, input: &Input) -> Option<Answer> {
-        let mut answers = self.answers();
-        if !self.is_answer() {
+        self.own_among(self.answers(), input)
+    }
+
+    /// The same, given its [`Self::answers`].
+    pub fn own_among(&self, mut answers: Vec<Answer>, input: &Input) -> Option<Answer> {
+        if answers.is_empty() && !self.is_answer() {
             // A plan with no places on Earth cannot be read as one, and is refused later.
             answers.extend(
                 self.drawing().ok().and_then(|plan| input.loaded.atlas(&input.bytes).ok()?.answer_of(&plan)),

@@ -131,16 +131,17 @@ impl PlanFiles {
         }
         let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
         let has_bill = |plan: &Plan| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
-        match plan.filter(|plan| answer.edges.is_some() && has_bill(plan)) {
+        match plan.as_ref().filter(|plan| answer.edges.is_some() && has_bill(plan)) {
             _ if as_json => show::json(answer)?,
             Some(plan) => {
                 // Along roads, vertex numbers tell a planner nothing.
                 answer.edges.iter().filter(|_| !is_of_roads).try_for_each(|edges| show::edges(edges))?;
-                show_bill(&plan)?;
+                show_bill(plan)?;
                 show::answer(&Answer { edges: None, ..answer.clone() })?;
             }
             None => show::answer(answer)?,
         }
+        maps::drop_aside(plan);
         output::sync_standard_output()?;
         written
     }

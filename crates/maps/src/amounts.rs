@@ -1,19 +1,32 @@
 //! Sums of money, between the forms that they take.
 
 use api::Decimal;
+use rayon::prelude::*;
 use steiner::format::Amount;
 
+const LEAST_PER_THREAD: usize = 256;
+
+/// On all threads.
+pub fn sum(amounts: &[&Amount]) -> Amount {
+    let sums = amounts.par_chunks(LEAST_PER_THREAD).map(|some| some.iter().copied().sum::<Amount>());
+    Vec::from_par_iter(sums).iter().sum()
+}
+
 /// Only the running total is rounded, so each is within one unit of the last place, and no cent is lost.
-pub fn apportion(shares: Vec<f64>, total: Amount) -> impl Iterator<Item = Amount> {
+pub fn apportion(shares: Vec<f64>, total: Amount) -> Vec<Amount> {
     let (places, last) = (total.places().max(2) as usize, shares.iter().rposition(|&share| share > 0.0));
-    let (mut sum, mut paid, most) = (0.0, Amount::default(), float(&total));
-    let pay = move |(number, share): (usize, f64)| {
-        sum += share;
+    let (mut sums, most) = (shares, float(&total));
+    (1..sums.len()).for_each(|number| sums[number] += sums[number - 1]);
+    let due = |number: usize| {
+        let sum = sums[number] + 0.0;
         let due = Amount::parse(&format!("{sum:.places$}")).filter(|_| sum < most && Some(number) < last);
-        let due = due.map_or_else(|| total.clone(), |due| due.min(total.clone()));
-        Amount::parse(&due.change_from(&std::mem::replace(&mut paid, due.clone()))).unwrap_or_default()
+        due.map_or_else(|| total.clone(), |due| due.min(total.clone()))
     };
-    shares.into_iter().enumerate().map(pay)
+    let pay = |number: usize| {
+        Amount::parse(&due(number).change_from(&number.checked_sub(1).map(due).unwrap_or_default()))
+            .unwrap_or_default()
+    };
+    (0..sums.len()).into_par_iter().with_min_len(LEAST_PER_THREAD).map(pay).collect()
 }
 
 pub(crate) fn decimal(amount: &Amount) -> Option<Decimal> {

@@ -3,9 +3,11 @@
 //! It refuses early what cannot fit. A peer does not rely on it, and holds the whole process to a limit.
 
 use crate::error::ImportError;
-use crate::parallel::try_in_order;
+use crate::parallel::{in_order, try_in_order};
 use std::cell::Cell;
 
+/// What one item may take on another thread, before it is asked for.
+const ADVANCE_BYTES: u64 = 1 << 18;
 const STEP_BYTES: u64 = 1 << 20;
 /// A grant is asked for again this often, even if it is large enough.
 const REQUESTS_PER_LOOK: u32 = 256;
@@ -41,6 +43,23 @@ impl<'a> Budget<'a> {
         work: impl Fn(&'i I) -> Result<T, E> + Sync,
     ) -> impl Iterator<Item = Result<T, ImportError>> {
         try_in_order(items, work).map(|outcome| self.go_on().and(outcome.map_err(E::into)))
+    }
+
+    /// The same, for work that spends. An item that needs more than a small advance, or fails, is done again in its turn.
+    pub(crate) fn map_spending<'i, I: Sync, T: Send>(
+        &self,
+        items: &'i [I],
+        work: impl Fn(&'i I, &Budget) -> Result<T, ImportError> + Copy + Sync,
+    ) -> impl Iterator<Item = Result<T, ImportError>> {
+        let ahead = move |item| {
+            let advance = Budget::new(&|bytes| bytes <= ADVANCE_BYTES);
+            advance.granted.set(ADVANCE_BYTES);
+            work(item, &advance).ok().map(|made| (made, advance.spent.get() as usize))
+        };
+        items.iter().zip(in_order(items, ahead)).map(move |(item, made)| match made {
+            Some((made, spent)) => self.spend(spent).map(|()| made),
+            None => work(item, self),
+        })
     }
 
     /// For what is held until the end.

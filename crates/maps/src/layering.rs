@@ -2,8 +2,8 @@
 
 /// From the bottom up. A module may use itself and those before it.
 const LAYERS: &[&str] = &[
-    "error", "parallel", "budget", "earth", "amounts", "read", "join", "price", "roads", "model", "towns",
-    "plan", "import", "variant", "curve", "generate",
+    "error", "hashing", "parallel", "budget", "earth", "amounts", "read", "join", "price", "roads", "model",
+    "towns", "plan", "import", "variant", "curve", "generate",
 ];
 
 #[test]

@@ -13,6 +13,7 @@ pub mod curve;
 mod earth;
 mod error;
 pub mod generate;
+mod hashing;
 mod import;
 mod join;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use error::ImportError;
 pub use import::{Import, Imported};
 pub use model::legend::is_of_roads;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
+pub use parallel::drop_aside;
 pub use plan::Atlas;
 pub use read::gis;
 pub use read::table::{DecimalMark, Hints, Renames};

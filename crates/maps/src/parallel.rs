@@ -3,6 +3,8 @@
 use rayon::prelude::*;
 
 const ITEMS_AHEAD_PER_THREAD: usize = 256;
+const ITEMS_PER_CHUNK: usize = 1024;
+const CHUNKS_AHEAD_PER_THREAD: usize = 8;
 
 /// Few are made ahead of their turn, so they take little memory, and a reader may stop early.
 pub fn in_order<'a, I: Sync, T: Send>(
@@ -23,6 +25,31 @@ pub fn try_in_order<'a, I: Sync, T: Send, E: Send>(
     })
 }
 
+/// The same as [`in_order`], for items so small that the reader should see only what is made of many.
+pub fn in_chunks<'a, I: Sync, T: Send>(
+    items: &'a [I],
+    work: impl Fn(&'a [I]) -> T + Sync,
+) -> impl Iterator<Item = T> {
+    let batches = items.chunks(ITEMS_PER_CHUNK * ahead(CHUNKS_AHEAD_PER_THREAD));
+    batches.flat_map(move |batch| Vec::from_par_iter(batch.par_chunks(ITEMS_PER_CHUNK).map(&work)))
+}
+
+/// Freeing millions of small blocks takes a good part of a second, and nobody need wait for it.
+pub fn drop_aside(value: impl Send + 'static) {
+    if rayon::current_num_threads() > 1 {
+        rayon::spawn(move || drop(value));
+    }
+}
+
+/// So many items are made at once.
+pub fn batch_size() -> usize {
+    ahead(ITEMS_AHEAD_PER_THREAD)
+}
+
+fn ahead(per_thread: usize) -> usize {
+    1 + per_thread * (rayon::current_num_threads() - 1)
+}
+
 fn batches<I>(items: &[I]) -> impl Iterator<Item = &[I]> {
-    items.chunks(1 + ITEMS_AHEAD_PER_THREAD * (rayon::current_num_threads() - 1))
+    items.chunks(batch_size())
 }

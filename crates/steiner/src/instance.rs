@@ -297,7 +297,9 @@ impl Instance {
         let (mut plan, mut stated) = (Vec::new(), Vec::new());
         for &(from, to, ref cost) in edges {
             stated.push((from, to, cost.plus(self.tolls.between(from, to))));
-            let ends = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated));
+            let edge = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated));
+            let ends =
+                edge.and_then(|_| Some([self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?]));
             plan.push(ends.ok_or_else(|| WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() })?);
         }
         self.check_shape(&plan)?;
@@ -352,15 +354,12 @@ impl Instance {
     }
 
     /// Its ends in the graph.
-    fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<[Vertex; 2]> {
-        let found = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
-        let mut ends = found;
+    /// The first of the file's edges between these two numbers that has this stated cost.
+    pub fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<EdgeId> {
+        let mut ends = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
         ends.sort_by_key(|&end| self.graph.neighbours(end).len());
-        self.graph
-            .neighbours(ends[0])
-            .iter()
-            .any(|next| next.vertex == ends[1] && self.stated_cost(next.edge) == *cost)
-            .then_some(found)
+        let parallel = self.graph.neighbours(ends[0]).iter().filter(|next| next.vertex == ends[1]);
+        parallel.map(|next| next.edge).filter(|&edge| self.stated_cost(edge) == *cost).min()
     }
 }
 

@@ -64,21 +64,26 @@ struct Claim {
 
 pub fn run(args: Args) -> Result<Exit> {
     // The solver's reader only names what is wrong with a file. All numbers are the checker's.
-    let Input { loaded: Loaded::Steiner(_), bytes, name, .. } =
-        Input::read(&args.file, input::any_rounding())?
-    else {
-        bail!("{}: a synthetic tree has no edges to check", args.file.display());
+    let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
+    let ensure_graph = || match Loaded::parse(&bytes, input::any_rounding())? {
+        Loaded::Steiner(_) => Ok(()),
+        _ => bail!("a synthetic tree has no edges to check"),
     };
-    let read = || input::read_answer(&std::fs::read(&args.answer)?, &name, |claim: &Claim| &claim.name);
-    let claim = read().with_context(|| args.answer.display().to_string())?;
-    let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
-    let proof = args.certificate.as_ref().map(open).transpose()?;
-    let proof = proof.map(|proof| (BufReader::new(proof), args.threads.count()));
-    let checked = match claim.status {
-        Some(Status::Infeasible) => judge_infeasible(&bytes, &claim, proof),
-        _ => judge(&bytes, &claim, proof),
+    let check = || {
+        let (_, bytes) = steiner::format::start::split(&bytes);
+        let read = || input::read_answer(&std::fs::read(&args.answer)?, &name, |claim: &Claim| &claim.name);
+        let claim = read().with_context(|| args.answer.display().to_string())?;
+        let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
+        let proof = args.certificate.as_ref().map(open).transpose()?;
+        let proof = proof.map(|proof| (BufReader::new(proof), args.threads.count()));
+        anyhow::Ok(match claim.status {
+            Some(Status::Infeasible) => judge_infeasible(bytes, &claim, proof),
+            _ => judge(bytes, &claim, proof),
+        })
     };
-    let (verdict, message) = checked.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
+    let (graph, checked) = rayon::join(ensure_graph, check);
+    graph.with_context(|| args.file.display().to_string())?;
+    let (verdict, message) = checked?.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
     match verdict {
         Outcome::Wrong => eprintln!("wrong: {message}"),
         _ if args.json => {}

@@ -61,7 +61,9 @@ pub fn run(args: Args) -> Result<Exit> {
     let comparison = Comparison::new(&a, &b, &Budget::unlimited())?;
     args.geojson.iter().try_for_each(|path| output::write(path, |out| comparison.write_geojson(out)))?;
     args.gpkg.iter().try_for_each(|path| output::write(path, |out| comparison.write_geopackage(out)))?;
-    show_changes(&comparison, args.json).map(|()| Exit::Done)
+    show_changes(&comparison, args.json)?;
+    maps::drop_aside((a, b, comparison));
+    Ok(Exit::Done)
 }
 
 fn tabulate(files: &[Opened], args: &Args) -> Result<()> {

@@ -27,10 +27,17 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Exit> {
     let given = Opened::new(&args.answer)?;
     output::ensure_usable(args.plan_files.paths(), &[&args.file, &given.path])?;
-    let input = Input::read(&args.file, input::any_rounding())?;
+    let (input, answers) = rayon::join(|| Input::read(&args.file, input::any_rounding()), || given.answers());
+    let input = input?;
     let fault =
         || format!("{} holds no answer to this version of {}", given.path.display(), args.file.display());
-    let answer = given.own_answer(&input).with_context(fault)?;
-    let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
-    args.plan_files.deliver(atlas.as_ref(), &answer, args.json).map(|()| Exit::Done)
+    let (answer, atlas) = rayon::join(
+        || given.own_among(answers, &input),
+        || args.plan_files.atlas(&input.bytes, &input.loaded, args.json),
+    );
+    let (answer, atlas) = (answer.with_context(fault)?, atlas?);
+    maps::drop_aside(input);
+    args.plan_files.deliver(atlas.as_ref(), &answer, args.json)?;
+    maps::drop_aside((atlas, answer));
+    Ok(Exit::Done)
 }

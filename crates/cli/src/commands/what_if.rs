@@ -89,10 +89,11 @@ pub fn run(args: Args) -> Result<Exit> {
 
     logging::show_remarks();
     let (old, old_saves) = old_answer(original, &input, start, solves)?;
-    let (status, plan) = (old.status, draw(&input, &old)?.1);
-    old.edges.iter().try_for_each(|edges| variant.start_from(&plan, edges))?;
+    let plan = (solves || old.edges.is_some()).then(|| draw(&input, &old)).transpose()?;
+    let (status, plan) = (old.status, plan.map(|(_, plan)| plan));
+    plan.iter().zip(&old.edges).try_for_each(|(plan, edges)| variant.start_from(plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
-    if !solves {
+    let Some(plan) = plan.filter(|_| solves) else {
         if original.json {
             let Variant { imported, words, .. } = variant;
             show::json(
@@ -100,7 +101,7 @@ pub fn run(args: Args) -> Result<Exit> {
             )?;
         }
         return Ok(Exit::Done);
-    }
+    };
     drop((input, variant, old));
     let (exit, saves) = solve::prove(original, output, None, |atlas, answer, input| {
         let delivered = original.plan_files.deliver(atlas, answer, original.json);

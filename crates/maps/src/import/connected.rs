@@ -2,10 +2,10 @@
 
 use crate::ImportError;
 use crate::earth::{self, Position};
+use crate::hashing::{HashMap, HashSet};
 use crate::join::Index;
 use crate::read::gis::{self, Dataset, Feature, Geometry, Purpose, Reader, Shape, is_of_plan};
 use crate::read::site::Site;
-use std::collections::{HashMap, HashSet};
 
 /// Two surveys of one site differ by about as much.
 const SAME_METRES: f64 = 3.0;
@@ -50,7 +50,7 @@ pub fn mark(
 /// counts before it.
 fn twins(sites: &[Site], earlier: &[Earlier]) -> Result<Vec<[usize; 2]>, ImportError> {
     let by_id: HashMap<_, _> = earlier.iter().zip(0..).map(|(own, twin)| (own.id.as_ref(), twin)).collect();
-    let mut points = HashMap::<_, Vec<usize>>::new();
+    let mut points = HashMap::<_, Vec<usize>>::default();
     (0..earlier.len())
         .rev()
         .for_each(|twin| points.entry(earth::key(earlier[twin].at)).or_default().push(twin));

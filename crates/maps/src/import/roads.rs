@@ -2,8 +2,10 @@
 
 use super::connected;
 use super::request::{Import, Imported};
+use crate::hashing::HashSet;
 use crate::model::legend::Entry;
 use crate::model::survey::{Drafted, Survey};
+use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
 use crate::price::barriers::Barriers;
 use crate::price::ground::Ground;
@@ -17,7 +19,6 @@ use crate::read::tags;
 use crate::roads::streets::Streets;
 use crate::roads::ways;
 use crate::{Budget, ImportError, earth};
-use std::collections::HashSet;
 
 const OSM_CREDIT: &str = "© OpenStreetMap contributors, ODbL.";
 
@@ -85,15 +86,18 @@ impl Import<'_> {
             .iter()
             .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
         let report = Some(report_layer(findings));
-        Ok(Imported { file: draft.file(self.name), remarks, warnings, obstacle: None, report })
+        let file = draft.file(self.name);
+        drop_aside(draft);
+        Ok(Imported { file, remarks, warnings, obstacle: None, report })
     }
 }
 
 /// Gives each an id of its own.
 fn tidy(sites: Sites, report: &mut Report) -> Vec<Site> {
     let (twins, mut all) = (sites.twins(), sites.all);
+    drop_aside(sites.table.rows);
     all.iter_mut().for_each(|site| site.at = site.at.map(earth::to_centimetres));
-    let mut ids: HashSet<_> = all.iter().map(|site| site.id.clone()).collect();
+    let mut ids: HashSet<_> = all.iter().filter(|_| !twins.is_empty()).map(|site| site.id.clone()).collect();
     for [twin, _] in twins {
         let Site { id, at, .. } = &mut all[twin];
         let mut own = format!("{id}#{}", twin + 1);

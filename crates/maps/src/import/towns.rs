@@ -60,7 +60,7 @@ impl Import<'_> {
             file: draft.file(self.name),
             remarks,
             warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
-            obstacle: draft.obstacle(),
+            obstacle: draft.obstacle(&draft.cut_off()),
             report: None,
         })
     }

@@ -3,7 +3,8 @@
 use super::index::Index;
 use super::joined::{Crossings, Joined, Piece};
 use crate::earth::{self, Position};
-use std::collections::HashSet;
+use crate::hashing::HashSet;
+use crate::parallel::{drop_aside, in_order};
 
 /// Every line may cross every other. So no more are listed than this, and one for every few segments.
 const MOST: usize = 10_000;
@@ -14,25 +15,34 @@ pub fn find(joined: &Joined) -> Crossings {
     for Piece { line, ends: [from, to], bends, .. } in &joined.pieces {
         let polyline =
             || [&joined.nodes[*from]].into_iter().chain(bends).chain([&joined.nodes[*to]]).copied();
-        segments.extend(polyline().zip(polyline().skip(1)).map(|(from, to)| ([from, to], *line)));
+        segments.extend(
+            polyline()
+                .zip(polyline().skip(1))
+                .map(|(from, to)| [from, to])
+                .zip(segments.len()..)
+                .map(|(ends, number)| (ends, *line, number)),
+        );
     }
-    let index = Index::new(segments.iter().map(|&(ends, _)| ends).zip(0..));
-    let (mut crossings, mut seen) = (Crossings::default(), HashSet::new());
-    for (number, &(ends, line)) in segments.iter().enumerate() {
-        let Ok(mut near) = index.within(ends) else { return crossings };
-        near.retain(|&other| other > number);
+    let index = Index::new(segments.iter().map(|&(ends, _, number)| (ends, number)));
+    let most = MOST.max(segments.len() / SEGMENTS_PER_CROSSING);
+    let across = |&(ends, _, number): &([Position; 2], usize, usize), other: usize| {
+        (other > number).then(|| Some((segments[other].1, crossing(ends, segments[other].0)?)))?
+    };
+    let glance = |own: &(_, _, _)| index.glance_within(own.0).keeping(|&other| across(own, other).is_some());
+    let (mut crossings, mut seen) = (Crossings::default(), HashSet::default());
+    for (own @ &(_, line, _), glance) in segments.iter().zip(in_order(&segments, glance)) {
+        let Ok(mut near) = index.finish(glance) else { return crossings };
         near.sort_unstable();
-        for (other_ends, other_line) in near.into_iter().map(|other: usize| segments[other]) {
-            // A line that passes through another's vertex meets two of its segments.
-            let is_new = |at: &Position| seen.insert((line, other_line, at.map(f64::to_bits)));
-            crossings
-                .found
-                .extend(crossing(ends, other_ends).filter(is_new).map(|at| ([line, other_line], at)));
-            if crossings.found.len() >= MOST.max(segments.len() / SEGMENTS_PER_CROSSING) {
+        let all = near.into_iter().filter_map(|other| across(own, other));
+        // A line that passes through another's vertex meets two of its segments.
+        for (other, at) in all.filter(|&(other, at)| seen.insert((line, other, at.map(f64::to_bits)))) {
+            crossings.found.push(([line, other], at));
+            if crossings.found.len() >= most {
                 return crossings;
             }
         }
     }
+    drop_aside(index);
     Crossings { is_complete: true, ..crossings }
 }
 

@@ -2,7 +2,8 @@
 
 use super::joined::Line;
 use crate::earth::key;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use crate::hashing::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Where a level other than the ground passes through a position, and so does another. Some layers have a vertex at
 /// every crossing, bridges included. Lines that lie on one another are one arm.

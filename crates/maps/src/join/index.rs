@@ -6,13 +6,18 @@ use crate::earth::{self, Position};
 use rstar::primitives::{GeomWithData, Rectangle};
 use rstar::{AABB, Envelope, RTree, RTreeObject, SelectionFunction};
 use std::cell::Cell;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Enough for every pair of 300 towns to have a straight line.
 const FREE_VISITS: usize = 30_000_000;
 /// On average. Real roads need far fewer.
 const VISITS_PER_SEARCH: usize = 500;
+
+/// A large index is halved so many times, into trees that are built side by side.
+const MOST_HALVINGS: usize = 4;
+const LEAST_ENTRIES_TO_HALVE: usize = 50_000;
+const ACCOUNTS: usize = 64;
 
 /// So much overlaps around here that joining it would take more than linear time or memory.
 #[derive(Debug)]
@@ -29,26 +34,41 @@ impl From<Crowded> for ImportError {
 type Entry<T> = GeomWithData<Rectangle<Position>, T>;
 
 pub struct Index<T> {
-    tree: RTree<Entry<T>>,
-    visits_left: AtomicUsize,
+    trees: Vec<RTree<Entry<T>>>,
+    bounds: AABB<Position>,
+    /// By thread. With one for all, they would take turns at its cache line.
+    accounts: Vec<SparedVisits>,
     visits_per_search: usize,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct SparedVisits(AtomicI64);
+
+/// A search that is made ahead of its turn, unless it would be long. It counts against the limit only when it is finished, so
+/// the limit is met at the same place on any number of threads.
+pub(super) struct Glance<T> {
+    corners: [Position; 2],
+    outcome: Option<(Vec<T>, usize)>,
 }
 
 struct Search<'a> {
     area: AABB<Position>,
     visits: &'a Cell<usize>,
+    most_visits: usize,
 }
 
-impl<T: Copy> Index<T> {
+impl<T: Copy + Send> Index<T> {
     /// Each leads the short way round, so its box may pass the date line.
     pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
         let entry = |([from, to], item): ([Position; 2], T)| {
             Entry::new(Rectangle::from_corners(from, earth::beside(from, to)), item)
         };
-        let entries = segments.map(entry);
+        let trees = plant(segments.map(entry).collect(), 0);
         Self {
-            tree: RTree::bulk_load(entries.collect()),
-            visits_left: AtomicUsize::new(FREE_VISITS),
+            bounds: trees.iter().fold(AABB::new_empty(), |all, tree| all.merged(&tree.root().envelope())),
+            trees,
+            accounts: (0..ACCOUNTS).map(|_| SparedVisits::default()).collect(),
             visits_per_search: VISITS_PER_SEARCH,
         }
     }
@@ -64,44 +84,109 @@ impl<T: Copy> Index<T> {
     }
 
     /// The same, from a segment.
-    pub fn along(&self, [from, to]: [Position; 2], metres: f64) -> Result<Vec<T>, Crowded> {
-        // The ellipsoid's degrees are up to 0.6% shorter.
-        let steps = earth::metres_per_degree(from).map(|per_degree| 1.01 * metres / per_degree);
-        let [low, high] = earth::bounds([from, to]);
-        self.search([0, 1].map(|axis| low[axis] - steps[axis]), [0, 1].map(|axis| high[axis] + steps[axis]))
+    pub fn along(&self, segment: [Position; 2], metres: f64) -> Result<Vec<T>, Crowded> {
+        self.finish(Glance { corners: widened(segment, metres), outcome: None })
     }
 
     /// Everything whose box meets the box with these corners.
     pub fn within(&self, corners: [Position; 2]) -> Result<Vec<T>, Crowded> {
-        let [low, high] = earth::bounds(corners);
-        self.search(low, high)
+        self.finish(Glance { corners: earth::bounds(corners), outcome: None })
     }
 
-    fn search(&self, low: Position, high: Position) -> Result<Vec<T>, Crowded> {
-        let turn =
-            |degrees: f64| AABB::from_corners([low[0] + degrees, low[1]], [high[0] + degrees, high[1]]);
-        // Near a pole a search goes all the way round, and would find things twice.
-        let everywhere =
-            (high[0] - low[0] >= 180.0).then(|| AABB::from_corners([-360.0, low[1]], [360.0, high[1]]));
-        let turns = [0.0, -360.0, 360.0].map(turn).into_iter().filter(|_| everywhere.is_none());
+    pub(super) fn glance_around(&self, centre: Position, metres: f64) -> Glance<T> {
+        self.glance(widened([centre; 2], metres))
+    }
+
+    pub(super) fn glance_within(&self, corners: [Position; 2]) -> Glance<T> {
+        self.glance(earth::bounds(corners))
+    }
+
+    fn glance(&self, corners: [Position; 2]) -> Glance<T> {
+        let outcome = Some(self.search(corners, self.visits_per_search));
+        Glance { corners, outcome: outcome.filter(|&(_, visits)| visits <= self.visits_per_search) }
+    }
+
+    pub(super) fn finish(&self, Glance { corners, outcome }: Glance<T>) -> Result<Vec<T>, Crowded> {
+        let (found, visits) = outcome.unwrap_or_else(|| self.search(corners, usize::MAX));
+        if self.pay(visits) { Ok(found) } else { Err(Crowded(corners[0])) }
+    }
+
+    /// Also returns its visits.
+    fn search(&self, [low, high]: [Position; 2], most_visits: usize) -> (Vec<T>, usize) {
         let (mut found, visits) = (Vec::new(), &Cell::new(0));
-        for area in turns.chain(everywhere).filter(|area| area.intersects(&self.tree.root().envelope())) {
-            let search = Search { area, visits };
-            found.extend(self.tree.locate_with_selection_function(search).map(|entry| entry.data));
+        let mut look = |west: f64, east: f64| {
+            if east < self.bounds.lower()[0] || west > self.bounds.upper()[0] {
+                return;
+            }
+            let area = AABB::from_corners([west, low[1]], [east, high[1]]);
+            for tree in self.trees.iter().filter(|tree| meet(&area, &tree.root().envelope())) {
+                found.extend(
+                    tree.locate_with_selection_function(Search { area, visits, most_visits })
+                        .map(|entry| entry.data),
+                );
+            }
+        };
+        // Near a pole a search goes all the way round, and would find things twice.
+        match high[0] - low[0] >= 180.0 {
+            true => look(-360.0, 360.0),
+            false => [0.0, -360.0, 360.0].into_iter().for_each(|turn| look(low[0] + turn, high[0] + turn)),
         }
-        let after = |left: usize| left.saturating_add(self.visits_per_search).saturating_sub(visits.get());
-        if after(self.visits_left.update(Relaxed, Relaxed, after)) == 0 {
-            Err(Crowded(low))
-        } else {
-            Ok(found)
-        }
+        (found, visits.get())
+    }
+
+    /// Whether the searches so far, with one of so many visits, are within the limit.
+    fn pay(&self, visits: usize) -> bool {
+        let spared = self.visits_per_search as i64 - visits as i64;
+        self.accounts[rayon::current_thread_index().unwrap_or(0) % ACCOUNTS].0.fetch_add(spared, Relaxed);
+        spared >= 0
+            || self.accounts.iter().map(|own| own.0.load(Relaxed)).sum::<i64>() > -(FREE_VISITS as i64)
     }
 }
 
+impl<T> Glance<T> {
+    /// Whoever finishes it must still do the same, in case it was given up.
+    pub fn keeping(mut self, is_wanted: impl Fn(&T) -> bool) -> Self {
+        if let Some((found, _)) = &mut self.outcome {
+            found.retain(is_wanted);
+            found.shrink_to_fit();
+        }
+        self
+    }
+}
+
+/// The corners of a box round a segment, with so many metres to spare.
+fn widened([from, to]: [Position; 2], metres: f64) -> [Position; 2] {
+    // The ellipsoid's degrees are up to 0.6% shorter.
+    let [across, up] = earth::metres_per_degree(from).map(|per_degree| 1.01 * metres / per_degree);
+    let [[west, south], [east, north]] = earth::bounds([from, to]);
+    [[west - across, south - up], [east + across, north + up]]
+}
+
+fn plant<T: Send>(mut entries: Vec<Entry<T>>, halvings: usize) -> Vec<RTree<Entry<T>>> {
+    if halvings == MOST_HALVINGS || entries.len() < LEAST_ENTRIES_TO_HALVE {
+        return vec![RTree::bulk_load(entries)];
+    }
+    let (middle, along) = (entries.len() / 2, |entry: &Entry<T>| entry.geom().lower()[halvings % 2]);
+    entries.select_nth_unstable_by(middle, |one, other| along(one).total_cmp(&along(other)));
+    let others = entries.split_off(middle);
+    entries.shrink_to_fit();
+    let (mut trees, more) = rayon::join(|| plant(entries, halvings + 1), || plant(others, halvings + 1));
+    trees.extend(more);
+    trees
+}
+
+#[inline]
+fn meet(one: &AABB<Position>, other: &AABB<Position>) -> bool {
+    let overlap =
+        |axis: usize| (one.lower()[axis] <= other.upper()[axis]) & (other.lower()[axis] <= one.upper()[axis]);
+    overlap(0) & overlap(1)
+}
+
 impl Search<'_> {
+    #[inline]
     fn visit(&self, bounds: &AABB<Position>) -> bool {
         self.visits.update(|visits| visits + 1);
-        self.area.intersects(bounds)
+        self.visits.get() <= self.most_visits && meet(&self.area, bounds)
     }
 }
 
@@ -112,5 +197,29 @@ impl<T> SelectionFunction<Entry<T>> for Search<'_> {
 
     fn should_unpack_leaf(&self, entry: &Entry<T>) -> bool {
         self.visit(&entry.envelope())
+    }
+}
+
+#[test]
+fn an_index_of_several_trees_finds_what_a_scan_does() {
+    use rand::{Rng, SeedableRng};
+    let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(1);
+    // Astride the date line, and on a grid, so that many boxes only touch.
+    let mut corners = || {
+        let [x, y, width, height] =
+            [1024, 1024, 16, 16].map(|steps| f64::from(dice.random_range(0..steps)) / 512.0);
+        [[179.0 + x, y], [179.0 + x + width, y + height]]
+    };
+    let boxes = Vec::from_iter((0..3 * LEAST_ENTRIES_TO_HALVE).map(|_| corners()));
+    let index = Index::new(boxes.iter().map(|own| own.map(earth::wrapped)).zip(0..));
+    assert_eq!(index.trees.len(), 4);
+    for _ in 0..300 {
+        let [low, high] = corners();
+        let meets = |&own: &usize| {
+            (0..2).all(|axis| boxes[own][0][axis] <= high[axis] && low[axis] <= boxes[own][1][axis])
+        };
+        let mut found = index.within([low, high].map(earth::wrapped)).unwrap();
+        found.sort_unstable();
+        assert_eq!(found, Vec::from_iter((0..boxes.len()).filter(meets)));
     }
 }

@@ -4,9 +4,11 @@ use super::flyovers::flyovers;
 use super::index::{Crowded, Index};
 use super::joined::{Gap, Line, NEAR_METRES, TOUCH_METRES};
 use crate::earth::{self, Position, key};
+use crate::hashing::{HashMap, HashSet};
+use crate::parallel::{drop_aside, in_order};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
-use std::collections::{HashMap, HashSet};
+use rayon::prelude::*;
 
 /// Lines that lie on one another are all cut by all that lies on them. Beyond this many cuts, and one for each
 /// position given, the graph would outgrow its file.
@@ -86,8 +88,11 @@ pub fn find(
     probes.sort_unstable();
     probes.dedup();
     let mut misses = Vec::new();
-    for place in probes {
-        misses.extend(meetings.touch(place, lines, &segments)?.map(|foot| (place, foot)));
+    let positions = Vec::from_iter(probes.iter().map(|&place| meetings.positions[place]));
+    for (place, glance) in
+        probes.into_iter().zip(in_order(&positions, |&at| segments.glance_around(at, NEAR_METRES)))
+    {
+        misses.extend(meetings.touch(place, lines, segments.finish(glance)?)?.map(|foot| (place, foot)));
     }
     let mut snapped = meetings.snap_ends(lines, false, reach)?;
     let joined_to_new = snapped.clone();
@@ -110,6 +115,7 @@ pub fn find(
     misses.retain(|(place, _)| !snapped.contains(place));
     let misses: Vec<_> = misses.iter().map(|(place, foot)| meetings.gap(*place, foot)).collect();
     meetings.misses.extend(misses);
+    drop_aside(segments);
     Ok(meetings)
 }
 
@@ -119,7 +125,7 @@ fn ends(line: &[Vertex]) -> [Place; 2] {
 
 impl Meetings {
     fn new(lines: &[Line], forbidden: &[Line], points: &[Position]) -> Self {
-        let (mut this, mut places) = (Self::default(), HashMap::new());
+        let (mut this, mut places) = (Self::default(), HashMap::default());
         let flyovers = flyovers(lines.iter().chain(forbidden));
         let mut place_of = |this: &mut Self, position: Position, level: i8| {
             let is_apart = level != 0 && flyovers.contains(&(key(position), level));
@@ -138,17 +144,21 @@ impl Meetings {
             let mut vertices: Vec<Vertex> = Vec::with_capacity(line.positions.len());
             for &position in &line.positions {
                 let place = place_of(&mut this, position, line.level);
-                let along = match vertices.last() {
-                    Some(last) if last.place == place => continue,
-                    Some(last) => last.along + earth::metres(this.positions[last.place], position),
-                    None => 0.0,
-                };
-                vertices.push(Vertex { place, along });
+                if vertices.last().is_some_and(|last| last.place == place) {
+                    continue;
+                }
+                vertices.push(Vertex { place, along: 0.0 });
                 this.uses[place] += 1;
                 this.new_uses[place] += usize::from(!line.is_built);
             }
             this.lines.push(vertices);
         }
+        this.lines.par_iter_mut().for_each(|line| {
+            for end in 1..line.len() {
+                let [from, to] = [end - 1, end].map(|index| this.positions[line[index].place]);
+                line[end].along = line[end - 1].along + earth::metres(from, to);
+            }
+        });
         this.is_built = lines.iter().map(|line| line.is_built).collect();
         this.cuts = vec![Vec::new(); lines.len()];
         this.cuts_left = FREE_CUTS + points.len() + this.uses.iter().sum::<usize>();
@@ -167,10 +177,9 @@ impl Meetings {
         &mut self,
         place: Place,
         lines: &[Line],
-        segments: &Index<Segment>,
+        mut near: Vec<Segment>,
     ) -> Result<Option<Foot>, Crowded> {
-        let (mut own, mut neighbours, mut feet) = (HashMap::new(), HashSet::new(), Vec::new());
-        let mut near = segments.around(self.positions[place], NEAR_METRES)?;
+        let (mut own, mut neighbours, mut feet) = (HashMap::default(), HashSet::default(), Vec::new());
         // Ties must not fall by the index's order, which any other line may change.
         near.sort_unstable();
         for segment in near {
@@ -224,7 +233,7 @@ impl Meetings {
     /// Joins the ends of the built lines, or of the others, to points within reach. Returns the places that it joined.
     fn snap_ends(&mut self, lines: &[Line], is_built: bool, reach: f64) -> Result<HashSet<Place>, Crowded> {
         let points = Index::new((0..self.point_at.len()).map(|place| ([self.positions[place]; 2], place)));
-        let (mut seen, mut gaps, mut with_dead_ends) = (HashSet::new(), Vec::new(), HashSet::new());
+        let (mut seen, mut gaps, mut with_dead_ends) = (HashSet::default(), Vec::new(), HashSet::default());
         // New lines are judged together, as roads or as routes. A built one is judged alone, so that another never parts it.
         let judged = |line: usize| is_built.then_some(line);
         let uses = if is_built { &self.uses } else { &self.new_uses };
@@ -246,7 +255,7 @@ impl Meetings {
                 }
             }
         }
-        let mut snapped = HashSet::new();
+        let mut snapped = HashSet::default();
         for (end, point, gap) in gaps {
             if with_dead_ends.contains(&judged(gap.line)) || (uses[end] > 1 && uses[point] > 0) {
                 self.misses.push(gap);
@@ -274,7 +283,7 @@ impl Meetings {
         let first = feet.iter().find(|foot| may_be_built || !self.is_built[foot.line]);
         let Some(first) = first.filter(|foot| foot.metres <= reach) else { return Ok(false) };
         self.snaps.push(self.gap(place, first));
-        let mut lines = HashSet::new();
+        let mut lines = HashSet::default();
         let is_there = |foot: &&Foot| earth::is_within(foot.position, first.position, TOUCH_METRES);
         for foot in feet.iter().filter(is_there).filter(|foot| lines.insert(foot.line)) {
             self.attach(place, foot)?;

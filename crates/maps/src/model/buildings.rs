@@ -1,9 +1,9 @@
 //! Where the edges of a building begin.
 
 use crate::earth::Position;
+use crate::hashing::HashMap;
 use crate::read::place::{Outline, Place};
 use crate::read::site::Site;
-use std::collections::HashMap;
 
 /// An instance's buildings, by their vertices in its own numbers. Such a vertex is in the middle, and its edges begin at the walls.
 #[derive(Default)]

@@ -2,20 +2,18 @@
 
 use super::legend::{self, Entry};
 use super::recipe::Recipe;
-use super::stamp;
 use crate::earth::Position;
 use crate::error::quote;
-use crate::parallel::in_order;
+use crate::hashing::HashMap;
 use crate::read::site::{self, Demand};
 use crate::{Budget, ImportError};
-use disjoint::DisjointSet;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
 use steiner::Instance;
 use steiner::format::{Amount, Scale};
 
 /// So many names are listed in words.
 const MOST_NAMES: usize = 5;
-pub const NO_PLAN: &str = "No plan can exist";
 const BYTES_PER_VERTEX: usize = 100;
 
 #[derive(Clone, PartialEq)]
@@ -69,7 +67,7 @@ impl Draft {
         budget.spend(BYTES_PER_VERTEX * last as usize)?;
         Ok(Self {
             positions: (1..=last).map(|number| instance.coordinates(number)).collect(),
-            edges: graph.edges().iter().zip(0..).map(edge).collect(),
+            edges: graph.edges().par_iter().zip(0..graph.edges().len() as u32).map(edge).collect(),
             scale: instance.scale(),
             demands: demands.collect(),
             groups: sites.groups.iter().copied().map(own).collect(),
@@ -129,47 +127,6 @@ impl Draft {
         self.edges.retain(|_| numbers.next().is_some_and(is_kept));
     }
 
-    /// The sites that no plan can serve along with most of those that must be.
-    pub fn cut_off(&self) -> BTreeSet<usize> {
-        let mut parts = DisjointSet::with_len(self.positions.len());
-        let (drops, lines): (Vec<_>, Vec<_>) = self
-            .edges
-            .iter()
-            .map(|edge| edge.ends)
-            .partition(|ends| ends.iter().any(|end| self.groups.contains(end)));
-        let roots: Vec<_> = self.those(&Demand::Root).collect();
-        for [one, other] in lines.into_iter().chain(roots.windows(2).map(|pair| [pair[0], pair[1]])) {
-            parts.join(one, other);
-        }
-        // Each site, with each part that it can be served from.
-        let drops = drops
-            .into_iter()
-            .map(|[one, other]| if self.groups.contains(&one) { (one, other) } else { (other, one) });
-        let others = self.demands.keys().filter(|site| !self.groups.contains(site)).map(|&site| (site, site));
-        let no_sites = BTreeSet::from_iter(self.stubs().chain(self.anchor()));
-        let sites = self.demands.keys().copied().filter(|site| !no_sites.contains(site));
-        let homes = drops.chain(others).filter(|(site, _)| !no_sites.contains(site));
-        let homes: HashSet<_> = homes.map(|(site, place)| (site, parts.root_of(place))).collect();
-        let mut sizes = BTreeMap::<usize, usize>::new();
-        for (_, part) in homes.iter().filter(|(site, _)| self.demands.get(site) == Some(&Demand::Required)) {
-            *sizes.entry(*part).or_default() += 1;
-        }
-        let largest = || sizes.iter().rev().max_by_key(|(_, size)| **size).map(|(part, _)| *part);
-        let Some(mainland) = roots.first().map(|&root| parts.root_of(root)).or_else(largest) else {
-            let housed: HashSet<_> = homes.iter().map(|home| home.0).collect();
-            return sites.filter(|site| !housed.contains(site)).collect();
-        };
-        sites.filter(|&site| !homes.contains(&(site, mainland))).collect()
-    }
-
-    /// The vertices that bear the costs of forced routes.
-    fn stubs(&self) -> impl Iterator<Item = usize> {
-        self.legend.iter().filter_map(|entry| match *entry {
-            Entry::Forced(edge, stub) if edge != stub => Some(self.edges.get(stub.checked_sub(1)?)?.ends[1]),
-            _ => None,
-        })
-    }
-
     pub fn recipe(&self) -> Option<&Recipe> {
         self.legend.iter().find_map(|entry| if let Entry::Recipe(own) = entry { Some(&**own) } else { None })
     }
@@ -185,15 +142,6 @@ impl Draft {
         self.demands.iter().filter(move |(_, demand)| *demand == wanted).map(|(&site, _)| site)
     }
 
-    /// The solver would only say `infeasible`. Here the towns have names.
-    pub fn obstacle(&self) -> Option<String> {
-        let cut_off = self.cut_off();
-        let stranded: Vec<_> = self.those(&Demand::Required).filter(|site| cut_off.contains(site)).collect();
-        let rest = if self.those(&Demand::Root).next().is_some() { "an exchange" } else { "the others" };
-        let (names, count) = (self.names(&stranded), stranded.len());
-        (count > 0).then(|| format!("{NO_PLAN}: no routes lead from {names} to {rest}. Cut off: {count}."))
-    }
-
     /// The first few of them.
     pub fn names(&self, vertices: &[usize]) -> String {
         let names: Vec<_> = vertices.iter().take(MOST_NAMES).map(|&vertex| self.name(vertex)).collect();
@@ -204,47 +152,5 @@ impl Draft {
         let named =
             self.legend.iter().filter_map(Entry::named_vertex).find(|named| named.0 as usize == vertex + 1);
         named.map_or_else(|| format!("vertex {}", vertex + 1), |(_, _, name)| quote(name))
-    }
-
-    pub fn file(&self, name: &str) -> String {
-        let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
-        let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
-        let mut section = |title: &str, head: &[String], body: &mut dyn Iterator<Item = String>| {
-            file += &format!("\nSECTION {title}\n");
-            head.iter().cloned().chain(body).for_each(|line| file.extend([&line, "\n"]));
-            file += "END\n";
-        };
-        let head = [format!("Name \"{name}\""), "Creator \"gridwise\"".into()];
-        section("Comment", &head, &mut in_order(&self.legend, Entry::to_string));
-        let sizes = [format!("Nodes {}", self.positions.len()), format!("Edges {}", self.edges.len())];
-        let edge = |Edge { ends: [from, to], cost }: &Edge| match cost {
-            Cost::Units(units) => format!("E {} {} {}", from + 1, to + 1, self.scale.format(*units)),
-            Cost::Exact(amount) => format!("E {} {} {amount}", from + 1, to + 1),
-        };
-        section("Graph", &sizes, &mut in_order(&self.edges, edge));
-        let demand = |(site, demand): (&usize, &Demand)| match demand {
-            Demand::Required => format!("T {}", site + 1),
-            Demand::Prize(prize) => format!("TP {} {prize}", site + 1),
-            Demand::Root => format!("RootP {}", site + 1),
-        };
-        section(
-            "Terminals",
-            &[format!("Terminals {}", self.demands.len())],
-            &mut self.demands.iter().map(demand),
-        );
-        if !self.groups.is_empty() {
-            let count = [format!("Groups {}", self.groups.len())];
-            section("Groups", &count, &mut self.groups.iter().map(|site| format!("G {}", site + 1)));
-        }
-        if self.positions.iter().any(Option::is_some) {
-            let places = Vec::from_iter(self.positions.iter().zip(1usize..));
-            let lines = in_order(&places, |(at, vertex)| at.map(|[x, y]| format!("DD {vertex} {x} {y}")));
-            section("Coordinates", &[], &mut lines.flatten());
-        }
-        file += "\nEOF\n";
-        if self.legend.iter().any(|entry| matches!(entry, Entry::Recipe(_) | Entry::VariantOf(_))) {
-            stamp::add(&mut file);
-        }
-        file
     }
 }

@@ -2,31 +2,28 @@
 
 use super::draft::Draft;
 use super::legend::{Entry, Stretch};
+use super::straights::{Straight, Straights};
 use crate::earth::{self, Plane, Position};
-use crate::join::Index;
-use crate::price::ground::{Ground, Rate};
+use crate::hashing::HashMap;
+use crate::price::ground::Rate;
 use crate::price::role::Role;
 use crate::price::row::{CROSSES, DROP};
 use crate::read::gis::{Attributes, Fields, RATE};
-use crate::read::place::Place;
 use crate::roads::access::Access;
 use crate::roads::points::Point;
 use crate::roads::streets::Streets;
 use crate::{Budget, ImportError};
-use std::collections::HashMap;
 
 const BYTES_PER_RIM: usize = 800;
 
 pub struct Graph<'a> {
     /// The sites that are part of the problem are its first vertices.
     pub(super) draft: Draft,
-    /// The other [parties](points) at a site's point.
+    /// The other [parties](super::parties) at a site's point.
     others: HashMap<usize, Vec<usize>>,
     streets: &'a Streets,
-    ground: &'a Ground,
+    straights: &'a Straights<'a>,
     vertex_of_node: Vec<Option<usize>>,
-    /// The reach, and the sites that are served by cable within it.
-    circles: Option<(f64, Index<usize>)>,
     /// From each site to its rim.
     pub(super) rims: Vec<[usize; 2]>,
     /// Counted from 1.
@@ -41,23 +38,19 @@ impl<'a> Graph<'a> {
         draft: Draft,
         others: HashMap<usize, Vec<usize>>,
         streets: &'a Streets,
-        ground: &'a Ground,
-        reach: Option<f64>,
+        straights: &'a Straights<'a>,
         budget: &'a Budget,
     ) -> Self {
-        let sites = || draft.groups.iter().filter_map(|&site| Some(([draft.positions[site]?; 2], site)));
-        let circles = reach.map(|reach| (reach, Index::new(sites()).for_wide_searches()));
         let vertex_of_node = vec![None; streets.nodes.len()];
         Self {
             draft,
             others,
             streets,
-            ground,
+            straights,
             vertex_of_node,
-            circles,
             rims: Vec::new(),
             tips: Vec::new(),
-            passages: HashMap::new(),
+            passages: HashMap::default(),
             budget,
         }
     }
@@ -92,48 +85,32 @@ impl<'a> Graph<'a> {
     }
 
     /// For the edges from `first` on.
-    fn describe(&mut self, first: usize, role: Role, class: &str, attributes: &Attributes) {
+    fn describe(&mut self, first: usize, role: Role, class: &str, attributes: Attributes) {
         if first < self.draft.edges.len() {
             let edges = (first + 1, self.draft.edges.len() - first);
-            self.draft.legend.push(Entry::Stretch(Stretch(
-                edges,
-                role,
-                class.to_owned(),
-                attributes.clone(),
-            )));
+            self.draft.legend.push(Entry::Stretch(Stretch(edges, role, class.to_owned(), attributes)));
         }
     }
 
-    /// The sites that a line comes within reach of, each with the shares of the line at which it passes their rim.
-    fn passed(&self, leg: [Position; 2]) -> Result<Vec<(usize, Vec<f64>)>, ImportError> {
-        let Some((reach, sites)) = &self.circles else { return Ok(Vec::new()) };
-        let pass =
-            |site| Some((site, Plane::rim(Plane::at(self.leg([site; 2])[0]).span(leg, *reach)?).collect()));
-        Ok(sites.along(leg, *reach)?.into_iter().filter_map(pass).collect())
-    }
-
-    /// Drops or links, from their first ends, which for drops are at a place. Returns what each crosses, in order.
+    /// Drops or links, from their first ends. Returns what each crosses, in order.
     fn add_straights(
         &mut self,
-        all: Vec<[usize; 2]>,
-        place: Option<&Place>,
+        ends: Vec<[usize; 2]>,
+        straights: Vec<Option<Straight<'a>>>,
         role: Role,
         class: &str,
     ) -> Result<Vec<Option<&'a str>>, ImportError> {
-        let mut rated = Vec::new();
-        for ends in all {
-            let leg = place.map_or(self.leg(ends), |place| place.drop_to(self.leg(ends)[1]));
-            rated.extend(self.ground.rate(leg)?.map(|rate| (rate, ends, leg)));
-        }
+        let allowed = ends.into_iter().zip(&straights).filter_map(|(ends, own)| Some((ends, own.as_ref()?)));
+        let mut rated = Vec::from_iter(allowed.map(|(ends, own)| (own.rate, ends, own)));
         rated.sort_by_key(|&(rate, ends, _)| (rate.crosses, ends));
         for alike in rated.chunk_by(|one, other| one.0 == other.0) {
             let (first, Rate { crosses, price, .. }) = (self.draft.edges.len(), alike[0].0);
-            alike.iter().try_for_each(|&(_, ends, leg)| self.add_straight(ends, leg, price))?;
+            alike.iter().try_for_each(|&(_, ends, own)| self.add_straight(ends, own))?;
             self.describe(
                 first,
                 role,
                 class,
-                &Fields::default().with(CROSSES, crosses).with(RATE, crosses.map(|_| price)).into(),
+                Fields::default().with(CROSSES, crosses).with(RATE, crosses.map(|_| price)).into(),
             );
         }
         Ok(rated.into_iter().map(|(rate, ..)| rate.crosses).collect())
@@ -144,14 +121,15 @@ impl<'a> Graph<'a> {
     fn add_straight(
         &mut self,
         mut ends: [usize; 2],
-        leg: [Position; 2],
-        price: f64,
+        &Straight { leg, rate, metres, ref passed }: &Straight,
     ) -> Result<(), ImportError> {
-        let (mut passed, mut cuts) = (self.passed(leg)?, Vec::new());
+        let (mut passed, mut cuts) = (passed.clone(), Vec::new());
         let own = self.parties(*self.passages.get(&ends[0]).unwrap_or(&ends[0]));
         passed.retain(|(site, _)| own.binary_search(site).is_err());
         if !self.draft.groups.contains(&ends[0]) {
-            cuts.extend(passed.iter().flat_map(|(site, shares)| shares.iter().map(|&share| (share, *site))));
+            cuts.extend(
+                passed.iter().flat_map(|&(site, span)| Plane::rim(span).map(move |share| (share, site))),
+            );
         } else if !passed.is_empty() || own.len() > 1 {
             passed.sort_by_key(|&(site, _)| site);
             let tip = self.draft.add_vertex(Some(leg[0]));
@@ -162,7 +140,7 @@ impl<'a> Graph<'a> {
         }
         self.budget.spend(BYTES_PER_RIM * cuts.len().max(passed.len()))?;
         cuts.sort_by(|one, other| one.0.total_cmp(&other.0).then(one.1.cmp(&other.1)));
-        let (whole, mut last, mut paid) = (price * earth::metres(leg[0], leg[1]), ends[0], 0);
+        let (whole, mut last, mut paid) = (rate.price * metres, ends[0], 0);
         for (share, site) in cuts {
             let next = self.draft.add_vertex(Some(earth::to_centimetres(earth::between(leg, share))));
             let due = self.units(whole * share);
@@ -170,7 +148,7 @@ impl<'a> Graph<'a> {
             self.rims.push([site, next]);
             let [middle, end] = self.leg([own[0], next]);
             if self.passages.contains_key(&ends[0])
-                && self.circles.as_ref().is_some_and(|(reach, _)| Plane::at(middle).metres(end) <= *reach)
+                && self.straights.reach.is_some_and(|reach| Plane::at(middle).metres(end) <= reach)
             {
                 self.rims.extend(own.iter().map(|&party| [party, next]));
             }
@@ -188,10 +166,13 @@ impl<'a> Graph<'a> {
             self.budget.go_on()?;
             let (way, first) = (&streets.ways[streets.pieces[pieces[0]].way], self.draft.edges.len());
             counts.extend(pieces.iter().map(|&piece| self.add_piece(piece, way.price)));
-            self.describe(first, way.role, &way.class, &way.attributes);
+            self.describe(first, way.role, &way.class, way.attributes.clone());
         }
         let links = streets.links.iter().map(|link| link.map(|node| self.vertex(node))).collect();
-        self.add_straights(links, None, Role::Link, "link")?;
+        let (straights, leg) = (self.straights, |link: &[usize; 2]| link.map(|node| streets.nodes[node]));
+        let all = self.budget.map_spending(&streets.links, |link, budget| straights.along(leg(link), budget));
+        let all = all.collect::<Result<_, _>>()?;
+        self.add_straights(links, all, Role::Link, "link")?;
         Ok(counts)
     }
 
@@ -219,6 +200,7 @@ impl<'a> Graph<'a> {
         [vertex, start]: [usize; 2],
         point: &Point,
         access: &Access,
+        straights: Vec<Option<Straight<'a>>>,
     ) -> Result<Option<String>, ImportError> {
         let parties = self.parties(vertex);
         self.budget.spend(BYTES_PER_RIM * (parties.len() - 1) * (access.drops.len() + access.rim.len()))?;
@@ -236,7 +218,7 @@ impl<'a> Graph<'a> {
             let end = self.vertex(node);
             self.rims.extend(tapping.iter().map(|&own| [own, end]));
         }
-        let crossed = self.add_straights(drops, point.place.as_ref(), Role::Drop, DROP)?;
+        let crossed = self.add_straights(drops, straights, Role::Drop, DROP)?;
         Ok(crossed.last().copied().flatten().map(|what| {
             let share = if crossed[0].is_some() { "every one" } else { "one" };
             format!("{share} of its drops crosses a {what}")

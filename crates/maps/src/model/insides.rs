@@ -7,12 +7,13 @@ use super::legend::{Entry, Stretch};
 use super::spurs::{self, Spurs};
 use super::tips;
 use crate::earth::{self, Plane, Position};
+use crate::hashing::HashSet;
 use crate::join::Index;
 use crate::read::site::Demand;
 use crate::{Budget, ImportError};
 use pathfinding::directed::dijkstra::dijkstra_all;
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use steiner::format::Amount;
 
 const BYTES_PER_EDGE: usize = 200;
@@ -123,8 +124,11 @@ impl<'a> Map<'a> {
         // The outposts rule out all but a few sites in the middle.
         let others = LazyCell::new(|| Vec::from_iter(required.iter().map(|&site| self.anchor(site))));
         let roots: Vec<_> = roots.into_iter().map(|root| self.anchor(root)).collect();
-        let rich =
-            if roots.is_empty() && required.is_empty() { self.rich_enough(budget)? } else { HashSet::new() };
+        let rich = if roots.is_empty() && required.is_empty() {
+            self.rich_enough(budget)?
+        } else {
+            HashSet::default()
+        };
         let may_hold = |&site: &usize| {
             let is_near = |&(anchor, metres): &(usize, f64)| self.apart(site, anchor) <= metres;
             match (&roots[..], &outposts[..]) {

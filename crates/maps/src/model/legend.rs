@@ -1,6 +1,7 @@
 //! What an instance file says about its map. Each entry is one comment line of JSON, which other solvers skip.
 
 use super::recipe::Recipe;
+use super::text;
 use crate::earth::Position;
 use crate::price::role::Role;
 use crate::read::gis::Attributes;
@@ -82,7 +83,12 @@ pub type Class = String;
 
 /// `None` for a line that is marked as the legend's, but makes no sense.
 pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
-    let lines = file.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
+    text::in_blocks(file, |block| Vec::from_iter(read_lazily(block))).flatten()
+}
+
+/// The same, for a reader that wants only the first few.
+pub fn read_lazily(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
+    let lines = text::lines(file).filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
     lines.map(|line| serde_json::from_slice(line).ok())
 }
 

@@ -1,7 +1,9 @@
 //! The instance: its graph, the legend that says what that is on the ground, and its file.
 
 pub mod buildings;
+pub mod cut_off;
 pub mod draft;
+mod file;
 mod graph;
 pub mod insides;
 pub mod legend;
@@ -13,5 +15,7 @@ mod rerun;
 mod spare;
 mod spurs;
 pub mod stamp;
+mod straights;
 pub mod survey;
+mod text;
 pub mod tips;

@@ -1,6 +1,7 @@
 //! A legend's notes, as an answer and a job's settings carry them.
 
-use super::legend::{Entry, read};
+use super::legend::{Entry, read_lazily};
+use super::text;
 
 /// Brief notes travel with every read of a job, and a file may hold any number.
 const MOST_BRIEF_NOTES: usize = 8;
@@ -18,9 +19,9 @@ fn without_examples(file: &[u8]) -> impl Iterator<Item = String> {
         let head = note.split_once(" (").filter(is_count).map_or(&*note, |(head, _)| head);
         Some(head.replace(char::is_control, " "))
     };
-    let starts =
-        memchr::memmem::find_iter(file, b"#map {\"note\"").filter(|&at| at == 0 || file[at - 1] == b'\n');
-    starts.filter_map(|at| read(&file[at..]).next()?).filter_map(brief)
+    text::lines_that_begin(file, "#map {\"note\"")
+        .filter_map(|rest| read_lazily(rest).next()?)
+        .filter_map(brief)
 }
 
 /// For an answer (rule 12). Those of a file that no import would write end with a count of the rest.

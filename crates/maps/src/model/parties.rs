@@ -2,9 +2,9 @@
 //! the sites that are on the same terms, or all that owe no fee.
 
 use super::draft::Draft;
+use crate::hashing::HashMap;
 use crate::read::site::Site;
 use crate::roads::points::together;
-use std::collections::{BTreeMap, HashMap};
 
 /// Gives each site its party's vertex, and that its demand. `vertices` are those of the sites' points, which an exchange or else the
 /// first party keeps. Returns the other parties of each point that has any.
@@ -13,15 +13,19 @@ pub fn split(
     vertices: &[Option<usize>],
     draft: &mut Draft,
 ) -> HashMap<usize, Vec<usize>> {
-    let (mut parties, mut others) = (BTreeMap::new(), HashMap::<_, Vec<_>>::new());
+    let (mut parties, mut others) = (HashMap::default(), HashMap::<_, Vec<_>>::default());
+    let mut demands = vec![None; draft.positions.len()];
     let mut housed = Vec::from_iter(sites.iter_mut().zip(vertices));
     housed.sort_by_key(|(site, _)| !site.is_source);
     for (site, point) in housed {
         site.vertex = None;
         let Some(point) = *point else { continue };
-        let terms = site.fee.as_ref().map(|_| (site.prize().cloned(), site.is_required, site.premises()));
+        let terms = site
+            .fee
+            .as_ref()
+            .map(|_| (site.prize().map(ToString::to_string), site.is_required, site.premises()));
         let vertex = *parties.entry((point, terms)).or_insert_with(|| {
-            if !draft.demands.contains_key(&point) {
+            if demands[point].is_none() {
                 return point;
             }
             let vertex = draft.add_vertex(draft.positions[point]);
@@ -29,8 +33,10 @@ pub fn split(
             vertex
         });
         site.vertex = Some(vertex as u32 + 1);
-        let demand = draft.demands.remove(&vertex).into_iter().chain(site.demand()).reduce(together);
-        draft.demands.extend(demand.map(|demand| (vertex, demand)));
+        demands.resize(draft.positions.len(), None);
+        demands[vertex] = demands[vertex].take().into_iter().chain(site.demand()).reduce(together);
     }
+    draft.demands =
+        demands.into_iter().enumerate().filter_map(|(vertex, own)| Some((vertex, own?))).collect();
     others
 }

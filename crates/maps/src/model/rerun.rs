@@ -6,6 +6,8 @@ use super::recipe::Recipe;
 use super::spare::Road;
 use super::survey::Survey;
 use crate::ImportError;
+use crate::hashing::HashMap;
+use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
 use crate::price::barriers::Barriers;
 use crate::price::ground::Ground;
@@ -16,7 +18,7 @@ use crate::read::tags::level::Level;
 use crate::roads::pieces::Piece;
 use crate::roads::streets::Streets;
 use crate::roads::ways::Way;
-use std::collections::HashMap;
+use rayon::prelude::*;
 
 fn damaged() -> ImportError {
     ImportError("the file's legend does not fit its edges; import it again".into())
@@ -25,8 +27,9 @@ fn damaged() -> ImportError {
 impl Recipe {
     /// Returns the change in words. One that is for none of the draft's roads is refused, since it is likely to be misspelt.
     pub fn change_tariff(&mut self, text: &str, draft: &Draft) -> Result<String, ImportError> {
-        let lines =
-            Vec::from_iter(self.lines(draft).map(|(role, class, fields)| (role, class.to_owned(), fields)));
+        let lines = Vec::from_par_iter(
+            self.lines(draft).map(|(role, class, fields)| (role, class.to_owned(), fields)),
+        );
         let is_forbidden =
             |entry: &Entry| matches!(entry, Entry::Finding(found) if Report::is(found, Kind::Forbidden));
         self.tariffs.change(text, &lines, &self.barriers, draft.legend.iter().any(is_forbidden))
@@ -36,37 +39,39 @@ impl Recipe {
     pub fn prices(&self, draft: &Draft) -> Vec<f64> {
         // What is looked up is counted.
         let tariffs = self.tariffs.clone();
-        let lines = self.lines(draft).map(|(role, class, fields)| tariffs.of_line(role, class, &fields));
+        let lines = Vec::from_par_iter(
+            self.lines(draft).map(|(role, class, fields)| tariffs.of_line(role, class, &fields)),
+        );
         let crossed = self.barriers.iter().map(|(kind, _)| Some(&**kind)).chain([None]);
-        let prices = lines.chain(crossed.map(|kind| tariffs.of_drops(kind)));
+        let prices = lines.into_iter().chain(crossed.map(|kind| tariffs.of_drops(kind)));
         prices.map(|price| price.amount().unwrap_or(f64::INFINITY)).chain(tariffs.fees.0).collect()
     }
 
     /// The roads and the existing cables, on islands too.
-    fn lines<'a>(&'a self, draft: &'a Draft) -> impl Iterator<Item = (Role, &'a str, Fields)> {
-        let used = draft.legend.iter().filter_map(|entry| match entry {
+    fn lines<'a>(&'a self, draft: &'a Draft) -> impl ParallelIterator<Item = (Role, &'a str, Fields)> {
+        let used = draft.legend.par_iter().filter_map(|entry| match entry {
             Entry::Stretch(Stretch(_, Role::Drop | Role::Link, ..)) => None,
             Entry::Stretch(Stretch(_, role, class, attributes)) => {
                 Some((*role, &**class, attributes.fields()))
             }
             _ => None,
         });
-        let spare = self.spare.iter().flat_map(|spare| &spare.roads);
+        let spare = self.spare.par_iter().flat_map(|spare| &spare.roads);
         used.chain(spare.map(|road| (road.role, &*road.class, road.attributes.fields())))
     }
 
     /// What `draft` was made of, under these rules and tariffs.
     pub fn survey(mut self, draft: Draft) -> Result<Survey, ImportError> {
         self.rules.check()?;
-        let (mut report, mut sites) = (Report::default(), Vec::new());
+        let sites = draft.legend.par_iter().filter_map(|entry| Some(entry.site()?.as_stated())).collect();
+        let mut report = Report::default();
         for entry in &draft.legend {
-            match entry {
-                Entry::Finding(finding) => report.carry_over(finding),
-                Entry::Site(site) => sites.push(site.as_stated()),
-                _ => {}
+            if let Entry::Finding(finding) = entry {
+                report.carry_over(finding);
             }
         }
         let streets = self.streets(&draft, &mut report).ok_or_else(damaged)?;
+        drop_aside(draft);
         let Self { rules, tariffs, areas, barriers, forbidden, notes, .. } = self;
         let ground = Ground::new(Areas::new(areas)?, Barriers::new(barriers, forbidden), tariffs);
         Ok(Survey { streets, sites, ground, rules, report, notes, is_variant: true })
@@ -77,12 +82,21 @@ impl Recipe {
         let mut nodes: Vec<_> = draft.positions.iter().map(|at| at.unwrap_or_default()).collect();
         let spare = self.spare.take()?.restore(&mut nodes)?;
         let (mut ways, mut all, mut unpriced) = (Vec::new(), Vec::new(), Default::default());
-        for Road { role, class, attributes, pieces } in self.roads(draft)?.into_iter().chain(spare) {
-            let (fields, at) = (attributes.fields(), Some(nodes[pieces.first()?.0[0]]));
+        let roads = Vec::from_iter(self.roads(draft)?.into_iter().chain(spare));
+        let read = |Road { role, class, attributes, pieces }: &Road| {
+            let fields = attributes.fields();
             let name = format!("road {}", fields.text(&["osm_id", "name"]).unwrap_or_else(|| class.clone()));
-            let price = self.tariffs.of_line(role, &class, &fields);
+            let measured =
+                pieces.iter().map(|(ends, bends)| Piece::new(0, *ends, bends.iter().copied(), &nodes));
+            (name, self.tariffs.of_line(*role, class, &fields), Level::of(&fields), Vec::from_iter(measured))
+        };
+        let read = Vec::from_par_iter(roads.par_iter().map(read));
+        for (Road { role, class, attributes, pieces }, (name, price, level, measured)) in
+            roads.into_iter().zip(read)
+        {
+            let at = Some(nodes[pieces.first()?.0[0]]);
             let Some(price) = price.reported(&class, &name, at, &mut unpriced, report) else {
-                if role == Role::Road && Level::of(&fields).is_on_ground {
+                if role == Role::Road && level.is_on_ground {
                     self.forbidden = self.forbidden.saturating_add(pieces.len());
                     self.barriers.extend(pieces.into_iter().map(|([from, to], bends)| {
                         (class.clone(), [vec![nodes[from]], bends, vec![nodes[to]]].concat())
@@ -90,19 +104,15 @@ impl Recipe {
                 }
                 continue;
             };
-            all.extend(
-                pieces
-                    .into_iter()
-                    .map(|(ends, bends)| Piece::new(ways.len(), ends, bends.into_iter(), &nodes)),
-            );
-            ways.push(Way { name, role, class, price, level: Level::of(&fields), attributes });
+            all.extend(measured.into_iter().map(|piece| Piece { way: ways.len(), ..piece }));
+            ways.push(Way { name, role, class, price, level, attributes });
         }
         Some(Streets::new(ways, nodes, all, self.tracing()))
     }
 
     /// Those that the draft has edges for.
     fn roads(&self, draft: &Draft) -> Option<Vec<Road>> {
-        let mut bends = HashMap::new();
+        let mut bends = HashMap::default();
         for entry in &draft.legend {
             if let Entry::Bends(edge, passed) = entry {
                 bends.insert(*edge, passed);

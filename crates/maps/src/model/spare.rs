@@ -1,11 +1,11 @@
 //! Roads that an instance has no edges for, since they are on islands. A variant may put an exchange there.
 
 use crate::earth::Position;
+use crate::hashing::HashMap;
 use crate::price::role::Role;
 use crate::read::gis::Attributes;
 use crate::roads::streets::Streets;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
 
 /// One way, before it is priced.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct Spare {
 
 impl Spare {
     pub fn of(streets: &Streets) -> Self {
-        let (mut spare, mut numbers) = (Self::default(), HashMap::new());
+        let (mut spare, mut numbers) = (Self::default(), HashMap::default());
         let unused = Vec::from_iter(streets.pieces.iter().filter(|piece| !piece.is_used));
         for own in unused.chunk_by(|one, other| one.way == other.way) {
             let mut node = |node: usize| {

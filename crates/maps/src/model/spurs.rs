@@ -5,9 +5,10 @@ use super::draft::Draft;
 use super::legend::{Entry, Stretch};
 use super::tips;
 use crate::earth;
+use crate::hashing::HashMap;
 use crate::price::role::Role;
 use crate::read::site::Demand;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Spur {
@@ -38,7 +39,7 @@ impl Spurs {
         }
         // A drop's edges are in order, from its site to its road.
         drops.retain(|ends| !draft.groups.contains(&ends[0]));
-        let mut reached = HashMap::new();
+        let mut reached = HashMap::default();
         for &[from, to] in &drops {
             let spur = *spurs.of_vertex.entry(from).or_insert(*reached.get(&from).unwrap_or(&from));
             reached.insert(to, spur);
@@ -115,7 +116,7 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
 /// A point that cable may pass through is still a plan by itself, on a vertex that leads nowhere else. These are the parties of each.
 fn lone_points(draft: &Draft, spurs: &Spurs, required: &[usize]) -> Vec<Vec<usize>> {
     let (tips, place) = (tips::all(draft), |site: usize| draft.positions[site].map(earth::key));
-    let mut points = HashMap::<_, Vec<_>>::new();
+    let mut points = HashMap::<_, Vec<_>>::default();
     draft.groups.iter().for_each(|&site| points.entry(place(site)).or_default().push(site));
     let passed = spurs.all.iter().filter(|(first, _)| !tips.contains_key(first));
     let sites = passed.filter_map(|(_, spur)| spur.own);

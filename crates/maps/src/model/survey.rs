@@ -5,8 +5,10 @@ use super::graph::Graph;
 use super::legend::Entry;
 use super::recipe::{Recipe, edition};
 use super::spare::Spare;
+use super::straights::Straights;
 use super::{insides, parties};
 use crate::error::quote;
+use crate::parallel::drop_aside;
 use crate::price::ground::Ground;
 use crate::price::row::DROP;
 use crate::price::tariffs::Price;
@@ -84,13 +86,23 @@ impl Survey {
             }
         }
         report_drop_price(&ground, &mut report);
-        let mut graph = Graph::new(draft, others, &streets, &ground, rules.reach, budget);
+        let straights = Straights::new(&draft, &ground, rules.reach);
+        let mut graph = Graph::new(draft, others, &streets, &straights, budget);
         let pieces = graph.add_streets()?;
         let mut crossings = Vec::new();
-        for (vertex, (site, access)) in served.iter().enumerate() {
+        let drops_of = |(site, access): &(&Point, &Access), budget: &Budget| {
+            let legs = access
+                .drops
+                .iter()
+                .filter_map(|&node| Some(site.place.as_ref()?.drop_to(streets.nodes[node])));
+            legs.map(|leg| straights.along(leg, budget)).collect()
+        };
+        for ((vertex, (site, access)), drops) in
+            served.iter().enumerate().zip(budget.map_spending(&served, drops_of))
+        {
             budget.go_on()?;
             let start = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
-            crossings.push(graph.add_site([vertex, start], site, access)?);
+            crossings.push(graph.add_site([vertex, start], site, access, drops?)?);
         }
         for (site, vertex) in sites.iter().zip(&vertices) {
             if let Some(detail) = vertex.and_then(|vertex| crossings[vertex].as_ref()) {
@@ -105,7 +117,8 @@ impl Survey {
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
         let (spare, tracing) = (Some(Spare::of(&streets)), streets.tracing);
-        drop(streets);
+        drop(straights);
+        drop_aside((streets, points, access));
         if draft.positions.is_empty() {
             // A file has a vertex, even with nothing to serve.
             draft.add_vertex(Some(sites.iter().find_map(|site| site.at).unwrap_or_default()));

@@ -2,6 +2,7 @@
 
 use super::detail::Detail;
 use crate::earth::Position;
+use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::legend::Stretch;
 use crate::model::lineage::Lineage;
@@ -11,7 +12,7 @@ use crate::read::report::Finding;
 use crate::read::site::{self, Site};
 use api::Decimal;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use steiner::Instance;
@@ -111,18 +112,10 @@ impl Atlas {
 
     /// In the answer's order. An edge that the file has not is left out.
     pub(super) fn find(&self, edges: &[api::Edge]) -> Vec<Laid> {
-        let mut parallel: HashMap<_, Vec<usize>> =
-            edges.iter().map(|&(from, to, _)| ([from, to], Vec::new())).collect();
-        for (edge, ends @ [from, to]) in self.edges() {
-            for ends in [ends, [to, from]] {
-                parallel.entry(ends).and_modify(|edges| edges.push(edge));
-            }
-        }
         let laid = |&(from, to, ref cost): &api::Edge| {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
-            let is_it = |edge: &&usize| self.instance.stated_cost(**edge as u32 - 1) == stated;
-            let edge = *parallel[&[from, to]].iter().find(is_it)?;
+            let edge = self.instance.find_edge(from, to, &stated)? as usize + 1;
             Some(Laid { edge, ends: self.ends(edge)?, cost })
         };
         edges.par_iter().filter_map(laid).collect()
@@ -139,7 +132,7 @@ impl Atlas {
             let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
             Some(Laid { edge, ends: self.ends(edge)?, cost })
         };
-        found.into_iter().filter_map(built).collect()
+        found.into_par_iter().filter_map(built).collect()
     }
 
     /// In the file's own numbers.
@@ -150,9 +143,13 @@ impl Atlas {
 
     /// `None` for an edge that is no cable, such as one that says that a site is within reach.
     pub(super) fn stretch(&self, edge: usize) -> Option<&Stretch> {
-        let stretch =
-            &self.stretches[self.stretches.partition_point(|stretch| stretch.0.0 <= edge).checked_sub(1)?];
-        (edge - stretch.0.0 < stretch.0.1).then_some(stretch)
+        self.place_of_stretch(edge).map(|place| &self.stretches[place])
+    }
+
+    pub(super) fn place_of_stretch(&self, edge: usize) -> Option<usize> {
+        let place = self.stretches.partition_point(|stretch| stretch.0.0 <= edge).checked_sub(1)?;
+        let (first, count) = self.stretches[place].0;
+        (edge - first < count).then_some(place)
     }
 
     /// Empty if an end has no coordinates.

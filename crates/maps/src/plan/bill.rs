@@ -2,8 +2,9 @@
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
 use super::columns::{FEE, to_centimetres};
+use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
-use crate::parallel::in_order;
+use crate::parallel::{in_chunks, in_order};
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, RATE};
@@ -61,12 +62,6 @@ struct Heading {
     rate: Option<Amount>,
 }
 
-#[derive(Clone, Default)]
-pub struct Item {
-    pub metres: f64,
-    pub cost: Amount,
-}
-
 #[derive(Clone, Copy, Default)]
 pub(super) struct Count {
     pub sites: usize,
@@ -91,22 +86,65 @@ struct Account {
     phase: Option<usize>,
 }
 
-impl Account {
-    fn of(fields: &Fields) -> Self {
-        Self { exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
+/// Some cables, added up under all that the bill has them under.
+#[derive(Default)]
+struct Cables {
+    items: BTreeMap<Heading, Subtotal>,
+    total: Subtotal,
+    by_exchange: IndexMap<String, Subtotal>,
+    by_phase: BTreeMap<usize, Subtotal>,
+}
+
+/// What a site's row says.
+struct Customer {
+    status: Option<&'static str>,
+    count: Count,
+    fee: Option<Amount>,
+    revenue: Option<Amount>,
+    account: Account,
+}
+
+impl Cables {
+    fn of(rows: &[Row]) -> Self {
+        let mut cables = Self::default();
+        for Row { fields, .. } in rows {
+            let heading = Heading {
+                exists: fields.text(&["status"]).as_deref() == Some("existing"),
+                class: class(fields),
+                structure: structure(fields),
+                row: whole(fields, "tariff_row"),
+                rate: amount(fields, RATE),
+            };
+            let (item, Account { exchange, phase }) = (Item::of(fields), Account::of(fields));
+            cables.items.entry(heading).or_default().add(&item);
+            cables.total.add(&item);
+            exchange.into_iter().for_each(|id| cables.by_exchange.entry(id).or_default().add(&item));
+            phase.into_iter().for_each(|phase| cables.by_phase.entry(phase).or_default().add(&item));
+        }
+        cables
     }
 }
 
-impl Item {
-    pub fn of(cable: &Fields) -> Self {
-        let number = |name| cable.text(&[name]).and_then(|text| text.parse::<f64>().ok());
-        let metres = number("metres").or_else(|| Some(1e3 * number("km")?));
-        Self { metres: metres.unwrap_or(0.0), cost: amount(cable, "cost").unwrap_or_default() }
+impl Customer {
+    /// `None` for a town that is only there to be passed through.
+    fn of(Row { fields: site, .. }: &Row) -> Option<Self> {
+        // The towns of a plan from before 0.3 have no status.
+        let status = site.text(&["status"]).or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
+        (site.flag("serve") != Some(false)).then(|| Self {
+            status: [SERVED, DOES_NOT_PAY, LEFT_OUT, UNPLANNED]
+                .into_iter()
+                .find(|&own| status.as_deref() == Some(own)),
+            count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
+            fee: amount(site, FEE),
+            revenue: amount(site, "revenue"),
+            account: Account::of(site),
+        })
     }
+}
 
-    pub fn add(&mut self, other: &Self) {
-        self.metres += other.metres;
-        self.cost = [&self.cost, &other.cost].into_iter().sum();
+impl Account {
+    fn of(fields: &Fields) -> Self {
+        Self { exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
     }
 }
 
@@ -127,10 +165,6 @@ impl Part {
     }
 }
 
-pub fn amount(fields: &Fields, name: &str) -> Option<Amount> {
-    fields.text(&[name]).and_then(|text| Amount::parse(&text))
-}
-
 fn whole(fields: &Fields, name: &str) -> Option<usize> {
     fields.text(&[name])?.parse::<f64>().ok().map(|number| number as u32 as usize)
 }
@@ -147,39 +181,30 @@ pub fn class(cable: &Fields) -> String {
 impl Bill {
     pub(super) fn of(cables: &[Row], sites: &[Row], lack: Option<String>) -> Self {
         let mut bill = Self { lack, ..Self::default() };
-        sites
-            .iter()
-            .filter(|site| site.fields.flag("serve") != Some(false))
-            .for_each(|site| bill.add_site(&site.fields));
-        let read = |Row { fields, .. }: &Row| {
-            let heading = Heading {
-                exists: fields.text(&["status"]).as_deref() == Some("existing"),
-                class: class(fields),
-                structure: structure(fields),
-                row: whole(fields, "tariff_row"),
-                rate: amount(fields, RATE),
-            };
-            (heading, Item::of(fields), Account::of(fields))
-        };
-        // They are added in their order, so that the metres are the same on any number of threads.
-        for (heading, item, account) in in_order(cables, read) {
-            bill.items.entry(heading).or_default().add(&item);
-            bill.spend(account, &item, Count::default());
-        }
+        in_order(sites, Customer::of).flatten().for_each(|site| bill.add_site(site));
+        in_chunks(cables, Cables::of).for_each(|cables| bill.add_cables(cables));
         bill
     }
 
-    fn add_site(&mut self, site: &Fields) {
-        // The towns of a plan from before 0.3 have no status.
-        let status = site.text(&["status"]).or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
-        let count = Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) };
+    fn add_cables(&mut self, Cables { items, total, by_exchange, by_phase }: Cables) {
+        items.into_iter().for_each(|(heading, own)| self.items.entry(heading).or_default().add_all(&own));
+        self.total.spent.add_all(&total);
+        by_exchange
+            .into_iter()
+            .for_each(|(id, own)| self.by_exchange.entry(id).or_default().spent.add_all(&own));
+        by_phase
+            .into_iter()
+            .for_each(|(phase, own)| self.by_phase.entry(phase).or_default().spent.add_all(&own));
+    }
+
+    fn add_site(&mut self, Customer { status, count, fee, revenue, account }: Customer) {
         self.wanted.add(count);
         self.exchanges += 1 - count.sites;
-        let takings = match status.as_deref() {
+        let takings = match status {
             Some(SERVED) => {
-                let fee = amount(site, FEE).map(|cost| Item { metres: 0.0, cost });
+                let fee = fee.map(|cost| Item { metres: 0.0, cost });
                 fee.iter().for_each(|fee| self.fees.add(fee, count));
-                self.spend(Account::of(site), &fee.unwrap_or_default(), count);
+                self.spend(account, &fee.unwrap_or_default(), count);
                 &mut self.won
             }
             Some(DOES_NOT_PAY) => &mut self.forgone,
@@ -191,9 +216,9 @@ impl Bill {
             }
             _ => return,
         };
-        if let Some(revenue) = amount(site, "revenue") {
+        if let Some(revenue) = revenue {
             takings.count.add(count);
-            takings.revenue = [&takings.revenue, &revenue].into_iter().sum();
+            takings.revenue += &revenue;
         }
     }
 

@@ -1,13 +1,15 @@
 //! What one plan adds to another, and drops from it.
 
-use super::bill::{self, Bill, Item};
+use super::bill::{self, Bill};
 use super::columns::{FEE, to_centimetres};
 use super::drawing::{Drawing, is_drop};
 use super::figures::{Difference, Figures};
+use super::items::{Item, amount};
 use super::twins;
 use crate::amounts::decimal;
 use crate::earth::{self, Position};
 use crate::join::Crowded;
+use crate::parallel::drop_aside;
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::{self, Row};
 use crate::read::gis::{Fields, Shape};
@@ -59,17 +61,25 @@ impl Comparison {
             let split = |cable: &Row| {
                 let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
                 let parts = covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)?;
-                let parts =
-                    Vec::from_iter(parts.into_iter().map(|part| (share_of(&whole, &part.polyline), part)));
-                Ok::<_, Crowded>((bill::class(&cable.fields), whole, parts))
+                let parts = Vec::from_iter(parts.into_iter().map(|part| {
+                    (
+                        if part.polyline == cable.polyline {
+                            whole.clone()
+                        } else {
+                            share_of(&whole, &part.polyline)
+                        },
+                        part,
+                    )
+                }));
+                Ok::<_, Crowded>((bill::class(&cable.fields), cable.fields.bytes(100), whole, parts))
             };
             let mut shown = Vec::new();
             for (cable, split) in plan.cables.iter().zip(budget.map(&plan.cables, split)) {
-                let (class, whole, parts) = split?;
+                let (class, bytes, whole, parts) = split?;
                 let totals = totals.entry(class).or_default();
                 totals.all[side].add(&whole);
                 for (share, part) in parts {
-                    budget.spend(3 * cable.fields.bytes(100))?;
+                    budget.spend(3 * bytes)?;
                     if !part.is_covered {
                         totals.own[side].add(&share);
                     }
@@ -85,12 +95,13 @@ impl Comparison {
                     .with("change", if part.is_covered { "kept" } else { change });
                 Row { polyline: part.polyline, fields }
             }));
-            for (&Row { polyline, fields }, &is_kept) in served[side].iter().zip(&has_twin[side]) {
-                if side == 1 || !is_kept {
-                    let fields = fields.clone().with("change", if is_kept { "kept" } else { change });
-                    sites.push(Row { polyline: polyline.clone(), fields });
-                }
-            }
+            let shown =
+                served[side].par_iter().zip(&has_twin[side]).filter(|&(_, &is_kept)| side == 1 || !is_kept);
+            sites.par_extend(shown.map(|(site, &is_kept)| Row {
+                polyline: site.polyline.clone(),
+                fields: site.fields.clone().with("change", if is_kept { "kept" } else { change }),
+            }));
+            drop_aside(covers);
         }
         let bills: [_; 2] = rayon::join(|| a.bill(), || b.bill()).into();
         let difference = Figures::new(&b.head, &bills[1]).difference_from(&Figures::new(&a.head, &bills[0]));
@@ -99,7 +110,7 @@ impl Comparison {
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
             for side in 0..2 {
                 let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
-                let costs = own.filter_map(|(site, _)| bill::amount(&site.fields, FEE));
+                let costs = own.filter_map(|(site, _)| amount(&site.fields, FEE));
                 costs.for_each(|cost| fees.own[side].add(&Item { metres: 0.0, cost }));
             }
         }
@@ -117,8 +128,11 @@ impl Comparison {
     }
 
     pub fn sites_that_are(&self, change: &str) -> Vec<String> {
-        let changed =
-            self.sites.rows.iter().filter(|site| site.fields.text(&["change"]).as_deref() == Some(change));
+        let changed = self
+            .sites
+            .rows
+            .par_iter()
+            .filter(|site| site.fields.text(&["change"]).as_deref() == Some(change));
         changed.filter_map(twins::id).collect()
     }
 

@@ -8,6 +8,7 @@ use super::layers::Plan;
 use super::rows::Rows;
 use super::{outliers, seal, tree};
 use crate::earth;
+use crate::hashing::HashSet;
 use crate::price::row::CROSSES;
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
@@ -15,7 +16,6 @@ use crate::read::gis::{Fields, Shape};
 use crate::read::report::{Finding, report_layer};
 use api::Answer;
 use rayon::prelude::*;
-use std::collections::HashSet;
 
 /// Of the site at a vertex. `forgone` are those that are not served, if there is a tree.
 pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static str {

@@ -5,9 +5,11 @@ use super::cover::Cover;
 use super::figures::Figures;
 use super::seal;
 use crate::error::quote;
+use crate::parallel::drop_aside;
 use crate::read::gis::write::Row;
-use crate::read::gis::{self, Dataset, Fields, Purpose, Reader, is_of_plan};
+use crate::read::gis::{self, Dataset, Feature, Fields, Purpose, Reader, is_of_plan};
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 use steiner::format::Amount;
 
 pub struct Drawing {
@@ -46,9 +48,8 @@ impl Drawing {
 
     /// Of its drops, or of the rest. A drop may run beside a road without being that road.
     pub(super) fn cover(&self, of_drops: bool) -> Cover {
-        Cover::new(
-            self.cables.iter().filter(|cable| is_drop(cable) == of_drops).map(|cable| &cable.polyline[..]),
-        )
+        let cables = Vec::from_par_iter(self.cables.par_iter().filter(|cable| is_drop(cable) == of_drops));
+        Cover::new(cables.into_iter().map(|cable| &cable.polyline[..]))
     }
 
     pub(super) fn served(&self) -> Vec<&Row> {
@@ -59,7 +60,7 @@ impl Drawing {
                 && status
                     .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)
         };
-        self.sites.iter().filter(is_served).filter(|site| !site.polyline.is_empty()).collect()
+        self.sites.par_iter().filter(is_served).filter(|site| !site.polyline.is_empty()).collect()
     }
 }
 
@@ -69,16 +70,15 @@ pub(super) fn is_drop(cable: &Row) -> bool {
 
 /// `amount` is the one attribute that counts for these. A site's `cost`, or a cable's `revenue`, is the user's own.
 fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> Result<Vec<Row>, ImportError> {
-    let mut rows = Vec::new();
-    for feature in (Reader { crs: None, budget }).read(dataset, purpose)? {
+    let of_feature = |feature: &Feature, budget: &Budget| {
         let fault =
             |fault| ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number));
         let Some(geometry) =
-            feature.geometry.map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
+            feature.geometry.clone().map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
         else {
-            continue;
+            return Ok(Vec::new());
         };
-        let mut fields = feature.attributes.fields();
+        let (mut fields, mut rows) = (feature.attributes.fields(), Vec::with_capacity(geometry.parts.len()));
         if let Some(text) = fields.text(&[amount]).filter(|text| Amount::parse(text).is_none()) {
             return Err(fault(format!("expected an amount of zero or more, found {}", quote(&text))));
         }
@@ -88,6 +88,11 @@ fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> R
             // The first part bears it all.
             fields.remove(amount);
         }
-    }
+        Ok(rows)
+    };
+    let features = Reader { crs: None, budget }.read(dataset, purpose)?;
+    let mut rows = Vec::with_capacity(features.len());
+    budget.map_spending(&features, of_feature).try_for_each(|own| own.map(|own| rows.extend(own)))?;
+    drop_aside(features);
     Ok(rows)
 }

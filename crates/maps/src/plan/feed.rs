@@ -5,8 +5,8 @@
 use super::atlas::{Atlas, Laid};
 use crate::amounts::float;
 use crate::earth;
+use crate::hashing::HashMap;
 use rayon::prelude::*;
-use std::collections::HashMap;
 use steiner::format::Amount;
 
 /// A site or a town, as the tree sees it.
@@ -45,16 +45,41 @@ pub struct Feed<'a> {
     node_of: HashMap<u32, usize>,
 }
 
+/// The edges at each vertex.
+struct Meetings {
+    /// Each vertex with each of its edges, in order.
+    ends: Vec<(u32, u32)>,
+    /// Where each vertex's begin.
+    firsts: HashMap<u32, u32>,
+}
+
+impl Meetings {
+    fn of(laid: &[Laid]) -> Self {
+        let ends = laid.iter().zip(0u32..).flat_map(|(laid, edge)| laid.ends.map(|end| (end, edge)));
+        let mut ends = Vec::from_iter(ends);
+        ends.par_sort_unstable();
+        let mut firsts = HashMap::with_capacity_and_hasher(laid.len() + 1, Default::default());
+        ends.iter().zip(0..).for_each(|(&(vertex, _), place)| _ = firsts.entry(vertex).or_insert(place));
+        Self { ends, firsts }
+    }
+
+    fn edges_at(&self, vertex: u32) -> impl Iterator<Item = usize> {
+        let ends = self.firsts.get(&vertex).map_or(&[][..], |&first| &self.ends[first as usize..]);
+        ends.iter().take_while(move |end| end.0 == vertex).map(|end| end.1 as usize)
+    }
+}
+
 impl<'a> Feed<'a> {
     pub fn new(atlas: &Atlas, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
         let exchanges =
             Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
+        let meetings = &Meetings::of(laid);
         let roots = if exchanges.is_empty() {
-            Vec::from_iter(Self::from(&[], laid, stops).median())
+            Vec::from_iter(Self::from(&[], meetings, laid, stops).median())
         } else {
             exchanges
         };
-        let mut feed = Self::from(&roots, laid, stops);
+        let mut feed = Self::from(&roots, meetings, laid, stops);
         let measure = |Laid { edge, ends, cost }: &Laid| {
             let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(*edge).is_some());
             (if is_cable { earth::length(&atlas.polyline(*edge, *ends)) } else { 0.0 }, float(cost))
@@ -68,13 +93,14 @@ impl<'a> Feed<'a> {
         feed
     }
 
-    fn from(roots: &[u32], laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
-        let ends = laid.iter().zip(0u32..).flat_map(|(laid, edge)| laid.ends.map(|end| (end, edge)));
-        let mut ends = Vec::from_iter(ends);
-        ends.par_sort_unstable();
+    fn from(roots: &[u32], meetings: &Meetings, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
         let count = laid.len() + roots.len().max(1);
-        let mut feed =
-            Self { laid, stops, nodes: Vec::with_capacity(count), node_of: HashMap::with_capacity(count) };
+        let mut feed = Self {
+            laid,
+            stops,
+            nodes: Vec::with_capacity(count),
+            node_of: HashMap::with_capacity_and_hasher(count, Default::default()),
+        };
         roots.iter().for_each(|&root| feed.add_root(root));
         let mut others =
             stops.iter().filter_map(|stop| stop.vertex).chain(laid.iter().map(|laid| laid.ends[0]));
@@ -85,9 +111,7 @@ impl<'a> Feed<'a> {
                 feed.add_root(other);
                 continue;
             };
-            let own =
-                ends[ends.partition_point(|end| end.0 < vertex)..].iter().take_while(|end| end.0 == vertex);
-            for edge in own.map(|end| end.1 as usize) {
+            for edge in meetings.edges_at(vertex) {
                 if !std::mem::replace(&mut is_used[edge], true) {
                     let vertex = laid[edge].ends[usize::from(laid[edge].ends[0] == vertex)];
                     feed.node_of.entry(vertex).or_insert(feed.nodes.len());

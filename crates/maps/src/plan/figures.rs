@@ -1,6 +1,7 @@
 //! Plans in a few figures each: what one costs more than another, and a table and a plot of many.
 
 use super::bill::{self, Bill};
+use super::items::amount;
 use crate::amounts::decimal;
 use crate::model::lineage::Lineage;
 use crate::read::gis::write::Layer;
@@ -72,7 +73,7 @@ pub struct Difference {
 impl Figures {
     /// `head` has the answer's name, status and costs.
     pub(super) fn new(head: &Fields, bill: &Bill) -> Self {
-        let stated = |name| bill::amount(head, name).as_ref().and_then(decimal);
+        let stated = |name| amount(head, name).as_ref().and_then(decimal);
         let status = head.text(&["status"]).unwrap_or_default();
         let ancestors = head.text(&["variant_of"]).unwrap_or_default();
         let bill::Part { spent, served } = &bill.total;

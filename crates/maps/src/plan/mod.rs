@@ -10,6 +10,7 @@ mod draw;
 mod drawing;
 mod feed;
 mod figures;
+mod items;
 mod layers;
 pub(crate) mod order;
 mod outliers;

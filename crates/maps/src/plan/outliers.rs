@@ -1,6 +1,7 @@
 //! The sites that a planner looks at first: the dearest, the farthest, and those that light will not reach.
 
 use super::bill;
+use super::items::amount;
 use crate::amounts::float;
 use crate::read::gis::write::Row;
 use crate::read::report::Finding;
@@ -20,7 +21,7 @@ pub fn of(sites: &[Row], reach: Option<f64>) -> Vec<Finding> {
     };
     let dearest = ranked(|site| {
         let premises = Some(bill::premises(&site.fields)).filter(|&premises| premises > 0)?;
-        Some(float(&bill::amount(&site.fields, "cost_share")?) / premises as f64)
+        Some(float(&amount(&site.fields, "cost_share")?) / premises as f64)
     });
     let farthest = ranked(|site| site.fields.text(&["route_metres"])?.parse().ok());
     let finding = |kind: &str, site: &Row, detail| Finding {

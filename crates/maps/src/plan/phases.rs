@@ -1,7 +1,7 @@
 //! One plan, cut into phases by budget. Each builds on the last, and takes the premises that are cheapest from there.
 
-use super::bill;
 use super::feed::Feed;
+use super::items::Item;
 use super::order::{self, Step};
 use super::runs::Run;
 use crate::amounts::float;
@@ -27,7 +27,7 @@ struct Works {
 
 /// The last of the `budgets` holds for as many more phases as it takes.
 pub fn cut(feed: &Feed, runs: &[Run], budgets: &[Amount]) -> Phases {
-    let costs = Vec::from_iter(runs.iter().map(|run| bill::Item::of(&run.row.fields).cost));
+    let costs = Vec::from_iter(runs.iter().map(|run| Item::of(&run.row.fields).cost));
     let all = costs.iter().chain(feed.stops.iter().filter_map(|stop| stop.fee));
     let unit = 10f64.powi(all.map(Amount::places).max().unwrap_or(0).min(8) as i32);
     let mut works = Works::new(feed, runs, &costs, unit);

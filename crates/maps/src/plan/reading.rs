@@ -3,13 +3,14 @@
 use super::atlas::{Atlas, Town};
 use super::detail::Detail;
 use crate::amounts::{apportion, decimal, float};
+use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::legend::{self, Entry};
 use crate::model::lineage::Lineage;
 use crate::model::stamp;
 use crate::read::site::Site;
 use api::Decimal;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::Amount;
@@ -40,12 +41,12 @@ impl Atlas {
             recipe: None,
             price: None,
             forgone: 0..0,
-            forced: HashMap::new(),
+            forced: HashMap::default(),
             banned: Vec::new(),
             buildings: Buildings::default(),
             stretches: Vec::new(),
-            bends: HashMap::new(),
-            tips: HashMap::new(),
+            bends: HashMap::default(),
+            tips: HashMap::default(),
         };
         let mut terms = Terms::default();
         let damaged = legend::read(file)
@@ -92,9 +93,9 @@ impl Atlas {
         let prizes = sites.prizes.iter().map(|prize| (number(prize.site), Some(&prize.stated)));
         let revenues: HashMap<_, _> = wanted.chain(prizes).collect();
         let roots: HashSet<_> = sites.roots.iter().copied().map(number).collect();
-        let mut counts = HashMap::<_, usize>::new();
+        let mut counts = HashMap::<_, usize>::default();
         self.sites.iter().for_each(|site| *counts.entry(site.vertex).or_default() += 1);
-        let mut shared = HashMap::<_, Vec<_>>::new();
+        let mut shared = HashMap::<_, Vec<_>>::default();
         for site in &mut self.sites {
             let Some(vertex) = site.vertex.filter(|vertex| !held.contains_key(vertex)) else { continue };
             // The graph has only the sum of the terms of sites at one place.

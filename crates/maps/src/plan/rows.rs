@@ -7,12 +7,12 @@ use super::runs::{self, Run};
 use super::{bill, phases, shares};
 use crate::amounts::decimal;
 use crate::earth;
+use crate::hashing::HashSet;
 use crate::parallel::in_order;
 use crate::read::gis::Fields;
 use crate::read::gis::write::Row;
 use crate::read::site::Site;
 use rayon::prelude::*;
-use std::collections::HashSet;
 
 pub struct Rows {
     pub cables: Vec<Row>,
@@ -47,7 +47,8 @@ impl Atlas {
     /// A peer has little memory for this, so the tree is gone before the sites' rows are made.
     pub(super) fn rows(&self, laid: Vec<Laid>, status: Status) -> Rows {
         let (cables, of_tree, notes) = self.along(&Feed::new(self, &laid, &self.stops(status)));
-        let connected: HashSet<u32> = laid.into_iter().flat_map(|laid| laid.ends).collect();
+        let connected: HashSet<u32> =
+            laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
         let sites = match self.is_of_roads() {
             true => self
                 .sites

@@ -14,8 +14,7 @@ use crate::read::gis::{Fields, OWN_TRENCH, RATE};
 use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::OnceLock;
 use steiner::format::Amount;
 
 /// A row of the plan's cables, and the node at its far end.
@@ -56,7 +55,8 @@ struct Draft {
 
 /// With the id of the cable's end that each node is at, or is served from.
 pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
-    let roads = roads(atlas, feed);
+    let described = Vec::from_iter(atlas.stretches.iter().map(|_| OnceLock::new()));
+    let roads = roads(atlas, feed, &described);
     let mut drafts =
         Vec::from_par_iter(chains(feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)));
     drafts.par_sort_by_cached_key(|draft| {
@@ -65,7 +65,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     let ends = Ends::new(atlas, feed, &drafts);
     let run = |Draft { nodes, polyline, cost }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
-        let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node].as_deref()));
+        let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop).then(|| ends.site(start, end)).flatten();
@@ -90,11 +90,17 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
             end,
         ))
     };
-    (drafts.into_par_iter().filter_map(run).collect(), ends)
+    let runs = drafts.into_par_iter().filter_map(run).collect();
+    described.into_par_iter().for_each(drop);
+    (runs, ends)
 }
 
-/// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere.
-fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Arc<Road<'a>>>> {
+/// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere. `described` has room for each stretch.
+fn roads<'a, 'b>(
+    atlas: &'a Atlas,
+    feed: &Feed,
+    described: &'b [OnceLock<Box<Road<'a>>>],
+) -> Vec<Option<&'b Road<'a>>> {
     let mut is_needed = Vec::from_iter(feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0));
     for (number, node) in feed.nodes.iter().enumerate().rev() {
         node.parent.iter().for_each(|&(parent, _)| is_needed[parent] |= is_needed[number]);
@@ -114,19 +120,17 @@ fn roads<'a>(atlas: &'a Atlas, feed: &Feed) -> Vec<Option<Arc<Road<'a>>>> {
         if let Some(recipe) = atlas.recipe.as_ref().filter(|_| !atlas.detail.all_attributes) {
             fields = recipe.essentials(&fields);
         }
-        Arc::new(Road { fields, kind })
+        Box::new(Road { fields, kind })
     };
-    let stretch = |(node, is_needed): (&Node, bool)| {
-        atlas.stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)
+    let road = |(node, is_needed): (&Node, bool)| {
+        let place = atlas.place_of_stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)?;
+        Some(&**described[place].get_or_init(|| describe(&atlas.stretches[place])))
     };
-    let stretches = Vec::from_par_iter(feed.nodes.par_iter().zip(is_needed).map(stretch));
-    let distinct: HashMap<_, _> = stretches.iter().flatten().map(|&stretch| (stretch.0, stretch)).collect();
-    let roads: HashMap<_, _> = distinct.into_par_iter().map(|(edges, it)| (edges, describe(it))).collect();
-    stretches.into_iter().map(|stretch| Some(roads[&stretch?.0].clone())).collect()
+    feed.nodes.par_iter().zip(is_needed).map(road).collect()
 }
 
 /// The nodes of each run, outwards. One ends at every site that it serves, so that all of it has the same premises beyond.
-fn chains(feed: &Feed, roads: &[Option<Arc<Road>>]) -> Vec<Vec<usize>> {
+fn chains(feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>> {
     let mut branches = vec![0u32; feed.nodes.len()];
     for (node, road) in feed.nodes.iter().zip(roads) {
         node.parent.iter().for_each(|&(parent, _)| branches[parent] += u32::from(road.is_some()));

@@ -2,7 +2,7 @@
 //! on a tree (Megiddo, 1978).
 
 use super::feed::Feed;
-use crate::amounts::apportion;
+use crate::amounts::{apportion, sum};
 use std::collections::BTreeMap;
 use steiner::format::Amount;
 
@@ -16,9 +16,9 @@ struct Toll {
 
 /// The stops of one exchange, and what it has to share.
 #[derive(Default)]
-struct Area {
+struct Area<'a> {
     stops: Vec<(usize, usize)>,
-    spent: Amount,
+    costs: Vec<&'a Amount>,
     /// On forced cable that leads to no site. All bear it alike.
     overhead: f64,
 }
@@ -29,7 +29,7 @@ pub fn of(feed: &Feed) -> impl Iterator<Item = (usize, usize, Amount)> {
     for (number, node) in feed.nodes.iter().enumerate() {
         let Some((parent, edge)) = node.parent else { continue };
         let (area, mut toll) = (areas.entry(node.root).or_default(), tolls[parent]);
-        area.spent = [&area.spent, &feed.laid[edge].cost].into_iter().sum();
+        area.costs.push(&feed.laid[edge].cost);
         match (node.premises, node.sites) {
             (0, 0) => area.overhead += node.cost,
             (0, sites) => toll.a_site += node.cost / sites as f64,
@@ -42,7 +42,7 @@ pub fn of(feed: &Feed) -> impl Iterator<Item = (usize, usize, Amount)> {
     {
         areas.entry(feed.nodes[node].root).or_default().stops.push((stop, node));
     }
-    areas.into_iter().flat_map(move |(root, Area { stops, spent, overhead })| {
+    areas.into_iter().flat_map(move |(root, Area { stops, costs, overhead })| {
         let root = &feed.nodes[root];
         let share = |&(stop, node): &(usize, usize)| {
             let (premises, is_site) = (feed.stops[stop].premises as f64, !feed.stops[stop].is_source);
@@ -53,7 +53,7 @@ pub fn of(feed: &Feed) -> impl Iterator<Item = (usize, usize, Amount)> {
             };
             premises * tolls[node].a_premise + tolls[node].a_site + part * overhead
         };
-        let shares = apportion(stops.iter().map(share).collect(), spent);
+        let shares = apportion(stops.iter().map(share).collect(), sum(&costs));
         let whole = |((stop, node), share): ((usize, usize), Amount)| {
             (stop, node, feed.stops[stop].fee.into_iter().chain([&share]).sum())
         };

@@ -5,10 +5,10 @@ use super::draw::status;
 use super::feed::{Feed, Node};
 use super::layers::Plan;
 use crate::amounts::{decimal, float};
+use crate::hashing::HashSet;
 use crate::price::role::Role;
 use crate::read::gis::Fields;
 use api::Answer;
-use std::collections::HashSet;
 use steiner::format::Amount;
 
 #[derive(Default)]

@@ -2,16 +2,32 @@
 //! these very lines, is traced point by point. Any other is matched by place, since vertex numbers change with the roads.
 
 use super::atlas::Atlas;
-use super::bill;
 use super::drawing::Drawing;
+use super::items::Item;
 use crate::ImportError;
 use crate::earth::{self, Position};
+use crate::hashing::{HashMap, HashSet};
+use crate::join::Crowded;
+use crate::parallel::{drop_aside, in_order, try_in_order};
 use crate::price::role::Role;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use crate::read::gis::write::Row;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The first is for roads that have not moved, where the second would also take in their neighbours.
 const BESIDE_METRES: [f64; 2] = [0.2, 5.0];
 const ENOUGH_SHARE: f64 = 0.9;
+
+/// What an edge is in a plan's drawing.
+enum Trace {
+    Trunk,
+    Drop,
+    /// It is no cable.
+    Undrawn,
+    /// It has no length.
+    Point,
+}
 
 impl Atlas {
     /// The ends of the edges that lie along a plan's cables. They need not be a tree.
@@ -33,35 +49,46 @@ impl Atlas {
     /// The edges that are drawn in the plan, with the free ones between them that no plan draws. `None` unless they
     /// account for all of its cables.
     fn traced(&self, plan: &Drawing) -> Option<Vec<[u32; 2]>> {
-        let mut is_traced = HashMap::new();
-        for cable in &plan.cables {
-            let is_existing = cable.fields.text(&["status"]).as_deref() == Some("existing");
-            let class = cable.fields.text(&["class"]).filter(|_| self.is_of_roads());
-            is_traced.extend(legs(&cable.polyline).map(|leg| ((leg, is_existing, class.clone()), false)));
-        }
-        let [mut edges, mut drops, mut undrawn, mut points] = [const { Vec::new() }; 4];
-        for (edge, ends) in self.edges() {
-            let (is_existing, class) = match (self.stretch(edge), self.is_of_roads()) {
+        let kind = |Row { fields, .. }: &Row| {
+            (
+                fields.text(&["status"]).as_deref() == Some("existing"),
+                fields.text(&["class"]).filter(|_| self.is_of_roads()),
+            )
+        };
+        let kinds = Vec::from_par_iter(plan.cables.par_iter().map(kind));
+        let mut drawn = Vec::from_par_iter(plan.cables.par_iter().zip(&kinds).flat_map_iter(
+            |(cable, (is_existing, class))| {
+                legs(&cable.polyline).map(|leg| (leg, *is_existing, class.as_ref()))
+            },
+        ));
+        drawn.par_sort_unstable();
+        drawn.dedup();
+        let is_traced = Vec::from_iter(drawn.iter().map(|_| AtomicBool::new(false)));
+        let trace = |&(edge, ends): &(usize, [u32; 2])| {
+            let stretch = self.stretch(edge);
+            let (is_existing, class) = match (stretch, self.is_of_roads()) {
                 (stretch, false) => (stretch.is_some(), None),
                 (Some(stretch), true) => {
                     (matches!(stretch.1, Role::Existing | Role::ExistingDrop), Some(&stretch.2))
                 }
-                (None, true) => {
-                    undrawn.push(ends);
-                    continue;
-                }
+                (None, true) => return Some((Trace::Undrawn, ends)),
             };
             let polyline = self.polyline(edge, ends);
-            let own = Vec::from_iter(legs(&polyline).map(|leg| (leg, is_existing, class.cloned())));
-            if own.is_empty() {
-                points.extend((!polyline.is_empty()).then_some(ends));
-            } else if own.iter().all(|leg| is_traced.contains_key(leg)) {
-                is_traced.extend(own.into_iter().map(|leg| (leg, true)));
-                let role = self.stretch(edge).map(|stretch| stretch.1);
-                if role == Some(Role::Drop) { drops.push(ends) } else { edges.push(ends) }
+            let own = legs(&polyline).map(|leg| drawn.binary_search(&(leg, is_existing, class)).ok());
+            let own = own.collect::<Option<Vec<_>>>()?;
+            own.iter().for_each(|&leg| is_traced[leg].store(true, Relaxed));
+            match stretch.map(|stretch| stretch.1) {
+                _ if own.is_empty() => (!polyline.is_empty()).then_some((Trace::Point, ends)),
+                Some(Role::Drop) => Some((Trace::Drop, ends)),
+                _ => Some((Trace::Trunk, ends)),
             }
-        }
-        is_traced.values().all(|&is_traced| is_traced).then_some(())?;
+        };
+        let mut all = [const { Vec::new() }; 4];
+        in_order(&Vec::from_iter(self.edges()), trace)
+            .flatten()
+            .for_each(|(trace, ends)| all[trace as usize].push(ends));
+        let [mut edges, drops, undrawn, points] = all;
+        is_traced.into_iter().all(AtomicBool::into_inner).then_some(())?;
         edges.extend(self.without_stray_twins(drops, &edges));
         edges.extend(joined_to(&edges, points));
         let sources = self.sites.iter().filter(|site| site.is_source).filter_map(|site| site.vertex);
@@ -80,35 +107,36 @@ impl Atlas {
     }
 
     fn matched_by_place(&self, plan: &Drawing) -> Result<Vec<[u32; 2]>, ImportError> {
-        let covers = [false, true].map(|of_drops| plan.cover(of_drops));
-        let wanted: f64 = plan.cables.iter().map(|cable| bill::Item::of(&cable.fields).metres).sum();
+        let covers: [_; 2] = rayon::join(|| plan.cover(false), || plan.cover(true)).into();
+        let all = Vec::from_iter(self.edges());
+        let wanted: f64 = in_order(&plan.cables, |cable| Item::of(&cable.fields).metres).sum();
         let groups = self.instance.sites().groups.iter().map(|&site| self.instance.number_of(site));
         let (groups, mut edges): (HashSet<_>, _) = (groups.collect(), Vec::new());
         for beside in BESIDE_METRES {
-            let (mut found, mut leaves) = (0.0, HashSet::new());
+            let (mut found, mut leaves) = (0.0, HashSet::default());
             edges.clear();
-            for (edge, ends) in self.edges() {
+            // With its metres that are covered, if that is most of them.
+            let covered = |&(edge, ends): &(usize, [u32; 2])| {
                 let role = self.stretch(edge).map(|stretch| stretch.1);
                 if role.is_none() && self.is_of_roads() {
-                    continue;
+                    return Ok(None);
                 }
                 let is_drop = matches!(role, Some(Role::Drop | Role::ExistingDrop));
                 let parts = covers[usize::from(is_drop)].split(&self.polyline(edge, ends), beside)?;
-                if !parts.iter().any(|part| part.is_covered) {
-                    continue;
-                }
                 let metres = |is_covered| {
-                    parts
-                        .iter()
-                        .filter(|part| part.is_covered == is_covered)
-                        .map(|part| earth::length(&part.polyline))
-                        .sum::<f64>()
+                    let own = parts.iter().filter(|part| part.is_covered == is_covered);
+                    own.map(|part| earth::length(&part.polyline)).sum::<f64>()
                 };
+                let along = metres(true);
+                Ok::<_, Crowded>((along > 0.0 && along > metres(false)).then_some((ends, along)))
+            };
+            for edge in try_in_order(&all, covered) {
+                let Some((ends, metres)) = edge? else { continue };
                 // A second drop would lead cable through a leaf.
                 let is_leaf =
                     self.instance.tolls().between(ends[0], ends[1]) > 0 || groups.contains(&ends[0]);
-                if metres(true) > metres(false) && (!is_leaf || leaves.insert(ends[0])) {
-                    found += metres(true);
+                if !is_leaf || leaves.insert(ends[0]) {
+                    found += metres;
                     edges.push(ends);
                 }
             }
@@ -116,11 +144,15 @@ impl Atlas {
                 break;
             }
         }
+        drop_aside(covers);
         Ok(edges)
     }
 
     /// In a file of 0.2, the unserved sites hang from a terminal that is no site, and that from a cable.
     fn edges_of_hubs(&self, laid: &[[u32; 2]]) -> Vec<[u32; 2]> {
+        if self.forgone.is_empty() {
+            return Vec::new();
+        }
         let reached: HashSet<u32> = laid.iter().flatten().copied().collect();
         let hubs: HashSet<u32> = self.forgone.clone().map_while(|edge| Some(self.ends(edge)?[1])).collect();
         let feeds = |&(edge, [from, to]): &(usize, [u32; 2])| {
@@ -159,7 +191,7 @@ impl Atlas {
 
 /// Those of the `loose` edges that touch the `laid` ones, or each other in a chain from those.
 fn joined_to(laid: &[[u32; 2]], loose: Vec<[u32; 2]>) -> Vec<[u32; 2]> {
-    let mut at = HashMap::<u32, Vec<[u32; 2]>>::new();
+    let mut at = HashMap::<u32, Vec<[u32; 2]>>::default();
     for ends in loose {
         ends.iter().for_each(|&end| at.entry(end).or_default().push(ends));
     }

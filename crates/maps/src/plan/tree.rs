@@ -1,8 +1,8 @@
 //! A plan carries its tree as the numbers of its edges, such as `1-5 9`. They mean something only in the instance that it names.
 
 use super::atlas::Atlas;
-use super::bill;
 use super::drawing::Drawing;
+use super::items::amount;
 use crate::amounts::decimal;
 use api::Answer;
 
@@ -30,7 +30,7 @@ impl Atlas {
     /// The answer that a plan was drawn from, if that was about this instance.
     pub fn answer_of(&self, Drawing { head, .. }: &Drawing) -> Option<Answer> {
         let instance = head.text(&["instance"]).filter(|hash| hash == self.instance.hash())?;
-        let stated = |name| bill::amount(head, name).as_ref().and_then(decimal);
+        let stated = |name| amount(head, name).as_ref().and_then(decimal);
         let edge = |edge: usize| {
             let [from, to] = self.ends(edge)?;
             let (.., cost) =

@@ -4,9 +4,10 @@ use super::barriers::{self, Barrier};
 use super::row::{DROP, EXISTING, Key, Line, Tariff, is_class, is_implied, says};
 use super::tariffs::Tariffs;
 use crate::error::quote;
+use crate::hashing::HashSet;
 use crate::read::report::{Kind, Report};
 use crate::read::table::yes_or_no;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_EXAMPLES: usize = 3;
 /// No column of remarks is called so.
@@ -31,7 +32,7 @@ impl Tariffs {
     /// Once all roads and cables have their prices. One sheet often serves many maps, so a row that is for nothing here
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
     pub fn report_unused(&self, barriers: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
-        let (tally, kinds) = (self.tally.lock().clone(), self.kinds.as_deref());
+        let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
         let mut barriers: HashSet<_> = barriers.iter().map(|(kind, _)| &**kind).collect();
         let (mut columns, mut warnings) = (BTreeSet::new(), Vec::new());
         if let Some(kind) = self.dearest_kind().filter(|_| barriers.contains(barriers::UNKNOWN)) {
@@ -41,7 +42,7 @@ impl Tariffs {
             ));
             barriers.insert(kind);
         }
-        for (_, row) in self.rows.iter().enumerate().filter(|(place, _)| !tally.priced.contains_key(place)) {
+        for (_, row) in self.rows.iter().enumerate().filter(|(place, _)| !tally.priced.contains(place)) {
             let names = row.conditions.iter().map(|(name, _)| &**name);
             columns.extend(names.filter(|&name| !is_implied(name) && !tally.attributes.contains(name)));
             let is_unused = match row.crosses().filter(|word| yes_or_no(word).is_none()) {
@@ -82,7 +83,7 @@ impl Tariffs {
     /// is all that sets a row apart from another, and it does not matter in a row that would price nothing either way: one
     /// for a class that is not here, or for anything where all has a row.
     fn refuse_remarks(&self, absent: &BTreeSet<&str>) -> Result<(), String> {
-        let (tally, kinds) = (self.tally.lock().clone(), self.kinds.as_deref());
+        let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
         let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
         let is_doubtful = |own: &(String, String)| {
             absent.contains(&*own.0) && !OF_ROADS.contains(&&*own.0) && !is_kind(own)
@@ -132,6 +133,6 @@ impl Tariffs {
                 row.words()
             ))
         };
-        self.tally.lock().lost.iter().filter_map(warning).collect()
+        self.tally.read().lost.iter().filter_map(warning).collect()
     }
 }

@@ -4,9 +4,9 @@ use super::avoid::Areas;
 use super::barriers::{Barriers, Crossed};
 use super::tariffs::Tariffs;
 use crate::earth::{self, Plane, Position};
+use crate::hashing::HashMap;
 use crate::join::Crowded;
 use crate::read::table::yes_or_no;
-use std::collections::HashMap;
 use std::sync::{OnceLock, PoisonError, RwLock};
 
 /// A drop that passes an obstacle keeps this far from its shadow, since positions are rounded.

@@ -1,16 +1,17 @@
 //! What each row has priced, and what it has lost to another. All that is said of a sheet comes from these counts.
 
 use super::row::{EXISTING, Line};
+use crate::hashing::HashSet;
 use crate::read::gis::Fields;
 use crate::read::tags::CLASS;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 /// Rows are told by their places among the tariffs.
 #[derive(Clone, Default)]
 pub struct Tally {
-    /// How many lines each has priced or forbidden.
-    pub(super) priced: BTreeMap<usize, usize>,
+    /// Those that have priced or forbidden some line.
+    pub(super) priced: BTreeSet<usize>,
     /// For each, the rows of its own rank that took a line from it.
     pub(super) lost: BTreeMap<usize, BTreeSet<usize>>,
     /// The attributes that some road or cable has, in lower case.
@@ -22,23 +23,41 @@ pub struct Tally {
 }
 
 #[derive(Default)]
-pub struct Shared(Mutex<Tally>);
+pub struct Shared(RwLock<Tally>);
 
 impl Shared {
-    pub fn lock(&self) -> MutexGuard<'_, Tally> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn read(&self) -> RwLockReadGuard<'_, Tally> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// `rows` are those that fit the line and rank highest. The first holds. Few lines bring any news, so threads seldom wait.
+    pub fn count(&self, line: Line, rows: &[usize]) {
+        let mut own = Tally::default();
+        own.count(line, rows);
+        if !self.read().includes(&own) {
+            self.0.write().unwrap_or_else(PoisonError::into_inner).count(line, rows);
+        }
     }
 }
 
 impl Clone for Shared {
     fn clone(&self) -> Self {
-        Self(Mutex::new(self.lock().clone()))
+        Self(RwLock::new(self.read().clone()))
     }
 }
 
 impl Tally {
-    /// `rows` are those that fit the line and rank highest. The first holds.
-    pub fn count(&mut self, line: Line, rows: &[usize]) {
+    fn includes(&self, Self { priced, lost, attributes, classes, has_unlisted }: &Self) -> bool {
+        priced.is_subset(&self.priced)
+            && lost
+                .iter()
+                .all(|(row, winners)| self.lost.get(row).is_some_and(|known| winners.is_subset(known)))
+            && attributes.is_subset(&self.attributes)
+            && classes.is_subset(&self.classes)
+            && (self.has_unlisted || !has_unlisted)
+    }
+
+    fn count(&mut self, line: Line, rows: &[usize]) {
         if let Line::Road(_, fields) | Line::Existing(fields) = line {
             self.attributes.extend(fields.iter().map(|(name, _)| name.trim().to_lowercase()));
         }
@@ -55,7 +74,7 @@ impl Tally {
             Line::Drop(_) => {}
         }
         let Some((&first, others)) = rows.split_first() else { return };
-        *self.priced.entry(first).or_default() += 1;
+        self.priced.insert(first);
         others.iter().for_each(|&other| _ = self.lost.entry(other).or_default().insert(first));
     }
 }

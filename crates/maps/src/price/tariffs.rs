@@ -6,11 +6,11 @@ use super::row::{self, Line, Tariff};
 use super::{fees, tally};
 use crate::earth::Position;
 use crate::error::quote;
+use crate::hashing::HashSet;
 use crate::read::gis::Fields;
 use crate::read::report::{Kind, Report};
 use crate::read::table::yes_or_no;
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
 
 /// Costs are kept to hundredths, or as much finer as it takes for a centimetre to cost something.
 const PLACES: std::ops::RangeInclusive<u32> = 2..=8;
@@ -155,7 +155,7 @@ impl Tariffs {
 
     fn counted(&self, line: Line) -> Option<&Tariff> {
         let best = self.best(line);
-        self.tally.lock().count(line, &best);
+        self.tally.count(line, &best);
         best.first().map(|&place| &self.rows[place])
     }
 

@@ -106,6 +106,11 @@ impl Report {
         });
     }
 
+    pub fn append(&mut self, later: Self) {
+        self.findings.extend(later.findings);
+        later.counts.into_iter().for_each(|(kind, count)| *self.counts.entry(kind).or_default() += count);
+    }
+
     /// For an import that is run again. What is found of sites, links, islands and prices is then found anew.
     pub fn carry_over(&mut self, Finding { kind, feature, detail, at }: &Finding) {
         use Kind::*;

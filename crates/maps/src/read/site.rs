@@ -3,9 +3,9 @@
 use super::gis::Attributes;
 use super::place::Outline;
 use crate::earth::Position;
+use crate::hashing::HashMap;
 use api::Decimal;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::collections::HashMap;
 use std::ops::Not;
 use steiner::format::Amount;
 
@@ -101,7 +101,7 @@ impl Site {
 
 /// Of each vertex whose sites have any.
 pub fn fees<'a>(sites: impl IntoIterator<Item = &'a Site>) -> HashMap<u32, Amount> {
-    let mut fees = HashMap::<_, Amount>::new();
+    let mut fees = HashMap::<_, Amount>::default();
     for (vertex, fee) in sites.into_iter().filter_map(|site| site.vertex.zip(site.fee.as_ref())) {
         let sum = fees.entry(vertex).or_default();
         *sum = [&*sum, fee].into_iter().sum();

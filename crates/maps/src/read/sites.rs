@@ -9,9 +9,9 @@ use super::site::Site;
 use super::table::{Hints, Numbers, Row, Table, yes_or_no};
 use crate::earth::{self, Position};
 use crate::error::quote;
+use crate::hashing::HashMap;
 use crate::{Budget, ImportError};
 use geo::Centroid;
-use std::collections::HashMap;
 use steiner::format::Amount;
 
 const COLUMNS: [Column; 11] =
@@ -79,13 +79,14 @@ impl<'a> Sites<'a> {
             premises: table.numbers(PREMISES),
             axes,
         };
-        let (remark, all) = (table.unread(&COLUMNS)?, table.each(|row| reading.site(row))?);
+        let (remark, all) = (table.unread(&COLUMNS)?, table.each_at_once(|row| reading.site(row))?);
         Ok(Self { all, table, remark })
     }
 
     /// Each site whose id an earlier one has, and that one.
     pub fn twins(&self) -> Vec<[usize; 2]> {
-        let mut firsts = HashMap::new();
+        let mut firsts = HashMap::default();
+        firsts.reserve(self.all.len());
         let pairs =
             self.all.iter().enumerate().map(|(own, site)| [own, *firsts.entry(&site.id).or_insert(own)]);
         pairs.filter(|[own, first]| own != first).collect()

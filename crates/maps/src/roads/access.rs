@@ -103,8 +103,9 @@ fn search(
     let [exchanges, others] = [true, false].map(|is_source| {
         Vec::from_iter(sites.iter().filter(|site| site.is_source() == is_source).filter_map(Point::wanted))
     });
-    let places = &Index::new(sites.iter().flat_map(|site| &site.place).map(|place| (place.bounds(), place)))
-        .for_wide_searches();
+    let has_built_drops = streets.has(Role::ExistingDrop);
+    let places = sites.iter().filter(|_| has_built_drops).flat_map(|site| &site.place);
+    let places = &Index::new(places.map(|place| (place.bounds(), place))).for_wide_searches();
     let drops =
         Drops { streets, ground, rules, places, may_round: true, is_last_resort: false, is_as_imported };
     let (nets, feet) = match exchanges[..] {

@@ -6,11 +6,11 @@ use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Streets};
 use crate::earth;
+use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::price::ground::Ground;
 use crate::price::role::Role;
 use crate::read::place::Place;
-use std::collections::{HashMap, HashSet};
 
 /// No drop is this much longer than a site's shortest straight one, or the plan would leave the roads for the fields.
 pub const SPARE_METRES: f64 = 100.0;
@@ -27,7 +27,7 @@ pub struct Drops<'a> {
     pub streets: &'a Streets,
     pub ground: &'a Ground,
     pub rules: Rules,
-    /// Of all sites, wanted or not.
+    /// Of all sites, wanted or not, if any drop is built already.
     pub places: &'a Index<&'a Place>,
     /// Whether a drop may slant round the end of a forbidden barrier.
     pub may_round: bool,
@@ -109,7 +109,7 @@ impl Drops<'_> {
     /// To each existing cable, so that none takes another's place. Beyond the first few, a drop is left out if it is of no use:
     /// free cable leads to its end from one that costs no more, and there is no reach by which it might serve a neighbour.
     fn to_cables(self, at: &Place, most: f64, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let (mut kept, mut clusters) = (Vec::new(), HashMap::new());
+        let (mut kept, mut clusters) = (Vec::new(), HashMap::default());
         if !self.streets.has(Role::Existing) {
             return Ok(kept);
         }
@@ -129,7 +129,7 @@ impl Drops<'_> {
     /// On the drops that were built to this place. One that was surveyed ends at a wall, or some metres off, and is then the
     /// nearest site's.
     pub fn own(self, at: &Place, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let (streets, mut pieces, mut own) = (self.streets, HashSet::new(), Vec::new());
+        let (streets, mut pieces, mut own) = (self.streets, HashSet::default(), Vec::new());
         if !streets.has(Role::ExistingDrop) {
             return Ok(own);
         }
@@ -192,8 +192,8 @@ impl Drops<'_> {
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
         let all = streets.feet_of(at, most, is_open)?;
         let mut feet = Vec::from_iter(all.iter().rev().copied());
-        let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::new());
-        let (mut done, mut passed) = (HashSet::new(), HashSet::new());
+        let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::default());
+        let (mut done, mut passed) = (HashSet::default(), HashSet::default());
         while let Some(foot) = feet.pop() {
             let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
             let (count, price) = (counts.entry(piece.cluster).or_insert(0), way(piece).price.to_bits());

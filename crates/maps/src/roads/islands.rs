@@ -82,16 +82,11 @@ fn shared(nets: &[Net], sites: &[Point], drops: Drops, budget: &Budget) -> Resul
     if !streets.pieces.iter().any(is_loose) {
         return Ok(all);
     }
-    // What every site that must be served can get to, and how many sites can get to each part.
-    let (mut common, mut counts) = (None::<Net>, BTreeMap::<usize, usize>::new());
-    for (site, own) in sites.iter().zip(&mut all) {
-        budget.go_on()?;
-        if common.as_ref().is_some_and(Net::is_empty) {
-            break;
-        }
-        let Some(at) = site.wanted() else { continue };
+    // `None` for a site that is no part of the problem.
+    let loose_parts = |site: &Point| {
+        let Some(at) = site.wanted() else { return Ok(None) };
         if !drops.stays(site) && homes(at, drops, &is_chosen)?[1].is_none() {
-            continue;
+            return Ok(None);
         }
         let mut feet = drops.all(at, &|_| true)?;
         if let Some(reach) = drops.rules.reach {
@@ -99,7 +94,16 @@ fn shared(nets: &[Net], sites: &[Point], drops: Drops, budget: &Budget) -> Resul
             feet.extend(streets.feet(at.at, reach + TOUCH_METRES, is_loose)?);
         }
         let pieces = feet.iter().map(|foot| &streets.pieces[foot.spot.piece]);
-        *own = pieces.filter(|piece| is_loose(piece)).map(|piece| piece.part).collect();
+        Ok::<_, Crowded>(Some(pieces.filter(|piece| is_loose(piece)).map(|piece| piece.part).collect()))
+    };
+    // What every site that must be served can get to, and how many sites can get to each part.
+    let (mut common, mut counts) = (None::<Net>, BTreeMap::<usize, usize>::new());
+    for ((site, own), parts) in sites.iter().zip(&mut all).zip(budget.map(sites, loose_parts)) {
+        if common.as_ref().is_some_and(Net::is_empty) {
+            break;
+        }
+        let Some(parts) = parts? else { continue };
+        *own = parts;
         own.iter().for_each(|&part| *counts.entry(part).or_default() += 1);
         if !site.is_optional() {
             common = Some(common.map_or_else(|| own.clone(), |common| &common & own));
@@ -120,14 +124,15 @@ fn beyond(
     budget: &Budget,
 ) -> Result<Vec<Option<usize>>, ImportError> {
     let home = |site: &Point, is_wanted: Wanted| match site.place.as_ref().filter(|_| drops.stays(site)) {
-        Some(at) => budget.go_on().and_then(|()| Ok(homes(at, drops, is_wanted)?[1])),
+        Some(at) => homes(at, drops, is_wanted).map(|homes| homes[1]),
         None => Ok(None),
     };
     let is_chosen = |piece: &Piece| nets.iter().any(|net| net.contains(&piece.part));
     let is_required = |site: &Point| drops.stays(site) && !site.is_optional();
     let (has_required, mut parts) = (sites.iter().any(is_required), Net::new());
-    for site in sites.iter().filter(|site| !has_required || is_required(site)) {
-        if home(site, &is_chosen)?.is_none() {
+    let counted = Vec::from_iter(sites.iter().filter(|site| !has_required || is_required(site)));
+    for (site, chosen) in counted.iter().zip(budget.map(&counted, |site| home(site, &is_chosen))) {
+        if chosen?.is_none() {
             match home(site, &|_| true)? {
                 // Every plan has this site, so all the others must come to it.
                 part if has_required && drops.stays(site) => {
@@ -138,9 +143,13 @@ fn beyond(
         }
     }
     let own = |site| {
-        Ok(if parts.is_empty() { None } else { home(site, &|_| true)?.filter(|part| parts.contains(part)) })
+        Ok::<_, Crowded>(if parts.is_empty() {
+            None
+        } else {
+            home(site, &|_| true)?.filter(|part| parts.contains(part))
+        })
     };
-    sites.iter().map(own).collect()
+    budget.map(sites, own).collect()
 }
 
 fn all_homes(

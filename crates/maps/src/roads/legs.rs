@@ -5,9 +5,12 @@ use super::chains::{Chain, Tracing};
 use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::Way;
 use crate::earth::{self, Position};
+use crate::parallel::in_order;
 use geo::{Distance, Euclidean, Simplify};
+use rayon::prelude::*;
 use std::ops::Range;
 
+#[derive(Clone)]
 pub struct Leg {
     pub ends: [Position; 2],
     /// The first that it runs along. Any others are of the same whole.
@@ -39,8 +42,7 @@ impl Stride {
 
 impl Legs {
     pub fn new(chains: &[Chain], pieces: &[Piece], ways: &[Way], tracing: Tracing) -> Self {
-        let (mut legs, mut of_chains) = (Self::default(), Vec::new());
-        for chain in chains {
+        let trace = |chain| {
             let mut course = course(chain, pieces);
             let corners = match tracing {
                 Tracing::ByShape => {
@@ -49,15 +51,21 @@ impl Legs {
                 }
                 Tracing::ByFeature => Vec::from_iter(0..=course.len()),
             };
-            let own = corners.windows(2).map(|pair| legs.leg(&course[pair[0]..pair[1]], pieces));
-            of_chains.push(Vec::from_iter(own));
+            (course, corners)
+        };
+        let (mut legs, mut unsorted, mut of_chains) = (Self::default(), Vec::new(), Vec::new());
+        for (course, corners) in in_order(chains, trace) {
+            let first = unsorted.len();
+            unsorted.extend(corners.windows(2).map(|pair| legs.leg(&course[pair[0]..pair[1]], pieces)));
+            of_chains.push(first..unsorted.len());
         }
         let key = |leg: &Leg| (leg.ends.map(earth::key), ways[pieces[leg.piece].way].price.to_bits());
-        of_chains.sort_by(|one, other| match tracing {
+        let mut of_chains = Vec::from_iter(of_chains.into_iter().map(|own| &unsorted[own]));
+        of_chains.par_sort_by(|one, other| match tracing {
             Tracing::ByShape => one.iter().map(key).cmp(other.iter().map(key)),
             Tracing::ByFeature => one[0].piece.cmp(&other[0].piece),
         });
-        legs.all = of_chains.into_iter().flatten().collect();
+        legs.all = of_chains.concat();
         legs
     }
 

@@ -2,9 +2,10 @@
 
 use crate::error::quote;
 use crate::price::role::Role;
-use crate::price::tariffs::Tariffs;
-use crate::read::gis::{Feature, Geometry, Purpose, Shape};
+use crate::price::tariffs::{Price, Tariffs};
+use crate::read::gis::{Attributes, Feature, Geometry, Purpose, Shape};
 use crate::read::report::{Kind, Report};
+use crate::read::tags::level::{self, Level};
 use crate::read::tags::status::{self, Saying};
 use crate::read::tags::{self, CLASS, HIGHWAY, Meaning, Tagged};
 use crate::{Budget, ImportError};
@@ -13,37 +14,49 @@ pub struct Sorter<'a> {
     pub is_osm: bool,
     pub has_highways: bool,
     pub tariffs: &'a Tariffs,
-    pub budget: &'a Budget<'a>,
-    /// The rivers and railways so far. An `.osm.pbf` is read for them apart.
+}
+
+/// What one feature is.
+#[derive(Default)]
+pub struct Sorted {
+    pub name: String,
+    pub roads: Vec<Road>,
+    /// Its rivers and railways. An `.osm.pbf` is read for them apart.
     pub barriers: Vec<(Geometry, Feature)>,
+    pub report: Report,
+}
+
+pub struct Road {
+    pub class: String,
+    pub geometry: Geometry,
+    pub attributes: Attributes,
+    pub level: Level,
+    pub price: Price,
+    pub has_osm_nodes: bool,
+    /// For a bridge or a tunnel.
+    pub unknown_words: Vec<String>,
 }
 
 impl Sorter<'_> {
-    /// Each with its class.
-    pub fn roads(
-        &mut self,
-        feature: Feature,
-        name: &str,
-        report: &mut Report,
-    ) -> Result<Vec<(String, Tagged)>, ImportError> {
-        self.budget.go_on()?;
+    pub fn sort(&self, feature: &Feature, budget: &Budget) -> Result<Sorted, ImportError> {
+        let mut sorted = Sorted { name: feature.name(Purpose::Roads), ..Sorted::default() };
+        let Sorted { name, roads, barriers, report } = &mut sorted;
         let at = feature.geometry.iter().flatten().map(|geometry| geometry.parts[0][0]).next();
-        let lines = match feature.geometry {
+        let lines = match feature.geometry.clone() {
             Ok(Some(geometry)) if geometry.shape == Shape::Line => match self.is_osm {
-                true => Ok(vec![Tagged::of_osm(geometry, feature.attributes)]),
-                false => tags::read(geometry, feature.attributes, self.budget)?,
+                true => Ok(vec![Tagged::of_osm(geometry, feature.attributes.clone())]),
+                false => tags::read(geometry, feature.attributes.clone(), budget)?,
             },
             Ok(_) if Purpose::Roads.passes_over(&feature.attributes) => Ok(Vec::new()),
             other => Err(other.err().unwrap_or("it is not a line".into())),
         };
-        let mut roads = Vec::new();
         for line in
             lines.inspect_err(|fault| report.add(Kind::Unreadable, name, fault, at)).unwrap_or_default()
         {
             let (meaning, at) = (line.meaning(self.has_highways), Some(line.geometry.parts[0][0]));
             if !self.is_osm && line.is_barrier(&meaning) {
                 let attributes = line.attributes.clone();
-                self.barriers.push((
+                barriers.push((
                     line.geometry.clone(),
                     Feature { number: 0, id: None, geometry: Ok(None), attributes },
                 ));
@@ -57,11 +70,19 @@ impl Sorter<'_> {
                 );
             }
             match self.class(&line, meaning) {
-                Ok(class) => roads.push((class, line)),
+                Ok(class) => roads.push(Road {
+                    level: Level::of(&line.fields),
+                    price: self.tariffs.of_road(&class, &line.fields),
+                    has_osm_nodes: line.has_osm_nodes(),
+                    unknown_words: level::unknown_words(&line.fields).collect(),
+                    class,
+                    geometry: line.geometry,
+                    attributes: line.attributes,
+                }),
                 Err((kind, (key, value))) => report.add(kind, name, unnamed(&key, &value), at),
             }
         }
-        Ok(roads)
+        Ok(sorted)
     }
 
     /// Or what says that it is no road on the ground, unless a tariff names that.

@@ -7,13 +7,13 @@ use super::pieces::{Piece, Spot};
 use super::streets::{Foot, Segment, Streets};
 use super::ways::Way;
 use crate::earth::{self, Position};
+use crate::hashing::HashSet;
 use crate::join::{Crowded, NEAR_METRES, TOUCH_METRES};
 use crate::price::ground::Ground;
 use crate::price::role::Role;
 use crate::read::report::{Kind, Report};
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
-use std::collections::HashSet;
 
 /// With its two cuts and its finding.
 const BYTES_PER_LINK: usize = 2500;
@@ -34,7 +34,7 @@ pub fn add(
     budget: &Budget,
     report: &mut Report,
 ) -> Result<(), ImportError> {
-    let mut links = Links { streets, ground, budget, found: Vec::new(), carried: HashSet::new() };
+    let mut links = Links { streets, ground, budget, found: Vec::new(), carried: HashSet::default() };
     links.close_gaps(Role::Road, snap, |_, other| streets.ways[other.way].role == Role::Road, report)?;
     let (between_roads, mut gaps) = (links.found.len(), 0);
     if streets.has(Role::Existing) {
@@ -61,7 +61,7 @@ pub fn add(
         };
         links.close_gaps(Role::ExistingDrop, snap, is_apart, report)?;
     }
-    let mut known = HashSet::new();
+    let mut known = HashSet::default();
     for (number, spots @ [from, to]) in links.found.into_iter().enumerate() {
         let ends @ [one, other] = spots.map(|spot| streets.cut(spot));
         if one != other && known.insert([one.min(other), one.max(other)]) {
@@ -95,7 +95,7 @@ impl Links<'_> {
 
     /// Of each line's feet, the nearest that a link may lead to, unless the line only leads on from a nearer one at its price.
     fn allowed(&self, from: Position, feet: &[Foot]) -> Result<Vec<Foot>, Crowded> {
-        let (mut lines, mut passed, mut allowed) = (HashSet::new(), HashSet::new(), Vec::new());
+        let (mut lines, mut passed, mut allowed) = (HashSet::default(), HashSet::default(), Vec::new());
         for foot in feet.iter().filter(|foot| !self.is_carried(foot.spot.piece)) {
             let key = |at| (earth::key(at), self.streets.way_of(foot.spot.piece).price.to_bits());
             if !lines.contains(&self.line(foot.segment)) && !passed.contains(&key(foot.spot.at)) {
@@ -143,7 +143,7 @@ impl Links<'_> {
                 let is_open = |other: &Piece| is_level(&streets.ways[other.way]) && is_apart(piece, other);
                 let mut feet = streets.feet(end.at, NEAR_METRES, is_open)?;
                 // What the end leads to anyway is no gap, or a short road would be bypassed.
-                let (mut seen, mut met) = (HashSet::new(), HashSet::new());
+                let (mut seen, mut met) = (HashSet::default(), HashSet::default());
                 feet.retain(|foot| {
                     let line = self.line(foot.segment);
                     let is_behind = behind.iter().any(|&at| earth::is_within(at, foot.spot.at, TOUCH_METRES));
@@ -188,7 +188,7 @@ impl Links<'_> {
     fn find_carried(&mut self) -> Result<(), ImportError> {
         let (streets, aloft) = (self.streets, self.degrees(Way::is_road_aloft));
         let is_aloft = |piece: &Piece| streets.ways[piece.way].is_road_aloft();
-        let mut strays = HashSet::new();
+        let mut strays = HashSet::default();
         for (segment, leg) in streets.legs.all.iter().enumerate() {
             let (whole, ends) = streets.pieces[leg.piece].whole;
             if streets.way_of(leg.piece).role != Role::Existing || ends.iter().any(|&end| aloft[end] == 0) {
@@ -225,7 +225,7 @@ impl Links<'_> {
                 || streets.end_at(from).is_some_and(|own| pairs.contains(&[own, node]))
         };
         for (role, other) in [(Role::Road, Role::Existing), (Role::Existing, Role::Road)] {
-            let (degrees, mut done) = (self.degrees(|way| way.role == role), HashSet::new());
+            let (degrees, mut done) = (self.degrees(|way| way.role == role), HashSet::default());
             let is_other = |piece: &Piece| {
                 streets.ways[piece.way].role == other && streets.ways[piece.way].level.is_on_ground
             };

@@ -1,9 +1,10 @@
 //! Sites at one place, such as the flats of a house, share one drop. So they are one *demand point*.
 
 use crate::earth;
+use crate::hashing::HashMap;
 use crate::read::place::Place;
 use crate::read::site::{Demand, Site};
-use std::collections::HashMap;
+use rayon::prelude::*;
 
 pub struct Point {
     /// `None` if it is not in the file.
@@ -32,7 +33,9 @@ impl Point {
 
 /// In the order of their first sites, and with the point of each site.
 pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
-    let (mut points, mut numbers) = (Vec::<Point>::new(), HashMap::new());
+    let (mut points, mut numbers) = (Vec::<Point>::new(), HashMap::default());
+    numbers.reserve(sites.len());
+    let mut firsts = Vec::new();
     let point_of = sites.iter().map(|site| {
         let demand = site.demand();
         let key = site.at.filter(|_| demand.is_some()).map(|at| (earth::key(at), &site.outline));
@@ -44,13 +47,17 @@ pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
                 point.stays |= site.stays;
             }
             None => {
-                let place = site.at.map(|at| Place::new(at, &site.outline));
-                points.push(Point { place, demand, is_building: site.is_building, stays: site.stays });
+                firsts.push(site);
+                points.push(Point { place: None, demand, is_building: site.is_building, stays: site.stays });
             }
         }
         number
     });
     let point_of = point_of.collect();
+    points
+        .par_iter_mut()
+        .zip(firsts)
+        .for_each(|(point, site)| point.place = site.at.map(|at| Place::new(at, &site.outline)));
     (points, point_of)
 }
 

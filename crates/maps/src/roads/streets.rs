@@ -5,13 +5,16 @@ use super::legs::Legs;
 use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::{Way, Ways};
 use crate::earth::Position;
+use crate::hashing::HashSet;
 use crate::join::{self, Crowded, Index, Joined};
+use crate::parallel::drop_aside;
 use crate::price::role::Role;
 use crate::read::place::Place;
 use crate::read::report::{Kind, Report};
 use crate::{Budget, ImportError};
 use disjoint::DisjointSet;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, RangeInclusive};
 
 const BYTES_PER_FINDING: usize = 600;
@@ -79,14 +82,14 @@ impl Streets {
         let ends = roads.flat_map(|(line, _)| [line.positions.first(), line.positions.last()]).flatten();
         let road_ends: HashSet<_> = ends.map(|at| at.map(f64::to_bits)).collect();
         joined.touches.retain(|gap| road_ends.contains(&gap.at.map(f64::to_bits)));
-        drop((lines, forbidden, road_ends));
+        drop_aside((lines, forbidden, road_ends));
         budget.spend(BYTES_PER_FINDING * (joined.touches.len() + joined.crossings.found.len()))?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {
             Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes)
         };
         // A street that is drawn twice, and cut in other places each time, has a node at each position.
-        let mut drawn = HashSet::new();
+        let mut drawn = HashSet::default();
         joined.pieces.retain(|&join::Piece { line, ends: [one, other], ref bends, .. }| {
             let Way { role, class, level, price, .. } = &ways[way_of_line[line]];
             *role != Role::Road
@@ -94,7 +97,7 @@ impl Streets {
                 || drawn.insert((one.min(other), one.max(other), class, *level, price.to_bits()))
         });
         drop(drawn);
-        let pieces = std::mem::take(&mut joined.pieces).into_iter().map(piece).collect();
+        let pieces = std::mem::take(&mut joined.pieces).into_par_iter().map(piece).collect();
         let streets = Self::new(ways, nodes, pieces, Tracing::ByShape);
         streets.report_meetings(&joined, &way_of_line, report);
         Ok(streets)

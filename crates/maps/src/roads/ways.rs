@@ -1,10 +1,12 @@
 //! Roads and existing cables, priced and ready to be joined.
 
-use super::lines::{Sorter, unnamed};
+use super::lines::{Road, Sorted, Sorter, unnamed};
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
+use crate::hashing::HashSet;
 use crate::join::Line;
+use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
 use crate::price::barriers::Barrier;
 use crate::price::role::Role;
@@ -12,10 +14,9 @@ use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, strip_plan};
 use crate::read::report::{Kind, Report};
-use crate::read::tags::level::{self, Level};
+use crate::read::tags::level::Level;
 use crate::read::tags::status::{self, Status};
-use crate::read::tags::{self, CLASS, Tagged};
-use std::collections::HashSet;
+use crate::read::tags::{self, CLASS};
 
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;
@@ -67,22 +68,25 @@ impl Ways {
         report: &mut Report,
     ) -> Result<Vec<String>, ImportError> {
         let (is_osm, layer) = (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.roads(dataset)?);
-        let (mut unpriced, mut words, first) = (HashSet::new(), HashSet::new(), report.findings.len());
+        let (mut unpriced, mut words, first) =
+            (HashSet::default(), HashSet::default(), report.findings.len());
         let twins: HashSet<_> =
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
-        let mut drawn = HashSet::new();
+        let mut drawn = HashSet::default();
         let has_highways = tags::has_highways(&layer.features);
-        let mut sorter =
-            Sorter { is_osm, has_highways, tariffs, budget: reader.budget, barriers: Vec::new() };
-        for feature in layer.features {
-            let name = feature.name(Purpose::Roads);
-            for (class, tagged) in sorter.roads(feature, &name, report)? {
+        let sorter = &Sorter { is_osm, has_highways, tariffs };
+        for sorted in
+            reader.budget.map_spending(&layer.features, |feature, budget| sorter.sort(feature, budget))
+        {
+            reader.budget.go_on()?;
+            let Sorted { name, roads, barriers, report: own } = sorted?;
+            self.barriers.extend(barriers);
+            report.append(own);
+            for Road { class, geometry, attributes, level, price, has_osm_nodes, unknown_words } in roads {
                 // There a shared node is a junction, by definition. A shared position need not be one.
-                let is_noded = tagged.has_osm_nodes();
-                let is_junction = |at: &Position| is_noded && !twins.contains(&earth::key(*at));
-                let Tagged { geometry, fields, attributes, .. } = tagged;
+                let is_junction = |at: &Position| has_osm_nodes && !twins.contains(&earth::key(*at));
                 let at = Some(geometry.parts[0][0]);
-                for word in level::unknown_words(&fields).filter(|word| words.insert(word.clone())) {
+                for word in unknown_words.into_iter().filter(|word| words.insert(word.clone())) {
                     report.add(
                         Kind::UnknownWord,
                         &name,
@@ -90,10 +94,7 @@ impl Ways {
                         at,
                     );
                 }
-                let level = Level::of(&fields);
-                let Some(price) =
-                    tariffs.of_road(&class, &fields).reported(&class, &name, at, &mut unpriced, report)
-                else {
+                let Some(price) = price.reported(&class, &name, at, &mut unpriced, report) else {
                     let barrier = |part: &Vec<_>| {
                         (class.clone(), part.iter().copied().map(earth::to_centimetres).collect())
                     };
@@ -127,7 +128,7 @@ impl Ways {
                 );
             }
         }
-        self.barriers = sorter.barriers;
+        drop_aside((layer.features, drawn));
         if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(layer.notes) }
     }
 
@@ -138,7 +139,7 @@ impl Ways {
         tariffs: &Tariffs,
         report: &mut Report,
     ) -> Result<(), &'static str> {
-        let (before, mut has_any, mut words) = (self.ways.len(), false, HashSet::new());
+        let (before, mut has_any, mut words) = (self.ways.len(), false, HashSet::default());
         for (geometry, feature) in cables {
             let (name, mut fields) = (feature.name(Purpose::Cables), feature.attributes.fields());
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
@@ -159,7 +160,7 @@ impl Ways {
             has_any = true;
             strip_plan(&mut fields);
             let price = tariffs.of_existing(&fields);
-            let Some(price) = price.reported(&class, &name, at, &mut HashSet::new(), report) else {
+            let Some(price) = price.reported(&class, &name, at, &mut HashSet::default(), report) else {
                 continue;
             };
             let (polylines, level) = (tidy(geometry.parts, &name, report), Level::of(&fields));

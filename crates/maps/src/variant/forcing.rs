@@ -16,6 +16,9 @@ pub fn force_and_ban(
     force: &[String],
     ban: &[String],
 ) -> Result<Vec<String>, ImportError> {
+    if force.is_empty() && ban.is_empty() {
+        return Ok(Vec::new());
+    }
     let routes = Routes::new(draft);
     let (mut words, mut forced, mut banned) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     for text in force {

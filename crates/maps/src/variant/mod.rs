@@ -20,6 +20,7 @@ use crate::model::insides;
 use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
 use crate::model::survey::Drafted;
+use crate::parallel::drop_aside;
 use crate::plan::{Atlas, Drawing};
 use crate::{Budget, ImportError};
 use serde::Deserialize;
@@ -84,7 +85,8 @@ impl Change {
         let mut ancestors = Vec::from_iter(lineage.hashes().cloned());
         let mut trend = Trend { may_rise: self.force.len() + self.ban.len() > 0, may_fall: false };
         let (origin, mut words) = notes::take(&mut draft).unwrap_or((old_name.replace('`', "'"), Vec::new()));
-        let (before, was_cut_off, mut imported) = (words.len(), notes::cut_off(&draft), Imported::default());
+        let (before, was_cut_off, mut imported) =
+            (words.len(), notes::cut_off(&draft, &draft.cut_off()), Imported::default());
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
         if is_imported_again {
@@ -109,13 +111,17 @@ impl Change {
         }
         let reach = draft.recipe().and_then(|recipe| recipe.rules.reach);
         insides::complete(&mut draft, reach, budget)?;
-        imported.obstacle = draft.obstacle();
-        let cut_off = notes::cut_off(&draft).filter(|now| Some(now) != was_cut_off.as_ref());
+        let lost = draft.cut_off();
+        imported.obstacle = draft.obstacle(&lost);
+        let cut_off = notes::cut_off(&draft, &lost);
+        let loss = imported.obstacle.clone().or(cut_off.clone());
+        let cut_off = cut_off.filter(|now| Some(now) != was_cut_off.as_ref());
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
-        notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words);
+        notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words, loss);
         imported.file = draft.file(name);
+        drop_aside(draft);
         Ok(Variant { imported, origin, words, keeps_numbers: !is_imported_again })
     }
 
@@ -191,7 +197,10 @@ impl Variant {
                 settings.rounding = Some(steiner::format::Rounding::Auto);
                 let instance = Instance::parse(file.as_bytes(), settings)
                     .map_err(|error| ImportError(error.to_string()))?;
-                Atlas::new(file.as_bytes(), Arc::new(instance)).edges_along(plan)?
+                let atlas = Atlas::new(file.as_bytes(), Arc::new(instance));
+                let ends = atlas.edges_along(plan)?;
+                drop_aside(atlas);
+                ends
             }
         };
         file.insert_str(0, &String::from_utf8_lossy(&start::write(ends.into_iter())));

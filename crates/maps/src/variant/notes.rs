@@ -1,9 +1,11 @@
 //! What a variant says of itself. The next change takes all of that out, and says anew what is still so.
 
-use crate::model::draft::{Draft, NO_PLAN};
+use crate::model::cut_off::NO_PLAN;
+use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
 use crate::read::site::{Demand, FORGONE_NOTE};
+use std::collections::BTreeSet;
 
 /// The page looks for a job's relatives among those with this note.
 const VARIANT: &str = "Variant of `";
@@ -23,8 +25,8 @@ pub fn take(draft: &mut Draft) -> Option<(String, Vec<String>)> {
 }
 
 /// Of the sites with a revenue that no plan can reach.
-pub fn cut_off(draft: &Draft) -> Option<String> {
-    let sites = Vec::from_iter(draft.cut_off());
+pub fn cut_off(draft: &Draft, sites: &BTreeSet<usize>) -> Option<String> {
+    let sites = Vec::from_iter(sites.iter().copied());
     let (names, count) = (draft.names(&sites), sites.len());
     (count > 0).then(|| format!("{CUT_OFF}{names}. Revenues that are forgone for that: {count}."))
 }
@@ -34,17 +36,15 @@ pub fn is_of_pricing(note: &str) -> bool {
     note == PRICED || note.starts_with(VARIANT)
 }
 
-pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str) {
+/// `loss` tells of the sites that are cut off.
+pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str, loss: Option<String>) {
     let is_priced = draft.legend.iter().any(|entry| matches!(entry, Entry::Priced(_)));
     let has_revenues = !is_priced && draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
     let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
     draft.legend.retain(|entry| has_revenues || !is_forgone(entry));
     let forgone = (has_revenues && !draft.legend.iter().any(is_forgone)).then(|| FORGONE_NOTE.to_owned());
     let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
-    let notes = notes
-        .chain(draft.obstacle().or_else(|| cut_off(draft)))
-        .chain(forgone)
-        .chain(is_priced.then(|| PRICED.into()));
+    let notes = notes.chain(loss).chain(forgone).chain(is_priced.then(|| PRICED.into()));
     let Lineage { variant_of, trend, has_new_rules, .. } = lineage;
     let others = [(trend != 0).then_some(Entry::Trend(trend)), has_new_rules.then_some(Entry::NewRules)];
     let lineage = [Entry::VariantOf(variant_of)].into_iter().chain(others.into_iter().flatten());

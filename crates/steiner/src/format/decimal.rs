@@ -192,6 +192,12 @@ impl Amount {
     }
 }
 
+impl std::ops::AddAssign<&Self> for Amount {
+    fn add_assign(&mut self, other: &Self) {
+        self.0 += &other.0;
+    }
+}
+
 impl<'a> std::iter::Sum<&'a Amount> for Amount {
     fn sum<I: Iterator<Item = &'a Amount>>(amounts: I) -> Self {
         Self(amounts.map(|amount| &amount.0).sum())

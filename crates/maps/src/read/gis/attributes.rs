@@ -45,11 +45,18 @@ impl Default for Attributes {
 }
 
 impl From<Fields> for Attributes {
-    fn from(mut fields: Fields) -> Self {
-        fields.0.retain(|_, value| value != "null");
-        // JSON has line breaks only between its tokens.
-        let json = serde_json::to_string(&fields).unwrap_or_default().replace(['\n', '\r'], " ");
-        Self(RawValue::from_string(json).unwrap_or_default())
+    fn from(fields: Fields) -> Self {
+        let mut json = Vec::with_capacity(fields.bytes(4) + 2);
+        json.push(b'{');
+        for (name, value) in fields.unparsed().filter(|&(_, value)| value != "null") {
+            json.extend((json.len() > 1).then_some(b','));
+            _ = serde_json::to_writer(&mut json, name);
+            json.push(b':');
+            // JSON has line breaks only between its tokens.
+            json.extend(value.bytes().map(|byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }));
+        }
+        json.push(b'}');
+        Self(serde_json::from_slice(&json).unwrap_or_default())
     }
 }
 
@@ -73,7 +80,9 @@ impl<'de> Visitor<'de> for Fields {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some((name, value)) = map.next_entry::<String, Box<RawValue>>()? {
+        #[derive(Deserialize)]
+        struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+        while let Some((Name(name), value)) = map.next_entry::<_, &RawValue>()? {
             self.0.insert(&name, value.get());
         }
         Ok(self)
@@ -122,6 +131,11 @@ impl Fields {
         self.0.iter()
     }
 
+    /// The same, with each value as JSON.
+    pub(crate) fn unparsed(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.unparsed()
+    }
+
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
         let named = |wanted: &&str| {
@@ -157,7 +171,7 @@ impl Fields {
     }
 }
 
-fn unquoted(json: &str) -> Cow<'_, str> {
+pub(super) fn unquoted(json: &str) -> Cow<'_, str> {
     match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(text) if text.contains('\\') => serde_json::from_str(json).map_or(json.into(), Cow::Owned),
         text => text.unwrap_or(json).into(),

@@ -6,6 +6,7 @@ use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
 use super::found::Found;
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
+use crate::Budget;
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -85,10 +86,14 @@ fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<(), F
         }
         None => Err("not a GeoJSON FeatureCollection: it has no `features`")?,
     };
-    found.budget.spend(LIST_GROWTH * features.capacity())?;
-    for (text, number) in features.into_iter().zip(1..) {
-        found.budget.borrow(FEATURE_GROWTH * text.get().len())?;
-        found.add(feature(number, found.purpose, serde_json::from_str(text.get())))?;
+    let Found { budget, purpose, .. } = *found;
+    budget.spend(LIST_GROWTH * features.capacity())?;
+    let parse = |text: &&RawValue, budget: &Budget| {
+        budget.borrow(FEATURE_GROWTH * text.get().len())?;
+        Ok(feature(0, purpose, serde_json::from_str(text.get())))
+    };
+    for (feature, number) in budget.map_spending(&features, parse).zip(1..) {
+        found.add(Feature { number, ..feature? })?;
     }
     Ok(())
 }

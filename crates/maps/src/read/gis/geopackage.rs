@@ -7,10 +7,12 @@ use super::found::Found;
 use super::geometry::Shape;
 use super::purpose::Purpose;
 use super::shapes;
+use super::sqlite_rows::{Batch, Stored};
+use crate::Budget;
 use crate::error::quote;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OptionalExtension, Row};
+use rusqlite::{Connection, OptionalExtension};
 use std::io::Read;
 
 /// A table may be a view that never ends. Reading a real one takes under one step for each byte.
@@ -68,14 +70,23 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     }
     let names: Vec<_> = columns.iter().map(|(name, _)| identifier(name)).collect();
     let mut query = database.prepare(&format!("SELECT {} FROM {}", names.join(","), identifier(&table)))?;
-    let (mut rows, mut number) = (query.query([])?, 0);
-    while let Some(row) = rows.next()? {
-        number += 1;
-        let size = |index| row.get_ref(index).ok()?.as_bytes().ok().map(<[u8]>::len);
-        found.budget.borrow(20 * (0..columns.len()).filter_map(size).sum::<usize>())?;
-        found.add(feature(row, number, &columns, &column, found.purpose)?)?;
+    let (mut rows, mut numbers) = (query.query([])?, 1..);
+    let Found { budget, purpose, .. } = *found;
+    loop {
+        let batch = Batch::take(&mut rows, columns.len(), budget)?;
+        let rows = Vec::from_iter(batch.cells.chunks(columns.len()).zip(&mut numbers));
+        let convert = |&(row, number): &(&[Stored], i64), budget: &Budget| {
+            let cells = row.iter().map(|cell| batch.value(cell));
+            budget.borrow(
+                20 * cells.clone().filter_map(|cell| cell.as_bytes().ok()).map(<[u8]>::len).sum::<usize>(),
+            )?;
+            Ok(feature(cells, number, &columns, &column, purpose))
+        };
+        budget.map_spending(&rows, convert).try_for_each(|feature| found.add(feature?))?;
+        if rows.is_empty() {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 pub fn facts(bytes: &[u8], names: &[&str]) -> Result<Fields, Fault> {
@@ -155,16 +166,16 @@ pub fn identifier(name: &str) -> String {
 }
 
 /// Each column comes with whether it is the key.
-fn feature(
-    row: &Row,
+fn feature<'a>(
+    cells: impl Iterator<Item = ValueRef<'a>>,
     mut number: i64,
     columns: &[(String, bool)],
     shape: &str,
     purpose: Purpose,
-) -> Result<Feature, Fault> {
+) -> Feature {
     let (mut geometry, mut fields) = (Ok(None), Fields::default());
-    for (index, (name, is_key)) in columns.iter().enumerate() {
-        match row.get_ref(index)? {
+    for ((name, is_key), cell) in columns.iter().zip(cells) {
+        match cell {
             ValueRef::Blob(blob) if name.eq_ignore_ascii_case(shape) => {
                 geometry = shapes::of_geopackage(blob, purpose)
             }
@@ -180,5 +191,5 @@ fn feature(
             ValueRef::Null => {}
         }
     }
-    Ok(Feature { number, id: None, geometry, attributes: fields.into() })
+    Feature { number, id: None, geometry, attributes: fields.into() }
 }

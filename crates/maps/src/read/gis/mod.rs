@@ -23,6 +23,7 @@ mod reader;
 mod region;
 mod shapefile;
 mod shapes;
+mod sqlite_rows;
 mod wkt;
 pub mod write;
 mod xml;

@@ -10,8 +10,9 @@ use super::pbf::{HISTORY, Pbf};
 use super::purpose::Purpose;
 use crate::Budget;
 use crate::earth::{self, Position};
+use crate::hashing::{HashMap, HashSet};
 use osmpbf::{Element, RelMemberType};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 const BYTES_PER_NODE: usize = 80;
@@ -43,7 +44,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     };
     found.choose_all("buildings")?;
     let budget = found.budget;
-    let (mut file, mut places) = (Pbf::new(bytes, budget)?, Places::new());
+    let (mut file, mut places) = (Pbf::new(bytes, budget)?, Places::default());
     let wanted = ways(&mut file, &mut places, found.purpose, budget)?;
     let mut points = Vec::<(Wanted, _)>::new();
     file.each(|element| {
@@ -73,9 +74,9 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Ok(())
     })?;
     budget.borrow(BYTES_PER_NODE * places.len())?;
-    let mut numbers = HashSet::new();
+    let mut numbers = HashSet::default();
     points.retain(|(point, _)| numbers.insert(point.number));
-    let mut taken = HashSet::new();
+    let mut taken = HashSet::default();
     found.twins.extend(
         places.values().flatten().filter(|&&at| !taken.insert(earth::key(earth::to_centimetres(at)))),
     );
@@ -120,9 +121,9 @@ fn ways(
 ) -> Result<Vec<Wanted>, Fault> {
     let mut wanted = Vec::new();
     // The buildings that each way is an outline of.
-    let mut outlines: HashMap<i64, Vec<usize>> = HashMap::new();
+    let mut outlines: HashMap<i64, Vec<usize>> = HashMap::default();
     // Two extracts that were put together both have what is on their border.
-    let (mut relations, mut digests) = (HashSet::new(), HashMap::new());
+    let (mut relations, mut digests) = (HashSet::default(), std::collections::HashMap::new());
     if purpose == Purpose::Sites {
         file.each(|element| {
             let Element::Relation(relation) = element else { return Ok(()) };

@@ -1,17 +1,18 @@
 //! Layers as GeoPackage, GeoJSON and CSV.
 
-use super::attributes::Fields;
+use super::attributes::{Fields, unquoted};
 use super::geometry::Shape;
 use super::geopackage::identifier;
+use super::sqlite_rows::Batch;
 use crate::earth::Position;
-use crate::parallel::in_order;
+use crate::hashing::Hasher;
+use crate::parallel::in_chunks;
 use geojson::GeometryValue;
 use geozero::{CoordDimensions, ToWkb};
 use indexmap::IndexMap;
-use rusqlite::types::Value;
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, params, params_from_iter};
 use serde::Serialize;
-use serde_json::value::RawValue;
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::io::{self, Write};
@@ -19,6 +20,8 @@ use std::io::{self, Write};
 /// OpenStreetMap has no end of keys, and SQLite has. Later ones share a column of JSON, as they do in GDAL.
 const MOST_COLUMNS: usize = 250;
 const OTHER_COLUMN: &str = "other_attributes";
+/// With the most columns, that is half as many parameters as SQLite takes.
+const ROWS_PER_INSERT: usize = 64;
 const WGS_84: i32 = 4326;
 const CARTESIAN: i32 = -1;
 
@@ -66,37 +69,45 @@ pub fn geojson(head: &Fields, layers: &[&Layer], mut out: impl Write) -> io::Res
         geometry: Option<geojson::Geometry>,
         properties: &'a Fields,
     }
+    // Each after a comma.
     let features = layers.iter().flat_map(|layer| {
-        in_order(&layer.rows, |Row { polyline, fields }| {
-            let geometry = polyline.first().map(|&first| match layer.shape {
-                Some(Shape::Line) => GeometryValue::new_line_string(polyline.iter().copied()),
-                _ => GeometryValue::new_point(first),
-            });
-            serde_json::to_vec(&Feature {
-                geometry: geometry.map(geojson::Geometry::new),
-                properties: fields,
-            })
+        in_chunks(&layer.rows, |rows| {
+            let mut text = Vec::new();
+            for Row { polyline, fields } in rows {
+                let geometry = polyline.first().map(|&first| match layer.shape {
+                    Some(Shape::Line) => GeometryValue::new_line_string(polyline.iter().copied()),
+                    _ => GeometryValue::new_point(first),
+                });
+                text.push(b',');
+                serde_json::to_writer(
+                    &mut text,
+                    &Feature { geometry: geometry.map(geojson::Geometry::new), properties: fields },
+                )?;
+            }
+            io::Result::Ok(text)
         })
     });
     out.write_all(br#"{"type":"FeatureCollection","#)?;
     head.iter().try_for_each(|(name, value)| write!(out, "\"{name}\":{value},"))?;
     out.write_all(br#""features":["#)?;
-    for (number, feature) in features.enumerate() {
-        out.write_all(if number > 0 { b"," } else { b"" })?;
-        out.write_all(&feature?)?;
+    for (number, text) in features.enumerate() {
+        out.write_all(&text?[usize::from(number == 0)..])?;
     }
     out.write_all(b"]}")
 }
 
-pub fn csv(layer: &Layer, out: impl Write) -> io::Result<()> {
-    let (mut out, columns) = (csv::Writer::from_writer(out), Columns::of(layer));
-    out.write_record(columns.headings.iter().cloned().map(defuse_formula))?;
-    for row in &layer.rows {
-        let cells = columns.cells(row).into_iter();
-        out.write_record(
-            cells.map(|cell| defuse_formula(cell.map(|cell| Fields::plain(&cell)).unwrap_or_default())),
-        )?;
+pub fn csv(layer: &Layer, mut out: impl Write) -> io::Result<()> {
+    fn records(all: impl Iterator<Item = impl Iterator<Item = String>>) -> io::Result<Vec<u8>> {
+        let mut text = csv::Writer::from_writer(Vec::new());
+        all.map(|cells| cells.map(defuse_formula)).try_for_each(|cells| text.write_record(cells))?;
+        text.into_inner().map_err(csv::IntoInnerError::into_error)
     }
+    let columns = Columns::of(layer);
+    out.write_all(&records([columns.headings.iter().cloned()].into_iter())?)?;
+    let cells =
+        |row| columns.cells(row).into_iter().map(|cell| unquoted(&cell.unwrap_or_default()).into_owned());
+    in_chunks(&layer.rows, |rows| records(rows.iter().map(cells)))
+        .try_for_each(|text| out.write_all(&text?))?;
     out.flush()
 }
 
@@ -141,9 +152,12 @@ fn add_table(database: &Connection, layer: &Layer, system: i32) -> rusqlite::Res
     let key = "fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL";
     database.execute(&format!("CREATE TABLE {name} ({key}, {})", typed.join(", ")), [])?;
 
-    let along = |axis: usize| layer.rows.iter().flat_map(|row| &row.polyline).map(move |at| at[axis]);
-    let [west, south] = [0, 1].map(|axis| along(axis).reduce(f64::min));
-    let [east, north] = [0, 1].map(|axis| along(axis).reduce(f64::max));
+    let [[west, south], [east, north]] = [f64::min, f64::max].map(|pick| {
+        let extreme = |rows: &[Row], axis: usize| {
+            rows.iter().flat_map(|row| &row.polyline).map(|at| at[axis]).reduce(pick)
+        };
+        [0, 1].map(|axis| in_chunks(&layer.rows, |rows| extreme(rows, axis)).flatten().reduce(pick))
+    });
     let (kind, stated) = if shape.is_some() { ("features", Some(system)) } else { ("attributes", None) };
     // The same plan always gives the same bytes.
     let contents =
@@ -153,24 +167,52 @@ fn add_table(database: &Connection, layer: &Layer, system: i32) -> rusqlite::Res
         let column = "INSERT INTO gpkg_geometry_columns VALUES (?1, 'geom', ?2, ?3, 0, 0)";
         database.execute(column, params![name, shape, system])?;
     }
-    let mut insert =
-        database.prepare(&format!("INSERT INTO {name} VALUES (NULL{})", ", ?".repeat(typed.len())))?;
-    let values = |row| {
-        let cells = columns.cells(row).into_iter().zip(&columns.types);
-        let cells = cells.map(|(cell, kind)| cell.map_or(Value::Null, |cell| kind.value(&cell)));
-        Vec::from_iter(layer.shape.map(|shape| blob(row, shape, system)).into_iter().chain(cells))
+    let batch = |rows: &[Row]| {
+        let mut batch = Batch::default();
+        for row in rows {
+            if let Some(shape) = layer.shape {
+                batch.push(blob(row, shape, system).as_deref().map_or(ValueRef::Null, ValueRef::Blob));
+            }
+            for (cell, kind) in columns.cells(row).into_iter().zip(&columns.types) {
+                match (cell, kind) {
+                    (None, _) => batch.push(ValueRef::Null),
+                    (Some(json), Type::Text) => batch.push(ValueRef::Text(unquoted(&json).as_bytes())),
+                    (Some(json), _) => batch.push(number(&json)),
+                }
+            }
+        }
+        batch
     };
-    in_order(&layer.rows, values).try_for_each(|values| insert.execute(params_from_iter(values)).map(drop))
+    let values = format!("(NULL{})", ", ?".repeat(typed.len()));
+    let insert =
+        |rows| database.prepare(&format!("INSERT INTO {name} VALUES {}", vec![&*values; rows].join(",")));
+    let mut insert_many = insert(ROWS_PER_INSERT)?;
+    for batch in in_chunks(&layer.rows, batch) {
+        for cells in batch.cells.chunks(ROWS_PER_INSERT * typed.len()) {
+            let values = params_from_iter(cells.iter().map(|cell| batch.value(cell)));
+            match cells.len() / typed.len() {
+                ROWS_PER_INSERT => insert_many.execute(values)?,
+                rows => insert(rows)?.execute(values)?,
+            };
+        }
+    }
+    Ok(())
 }
 
-fn blob(row: &Row, shape: Shape, system: i32) -> Value {
+fn blob(row: &Row, shape: Shape, system: i32) -> Option<Vec<u8>> {
     let geometry = row.polyline.first().map(|&first| match shape {
         Shape::Line => geo::Geometry::LineString(row.polyline.clone().into()),
         _ => geo::Geometry::Point(first.into()),
     });
-    geometry
-        .and_then(|geometry| geometry.to_gpkg_wkb(CoordDimensions::xy(), Some(system), Vec::new()).ok())
-        .into()
+    geometry.and_then(|geometry| geometry.to_gpkg_wkb(CoordDimensions::xy(), Some(system), Vec::new()).ok())
+}
+
+fn number(json: &str) -> ValueRef<'static> {
+    let parsed = || json.parse().map(ValueRef::Integer).or_else(|_| json.parse().map(ValueRef::Real));
+    json.parse::<bool>()
+        .map(|flag| ValueRef::Integer(flag.into()))
+        .or_else(|_| parsed())
+        .unwrap_or(ValueRef::Null)
 }
 
 /// Each holds all the values of those before it.
@@ -183,8 +225,8 @@ enum Type {
 }
 
 impl Type {
-    fn of(value: &RawValue) -> Self {
-        match value.get() {
+    fn of(json: &str) -> Self {
+        match json {
             "true" | "false" => Self::Boolean,
             text if text.parse::<i64>().is_ok() => Self::Integer,
             text if text.parse::<f64>().is_ok() => Self::Real,
@@ -195,20 +237,11 @@ impl Type {
     fn name(self) -> &'static str {
         ["BOOLEAN", "INTEGER", "REAL", "TEXT"][self as usize]
     }
-
-    fn value(self, cell: &RawValue) -> Value {
-        match (self, Self::of(cell)) {
-            (Self::Text, _) => Fields::plain(cell).into(),
-            (_, Self::Boolean) => (cell.get() == "true").into(),
-            (_, Self::Integer) => cell.get().parse::<i64>().ok().into(),
-            _ => cell.get().parse::<f64>().ok().into(),
-        }
-    }
 }
 
 /// The rows' fields as the columns of one table.
 struct Columns<'a> {
-    names: IndexMap<&'a str, Option<Type>>,
+    names: IndexMap<&'a str, Option<Type>, Hasher>,
     /// The names, made distinct whatever their case.
     headings: Vec<String>,
     types: Vec<Type>,
@@ -216,10 +249,17 @@ struct Columns<'a> {
 
 impl<'a> Columns<'a> {
     fn of(layer: &'a Layer) -> Self {
-        let mut names: IndexMap<_, _> = layer.columns.iter().map(|&name| (name, None)).collect();
+        let mut names: IndexMap<_, _, Hasher> = layer.columns.iter().map(|&name| (name, None)).collect();
         let mut has_others = false;
-        let types = |row: &'a Row| Vec::from_iter(row.fields.iter().map(|(name, it)| (name, Type::of(it))));
-        for (name, own) in in_order(&layer.rows, types).flatten() {
+        let types = |rows: &'a [Row]| {
+            let mut types = IndexMap::<_, Type, Hasher>::default();
+            for (name, json) in rows.iter().flat_map(|row| row.fields.unparsed()) {
+                let kind = types.entry(name).or_insert(Type::Boolean);
+                *kind = Type::of(json).max(*kind);
+            }
+            types
+        };
+        for (name, own) in in_chunks(&layer.rows, types).flatten() {
             if names.len() < MOST_COLUMNS || names.contains_key(name) {
                 let kind = names.entry(name).or_default();
                 *kind = (*kind).max(Some(own));
@@ -243,16 +283,16 @@ impl<'a> Columns<'a> {
         Self { names, headings, types }
     }
 
-    fn cells<'r>(&self, row: &'r Row) -> Vec<Option<Cow<'r, RawValue>>> {
+    fn cells<'r>(&self, row: &'r Row) -> Vec<Option<Cow<'r, str>>> {
         let (mut cells, mut others) = (vec![None; self.headings.len()], IndexMap::new());
-        for (name, value) in row.fields.iter() {
+        for (name, value) in row.fields.unparsed() {
             match self.names.get_index_of(name) {
                 Some(column) => cells[column] = Some(Cow::Borrowed(value)),
-                None => _ = others.insert(name, value),
+                None => _ = others.insert(name, row.fields.get(name)),
             }
         }
         if !others.is_empty() {
-            cells[self.names.len()] = serde_json::value::to_raw_value(&others).ok().map(Cow::Owned);
+            cells[self.names.len()] = serde_json::to_string(&others).ok().map(Cow::Owned);
         }
         cells
     }

@@ -5,9 +5,11 @@ use super::columns::{COST, LATITUDE, LONGITUDE, PRICE, REVENUE, X, Y};
 use super::headings;
 use super::rows::Sheet;
 use crate::error::all_or_faults;
+use crate::parallel::in_order;
 use crate::{Budget, ImportError};
 use csv::ReaderBuilder;
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use rayon::prelude::*;
 
 const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
 const SURPLUS: &str = "the row has more cells than there are headings; put quotes round a cell with a comma";
@@ -53,7 +55,7 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     }
     // Some programs end every row with a delimiter, and not the headings.
     let width = sheet.rows.iter().map(|row| row.cells.len()).min().unwrap_or(0).max(sheet.headings.len());
-    all_or_faults(sheet.rows.iter().map(|row| checker.check(row, width)))?;
+    all_or_faults(in_order(&sheet.rows, |row| checker.check(row, width)))?;
     let fullest = sheet.rows.iter().map(|row| row.cells.len()).max().unwrap_or(0).min(sheet.headings.len());
     let is_short =
         |row: &&Line| row.number == number && row.cells.len() < fullest && !text.ends_with(['\r', '\n']);
@@ -177,7 +179,7 @@ impl Checker<'_> {
             row.cells.last().is_some_and(|last| is_number(&last.text))
                 && (0..row.cells.len()).all(|index| self.joins_as_thousands(row, index) != Some(true))
         };
-        let (rows, width) = (self.sheet.rows.iter(), |row: &Line| row.cells.len());
+        let (rows, width) = (self.sheet.rows.par_iter(), |row: &Line| row.cells.len());
         rows.clone().map(width).min().max(rows.filter(is_sure).map(width).max()).unwrap_or(0)
     }
 

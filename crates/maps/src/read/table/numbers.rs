@@ -5,7 +5,9 @@ use super::decimal_mark::{CURRENCIES, DecimalMark};
 use super::rows::{Cell, Table};
 use crate::ImportError;
 use crate::error::quote;
+use crate::parallel::in_order;
 use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
+use rayon::prelude::*;
 
 impl DecimalMark {
     /// The mark that a number must have, if it makes sense with only one.
@@ -32,9 +34,8 @@ pub struct Numbers {
 impl Table<'_> {
     /// Points in coordinates show little, since they are pasted from elsewhere. Commas come from the user's settings.
     pub fn places_have(&self, mark: DecimalMark) -> bool {
-        let mut places =
-            self.rows.iter().flat_map(|row| [LATITUDE, LONGITUDE].map(|axis| self.cell(row, axis)));
-        places.any(|cell| cell.text.contains(mark.letter()))
+        let has_it = |axis| self.rows.par_iter().any(|row| self.cell(row, axis).text.contains(mark.letter()));
+        has_it(LATITUDE) || has_it(LONGITUDE)
     }
 
     /// For a sheet of costs, which has no places. Some spreadsheets put commas between the cells in every country.
@@ -57,7 +58,7 @@ impl Table<'_> {
             mark == DecimalMark::Point
                 && !self.is_layer
                 && self.places_have(mark)
-                && !self.rows.iter().any(is_round)
+                && !self.rows.par_iter().any(is_round)
         };
         let usual = usual.filter(|mark| column != REVENUE || is_sure(mark));
         let mut numbers = Numbers {
@@ -67,11 +68,16 @@ impl Table<'_> {
             usual,
             currency: None,
         };
-        for cell in self.rows.iter().map(|row| self.cell(row, column)) {
-            numbers.currency = numbers.currency.or(currency(cell.text));
-            if let Some(mark) = DecimalMark::shown_by(&cell) {
+        let signs = |row| {
+            let cell = self.cell(row, column);
+            let mark = DecimalMark::shown_by(&cell);
+            (currency(cell.text), mark.map(|mark| (mark, cell.text.contains(mark.other().letter()))))
+        };
+        for (currency, mark) in in_order(&self.rows, signs) {
+            numbers.currency = numbers.currency.or(currency);
+            if let Some((mark, has_thousands)) = mark {
                 numbers.is_used[mark as usize] = true;
-                numbers.has_thousands[mark as usize] |= cell.text.contains(mark.other().letter());
+                numbers.has_thousands[mark as usize] |= has_thousands;
             }
         }
         numbers

@@ -4,6 +4,7 @@ use super::decimal_mark::DecimalMark;
 use super::flags::yes_or_no;
 use crate::ImportError;
 use crate::error::{all_or_faults, quote};
+use crate::parallel::in_order;
 use crate::read::gis::{Attributes, Dataset, Geometry};
 use crate::read::sheet::columns::Column;
 use crate::read::sheet::{CUT_SHORT, NOT_WORKED_OUT, Value, WORK_IT_OUT};
@@ -126,7 +127,19 @@ impl<'a> Table<'a> {
 
     /// Fails with the first few bad rows and their count, so that they can all be mended at once.
     pub fn each<T>(&self, read: impl FnMut(&Row) -> Result<T, ImportError>) -> Result<Vec<T>, ImportError> {
-        let all = all_or_faults(self.rows.iter().map(read))?;
+        self.gather(self.rows.iter().map(read))
+    }
+
+    /// The same, on all threads.
+    pub fn each_at_once<T: Send>(
+        &self,
+        read: impl Fn(&Row) -> Result<T, ImportError> + Sync,
+    ) -> Result<Vec<T>, ImportError> {
+        self.gather(in_order(&self.rows, read))
+    }
+
+    fn gather<T>(&self, rows: impl Iterator<Item = Result<T, ImportError>>) -> Result<Vec<T>, ImportError> {
+        let all = all_or_faults(rows)?;
         self.require_whole().map(|()| all)
     }
 

@@ -12,6 +12,7 @@ pub use words::{CLASS, HIGHWAY};
 use super::gis::{Attributes, Feature, Fields, Geometry, RAILS, WATERS, is_barrier, is_of_plan};
 use super::table::yes_or_no;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 use words::{RAILWAY, UNCLASSED, WATERWAY, bare, is_bare, said};
 
 /// With no class beside it, each of these says that a line is no road.
@@ -71,7 +72,8 @@ pub enum Meaning {
 /// Whether any of a layer's lines has a `highway`.
 pub fn has_highways(features: &[Feature]) -> bool {
     let may_have = |feature: &&Feature| feature.attributes.json().to_ascii_lowercase().contains(HIGHWAY);
-    features.iter().filter(may_have).any(|feature| {
+    let likely = Vec::from_par_iter(features.par_iter().filter(may_have));
+    likely.into_iter().any(|feature| {
         let mut fields = feature.attributes.fields();
         packed::unpack(&mut fields);
         said(&fields, &[HIGHWAY]).is_some()
