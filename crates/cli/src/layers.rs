@@ -7,7 +7,6 @@ use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
 use maps::plan::{Drawing, Figures};
 use peer::loader::Loaded;
-use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
@@ -60,10 +59,13 @@ impl Opened {
 
     /// Whether it is JSON, and no GeoJSON.
     pub fn is_answer(&self) -> bool {
+        /// Reading stops at one of these, and not at the end of a large plan.
+        #[derive(serde::Deserialize)]
+        enum Unexpected {}
         #[derive(serde::Deserialize)]
         struct Keys {
-            r#type: Option<IgnoredAny>,
-            features: Option<IgnoredAny>,
+            r#type: Option<Unexpected>,
+            features: Option<Unexpected>,
         }
         let keys = serde_json::Deserializer::from_slice(self.bytes()).into_iter::<Keys>().next();
         keys.and_then(Result::ok).is_some_and(|keys| keys.features.or(keys.r#type).is_none())

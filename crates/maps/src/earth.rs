@@ -29,8 +29,9 @@ pub fn is_within(one: Position, other: Position, metres: f64) -> bool {
     1e3 * kilometres(one, other) <= metres
 }
 
-pub fn to_centimetres(position: Position) -> Position {
-    position.map(|degrees| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE + 0.0)
+pub fn to_centimetres([longitude, latitude]: Position) -> Position {
+    let round = |degrees: f64| (degrees * STEPS_PER_DEGREE).round() / STEPS_PER_DEGREE + 0.0;
+    [round(longitude), round(latitude)]
 }
 
 /// The same for two ways to write one position: 0 and -0, or 180 and -180.
@@ -68,7 +69,7 @@ pub fn bounds<const N: usize>(places: [Position; N]) -> [Position; 2] {
 /// As GeoJSON has it, a segment is straight in longitude and latitude.
 pub fn between([from, to]: [Position; 2], share: f64) -> Position {
     let to = beside(from, to);
-    wrapped([0, 1].map(|axis| from[axis] + share * (to[axis] - from[axis])))
+    wrapped([from[0] + share * (to[0] - from[0]), from[1] + share * (to[1] - from[1])])
 }
 
 /// Where two segments meet, or begin to lie on one another.
@@ -98,7 +99,8 @@ impl Plane {
 
     pub fn flat(&self, position: Position) -> geo::Coord {
         let position = beside(self.centre, position);
-        [0, 1].map(|axis| (position[axis] - self.centre[axis]) * self.metres_per_degree[axis]).into()
+        let along = |axis: usize| (position[axis] - self.centre[axis]) * self.metres_per_degree[axis];
+        geo::Coord { x: along(0), y: along(1) }
     }
 
     pub fn position(&self, flat: geo::Coord) -> Position {

@@ -181,6 +181,11 @@ impl Instance {
         self.numbering.number_of(vertex)
     }
 
+    /// `None` for a number that no edge or site of the file needs.
+    pub fn vertex_of(&self, number: u32) -> Option<Vertex> {
+        self.numbering.vertex_of(number)
+    }
+
     /// Its edges are in the file's order. Its terminals are the roots and the sites that must be served.
     pub fn graph(&self) -> &Graph {
         &self.graph

@@ -81,19 +81,26 @@ pub fn run(args: Args) -> Result<Exit> {
     output::ensure_usable(outputs().chain([output]), &inputs)?;
     let solves = args.solve || outputs().next().is_some() || original.plan_files.are_wanted();
     let input = Input::read(file, input::any_rounding())?;
-    let mut variant = args.change.apply(&input, output)?;
+    let own_plan = || {
+        let answer = start.as_ref()?.own_answer(&input)?;
+        Some((draw(&input, &answer), answer))
+    };
+    let (variant, own) = rayon::join(|| args.change.apply(&input, output), own_plan);
+    let (mut variant, (plan, own)) = (variant?, own.unzip());
     let (imported, words) = (&variant.imported, variant.words.replace(char::is_control, " "));
     eprintln!("{}: {}, {words}.", output.display(), variant.origin);
     imported.remarks.iter().for_each(|remark| eprintln!("{remark}"));
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 
     logging::show_remarks();
-    let (old, old_saves) = old_answer(original, &input, start, solves)?;
-    let plan = (solves || old.edges.is_some()).then(|| draw(&input, &old)).transpose()?;
-    let (status, plan) = (old.status, plan.map(|(_, plan)| plan));
+    let (old, old_saves) =
+        own.map_or_else(|| old_answer(original, &input, start, solves), |own| Ok((own, None)))?;
+    let plan = plan.or_else(|| (solves || old.edges.is_some()).then(|| draw(&input, &old))).transpose()?;
+    let (status, mut plan) = (old.status, plan.map(|(_, plan)| plan));
     plan.iter().zip(&old.edges).try_for_each(|(plan, edges)| variant.start_from(plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
-    let Some(plan) = plan.filter(|_| solves) else {
+    let Some(plan) = plan.take_if(|_| solves) else {
+        maps::drop_aside((input, old, plan));
         if original.json {
             let Variant { imported, words, .. } = variant;
             show::json(
@@ -114,7 +121,7 @@ pub fn run(args: Args) -> Result<Exit> {
     Ok(if status.is_proved() { exit } else { exit.worst(Exit::Unproved) })
 }
 
-/// The original's. One that is about another version of the file proves nothing of this one, and is only a start.
+/// The original's, if `start` is not that. One that is about another version of the file proves nothing of this one, and is only a start.
 fn old_answer(
     original: &solve::Args,
     input: &Input,
@@ -123,9 +130,6 @@ fn old_answer(
 ) -> Result<(Answer, Option<Spent>)> {
     let file = &original.file;
     if let Some(given) = &start {
-        if let Some(own) = given.own_answer(input) {
-            return Ok((own, None));
-        }
         let path = given.path.display();
         eprintln!("{path} does not name this version of {}, so it is only a start.", input.name);
         start.take_if(|given| matches!(&given.answers()[..], [Answer { edges: None, .. }]));

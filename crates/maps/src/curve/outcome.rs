@@ -12,6 +12,7 @@ use crate::plan::{Detail, Plan, Skeleton};
 use crate::variant::is_of_pricing;
 use crate::{Budget, ImportError};
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
+use rayon::prelude::*;
 use steiner::format::Amount;
 
 /// A plan this near to its bound is not worth another round.
@@ -77,7 +78,8 @@ impl Curve<'_> {
             let (cost, unserved) = (choice.cost, -(choice.premises as f64));
             if matches!(goal, Goal::Cost(_)) { [unserved, cost] } else { [cost, unserved] }
         };
-        let all = within.into_iter().chain(above.filter_map(|(_, own)| choice(own, false)));
+        let trimmed = Vec::from_iter(above).into_par_iter().filter_map(|(_, own)| choice(own, false));
+        let all = within.into_iter().chain(Vec::from_par_iter(trimmed));
         all.reduce(|best, other| if rank(&other) < rank(&best) { other } else { best })
     }
 

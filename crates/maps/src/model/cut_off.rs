@@ -29,7 +29,7 @@ impl Draft {
     /// Each site, with each part of the graph that it can be served from. Also the part that has the exchanges.
     fn homes(&self) -> (Vec<(usize, usize)>, Option<usize>) {
         let (is_group, mut parts) =
-            (self.marks(self.groups.iter().copied()), DisjointSet::with_len(self.positions.len()));
+            (self.marks(self.groups.iter()), DisjointSet::with_len(self.positions.len()));
         let mut homes =
             Vec::from_iter(self.demands.keys().filter(|&&site| !is_group[site]).map(|&site| (site, site)));
         for [one, other] in self.edges.iter().map(|edge| edge.ends) {

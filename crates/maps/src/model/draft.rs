@@ -1,5 +1,6 @@
 //! An instance that is being made or changed, and its SteinLib file. Vertices are numbered from 0 here, and from 1 there.
 
+use super::groups::Groups;
 use super::legend::{self, Entry};
 use super::recipe::Recipe;
 use crate::earth::Position;
@@ -37,7 +38,7 @@ pub struct Draft {
     pub scale: Scale,
     pub demands: BTreeMap<usize, Demand>,
     /// Sites that a plan reaches by one of their edges, and never passes through.
-    pub groups: BTreeSet<usize>,
+    pub groups: Groups,
     /// The fixed costs of connections, by the numbers of their sites. Those are groups, and each of their edges bears it.
     pub fees: HashMap<u32, Amount>,
     pub legend: Vec<Entry>,

@@ -25,11 +25,10 @@ impl Draft {
             Demand::Prize(prize) => writeln!(out, "TP {} {prize}", site + 1),
             Demand::Root => writeln!(out, "RootP {}", site + 1),
         });
-        if !self.groups.is_empty() {
-            let head = format!("Groups\nGroups {}", self.groups.len());
-            add_section(&mut file, &head, &Vec::from_iter(&self.groups), |out, &site| {
-                writeln!(out, "G {}", site + 1)
-            });
+        let groups = Vec::from_iter(self.groups.iter());
+        if !groups.is_empty() {
+            let head = format!("Groups\nGroups {}", groups.len());
+            add_section(&mut file, &head, &groups, |out, &site| writeln!(out, "G {}", site + 1));
         }
         let places = Vec::from_iter(
             self.positions.iter().zip(1usize..).filter_map(|(at, vertex)| Some((vertex, at.as_ref()?))),

@@ -23,7 +23,7 @@ pub struct Graph<'a> {
     others: HashMap<usize, Vec<usize>>,
     streets: &'a Streets,
     straights: &'a Straights<'a>,
-    vertex_of_node: Vec<Option<usize>>,
+    vertex_of_node: Vec<Option<u32>>,
     /// From each site to its rim.
     pub(super) rims: Vec<[usize; 2]>,
     /// Counted from 1.
@@ -57,7 +57,8 @@ impl<'a> Graph<'a> {
 
     fn vertex(&mut self, node: usize) -> usize {
         *self.vertex_of_node[node]
-            .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])))
+            .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])) as u32)
+            as usize
     }
 
     /// All at the point of this one, which is the first.

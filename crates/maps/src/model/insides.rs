@@ -14,6 +14,7 @@ use crate::{Budget, ImportError};
 use pathfinding::directed::dijkstra::dijkstra_all;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use steiner::format::Amount;
 
 const BYTES_PER_EDGE: usize = 200;
@@ -24,10 +25,12 @@ const MARGIN: f64 = 1.01;
 
 struct Map<'a> {
     draft: &'a Draft,
-    /// With the edges' costs in units.
-    neighbours: Vec<Vec<(usize, u64)>>,
+    /// Vertex by vertex, with the edges' costs in units.
+    neighbours: Vec<(usize, u64)>,
+    /// Where each vertex's begin, and where the last end.
+    firsts: Vec<usize>,
     reach: f64,
-    spurs: Spurs,
+    spurs: OnceLock<Spurs>,
 }
 
 /// It may be called again after a change, and adds only what is missing.
@@ -41,7 +44,7 @@ pub fn complete(draft: &mut Draft, reach: Option<f64>, budget: &Budget) -> Resul
 
 fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
-    let trunk = trunk(draft, &tips::all(draft));
+    let trunk = LazyCell::new(|| trunk(draft, &tips::all(draft)));
     let mut added = Vec::new();
     // A drop is forced by being its site's only edge.
     let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
@@ -50,7 +53,7 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
     }));
     for site in map.may_hold_a_plan(budget)?.into_iter().filter(|site| !held.contains(site)) {
         budget.go_on()?;
-        let (plane, known) = (Plane::at(map.at(site)), &map.neighbours[site]);
+        let (plane, known) = (Plane::at(map.at(site)), map.neighbours(site));
         let known: HashSet<_> = known.iter().map(|&(vertex, _)| vertex).collect();
         // A site at an exchange's own point needs no cable.
         if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
@@ -62,6 +65,7 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
         budget.spend(BYTES_PER_EDGE * inside.len())?;
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
     }
+    drop(trunk);
     added.into_iter().for_each(|ends| draft.add_edge(ends, 0));
     Ok(())
 }
@@ -88,13 +92,26 @@ fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
 
 impl<'a> Map<'a> {
     fn new(draft: &'a Draft, reach: f64) -> Self {
-        let mut neighbours = vec![Vec::new(); draft.positions.len()];
-        for edge in &draft.edges {
+        let mut firsts = vec![0; draft.positions.len() + 1];
+        draft.edges.iter().flat_map(|edge| edge.ends).for_each(|end| firsts[end] += 1);
+        (1..firsts.len()).for_each(|vertex| firsts[vertex] += firsts[vertex - 1]);
+        let mut neighbours = vec![(0, 0); 2 * draft.edges.len()];
+        for edge in draft.edges.iter().rev() {
             let ([from, to], cost) = (edge.ends, draft.units(&edge.cost));
-            neighbours[from].push((to, cost));
-            neighbours[to].push((from, cost));
+            for (own, other) in [(to, from), (from, to)] {
+                firsts[own] -= 1;
+                neighbours[firsts[own]] = (other, cost);
+            }
         }
-        Self { draft, neighbours, reach, spurs: Spurs::of(draft) }
+        Self { draft, neighbours, firsts, reach, spurs: OnceLock::new() }
+    }
+
+    fn neighbours(&self, vertex: usize) -> &[(usize, u64)] {
+        &self.neighbours[self.firsts[vertex]..self.firsts[vertex + 1]]
+    }
+
+    fn spurs(&self) -> &Spurs {
+        self.spurs.get_or_init(|| Spurs::of(self.draft))
     }
 
     fn at(&self, vertex: usize) -> Position {
@@ -107,7 +124,7 @@ impl<'a> Map<'a> {
 
     /// A vertex that every plan has, and how near to it a site must be for that plan to come within reach there.
     fn anchor(&self, vertex: usize) -> (usize, f64) {
-        let places = self.neighbours[vertex].iter().filter(|next| self.draft.positions[next.0].is_some());
+        let places = self.neighbours(vertex).iter().filter(|next| self.draft.positions[next.0].is_some());
         let radius = places.map(|next| self.apart(vertex, next.0)).fold(self.reach, f64::max);
         (vertex, MARGIN * (self.reach + radius))
     }
@@ -141,7 +158,6 @@ impl<'a> Map<'a> {
             .draft
             .groups
             .iter()
-            .copied()
             .filter(|&site| self.draft.positions[site].is_some())
             .filter(may_hold)
             .collect())
@@ -155,19 +171,20 @@ impl<'a> Map<'a> {
 
     /// A plan that may lie anywhere is inside a circle only if all the revenue about there is as much as some plan gains.
     fn rich_enough(&self, budget: &Budget) -> Result<HashSet<usize>, ImportError> {
-        let prizes = (self.draft.groups.iter()).flat_map(|&site| {
-            let drops = self.neighbours[site].iter().filter(|next| next.1 > 0).map(|next| next.0);
+        let prizes = (self.draft.groups.iter()).flat_map(|site| {
+            let drops = self.neighbours(site).iter().filter(|next| next.1 > 0).map(|next| next.0);
             let prize = self.prize(site);
             drops.chain([site]).map(move |place| ([self.at(place); 2], prize))
         });
-        let (prizes, mut revenues) = (Index::new(prizes).for_wide_searches(), Vec::new());
-        for &site in &self.draft.groups {
-            budget.go_on()?;
-            revenues.push((site, prizes.around(self.at(site), 2.0 * self.reach)?.into_iter().sum::<f64>()));
-        }
+        let (prizes, sites) =
+            (Index::new(prizes).for_wide_searches(), Vec::from_iter(self.draft.groups.iter()));
+        let revenue = |&site: &usize| {
+            prizes.around(self.at(site), 2.0 * self.reach).map(|all| (site, all.into_iter().sum()))
+        };
+        let revenues: Vec<(usize, f64)> = budget.map(&sites, revenue).collect::<Result<_, _>>()?;
         let richest = revenues.iter().max_by(|one, other| one.1.total_cmp(&other.1));
         let gain = richest
-            .and_then(|&(site, _)| self.neighbours[site].first())
+            .and_then(|&(site, _)| self.neighbours(site).first())
             .map_or(0.0, |next| self.gain(next.0));
         Ok(revenues
             .into_iter()
@@ -178,22 +195,21 @@ impl<'a> Map<'a> {
 
     /// Whether the sites of some spur are worth more than any plan is known to gain.
     fn has_a_rich_spur(&self) -> bool {
-        let worths = self.spurs.shared().map(|spur| spur.sites.iter().map(|&site| self.prize(site)).sum());
+        let worths = self.spurs().shared().map(|spur| spur.sites.iter().map(|&site| self.prize(site)).sum());
         let richest = worths.fold(0.0, f64::max);
         // Some of the sites may lie on islands.
-        let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.len() / STARTS);
-        let mut starts = starts.filter_map(|&site| self.neighbours[site].first());
+        let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.iter().count() / STARTS);
+        let mut starts = starts.filter_map(|site| self.neighbours(site).first());
         starts.all(|next| MARGIN * richest >= self.gain(next.0))
     }
 
     /// What the best part of a tree of shortest paths gains.
     fn gain(&self, start: usize) -> f64 {
         let is_site = |vertex: usize| self.draft.groups.contains(&vertex);
-        let onward = |&vertex: &usize| {
-            if is_site(vertex) { &[][..] } else { &self.neighbours[vertex] }.iter().copied()
-        };
+        let onward =
+            |&vertex: &usize| if is_site(vertex) { &[][..] } else { self.neighbours(vertex) }.iter().copied();
         let tree = dijkstra_all(&start, onward);
-        let mut children = vec![Vec::new(); self.neighbours.len()];
+        let mut children = vec![Vec::new(); self.draft.positions.len()];
         tree.iter().for_each(|(&vertex, &(parent, _))| children[parent].push(vertex));
         let (mut order, mut next) = (vec![start], 0);
         while let Some(&vertex) = order.get(next) {
@@ -206,8 +222,11 @@ impl<'a> Map<'a> {
         for vertex in order.into_iter().rev() {
             let branch = |&child: &usize| f64::max(0.0, worth[child] - (distance(child) - distance(vertex)));
             worth[vertex] = self.prize(vertex) + children[vertex].iter().map(branch).sum::<f64>();
-            best =
-                if is_site(vertex) || self.spurs.has(vertex) { best } else { f64::max(best, worth[vertex]) };
+            best = if is_site(vertex) || self.spurs().has(vertex) {
+                best
+            } else {
+                f64::max(best, worth[vertex])
+            };
         }
         best
     }

@@ -5,6 +5,7 @@ pub mod cut_off;
 pub mod draft;
 mod file;
 mod graph;
+mod groups;
 pub mod insides;
 pub mod legend;
 pub mod lineage;

@@ -14,6 +14,7 @@ pub fn split(
     draft: &mut Draft,
 ) -> HashMap<usize, Vec<usize>> {
     let (mut parties, mut others) = (HashMap::default(), HashMap::<_, Vec<_>>::default());
+    let mut first_terms = vec![None; draft.positions.len()];
     let mut demands = vec![None; draft.positions.len()];
     let mut housed = Vec::from_iter(sites.iter_mut().zip(vertices));
     housed.sort_by_key(|(site, _)| !site.is_source);
@@ -24,14 +25,17 @@ pub fn split(
             .fee
             .as_ref()
             .map(|_| (site.prize().map(ToString::to_string), site.is_required, site.premises()));
-        let vertex = *parties.entry((point, terms)).or_insert_with(|| {
-            if demands[point].is_none() {
-                return point;
+        let vertex = match &mut first_terms[point] {
+            Some(first) if *first != terms => *parties.entry((point, terms)).or_insert_with(|| {
+                let vertex = draft.add_vertex(draft.positions[point]);
+                others.entry(point).or_default().push(vertex);
+                vertex
+            }),
+            first => {
+                *first = Some(terms);
+                point
             }
-            let vertex = draft.add_vertex(draft.positions[point]);
-            others.entry(point).or_default().push(vertex);
-            vertex
-        });
+        };
         site.vertex = Some(vertex as u32 + 1);
         demands.resize(draft.positions.len(), None);
         demands[vertex] = demands[vertex].take().into_iter().chain(site.demand()).reduce(together);

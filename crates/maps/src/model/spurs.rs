@@ -73,14 +73,14 @@ impl Spurs {
 ///
 /// It may be called again after a change, and adds only what is missing.
 pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
-    let (spurs, known) = (Spurs::of(draft), draft.anchor());
+    let known = draft.anchor();
+    if known.is_none() && draft.those(&Demand::Root).next().is_some() {
+        return;
+    }
+    let spurs = Spurs::of(draft);
     let required = Vec::from_iter(draft.those(&Demand::Required).filter(|&site| Some(site) != known));
     let serves_all = |spur: &Spur| required.iter().all(|site| spur.sites.contains(site));
-    let is_needed = || {
-        draft.those(&Demand::Root).next().is_none()
-            && spurs.shared().any(serves_all)
-            && (!required.is_empty() || is_best(draft))
-    };
+    let is_needed = || spurs.shared().any(serves_all) && (!required.is_empty() || is_best(draft));
     if known.is_none() && !is_needed() {
         return;
     }
@@ -117,7 +117,7 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
 fn lone_points(draft: &Draft, spurs: &Spurs, required: &[usize]) -> Vec<Vec<usize>> {
     let (tips, place) = (tips::all(draft), |site: usize| draft.positions[site].map(earth::key));
     let mut points = HashMap::<_, Vec<_>>::default();
-    draft.groups.iter().for_each(|&site| points.entry(place(site)).or_default().push(site));
+    draft.groups.iter().for_each(|site| points.entry(place(site)).or_default().push(site));
     let passed = spurs.all.iter().filter(|(first, _)| !tips.contains_key(first));
     let sites = passed.filter_map(|(_, spur)| spur.own);
     let has_all = |parties: &Vec<usize>| required.iter().all(|site| parties.binary_search(site).is_ok());

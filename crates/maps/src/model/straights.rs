@@ -26,7 +26,7 @@ pub struct Straights<'a> {
 impl<'a> Straights<'a> {
     pub fn new(draft: &Draft, ground: &'a Ground, reach: Option<f64>) -> Self {
         let sites = draft.groups.iter().take_while(|_| reach.is_some());
-        let sites = sites.filter_map(|&site| draft.positions[site].map(|at| ([at; 2], (site, at))));
+        let sites = sites.filter_map(|site| draft.positions[site].map(|at| ([at; 2], (site, at))));
         Self { ground, reach, sites: Index::new(sites).for_wide_searches() }
     }
 

@@ -22,12 +22,11 @@ pub struct Drawing {
 impl Drawing {
     /// Half a plan would mislead, so a feature that cannot be read fails it.
     pub fn read(dataset: &Dataset, budget: &Budget) -> Result<Self, ImportError> {
-        let cables = rows(dataset, Purpose::Cables, "cost", budget)?;
-        let sites = match gis::may_hold_sites_too(dataset) {
-            true => rows(dataset, Purpose::Sites, "revenue", budget)?,
-            false => Vec::new(),
-        };
-        let mut head = gis::facts(dataset.file.bytes, &seal::facts());
+        let mut head = Fields::default();
+        let (cables, sites) = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| head = gis::facts(dataset.file.bytes, &seal::facts()));
+            layers(dataset, budget)
+        })?;
         match head.text(&[seal::SEAL]) {
             Some(stated) if stated == seal::of(&head, cables.iter().chain(&sites)) => {}
             // It was edited, so it costs what its features add up to.
@@ -68,11 +67,32 @@ pub(super) fn is_drop(cable: &Row) -> bool {
     bill::class(&cable.fields) == "drop"
 }
 
+/// Its cables and its sites.
+fn layers(dataset: &Dataset, budget: &Budget) -> Result<(Vec<Row>, Vec<Row>), ImportError> {
+    let (reader, file) = (Reader { crs: None, budget }, dataset.file.name);
+    let mut features = reader.read(dataset, Purpose::Cables)?;
+    let cables = rows(&features, file, Purpose::Cables, "cost", budget)?;
+    if !gis::is_one_layer(dataset) {
+        drop_aside(std::mem::take(&mut features));
+        if gis::may_hold_sites_too(dataset) {
+            features = reader.read(dataset, Purpose::Sites)?;
+        }
+    }
+    let sites = rows(&features, file, Purpose::Sites, "revenue", budget)?;
+    drop_aside(features);
+    Ok((cables, sites))
+}
+
 /// `amount` is the one attribute that counts for these. A site's `cost`, or a cable's `revenue`, is the user's own.
-fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> Result<Vec<Row>, ImportError> {
+fn rows(
+    features: &[Feature],
+    file: &str,
+    purpose: Purpose,
+    amount: &str,
+    budget: &Budget,
+) -> Result<Vec<Row>, ImportError> {
     let of_feature = |feature: &Feature, budget: &Budget| {
-        let fault =
-            |fault| ImportError::in_file(dataset.file.name, format!("feature {}: {fault}", feature.number));
+        let fault = |fault| ImportError::in_file(file, format!("feature {}: {fault}", feature.number));
         let Some(geometry) =
             feature.geometry.clone().map_err(fault)?.filter(|geometry| purpose.takes(geometry.shape))
         else {
@@ -90,9 +110,7 @@ fn rows(dataset: &Dataset, purpose: Purpose, amount: &str, budget: &Budget) -> R
         }
         Ok(rows)
     };
-    let features = Reader { crs: None, budget }.read(dataset, purpose)?;
-    let mut rows = Vec::with_capacity(features.len());
-    budget.map_spending(&features, of_feature).try_for_each(|own| own.map(|own| rows.extend(own)))?;
-    drop_aside(features);
+    let mut rows = Vec::new();
+    budget.map_spending(features, of_feature).try_for_each(|own| own.map(|own| rows.extend(own)))?;
     Ok(rows)
 }

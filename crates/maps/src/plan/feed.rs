@@ -5,8 +5,8 @@
 use super::atlas::{Atlas, Laid};
 use crate::amounts::float;
 use crate::earth;
-use crate::hashing::HashMap;
 use rayon::prelude::*;
+use steiner::Instance;
 use steiner::format::Amount;
 
 /// A site or a town, as the tree sees it.
@@ -42,92 +42,107 @@ pub struct Feed<'a> {
     pub stops: &'a [Stop<'a>],
     /// Each comes after its parent. Where forced routes close a ring, the last edge has a node of its own, with nothing beyond.
     pub nodes: Vec<Node>,
-    node_of: HashMap<u32, usize>,
+    instance: &'a Instance,
+    /// For each vertex of the instance's graph.
+    node_of: Vec<u32>,
 }
 
-/// The edges at each vertex.
-struct Meetings {
-    /// Each vertex with each of its edges, in order.
+const NONE: u32 = u32::MAX;
+
+/// The laid edges at each vertex of the instance's graph, as linked lists. Edge `i` has the ends `2 i` and `2 i + 1`.
+struct Incidence {
+    firsts: Vec<u32>,
+    /// Each end's vertex, and the next end there.
     ends: Vec<(u32, u32)>,
-    /// Where each vertex's begin.
-    firsts: HashMap<u32, u32>,
 }
 
-impl Meetings {
-    fn of(laid: &[Laid]) -> Self {
-        let ends = laid.iter().zip(0u32..).flat_map(|(laid, edge)| laid.ends.map(|end| (end, edge)));
-        let mut ends = Vec::from_iter(ends);
-        ends.par_sort_unstable();
-        let mut firsts = HashMap::with_capacity_and_hasher(laid.len() + 1, Default::default());
-        ends.iter().zip(0..).for_each(|(&(vertex, _), place)| _ = firsts.entry(vertex).or_insert(place));
-        Self { ends, firsts }
+impl Incidence {
+    fn of(instance: &Instance, laid: &[Laid]) -> Self {
+        let graph = instance.graph();
+        let vertices = laid.iter().flat_map(|laid| graph.edges()[laid.edge - 1].ends);
+        let (mut firsts, mut ends) =
+            (vec![NONE; graph.vertex_count()], Vec::from_iter(vertices.map(|at| (at, NONE))));
+        for (end, (vertex, next)) in ends.iter_mut().enumerate().rev() {
+            *next = std::mem::replace(&mut firsts[*vertex as usize], end as u32);
+        }
+        Self { firsts, ends }
     }
 
-    fn edges_at(&self, vertex: u32) -> impl Iterator<Item = usize> {
-        let ends = self.firsts.get(&vertex).map_or(&[][..], |&first| &self.ends[first as usize..]);
-        ends.iter().take_while(move |end| end.0 == vertex).map(|end| end.1 as usize)
+    /// In order, each with the vertex that it leads to.
+    fn edges_at(&self, vertex: u32) -> impl Iterator<Item = (usize, u32)> {
+        let end = |end: u32| (end != NONE).then_some(end as usize);
+        let ends =
+            std::iter::successors(end(self.firsts[vertex as usize]), move |&own| end(self.ends[own].1));
+        ends.map(|end| (end / 2, self.ends[end ^ 1].0))
     }
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(atlas: &Atlas, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
-        let exchanges =
-            Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
-        let meetings = &Meetings::of(laid);
-        let roots = if exchanges.is_empty() {
-            Vec::from_iter(Self::from(&[], meetings, laid, stops).median())
-        } else {
-            exchanges
+    pub fn new(atlas: &'a Atlas, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
+        let mut feed = Self::without_metres(&atlas.instance, laid, stops);
+        let measure = |&Laid { edge, ends, .. }: &Laid| {
+            let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(edge).is_some());
+            if is_cable { earth::length(&atlas.polyline(edge, ends)) } else { 0.0 }
         };
-        let mut feed = Self::from(&roots, meetings, laid, stops);
-        let measure = |Laid { edge, ends, cost }: &Laid| {
-            let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(*edge).is_some());
-            (if is_cable { earth::length(&atlas.polyline(*edge, *ends)) } else { 0.0 }, float(cost))
-        };
-        let measures = Vec::from_par_iter(laid.par_iter().map(measure));
+        let metres = Vec::from_par_iter(laid.par_iter().map(measure));
         for node in 0..feed.nodes.len() {
             let Some((parent, edge)) = feed.nodes[node].parent else { continue };
-            let (metres, cost) = measures[edge];
-            (feed.nodes[node].metres, feed.nodes[node].cost) = (feed.nodes[parent].metres + metres, cost);
+            feed.nodes[node].metres = feed.nodes[parent].metres + metres[edge];
         }
         feed
     }
 
-    fn from(roots: &[u32], meetings: &Meetings, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
-        let count = laid.len() + roots.len().max(1);
-        let mut feed = Self {
-            laid,
-            stops,
-            nodes: Vec::with_capacity(count),
-            node_of: HashMap::with_capacity_and_hasher(count, Default::default()),
-        };
-        roots.iter().for_each(|&root| feed.add_root(root));
+    pub fn without_metres(instance: &'a Instance, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
+        let mut roots =
+            Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
+        let (incidence, nodes) =
+            (Incidence::of(instance, laid), Vec::with_capacity(laid.len() + roots.len().max(1)));
+        let mut feed = Self { laid, stops, nodes, instance, node_of: vec![NONE; incidence.firsts.len()] };
+        if roots.is_empty() {
+            feed.walk(&[], &incidence);
+            roots.extend(feed.median());
+        }
+        feed.walk(&roots, &incidence);
+        feed.nodes
+            .par_iter_mut()
+            .for_each(|node| node.cost = node.parent.map_or(0.0, |(_, edge)| float(&laid[edge].cost)));
+        feed
+    }
+
+    /// Breadth first. Whatever the roots do not lead to gets a root of its own.
+    fn walk(&mut self, roots: &[u32], incidence: &Incidence) {
+        let Self { laid, stops, instance, .. } = *self;
+        self.nodes.clear();
+        self.node_of.fill(NONE);
+        roots.iter().for_each(|&root| self.add_root(root));
         let mut others =
             stops.iter().filter_map(|stop| stop.vertex).chain(laid.iter().map(|laid| laid.ends[0]));
         let (mut next, mut is_used) = (0, vec![false; laid.len()]);
         loop {
-            let Some(&Node { vertex, root, .. }) = feed.nodes.get(next) else {
+            let Some(&Node { vertex, root, .. }) = self.nodes.get(next) else {
                 let Some(other) = others.next() else { break };
-                feed.add_root(other);
+                self.add_root(other);
                 continue;
             };
-            for edge in meetings.edges_at(vertex) {
+            for (edge, beyond) in
+                instance.vertex_of(vertex).into_iter().flat_map(|own| incidence.edges_at(own))
+            {
                 if !std::mem::replace(&mut is_used[edge], true) {
-                    let vertex = laid[edge].ends[usize::from(laid[edge].ends[0] == vertex)];
-                    feed.node_of.entry(vertex).or_insert(feed.nodes.len());
-                    feed.nodes.push(Node { vertex, parent: Some((next, edge)), root, ..Node::default() });
+                    let first = &mut self.node_of[beyond as usize];
+                    *first = (*first).min(self.nodes.len() as u32);
+                    let vertex = instance.number_of(beyond);
+                    self.nodes.push(Node { vertex, parent: Some((next, edge)), root, ..Node::default() });
                 }
             }
             next += 1;
         }
-        feed.count();
-        feed
+        self.count();
     }
 
     fn add_root(&mut self, vertex: u32) {
-        let root = self.nodes.len();
-        if *self.node_of.entry(vertex).or_insert(root) == root {
-            self.nodes.push(Node { vertex, root, ..Node::default() });
+        if let Some(own) = self.instance.vertex_of(vertex).filter(|&own| self.node_of[own as usize] == NONE) {
+            self.node_of[own as usize] = self.nodes.len() as u32;
+            self.nodes.push(Node { vertex, root: self.nodes.len(), ..Node::default() });
         }
     }
 
@@ -160,7 +175,8 @@ impl<'a> Feed<'a> {
     }
 
     pub fn node_at(&self, vertex: u32) -> Option<usize> {
-        self.node_of.get(&vertex).copied()
+        let node = self.node_of[self.instance.vertex_of(vertex)? as usize];
+        (node != NONE).then_some(node as usize)
     }
 
     /// Its id.

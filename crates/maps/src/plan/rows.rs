@@ -77,7 +77,7 @@ impl Atlas {
         let (mut stops, mut notes) = (vec![Fields::default(); feed.stops.len()], Vec::new());
         let describe = |&(number, node, ref share): &(usize, usize, _)| {
             let stop = &feed.stops[number];
-            let fields = Fields::default()
+            let fields = Fields::roomy()
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
                 .with("cost_share", decimal(share))
@@ -115,7 +115,7 @@ impl Atlas {
             let ([from, to], polyline) = (ends.map(town), self.towards(laid, ends[1]));
             let km =
                 (self.is_geographic && !polyline.is_empty()).then(|| earth::length(&polyline).round() / 1e3);
-            let fields = Fields::default()
+            let fields = Fields::roomy()
                 .with("kind", "cable")
                 .with("from", from.id)
                 .with("to", to.id)
@@ -149,7 +149,7 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
 }
 
 fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
-    let fields = Fields::default()
+    let fields = Fields::roomy()
         .with("kind", "site")
         .with("site", &site.id)
         .with("name", &site.name)

@@ -9,6 +9,7 @@ use crate::earth::{self, Position};
 use crate::model::legend::Stretch;
 use crate::price::quote::Quote;
 use crate::price::role::Role;
+use crate::price::row::DROP;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, OWN_TRENCH, RATE};
 use crate::read::tags::level::{Level, structure};
@@ -69,7 +70,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         let Kind { role, class, quote, .. } = along.first()?.kind;
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop).then(|| ends.site(start, end)).flatten();
-        let fields = Fields::default()
+        let fields = Fields::roomy()
             .with("kind", "cable")
             .with("class", class)
             .with("status", status)
@@ -122,8 +123,12 @@ fn roads<'a, 'b>(
         }
         Box::new(Road { fields, kind })
     };
+    // Nearly every site has a stretch of drops like all the others.
+    let is_plain_drop = |own: &Stretch| own.1 == Role::Drop && own.2 == DROP && own.3.json() == "{}";
+    let plain_drop = atlas.stretches.iter().position(is_plain_drop);
     let road = |(node, is_needed): (&Node, bool)| {
         let place = atlas.place_of_stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)?;
+        let place = plain_drop.filter(|_| is_plain_drop(&atlas.stretches[place])).unwrap_or(place);
         Some(&**described[place].get_or_init(|| describe(&atlas.stretches[place])))
     };
     feed.nodes.par_iter().zip(is_needed).map(road).collect()
@@ -218,7 +223,11 @@ impl Ends {
 
 /// Where the roads of a run differ, their values are listed with semicolons, as in OpenStreetMap. An empty one stands for
 /// a road that has none.
-fn shared(roads: Vec<&Fields>) -> Fields {
+fn shared(mut roads: Vec<&Fields>) -> Fields {
+    roads.dedup_by(|next, last| std::ptr::eq(*next, *last));
+    if let [only] = roads[..] {
+        return only.clone();
+    }
     let mut values: IndexMap<&str, (IndexSet<String>, usize, _)> = IndexMap::new();
     for (name, value) in roads.iter().flat_map(|road| road.iter()) {
         let (texts, count, _) = values.entry(name).or_insert_with(|| (IndexSet::new(), 0, value));

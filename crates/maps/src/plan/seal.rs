@@ -5,6 +5,7 @@ use super::columns::FEE;
 use crate::read::gis::Fields;
 use crate::read::gis::write::Row;
 use rayon::prelude::*;
+use std::fmt::Write;
 
 /// What a plan's file says of its answer, which the seal covers.
 const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
@@ -40,7 +41,9 @@ pub fn terms(sites: &[Row], is_geographic: bool) -> String {
 }
 
 fn place(row: &Row) -> String {
-    row.polyline.iter().flatten().map(|degrees| format!("{degrees:.7},")).collect()
+    let mut text = String::with_capacity(26 * row.polyline.len());
+    row.polyline.iter().flatten().for_each(|degrees| _ = write!(text, "{degrees:.7},"));
+    text
 }
 
 /// A GeoPackage holds it as a float.

@@ -4,7 +4,7 @@ use super::atlas::Atlas;
 use super::draw::status;
 use super::feed::{Feed, Node};
 use super::layers::Plan;
-use crate::amounts::{decimal, float};
+use crate::amounts::{decimal, float, sum};
 use crate::hashing::HashSet;
 use crate::price::role::Role;
 use crate::read::gis::Fields;
@@ -39,8 +39,9 @@ impl Atlas {
     pub(crate) fn skeleton(&self, edges: &[api::Edge]) -> Skeleton {
         let (laid, forgone) = self.as_served(self.find(edges), edges);
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
-        let (feed, number) =
-            (Feed::new(self, &laid, &stops), |&vertex: &u32| self.instance.number_of(vertex));
+        let (feed, number) = (Feed::without_metres(&self.instance, &laid, &stops), |&vertex: &u32| {
+            self.instance.number_of(vertex)
+        });
         let terminals = HashSet::<u32>::from_iter(self.instance.graph().terminals().iter().map(number));
         let groups = HashSet::<u32>::from_iter(self.instance.sites().groups.iter().map(number));
         let joint = |node: &Node| {
@@ -67,12 +68,12 @@ impl Atlas {
             let Some(node) = feed.node_of(stop) else { continue };
             skeleton.joints[node].premises += stop.premises;
             skeleton.joints[node].cost += stop.fee.map_or(0.0, float);
-            skeleton.revenue = revenue.iter().chain([&skeleton.revenue]).sum();
+            revenue.iter().for_each(|revenue| skeleton.revenue += revenue);
             skeleton.sites += usize::from(!stop.is_source);
             skeleton.premises += stop.premises;
         }
         let fees = stops.iter().filter(|stop| stop.vertex.is_some()).filter_map(|stop| stop.fee);
-        Skeleton { spend: laid.iter().map(|laid| &laid.cost).chain(fees).sum(), ..skeleton }
+        Skeleton { spend: sum(&Vec::from_iter(laid.iter().map(|laid| &laid.cost).chain(fees))), ..skeleton }
     }
 
     /// The premises of all sites that are wanted, in reach or not.
@@ -89,7 +90,8 @@ impl Atlas {
         let edges = answer.edges.as_deref().unwrap_or_default();
         let (mut laid, mut forgone) = self.as_served(self.find(edges), edges);
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
-        let (feed, mut is_laid) = (Feed::new(self, &laid, &stops), vec![false; laid.len()]);
+        let (feed, mut is_laid) =
+            (Feed::without_metres(&self.instance, &laid, &stops), vec![false; laid.len()]);
         for (node, &own) in feed.nodes.iter().zip(is_kept) {
             forgone.extend((!own).then_some(node.vertex));
             node.parent.iter().for_each(|&(parent, edge)| is_laid[edge] = own && is_kept[parent]);

@@ -110,7 +110,7 @@ pub fn set_demand(draft: &mut Draft, vertex: usize, demand: Option<Demand>) -> R
         return Err(ImportError(format!("{name} bears a forced route; change the original first")));
     }
     if demand == Some(Demand::Root) {
-        draft.groups.remove(&vertex);
+        draft.groups.remove(vertex);
     }
     draft.legend.retain(|entry| !matches!(entry, Entry::Held(held, _) if *held as usize == vertex + 1));
     match demand {

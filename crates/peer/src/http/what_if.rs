@@ -56,10 +56,15 @@ pub fn vary(
     let Job { file, loaded: Loaded::Steiner(instance), answer } = job else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
-    let variant = change.apply(&file, &instance, [&answer.name; 2], budget);
+    let (edges, mut drawing) = (answer.edges.as_deref(), None);
+    let variant = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| {
+            drawing = edges.map(|_| Atlas::new(&file, instance.clone()).plan(&answer).into_drawing())
+        });
+        change.apply(&file, &instance, [&answer.name; 2], budget)
+    });
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
-    if let Some(edges) = answer.edges.as_deref() {
-        let drawing = Atlas::new(&file, instance.clone()).plan(&answer).into_drawing();
+    if let Some((drawing, edges)) = drawing.zip(edges) {
         variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
     }
     let name = job_name(&format!("{}: {}", variant.origin, variant.words));

@@ -120,7 +120,9 @@ impl<'a> Builder<'a> {
     fn new(file: &'a Graph, sites: &'a Sites) -> Self {
         let (groups, others): (Vec<_>, Vec<_>) = file.terminals().iter().partition(|&&at| sites.is_group(at));
         let root = sites.roots.first().or(others.first()).copied();
-        let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| sites.is_group(end));
+        let mut is_group = vec![false; file.vertex_count()];
+        sites.groups.iter().for_each(|&group| is_group[group as usize] = true);
+        let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| is_group[end as usize]);
         let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
         let mut lines: Vec<Edge> =
             file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();

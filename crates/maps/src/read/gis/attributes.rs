@@ -68,7 +68,7 @@ impl Serialize for Fields {
 
 impl<'de> Deserialize<'de> for Fields {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
+        deserializer.deserialize_map(Self::roomy()).map(Self::tight)
     }
 }
 
@@ -110,6 +110,11 @@ impl Fields {
     pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
         self.set(name, value);
         self
+    }
+
+    /// Empty, and with room to grow. It is made [`Self::tight`] before it is kept.
+    pub(crate) fn roomy() -> Self {
+        Self(Named::roomy())
     }
 
     /// With no room to grow, for one of very many. A copy leaves no scraps in the heap, as shrinking would.

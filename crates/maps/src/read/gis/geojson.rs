@@ -55,7 +55,7 @@ struct Unparsed<'a> {
 pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fault> {
     let stem = std::path::Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or_default();
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
-    found.budget.borrow(LIST_GROWTH * 2 * bytes.iter().filter(|&&byte| byte == b',').count())?;
+    found.budget.borrow(LIST_GROWTH * 2 * memchr::memchr_iter(b',', bytes).count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
     let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
     found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;

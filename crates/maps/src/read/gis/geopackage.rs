@@ -173,7 +173,7 @@ fn feature<'a>(
     shape: &str,
     purpose: Purpose,
 ) -> Feature {
-    let (mut geometry, mut fields) = (Ok(None), Fields::default());
+    let (mut geometry, mut fields) = (Ok(None), Fields::roomy());
     for ((name, is_key), cell) in columns.iter().zip(cells) {
         match cell {
             ValueRef::Blob(blob) if name.eq_ignore_ascii_case(shape) => {

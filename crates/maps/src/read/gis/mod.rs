@@ -39,6 +39,6 @@ pub use geometry::{Geometry, Shape};
 pub(crate) use of_plan::{OWN_TRENCH, RATE, is_of_plan, strip_plan};
 pub(crate) use osm::{RAILS, WATERS, is_barrier};
 pub(crate) use purpose::Purpose;
-pub(crate) use reader::{Reader, facts, may_hold_sites_too};
+pub(crate) use reader::{Reader, facts, is_one_layer, may_hold_sites_too};
 pub(crate) use region::Region;
 pub(crate) use wkt::column as column_of_shapes;

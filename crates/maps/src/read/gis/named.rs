@@ -28,6 +28,10 @@ impl Default for Named {
 }
 
 impl Named {
+    pub fn roomy() -> Self {
+        Self::Text(String::with_capacity(MOST_TEXT_BYTES))
+    }
+
     pub fn insert(&mut self, name: &str, json: &str) {
         let more = HEAD_BYTES + name.len() + json.len();
         match self {
@@ -37,7 +41,10 @@ impl Named {
                 *self = Self::Map(Box::new(map.collect()));
             }
             Self::Text(text) if pairs(text).any(|(own, _)| own == name) => {
-                *text = joined(pairs(text).map(|old| if old.0 == name { (name, json) } else { old }));
+                *text = joined(
+                    text.len() + json.len(),
+                    pairs(text).map(|old| if old.0 == name { (name, json) } else { old }),
+                );
             }
             Self::Text(text) => push(text, (name, json)),
         }
@@ -47,7 +54,9 @@ impl Named {
     pub fn retain(&mut self, keep: impl Fn(&str, &str) -> bool) {
         match self {
             Self::Text(text) if pairs(text).all(|(name, json)| keep(name, json)) => {}
-            Self::Text(text) => *text = joined(pairs(text).filter(|&(name, json)| keep(name, json))),
+            Self::Text(text) => {
+                *text = joined(text.len(), pairs(text).filter(|&(name, json)| keep(name, json)))
+            }
             Self::Map(map) => map.retain(|name, json| keep(name, json)),
         }
     }
@@ -86,15 +95,19 @@ fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
     })
 }
 
-fn joined<'a>(pairs: impl Iterator<Item = (&'a str, &'a str)>) -> String {
-    let mut text = String::new();
+fn joined<'a>(bytes: usize, pairs: impl Iterator<Item = (&'a str, &'a str)>) -> String {
+    let mut text = String::with_capacity(bytes);
     pairs.for_each(|pair| push(&mut text, pair));
     text
 }
 
 fn push(text: &mut String, (name, json): (&str, &str)) {
     let needed = text.len() + HEAD_BYTES + name.len() + json.len();
-    text.reserve_exact(needed.next_multiple_of(GROWTH_BYTES) - text.len());
+    if needed > text.capacity() {
+        // To grow in place would lock the heap that it is from, which is often another thread's.
+        let old = std::mem::replace(text, String::with_capacity(needed.next_multiple_of(GROWTH_BYTES)));
+        text.push_str(&old);
+    }
     text.extend([name.len(), json.len() / BASE, json.len() % BASE].map(|digit| char::from(digit as u8)));
     text.push_str(name);
     text.push_str(json);

@@ -162,6 +162,14 @@ pub fn facts(bytes: &[u8], names: &[&str]) -> Fields {
     .unwrap_or_default()
 }
 
+/// Whether it gives the same features for every purpose. Only a collection's shapes are picked by that.
+pub fn is_one_layer(dataset: &Dataset) -> bool {
+    let bytes = dataset.file.bytes;
+    Format::of(bytes) == Some(Format::GeoJson)
+        && dataset.layer.is_none()
+        && memchr::memmem::find(bytes, b"GeometryCollection").is_none()
+}
+
 /// Of a file of cables. A Shapefile has shapes of one kind, and so has one layer of a GeoPackage.
 pub fn may_hold_sites_too(dataset: &Dataset) -> bool {
     match Format::of(dataset.file.bytes) {

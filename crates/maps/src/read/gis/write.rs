@@ -20,8 +20,8 @@ use std::io::{self, Write};
 /// OpenStreetMap has no end of keys, and SQLite has. Later ones share a column of JSON, as they do in GDAL.
 const MOST_COLUMNS: usize = 250;
 const OTHER_COLUMN: &str = "other_attributes";
-/// With the most columns, that is half as many parameters as SQLite takes.
-const ROWS_PER_INSERT: usize = 64;
+/// More would outgrow the pool that SQLite takes small blocks from without a lock.
+const ROWS_PER_INSERT: usize = 8;
 const WGS_84: i32 = 4326;
 const CARTESIAN: i32 = -1;
 
