@@ -114,7 +114,7 @@ techniques! {
     Clauses = "clauses",
     /// Solving the LP of a fine mesh by projections, with cuts that are grown and mended in place of most flows.
     Sweeps = "sweeps",
-    /// A small search in each hard place of a large LP, whose gains add up.
+    /// The endgame of a large LP: a small search in each hard place, whose gains add up. It needs `lp-support`.
     Cases = "cases",
 }
 

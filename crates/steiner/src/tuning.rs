@@ -481,28 +481,6 @@ pub(crate) const FOCUS_LONGEST_LINK: usize = 8;
 /// A round has so many such runs, each of at least so many iterations.
 pub(crate) const FOCUS_RUNS: u32 = 6;
 pub(crate) const FOCUS_FEWEST_ITERATIONS: f64 = 300.0;
-/// A place lies around values and slacks that are off by this. A focus's own tolerance would join all places into one.
-pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
-/// It reaches so many edges beyond its fractional ones, since the duals at its rim cannot move.
-pub(crate) const PLACE_HOPS: u32 = 4;
-/// In nonzeros, with four more for each edge. A larger place has not settled yet, and whole rounds serve it better.
-pub(crate) const PLACE_MOST_SIZE: usize = 200_000;
-/// A place's duals are nearly right, and larger steps would first double its gap.
-pub(crate) const PLACE_DUAL_SHARE: f64 = 0.03;
-/// A place's search ends when it leaves this share of the whole gap, or after so many vertices have been tried, or
-/// after this work for each edge of the whole graph, which is about one focused round's.
-pub(crate) const CASES_ENOUGH: f64 = 0.02;
-pub(crate) const CASES_MOST_TRIES: u32 = 30;
-pub(crate) const CASES_WORK_PER_EDGE: u64 = 10_000;
-/// The checker takes no more.
-pub(crate) const CASES_MOST_DEPTH: u32 = 8;
-/// A split is kept if one side leaves at most this share of the gap. Most fractional vertices are mere ties.
-pub(crate) const CASES_SPLIT_LEAVES: f64 = 0.7;
-/// The fewest and the most rounds for a leaf. Between them, it stops after one that leaves this share of its gap.
-pub(crate) const CASES_ROUNDS: [u32; 2] = [5, 12];
-pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
-/// The places are searched again once the LP's own gap has fallen to this share.
-pub(crate) const CASES_AGAIN: f64 = 0.7;
 /// The first bit of an arc is cheaper by this share of its cost.
 pub(crate) const ARC_DISCOUNT: f64 = 0.1;
 /// The weight of an arc that is not in use, against one that is.
@@ -531,6 +509,66 @@ pub(crate) const SHARD_SIZES: [usize; 2] = [12_000, 100_000];
 pub(crate) const ROW_LINK_COST: usize = 3;
 /// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
 pub(crate) const PLACE_HALVINGS: u32 = 6;
+
+// ---- the cut LP: its endgame. See `journal/endgame.md`
+
+/// In a smaller graph a round of the whole is hardly longer than one of a place.
+pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
+/// Sweeps hand over to it once their creep is below this.
+pub(crate) const ENDGAME_SWEPT_CREEP: f64 = 1e-4;
+/// A pass leaves alone the smallest terms of the gap, up to this share.
+pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
+/// Of the gap that closes a root. The rest is for rounding.
+pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
+/// It has stalled after so many passes that together leave this share of the gap.
+pub(crate) const ENDGAME_MOST_IDLE_PASSES: u32 = 4;
+pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
+/// One that has stalled is tried again once the LP's own gap has fallen to this share.
+pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
+/// Of its flows over the whole map.
+pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-4;
+/// A pass earns the search for a better tree so many times what a round of the same work would.
+pub(crate) const ENDGAME_TREE_FACTOR: u64 = 2;
+/// A pass takes at most so many runs at the spots where only the duals lag, of so many iterations.
+pub(crate) const POLISH_MOST_RUNS: u32 = 3;
+pub(crate) const POLISH_ITERATIONS: usize = 120;
+/// A place lies around values that differ from the best tree by this. At 0.05 the endgame takes twice as long.
+pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
+/// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
+pub(crate) const PLACE_HOPS: u32 = 2;
+/// A place with this share of the rows, and half of their arcs, takes the whole map.
+pub(crate) const PLACE_MOST_ROW_SHARE: f64 = 0.3;
+/// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
+pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
+/// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.
+pub(crate) const PLACE_WELL_SERVED: f64 = 0.3;
+/// The duals' share of a place's steps at first, and at least. Values cross a near tie only if that is tiny.
+pub(crate) const PLACE_DUAL_SHARE: f64 = 0.2;
+pub(crate) const PLACE_LEAST_DUAL_SHARE: f64 = 1e-7;
+/// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
+pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
+pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
+/// A larger place is split only once a better tree has been sought there in vain.
+pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
+/// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
+pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
+pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
+/// The checker takes no deeper cases, and each leaf holds an LP.
+pub(crate) const CASES_MOST_DEPTH: u32 = 8;
+pub(crate) const CASES_MOST_LEAVES: usize = 64;
+/// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
+pub(crate) const CASES_LEAST_GAIN: f64 = 0.1;
+/// A visit ends after so many that are not kept.
+pub(crate) const CASES_MOST_FAILURES: u32 = 3;
+/// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.
+pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [2, 3, 4];
+pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
+/// Between those, they stop after one that leaves this share of the LP's own gap.
+pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+/// They begin again if a new row of the whole is violated by this.
+pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
+/// A search's core grows where a leaf differs from the best tree by this.
+pub(crate) const CASES_TOLERANCE: f64 = 0.05;
 
 // ---- the cut LP: finding cuts
 

@@ -1,8 +1,8 @@
 //! Cases in several hard places at once, against brute force and the checker.
 
-use super::CutLp;
 use super::digraph::Digraph;
 use super::tests::covering;
+use super::{CutLp, Endgame};
 use crate::effort::Effort;
 use crate::evidence::{Notes, bound_of_notes};
 use crate::graph::{Edge, Graph};
@@ -51,16 +51,17 @@ fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
         let notes = Notes::new(true);
         let plain = relaxation.evaluate(&graph, tree.cost, &notes, effort).unwrap();
         open[0] += tree.cost - plain.bound();
-        relaxation.aim_at(&graph, &tree);
-        let bound = relaxation.evaluate_by_cases(&graph, plain, tree.cost, &notes, effort).unwrap().bound();
+        let mut endgame = Endgame::new(&relaxation);
+        endgame.aim_at(&graph, &tree);
+        while !endgame.is_over(tree.cost - 1) {
+            endgame.pass(tree.cost - 1, effort);
+        }
+        let bound = endgame.evaluate(&graph, &mut relaxation, tree.cost, &notes, effort).unwrap().bound();
         assert!(bound <= tree.cost, "seed {seed}");
         assert!(tree.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
         open[1] += tree.cost - bound;
-
-        // The plain dual is noted only if it rules something out, and cases only if they gain.
-        relaxation.note_dual(&graph, tree.cost, &notes, effort);
         let checked = bound_of_notes(&graph, &notes, tree.cost + 1);
         assert!((bound..=tree.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
     }
-    assert!(2 * open[1] < open[0], "gaps of {open:?}");
+    assert!(20 * open[1] < open[0], "gaps of {open:?}");
 }

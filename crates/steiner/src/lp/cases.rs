@@ -1,7 +1,8 @@
 //! A small search in one place, as a part of the whole LP's dual.
 //!
 //! Each leaf has rows and duals of its own, in place of those that the whole has there. The bound gains what the worst
-//! leaf gains, and each arc keeps the least that a leaf leaves of it. Places share no edge, so their gains add up.
+//! leaf gains, and each arc keeps the least that a leaf leaves of it. So each search is an inequality that every
+//! tree obeys, and the gains of several add up.
 
 use super::digraph::Arc;
 use super::row::Row;
@@ -17,6 +18,21 @@ pub(super) enum Case<Leaf> {
 pub(super) type Decisions = Vec<(Vertex, bool)>;
 
 impl<Leaf> Case<Leaf> {
+    pub fn leaves(&self) -> Vec<&Leaf> {
+        let mut leaves = vec![];
+        self.map(&mut vec![], &mut |leaf, _| leaves.push(leaf));
+        leaves
+    }
+
+    pub fn renamed(self, name: &impl Fn(Vertex) -> Vertex) -> Self {
+        match self {
+            Self::Split(vertex, sides) => {
+                Self::Split(name(vertex), sides.map(|side| side.renamed(name)).into())
+            }
+            leaf => leaf,
+        }
+    }
+
     /// Tells each leaf the decisions on the way to it, after those in `path`.
     pub fn map<'a, T>(
         &'a self,
@@ -41,12 +57,21 @@ impl<Leaf> Case<Leaf> {
 /// One place's search, in the numbers of the whole.
 pub(super) struct Cases {
     pub arcs: Vec<Arc>,
-    /// Those that only these arcs enter.
-    pub inner: Vec<Vertex>,
-    /// The whole's rows that the leaves replace.
-    pub replaced: Vec<u32>,
+    /// What it takes from each of them.
+    pub charges: Vec<f64>,
     /// It has at least one split.
     pub search: Case<Leaf>,
+}
+
+impl Cases {
+    /// Of all its leaves.
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.search.leaves().into_iter().flat_map(|leaf| &leaf.rows)
+    }
+
+    pub fn charges(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.arcs.iter().zip(&self.charges).map(|(&arc, &charge)| (arc as usize, charge))
+    }
 }
 
 pub(super) struct Leaf {

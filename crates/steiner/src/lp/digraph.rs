@@ -117,19 +117,29 @@ impl Digraph {
     }
 
     /// As a place of the `whole`, which has these numbers for its vertices and for all its arcs but the stand-ins.
+    /// The `pairs` say in which of those each of the whole's arcs lies.
     #[must_use]
-    pub(super) fn within(mut self, whole: &Self, vertices: &[Vertex], arcs: &[usize]) -> Self {
-        self.alive.iter_mut().zip(arcs).for_each(|(alive, &arc)| *alive = whole.alive[arc]);
-        let own = |all: &[Cost]| {
-            (0..self.costs.len()).map(|edge| arcs.get(2 * edge).map_or(0, |arc| all[arc / 2])).collect()
-        };
+    pub(super) fn within(
+        mut self,
+        whole: &Self,
+        vertices: &[Vertex],
+        arcs: impl ExactSizeIterator<Item = usize>,
+        pairs: impl Iterator<Item = (Arc, usize)>,
+    ) -> Self {
+        let first_stand_in = arcs.len() as Arc;
+        self.alive.iter_mut().zip(arcs).for_each(|(alive, arc)| *alive = whole.alive[arc]);
+        let [mut costs, mut sizes] = [(); 2].map(|()| vec![0; self.costs.len()]);
+        for (arc, own) in pairs.step_by(2) {
+            costs[own / 2] = whole.costs[arc as usize / 2].saturating_add(costs[own / 2]);
+            sizes[own / 2] = whole.sizes[arc as usize / 2].saturating_add(sizes[own / 2]);
+        }
         Self {
-            costs: own(&whole.costs),
-            sizes: own(&whole.sizes),
+            costs: costs.into(),
+            sizes: sizes.into(),
             root_toll: whole.root_toll,
             with_prizes: whole.with_prizes.clone(),
             tolls: vertices.iter().map(|&vertex| whole.toll(vertex)).collect(),
-            first_stand_in: arcs.len() as Arc,
+            first_stand_in,
             ..self
         }
     }

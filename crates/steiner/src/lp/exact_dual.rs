@@ -1,17 +1,15 @@
 //! The bound, recomputed in integers from the LP's suggestion (rule 6), and what it rules out.
 
-use super::cases::{Case, Cases, Decisions, Leaf};
+use super::cases::{Case, Cases, Leaf};
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
+use super::place::begun_by;
 use super::row::{Kind, Row};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::tuning::LP_RULING_OUT_CROSSINGS;
 use search::Cost;
-
-/// What is left of an arc that every case rules out.
-const OUT_OF_REACH: i128 = 1 << 100;
 
 /// Every tree of live arcs costs at least `scaled_bound` plus the `reduced` costs of its arcs.
 /// Costs here are in units of `2^-shift`.
@@ -52,7 +50,7 @@ impl ExactDual {
         graph: &Graph,
         (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &[Row],
-        cases: &[Cases],
+        cases: &[&Cases],
         cutoff: Cost,
     ) -> Self {
         // No number here holds more than one toll. Room for all of them would cost each row a part of a unit.
@@ -62,13 +60,12 @@ impl ExactDual {
         let left = graph.edges().iter().flat_map(|edge| [i128::from(edge.cost) << shift; 2]).collect();
         let mut account = Account { digraph, chains, shift, alive: digraph.alive.clone(), left, bound: 0 };
         let mut charges = Charges { multipliers: account.multipliers(rows), ..Charges::default() };
-        cases.iter().flat_map(|place| &place.replaced).for_each(|&row| charges.multipliers[row as usize] = 0);
         account.charge(rows, &charges.multipliers);
-        let cases = cases.iter().map(|place| account.charge_cases(place)).collect();
+        let cases = cases.iter().map(|place| account.charge_cases(graph, place)).collect();
         for arcs in chains.into_iter().flat_map(Chains::long_ones) {
             pass_on(arcs, &digraph.alive, &mut account.left, &mut charges.feeds);
         }
-        charges.entries.extend(digraph.vertices().filter_map(|vertex| account.enter(vertex, false)));
+        charges.entries.extend(digraph.vertices().filter_map(|vertex| account.enter(vertex)));
         let reduced =
             |(&left, &alive): (&i128, &bool)| left.try_into().ok().filter(|_| alive).unwrap_or(u64::MAX);
         let reduced = account.left.iter().zip(&digraph.alive).map(reduced).collect();
@@ -156,44 +153,51 @@ impl Account<'_> {
     }
 
     /// Charges what the cheapest way into the vertex has left, unless that is nothing.
-    fn enter(&mut self, vertex: Vertex, is_assumed: bool) -> Option<(Vertex, i64)> {
+    fn enter(&mut self, vertex: Vertex) -> Option<(Vertex, i64)> {
         let arcs =
             || self.digraph.links(vertex).iter().map(|link| link.1 as usize).filter(|&arc| self.alive[arc]);
         let cheapest = arcs().map(|arc| self.left[arc]).min()?;
-        let is_required = is_assumed || self.digraph.required[vertex as usize];
+        let is_required = self.digraph.required[vertex as usize];
         let entry = cheapest.min(if is_required { i64::MAX.into() } else { 0 });
         self.bound += entry;
         arcs().for_each(|arc| self.left[arc] -= entry);
         (entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64))
     }
 
-    fn charge_cases(&mut self, Cases { arcs, inner, search, .. }: &Cases) -> Case<Charges> {
+    /// A leaf that takes more from an arc than the place may pays that back, by a toll at the arc's head.
+    fn charge_cases(&mut self, graph: &Graph, Cases { arcs, charges, search }: &Cases) -> Case<Charges> {
         let (bound, before) = (self.bound, Vec::from_iter(arcs.iter().map(|&arc| self.left[arc as usize])));
-        let (mut least_bound, mut least) = (i128::MAX, vec![OUT_OF_REACH; arcs.len()]);
-        let charges = search.map(&mut vec![], &mut |Leaf { rows, dead }, decisions: &Decisions| {
+        let taken =
+            Vec::from_iter(charges.iter().map(|charge| (charge * f64::from(1 << self.shift)) as i128));
+        let head = |arc: usize| {
+            let [a, b] = graph.edges()[arc / 2].ends;
+            if crate::bound::arc(arc as u32 / 2, a, b) == arc { b } else { a }
+        };
+        let mut least_bound = i128::MAX;
+        let charges = search.map(&mut vec![], &mut |Leaf { rows, dead }, _| {
             dead.iter().for_each(|&arc| self.alive[arc as usize] = false);
+            arcs.iter().zip(&taken).for_each(|(&arc, &taken)| self.left[arc as usize] = taken);
             let mut charges = Charges { multipliers: self.multipliers(rows), ..Charges::default() };
             self.charge(rows, &charges.multipliers);
-            let chains = self.chains;
-            let begun = |&arc: &Arc| {
-                Some(chains?.arcs_of(chains?.chain_of(arc)?)).filter(|it| it[0] == arc && it.len() > 1)
-            };
-            arcs.iter()
-                .filter_map(begun)
-                .for_each(|chain| pass_on(chain, &self.alive, &mut self.left, &mut charges.feeds));
-            charges.entries.extend(
-                inner.iter().filter_map(|&vertex| self.enter(vertex, decisions.contains(&(vertex, true)))),
-            );
-            least_bound = least_bound.min(std::mem::replace(&mut self.bound, bound));
-            for ((&arc, least), &before) in arcs.iter().zip(&mut least).zip(&before) {
-                let left = std::mem::replace(&mut self.left[arc as usize], before);
-                *least = if self.alive[arc as usize] { left.min(*least) } else { *least };
+            for chain in arcs.iter().filter_map(|arc| begun_by(self.chains, arc)).filter(|it| it.len() > 1) {
+                pass_on(chain, &self.alive, &mut self.left, &mut charges.feeds);
             }
+            let overpaid =
+                arcs.iter().map(|&arc| arc as usize).filter(|&arc| self.alive[arc] && self.left[arc] < 0);
+            charges
+                .entries
+                .extend(overpaid.map(|arc| (head(arc), self.left[arc].max(i64::MIN.into()) as i64)));
+            charges.entries.sort_unstable();
+            charges.entries.dedup_by_key(|entry| entry.0);
+            self.bound += charges.entries.iter().map(|entry| i128::from(entry.1)).sum::<i128>();
+            least_bound = least_bound.min(std::mem::replace(&mut self.bound, bound));
             dead.iter().for_each(|&arc| self.alive[arc as usize] = true);
             charges
         });
         self.bound = least_bound;
-        arcs.iter().zip(least).for_each(|(&arc, least)| self.left[arc as usize] = least);
+        for ((&arc, before), taken) in arcs.iter().zip(before).zip(taken) {
+            self.left[arc as usize] = before - taken;
+        }
         charges
     }
 }

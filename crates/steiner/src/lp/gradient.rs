@@ -22,7 +22,7 @@ use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
-    PLACE_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
+    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -64,6 +64,11 @@ struct Lot {
 }
 
 impl Run {
+    /// In iterations, before it has begun.
+    pub fn set_length(&mut self, length: usize) {
+        self.left = 0..length;
+    }
+
     /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
     pub fn go_on(&mut self, quota: u64, effort: &mut Effort) -> bool {
         let Self { shards, board, left, .. } = self;
@@ -86,17 +91,16 @@ impl Steps {
         Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default(), frozen: [].into() }
     }
 
-    /// For a place whose arcs are also in rows that do not move.
-    pub(super) fn beside(&self, frozen: std::sync::Arc<[Column]>) -> Self {
+    /// For an LP from whose arcs so much is `paid` to rows that do not move.
+    pub(super) fn beside(&self, paid: Vec<f64>, chains: Option<&Chains>) -> Self {
+        // Along a chain, only an arc with some load has a variable of its own.
+        let is_along = |arc| chains.is_some_and(|chains| !matches!(chains.around(arc), ([] | [_], [])));
+        let column = |(arc, paid): (Arc, f64)| Column {
+            paid,
+            load: if paid.abs() > 1e-6 && is_along(arc) { f64::MIN_POSITIVE } else { 0.0 },
+        };
+        let frozen = (0..).zip(paid).map(column).collect();
         Self { places: Default::default(), frozen, dual_share: PLACE_DUAL_SHARE, ..*self }
-    }
-
-    /// What these rows add up to on each arc, with those that are frozen already.
-    pub(super) fn freeze<'a>(&self, digraph: &Digraph, rows: impl Iterator<Item = &'a Row>) -> Vec<Column> {
-        let mut columns = self.frozen_columns(digraph);
-        let (region, arcs) = Lender::new(columns.len()).lend(|numbers| Region::new(rows, numbers));
-        add_up(&mut columns, &arcs, &self.columns(digraph, &region, &arcs));
-        columns
     }
 
     fn frozen_columns(&self, digraph: &Digraph) -> Vec<Column> {
@@ -183,7 +187,8 @@ impl Steps {
         if primal_squares > 0.0 && dual_squares > 0.0 {
             let correction =
                 (DUAL_SHARE_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
-            self.dual_share = (self.dual_share * correction).clamp(LEAST_DUAL_SHARE, most);
+            let least = if self.frozen.is_empty() { LEAST_DUAL_SHARE } else { PLACE_LEAST_DUAL_SHARE };
+            self.dual_share = (self.dual_share * correction).clamp(least, most);
         }
     }
 

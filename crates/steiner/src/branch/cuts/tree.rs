@@ -15,11 +15,11 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
-use crate::lp::{CutLp, Saved};
+use crate::lp::{CutLp, Endgame, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    CASES_AGAIN, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN,
-    LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_TREE_FACTOR, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
+    LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -34,8 +34,10 @@ struct Node {
     paused_at: Option<Cost>,
     /// Whether it has ruled out nearly all the edges that the best tree does without.
     is_nearly_decided: bool,
-    /// The gap when it last searched its hard places.
-    gap_at_cases: f64,
+    /// The gap when its last endgame began.
+    gap_at_endgame: f64,
+    /// While it is under way, the LP waits.
+    endgame: Option<Endgame>,
     /// Of the round that is under way.
     work: u64,
     /// The vertex that it was split on, and where probing left each side.
@@ -50,7 +52,8 @@ impl Node {
             recorded: 0,
             paused_at: None,
             is_nearly_decided: false,
-            gap_at_cases: f64::INFINITY,
+            gap_at_endgame: f64::INFINITY,
+            endgame: None,
             work: 0,
             probed: None,
         }
@@ -218,6 +221,7 @@ impl BranchAndCut {
         node.relaxation.quota = quota(graph, effort);
         while let Some(dearest) = held.cutoff().checked_sub(1).map(|below| below - below % self.divisor) {
             if node.paused_at.take() != Some(dearest)
+                && node.endgame.is_none()
                 && let ControlFlow::Break(end) = self.judge(graph, node, dearest, held, effort)
             {
                 return end;
@@ -226,6 +230,12 @@ impl BranchAndCut {
             if std::mem::replace(&mut has_improved, true) && (!effort.remains() || node.is_nearly_decided) {
                 node.paused_at = Some(dearest);
                 return None;
+            }
+            if node.endgame.is_some() {
+                if effort.to_the_end(|effort| self.play_endgame(graph, node, held, effort)) {
+                    break;
+                }
+                continue;
             }
             let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
             // New cuts would only renew the lag of a bound that is about to close the node.
@@ -280,18 +290,14 @@ impl BranchAndCut {
         }
         let gap = dearest as f64 - dual.estimate();
         if self.path.is_empty()
-            && relaxation.has_focused()
-            && gap < CASES_AGAIN * node.gap_at_cases
-            && self.settings.uses(Technique::Cases)
+            && self.code.is_empty()
+            && relaxation.is_ready_for_endgame()
+            && graph.edges().len() >= ENDGAME_FEWEST_EDGES
+            && gap < ENDGAME_AGAIN * node.gap_at_endgame
+            && [Technique::Cases, Technique::LpSupport].into_iter().all(|it| self.settings.uses(it))
         {
-            node.gap_at_cases = gap;
-            relaxation.aim_at(graph, &held.tree());
-            let by_cases =
-                |effort: &mut Effort| relaxation.evaluate_by_cases(graph, dual, dearest, &self.notes, effort);
-            let Some(dual) = effort.to_the_end(by_cases) else {
-                return ControlFlow::Break(Some(Expansion::Closed));
-            };
-            held.raise_bound(dual.bound().next_multiple_of(self.divisor));
+            (node.gap_at_endgame, node.endgame) = (gap, Some(Endgame::new(relaxation)));
+            return ControlFlow::Continue(());
         }
         if self.path.is_empty() && relaxation.is_well_swept() {
             let most =
@@ -312,6 +318,43 @@ impl BranchAndCut {
             return ControlFlow::Break(Some(Expansion::Split(decision)));
         }
         ControlFlow::Continue(())
+    }
+
+    /// One pass. Says whether that has closed the node.
+    fn play_endgame(
+        &mut self,
+        graph: &Graph,
+        node: &mut Node,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) -> bool {
+        let Some(mut endgame) = node.endgame.take() else { return false };
+        let dearest = |held: &dyn Incumbent| held.cutoff().saturating_sub(1) / self.divisor * self.divisor;
+        let before = effort.spent();
+        endgame.aim_at(graph, &held.tree());
+        if let Some(rivals) = endgame.pass(dearest(held), effort) {
+            self.rounding.settle(
+                graph,
+                &rivals,
+                ENDGAME_TREE_FACTOR * (effort.spent() - before),
+                held,
+                effort,
+            );
+            endgame.aim_at(graph, &held.tree());
+        }
+        let dearest = dearest(held);
+        if effort.interrupted() || !endgame.is_over(dearest) {
+            node.endgame = Some(endgame);
+            return false;
+        }
+        let Some(dual) = endgame.evaluate(graph, &mut node.relaxation, dearest, &self.notes, effort) else {
+            return true;
+        };
+        held.raise_bound(dual.bound().next_multiple_of(self.divisor));
+        node.is_nearly_decided = idle_share(graph, &node.relaxation.digraph, &held.tree())
+            < LP_DECIDED_IDLE_SHARES[usize::from(!node.relaxation.has_long_chains())];
+        node.paused_at = Some(dearest);
+        false
     }
 
     /// Only the required vertices are left, so their spanning tree is the best one here.

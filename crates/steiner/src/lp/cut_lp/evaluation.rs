@@ -10,7 +10,7 @@ use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::Row;
 use crate::lp::witness::{nest, witness};
-use crate::tuning::{CASES_WORK_PER_EDGE, LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
+use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
 use proof::format::{Dual, Inequality};
 use search::Cost;
 
@@ -66,34 +66,27 @@ impl CutLp {
         witness
     }
 
-    /// As [`CutLp::evaluate`], which has just given the `plain` dual, but after a small search in each hard place.
-    /// Those go by the tree of the last [`CutLp::aim_at`], and are forgotten once they have ruled out what they can.
-    pub fn evaluate_by_cases(
+    /// As [`CutLp::evaluate`], but with other `rows`, and with the searches of some `places`.
+    pub(super) fn evaluate_with_cases(
         &mut self,
         graph: &Graph,
-        plain: ExactDual,
+        (rows, places): (&[Row], &[&Cases]),
         dearest: Cost,
         notes: &Notes,
         effort: &mut Effort,
     ) -> Option<ExactDual> {
-        let gap = dearest as f64 - plain.estimate();
-        let budget = CASES_WORK_PER_EDGE * graph.edges().len() as u64;
-        let places = self.search_places(gap, budget, effort);
-        let dual = ExactDual::with_cases(
-            graph,
-            (&self.digraph, self.chains.as_deref()),
-            &self.rows,
-            &places,
-            dearest,
+        let dual =
+            ExactDual::with_cases(graph, (&self.digraph, self.chains.as_deref()), rows, places, dearest);
+        tracing::trace!(
+            edges = graph.edges().len(),
+            places = places.len(),
+            left = dearest as f64 - dual.estimate(),
+            "cases"
         );
-        tracing::trace!(places = places.len(), gap, left = dearest as f64 - dual.estimate(), "cases");
-        if places.is_empty() || dual.scaled_bound <= plain.scaled_bound || effort.interrupted() {
-            return Some(plain);
-        }
         let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
         let mut told = std::mem::take(&mut self.inequalities);
         notes.dual(|| {
-            let mut witness = self.witness(graph, &dual, &mut told, effort);
+            let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), &mut told, effort);
             for (place, charges) in places.iter().zip(&dual.cases) {
                 witness.inequalities.push(self.witness_of_cases(
                     graph,
@@ -107,7 +100,7 @@ impl CutLp {
         });
         self.inequalities = told;
         if notes.are_wanted() && effort.interrupted() {
-            return Some(plain);
+            return Some(ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest));
         }
         self.kill(dear?, effort);
         self.reaches_all_sinks(notes).then_some(dual)

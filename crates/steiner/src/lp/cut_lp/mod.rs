@@ -1,7 +1,7 @@
 //! The LP of one node, and the decisions that narrow it.
 
 mod abroad;
-mod by_place;
+mod endgame;
 mod evaluation;
 mod invariants;
 mod round;
@@ -11,6 +11,7 @@ mod state;
 mod stretches;
 mod sweeping;
 
+pub use endgame::Endgame;
 pub(crate) use stretches::Stretch;
 
 use crate::effort::Effort;

@@ -122,6 +122,20 @@ impl Rounding {
         self.waited_at = cutoff;
     }
 
+    /// Seeks the best tree where these values differ from the held one, with the `work` that has earned it.
+    pub fn settle(
+        &self,
+        graph: &Graph,
+        values: &CutLp,
+        work: u64,
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+    ) {
+        let input = Input { graph, relaxation: values, solver: self.solver, earned: work, stop: None };
+        self.beside.iter().for_each(|(_, found)| found.exchange(held));
+        self.support.heuristic.at_once().run(input, held, effort);
+    }
+
     /// Whether the gap may be about to shrink by much.
     pub fn is_diving(&self) -> bool {
         self.dive.running.is_some()

@@ -25,6 +25,10 @@ impl Support {
     pub fn new(settings: Settings) -> Self {
         Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0 }
     }
+
+    pub fn at_once(self) -> Self {
+        Self { pause: 0, saved: 0, ..self }
+    }
 }
 
 impl Heuristic for Support {

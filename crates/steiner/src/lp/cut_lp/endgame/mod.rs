@@ -1,0 +1,140 @@
+//! The tail of a root: passes that work only where the gap lies, and search each hard place by itself.
+//!
+//! It has a copy of the LP. What a place's search proves is taken off the costs of that copy, so the rest goes on
+//! beside it, and no doubt multiplies another. See `journal/endgame.md`.
+
+mod plan;
+mod polish;
+mod small;
+mod survey;
+mod tips;
+mod visit;
+mod whole;
+
+use super::CutLp;
+use crate::effort::Effort;
+use crate::evidence::Notes;
+use crate::graph::Graph;
+use crate::heuristic::Tree;
+use crate::lp::exact_dual::ExactDual;
+use crate::tuning::{
+    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
+    ENDGAME_SKIPPED_SHARE, ENDGAME_SWEPT_CREEP, PLACE_HOPS, POLISH_MOST_RUNS,
+};
+use plan::Plan;
+use search::Cost;
+use small::Small;
+use survey::Survey;
+use tips::Goal;
+use whole::Whole;
+
+pub struct Endgame {
+    whole: Whole,
+    /// The cost of the tree that it aims at, and the gap to that after each pass.
+    cost: Cost,
+    gaps: Vec<f64>,
+}
+
+impl CutLp {
+    /// Whether the values have settled in most of the map. In a plain graph that cannot be focused, doubt is everywhere.
+    pub fn is_ready_for_endgame(&self) -> bool {
+        self.has_focused()
+            || self.has_its_cuts() && self.chains.is_some()
+            || self.is_sweeping() && self.creep < ENDGAME_SWEPT_CREEP
+    }
+}
+
+impl Endgame {
+    pub fn new(relaxation: &CutLp) -> Self {
+        Self { whole: Whole::new(relaxation), cost: Cost::MAX, gaps: vec![] }
+    }
+
+    /// Shows it the best tree, before the first pass and whenever that may have changed.
+    pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
+        if std::mem::replace(&mut self.cost, tree.cost) != tree.cost || self.gaps.is_empty() {
+            self.whole.aim_at(graph, tree);
+            self.gaps = vec![self.whole.gap()];
+        }
+    }
+
+    /// One visit to each place that has much of the gap. If any stays open, it returns an LP whose values are those of
+    /// their cheapest cases, among which a better tree should be sought.
+    pub fn pass(&mut self, dearest: Cost, effort: &mut Effort) -> Option<CutLp> {
+        let (allowed, idle) = (self.allowed(dearest), self.idle_passes());
+        let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
+        let (whole, count) = (&self.whole, cores.len().max(1) as f64);
+        let ledger = whole.relaxation.ledger();
+        let plan = Plan::new(whole, &ledger, cores);
+        let little = allowed / (20.0 + 4.0 * count);
+        let budget =
+            (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
+        let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
+        let goal = Goal { much, little, budget: budget * u64::from(1 + idle) };
+        let outcomes = effort.share(&plan.places, |place, effort| {
+            (!effort.interrupted()).then(|| Small::new(whole, &ledger, &plan, place).visit(goal, effort))
+        });
+        let rivals = self.whole.take_in(outcomes.into_iter().flatten(), effort);
+        self.gaps.push(self.whole.gap());
+        let (edges, searches) = (self.whole.relaxation.digraph.costs.len(), self.whole.searches.len());
+        tracing::trace!(edges, places = plan.places.len(), searches, before = gap, gap = self.gap(), "pass");
+        rivals
+    }
+
+    /// Polishes the spots that it finds, for as long as they have much of the gap and that pays.
+    fn survey(&mut self, allowed: f64, hops: u32, effort: &mut Effort) -> Survey {
+        let (mut lag, mut runs) = (f64::INFINITY, 0);
+        loop {
+            let (survey, all) = (Survey::new(&self.whole, allowed, hops), &self.whole.relaxation);
+            effort.spend(20 * all.size() as u64 + 60 * all.values.len() as u64);
+            let pays =
+                runs == 0 || runs < POLISH_MOST_RUNS && (survey.gap / 5.0..lag / 2.0).contains(&survey.lag);
+            if survey.spots.is_empty() || !pays || effort.interrupted() {
+                return survey;
+            }
+            tracing::trace!(
+                edges = all.digraph.costs.len(),
+                spots = survey.spots.len(),
+                survey.lag,
+                "polish"
+            );
+            self.whole.polish(&survey.spots, hops + 1, ENDGAME_SKIPPED_SHARE * survey.gap, effort);
+            (lag, runs) = (survey.lag, runs + 1);
+        }
+    }
+
+    /// A smaller gap shows that no tree costs `dearest` or less.
+    fn allowed(&self, dearest: Cost) -> f64 {
+        self.cost.saturating_sub(dearest).max(1) as f64
+    }
+
+    fn gap(&self) -> f64 {
+        self.gaps.last().copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// How many of the last passes have together gained next to nothing.
+    fn idle_passes(&self) -> u32 {
+        let count = |(mark, idle): (f64, u32), &gap: &f64| match gap < ENDGAME_IDLE_LEAVES * mark {
+            true => (gap, 0),
+            false => (mark, idle + 1),
+        };
+        self.gaps.iter().fold((f64::INFINITY, 0), count).1
+    }
+
+    /// Whether it seems to have closed the root, or has stalled.
+    pub fn is_over(&self, dearest: Cost) -> bool {
+        self.gap() < ENDGAME_CLOSED * self.allowed(dearest) || self.idle_passes() >= ENDGAME_MOST_IDLE_PASSES
+    }
+
+    /// As [`CutLp::evaluate`], for the LP that it was copied from, which has not changed since.
+    pub fn evaluate(
+        &self,
+        graph: &Graph,
+        original: &mut CutLp,
+        dearest: Cost,
+        notes: &Notes,
+        effort: &mut Effort,
+    ) -> Option<ExactDual> {
+        let cases = Vec::from_iter(self.whole.searches.iter().map(|search| &search.cases));
+        original.evaluate_with_cases(graph, (&self.whole.relaxation.rows, &cases), dearest, notes, effort)
+    }
+}

@@ -1,0 +1,175 @@
+//! Works on one place, and says what that changes in the whole.
+
+use super::small::Small;
+use super::tips::{Goal, State, Tip, deepen};
+use super::whole::{Doubt, Outcome, Search, Start};
+use crate::effort::Effort;
+use crate::lp::cases::{Case, Cases, Leaf};
+use crate::lp::cut_lp::CutLp;
+use crate::lp::digraph::Arc;
+use crate::lp::place::for_each_chain;
+use crate::lp::row::Row;
+use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, PLACE_TOLERANCE};
+use rustc_hash::FxHashMap;
+
+impl Small<'_> {
+    pub fn visit(mut self, goal: Goal, effort: &mut Effort) -> Outcome {
+        let (mut tips, place, before) = (self.tips(), self.place, effort.spent());
+        let size = |tip: &Tip| 30 * tip.relaxation.size() + 100 * tip.relaxation.values.len();
+        effort.spend(tips.leaves().into_iter().map(size).sum::<usize>() as u64);
+        let may_split = place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS;
+        deepen(&mut tips, Goal { budget: if may_split { goal.budget } else { 0 }, ..goal }, effort);
+        let leaves = tips.leaves();
+        let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
+        if place.core.gap > goal.much {
+            let (rows, work) = (place.rows.len(), effort.spent() - before);
+            tracing::trace!(rows, first = place.core.gap, last = gap, leaves = leaves.len(), work, "place");
+        }
+        let cheapest = leaves.iter().max_by(|a, b| a.guess.total_cmp(&b.guess)).expect("a search has a leaf");
+        let rival = self.differences(&cheapest.relaxation);
+        let outcome = match &tips {
+            Case::Leaf(tip) if gap > goal.little.max(place.core.gap / 2.0) => {
+                Outcome { stuck: rival.iter().map(|it| it.0 / 2).collect(), ..self.plain(tip) }
+            }
+            Case::Leaf(tip) => self.plain(tip),
+            Case::Split(..) => self.with_cases(&tips, gap, goal.little),
+        };
+        Outcome { rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
+    }
+
+    fn differences(&self, own: &CutLp) -> Vec<(Arc, f64)> {
+        let (all, aim) =
+            (self.names.pairs().map(|(arc, at)| (arc, own.values[at])), &self.whole.relaxation.aim);
+        all.filter(|&(arc, value)| (value - f64::from(aim[arc as usize])).abs() > 1e-3).collect()
+    }
+
+    /// The duals that it was given, to be taken from the whole.
+    fn taken(&self) -> impl Iterator<Item = (u32, f64)> {
+        let owned = self.place.rows.iter().zip(&self.given).filter(|(dealt, row)| dealt.1 && row.dual > 0.0);
+        owned.map(|(dealt, row)| (dealt.0, -row.dual))
+    }
+
+    /// With no split, its rows are ordinary ones.
+    fn plain(&self, Tip { relaxation: own, tried, .. }: &Tip) -> Outcome {
+        let Self { whole, plan, place, names, given, .. } = self;
+        let (mut changes, mut new_rows, known) =
+            (Vec::from_iter(self.taken()), vec![], &mut FxHashMap::default());
+        for row in &own.rows {
+            match names.given(row, given) {
+                Some(index) => changes.push((place.rows[index].0, row.dual)),
+                None if row.dual > 0.0 || row.idle == 0 => new_rows.push(names.lifted(row, given, known)),
+                None => {}
+            }
+        }
+        let counts = |&(arc, value): &(Arc, f64)| {
+            plan.is_home(place, arc / 2)
+                || (value - whole.relaxation.values[arc as usize]).abs() > PLACE_TOLERANCE
+        };
+        let values = names.pairs().map(|(arc, at)| (arc, own.values[at])).filter(counts).collect();
+        let ties = tried.iter().map(|&own| names.vertex(own)).collect();
+        Outcome { changes, new_rows, values, ties, ..Outcome::default() }
+    }
+
+    /// Its worst leaf has the `gap`, and one with `little` is closed.
+    fn with_cases(&self, tips: &Case<Tip>, gap: f64, little: f64) -> Outcome {
+        let (Self { plan, place, names, given, .. }, all) = (self, &self.whole.relaxation);
+        let common = self.common_duals(tips);
+        let priced = || common.iter().copied().enumerate().filter(|pair| pair.1 > 0.0);
+        let rows = priced().map(|(index, dual)| names.own_row(given[index], index).with_dual(dual)).collect();
+        let shared = CutLp { rows, ..self.blank.clone() };
+        let mut left = shared.ledger();
+        let charges = self.charges(tips, left.reduced.clone());
+        left.reduced.iter_mut().zip(&charges).for_each(|(left, charge)| *left -= charge);
+
+        let leaves =
+            tips.map(&mut vec![], &mut |tip, _| self.leaf(&tip.relaxation, &common, tip.gap > little));
+        let cases = Cases {
+            arcs: names.pairs().map(|pair| pair.0).collect(),
+            charges: names
+                .pairs()
+                .map(|(arc, own)| if names.arc(own) == arc { charges[own] } else { 0.0 })
+                .collect(),
+            search: leaves.renamed(&|vertex| names.vertex(vertex)),
+        };
+        let starts = tips.map(&mut vec![], &mut |tip, _| Start {
+            values: names.pairs().map(|(_, own)| tip.relaxation.values[own] as f32).collect(),
+            tried: tip.tried.iter().map(|&vertex| names.vertex(vertex)).collect(),
+            settled_at: (tip.state == State::Settled).then_some(tip.gap),
+        });
+        let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));
+        let values = cases.arcs.iter().filter(|&&arc| plan.is_home(place, arc / 2)).map(of_tree).collect();
+        let doubt = self.doubt(tips, gap, little);
+        let mut search = Search { cases, bound: 0.0, starts, core: place.core.edges.clone(), doubt };
+        // What the charges leave has terms too, which are the whole's from now on.
+        search.bound = search.gap(&all.aim) - (gap - left.gap());
+        let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual))).collect();
+        Outcome { changes, values, search: Some((place.core.search, search)), ..Outcome::default() }
+    }
+
+    /// For each of the whole's rows, the dual that it has in every leaf. That much stays with the whole, where others
+    /// can still move it.
+    fn common_duals(&self, tips: &Case<Tip>) -> Vec<f64> {
+        let dealt = &self.given[..self.place.rows.len()];
+        tips.leaves().into_iter().fold(vec![f64::INFINITY; dealt.len()], |common, tip| {
+            let mut own = vec![0.0; dealt.len()];
+            for row in &tip.relaxation.rows {
+                self.names.given(row, dealt).inspect(|&index| own[index] = row.dual.min(common[index]));
+            }
+            own
+        })
+    }
+
+    fn leaf(&self, own: &CutLp, common: &[f64], is_open: bool) -> Leaf {
+        let (Self { names, given, .. }, known) = (self, &mut FxHashMap::default());
+        let beyond = |row: &Row| {
+            row.dual - names.given(row, given).and_then(|index| common.get(index)).unwrap_or(&0.0)
+        };
+        let kept = own.rows.iter().filter(|row| is_open || beyond(row) > 0.0);
+        let has_died = |&(arc, &alive): &(usize, &bool)| !alive && self.whole.relaxation.digraph.alive[arc];
+        Leaf {
+            rows: kept.map(|row| names.lifted(row, given, known).with_dual(beyond(row))).collect(),
+            dead: names.arcs().zip(&own.digraph.alive).filter(has_died).map(|pair| pair.0 as Arc).collect(),
+        }
+    }
+
+    /// What the cases take from each arc's `room`. Going some way along a chain is left the least that it costs in any
+    /// leaf, beyond that leaf's cheapest way.
+    fn charges(&self, tips: &Case<Tip>, mut room: Vec<f64>) -> Vec<f64> {
+        let (chains, count) = (self.blank.chains.as_deref(), self.names.arcs().len());
+        let [mut unused, mut least] = [(); 2].map(|()| vec![f64::INFINITY; count]);
+        for ledger in tips.leaves().into_iter().map(|tip| tip.relaxation.ledger()) {
+            for_each_chain(chains, count, |chain| {
+                let (cheapest, first) = (ledger.sums(chain).fold(0.0, f64::min), chain[0] as usize);
+                unused[first] = unused[first].min(-cheapest);
+                for (&arc, sum) in chain.iter().zip(ledger.sums(chain)) {
+                    least[arc as usize] = least[arc as usize].min(sum - cheapest);
+                }
+            });
+        }
+        for_each_chain(chains, count, |chain| {
+            let mut before = unused[chain[0] as usize];
+            for arc in chain.iter().map(|&arc| arc as usize) {
+                let left = least[arc] - std::mem::replace(&mut before, least[arc]);
+                room[arc] = if left.is_finite() { room[arc] - left } else { 0.0 };
+            }
+        });
+        room
+    }
+
+    /// Where the leaves that have much of the `gap` differ from the best tree, or have their terms.
+    fn doubt(&self, tips: &Case<Tip>, gap: f64, little: f64) -> Doubt {
+        let [mut used, mut turned] = [(); 2].map(|()| self.whole.ground().no_edges());
+        for tip in tips.leaves().into_iter().filter(|tip| tip.gap > little.max(gap / 10.0)) {
+            let (ledger, edges) =
+                (tip.relaxation.ledger(), self.names.arcs().step_by(2).map(|arc| arc as u32 / 2));
+            for ((own, edge), term) in (0..).zip(edges).zip(ledger.terms()) {
+                if ledger.net_deviation(own) > CASES_TOLERANCE || term > gap / 20.0 {
+                    used.insert(edge);
+                } else if ledger.deviation(2 * own) > CASES_TOLERANCE {
+                    turned.insert(edge);
+                }
+            }
+        }
+        Doubt { used: used.list, turned: turned.list }
+    }
+}
