@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use tokio::sync::{Semaphore, oneshot};
 
-/// Twice what one user may have.
-const AT_ONCE: usize = 8;
+/// How much of it one user may have under way: one for each core, and one over for what is short.
+pub fn threads_per_user() -> u32 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32).clamp(3, 32) + 1
+}
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -29,7 +31,8 @@ impl Background {
     /// Each thread begins with `prepare`.
     pub fn prepared(prepare: fn()) -> Self {
         let standby = thread(prepare).unwrap_or_else(|| channel().0);
-        let [turns, standby_turn] = [AT_ONCE, 1].map(|count| Arc::new(Semaphore::new(count)));
+        let [turns, standby_turn] =
+            [2 * threads_per_user() as usize, 1].map(|count| Arc::new(Semaphore::new(count)));
         Self { turns, standby, standby_turn, prepare }
     }
 

@@ -1,6 +1,7 @@
 //! Each credential's own queues. A user who asks for much at once waits for nobody else, and nobody else for them.
 
 use super::caller::credential;
+use crate::background::threads_per_user;
 use crate::memory::{MIB, Memory};
 use crate::turns::{Turn, Turns};
 use api::{Serial, Upload};
@@ -9,14 +10,18 @@ use protocol::JobOptions;
 const AT_ONCE: u32 = 4;
 /// A file with less text is read in a few hundredths of a second.
 const SMALL_FILE_BYTES: u64 = MIB;
+/// About what reading a map takes, for each byte of its text.
+const MEMORY_PER_BYTE: u64 = 10;
 const KIB: u64 = 1 << 10;
 /// A job's options, its entry or its answer, and their JSON.
 const KIB_PER_LISTED_JOB: u64 = 2;
 
 pub struct Queues {
     threads: Turns<Option<Serial>>,
-    /// These leave a thread over, so that a small upload waits for no batch.
+    /// These leave a thread over, so that a small upload waits for no batch. They count KiB, up to two shares.
     large_uploads: Turns<Option<Serial>>,
+    /// What one counts for. Each core may read one if there is the memory, and three may in any case.
+    upload_weights: [u64; 2],
     small_uploads: Turns<Option<Serial>>,
     imports: Turns<Option<Serial>>,
     /// These two count KiB, up to the user's share of the memory. So small ones never wait, and large ones go one by one.
@@ -28,10 +33,17 @@ pub struct Queues {
 
 impl Queues {
     pub fn new(memory: &Memory) -> Self {
+        Self::with_threads(threads_per_user(), memory)
+    }
+
+    fn with_threads(threads: u32, memory: &Memory) -> Self {
         let share = u32::try_from(memory.share() / KIB).unwrap_or(u32::MAX);
         let ([files, lists], edges) = ([share; 2].map(Turns::new), Turns::new(share.saturating_mul(2)));
-        let [threads, small_uploads, imports] = [AT_ONCE; 3].map(Turns::new);
-        Self { threads, large_uploads: Turns::new(AT_ONCE - 1), small_uploads, imports, files, lists, edges }
+        let [small_uploads, imports] = [AT_ONCE; 2].map(Turns::new);
+        let for_uploads = share.saturating_mul(2);
+        let upload_weights = [threads, AT_ONCE].map(|count| u64::from(for_uploads / (count - 1)));
+        let [threads, large_uploads] = [threads, for_uploads].map(Turns::new);
+        Self { threads, large_uploads, upload_weights, small_uploads, imports, files, lists, edges }
     }
 
     pub async fn for_a_thread(&self) -> Turn {
@@ -40,8 +52,11 @@ impl Queues {
 
     /// For one that has arrived to be read.
     pub async fn for_an_upload(&self, body: &[u8]) -> Turn {
-        let is_small = Upload::apparent_bytes(body) <= SMALL_FILE_BYTES;
-        if is_small { &self.small_uploads } else { &self.large_uploads }.wait(credential()).await
+        let ([least, most], bytes) = (self.upload_weights, Upload::apparent_bytes(body));
+        if bytes <= SMALL_FILE_BYTES {
+            return self.small_uploads.wait(credential()).await;
+        }
+        self.large_uploads.wait_for(credential(), (bytes / KIB * MEMORY_PER_BYTE).clamp(least, most)).await
     }
 
     /// Or for a variant.
@@ -78,5 +93,15 @@ mod tests {
         let large = Upload::new(&b"E 1 2 1\n".repeat(200_000)).unwrap().0;
         let batch = Vec::from_iter(std::iter::from_fn(|| read(&large)));
         assert!(!batch.is_empty() && read(b"E 1 2 1\n").is_some());
+    }
+
+    #[test]
+    fn a_batch_is_read_on_all_cores_unless_memory_is_short() {
+        let large = Upload::new(&b"E 1 2 1\n".repeat(200_000)).unwrap().0;
+        let at_once = |threads, budget| {
+            let queues = Queues::with_threads(threads, &Memory::new(budget * MIB));
+            Vec::from_iter(std::iter::from_fn(|| queues.for_an_upload(&large).now_or_never())).len()
+        };
+        assert_eq!([at_once(9, 8192), at_once(33, 8192), at_once(33, 128)], [8, 32, 3]);
     }
 }
