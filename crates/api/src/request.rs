@@ -37,6 +37,8 @@ pub struct SubmitParameters {
     /// The default is `verify`.
     #[param(inline)]
     pub assurance: Option<Assurance>,
+    #[param(inline)]
+    pub edges: Option<Edges>,
 }
 
 /// The stopped job's own limits no longer apply. Only the first request to resume a job sets new ones.

@@ -5,6 +5,7 @@ macro_rules! eprintln {
     ($($words:tt)*) => {{ _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes()); }};
 }
 
+mod batch;
 mod certificate;
 mod commands;
 mod exit;

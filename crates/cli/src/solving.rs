@@ -76,16 +76,20 @@ impl Solving {
     }
 }
 
-/// The tree of `answer` takes the place of any that the file has in front.
 pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Opened>) -> Result<Input> {
-    let Some(answer) = answer else { return Input::read(path, settings) };
+    Input::parse(path, text_with_start(path, answer)?, settings)
+}
+
+/// The tree of `answer` takes the place of any that the file has in front.
+pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> {
     let mut bytes = Input::text(path)?;
+    let Some(answer) = answer else { return Ok(bytes) };
     ensure!(!Synthetic::is_synthetic(&bytes), "{}: a synthetic tree cannot be given a start", path.display());
     bytes.drain(..start::split(&bytes).0.len());
     let mut bare = Input::parse(path, bytes, any_rounding().with_assurance(steiner::Assurance::Plain))?;
     let given = read_start(answer, &bare)?;
     bare.bytes.splice(..0, given);
-    Input::parse(path, bare.bytes, settings)
+    Ok(bare.bytes)
 }
 
 /// By place, unless it is about this very file, or is an answer that has no places.

@@ -13,9 +13,14 @@ static WANTS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 pub struct Allocator;
 
 impl Allocator {
+    /// Filling a large array then takes a 512th of the page faults.
+    pub fn use_huge_pages() {
+        WANTS_HUGE_PAGES.store(true, Relaxed);
+    }
+
     /// To be called before any thread is started.
     pub fn suit_a_solver(threads: usize) {
-        WANTS_HUGE_PAGES.store(true, Relaxed);
+        Self::use_huge_pages();
         // One thread's work still passes from one of the system's threads to another, and each would have a heap of its own.
         if threads == 1 {
             #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -1,25 +1,21 @@
+use crate::batch::{self, Submission};
 use crate::exit::Exit;
-use crate::input::Input;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
-use crate::solving::{Solving, read_with_start};
+use crate::solving::Solving;
 use crate::{seen, show};
 use anyhow::{Context, Result};
-use api::{Answer, Assurance, Client, SubmitParameters, Upload};
+use api::{Answer, Assurance, Client, Edges, SubmitParameters};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use indicatif::MultiProgress;
 use peer::loader::JobSettings;
-use rayon::prelude::*;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 /// Files are uploaded while those that are not yet acknowledged come to less than this. Work on a job starts at its
 /// upload, so a whole quarter should fit. Each counts as a 256th of it at least.
 const BYTES_AT_ONCE: u32 = 256 << 20;
-/// Nothing is sent until every file has been checked. So packing waits too, for as many files as come to this much.
-const TEXT_HELD: usize = 512 << 20;
 
 /// Hand instances to a fleet
 ///
@@ -57,49 +53,18 @@ impl Args {
     }
 }
 
-struct Submission {
-    name: String,
-    file: File,
-}
-
-enum File {
-    Text(Vec<u8>),
-    Packed(Upload),
-}
-
-type Packing = oneshot::Receiver<Result<Upload, api::Error>>;
-
-impl File {
-    /// Files are packed in the order of these calls.
-    fn start_packing(self) -> Packing {
-        let (sender, packing) = oneshot::channel();
-        rayon::spawn_fifo(move || {
-            _ = sender.send(match self {
-                Self::Text(text) => Upload::new(&text),
-                Self::Packed(upload) => Ok(upload),
-            });
-        });
-        packing
-    }
-
-    fn packed_bytes_at_most(&self) -> usize {
-        match self {
-            Self::Text(text) => text.len(),
-            Self::Packed(upload) => upload.0.len(),
-        }
-    }
-}
-
 pub fn run(args: Args) -> Result<Exit> {
-    let Some(submissions) = read_all(&args)? else { return Ok(Exit::BadInput) };
+    peer::Allocator::use_huge_pages();
+    let files = batch::check(&args.files, args.settings().solver()?, args.solving.open_start()?)?;
+    files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
+    let Ok(submissions) = files.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(Exit::BadInput) };
     args.remote.session(async |session| {
         let (screen, uploads) = (MultiProgress::new(), Semaphore::new(BYTES_AT_ONCE as usize));
-        let bytes: usize = submissions.iter().map(|job| job.file.packed_bytes_at_most()).sum();
+        let bytes: usize = submissions.iter().map(|job| job.bytes).sum();
         let client = session.client.clone().for_batch(bytes.min(BYTES_AT_ONCE as usize));
         let lines: Vec<_> = submissions.iter().map(|job| Line::new(&screen, &job.name)).collect();
-        let jobs = submissions.into_iter().zip(&lines).map(|(Submission { name, file }, line)| {
-            see_through(&args, session, (&client, &uploads), (name, file.start_packing()), line)
-        });
+        let jobs = submissions.into_iter().zip(&lines);
+        let jobs = jobs.map(|(file, line)| see_through(&args, session, (&client, &uploads), file, line));
         let mut jobs: FuturesOrdered<_> = jobs.collect();
 
         let (mut answers, mut exit) = (Vec::new(), Exit::Done);
@@ -127,29 +92,11 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
-/// Prints the fault of every bad file, and returns `None` if there was one.
-fn read_all(args: &Args) -> Result<Option<Vec<Submission>>> {
-    let (settings, start) = (args.settings().solver()?, args.solving.open_start()?);
-    let held = AtomicUsize::new(0);
-    let read = |path: &PathBuf| {
-        let Input { name, bytes: mut text, start, .. } = read_with_start(path, settings, start.as_ref())?;
-        text.splice(..0, start);
-        let may_wait = held.fetch_add(text.len(), Ordering::Relaxed) + text.len() <= TEXT_HELD;
-        anyhow::Ok(Submission {
-            name,
-            file: if may_wait { File::Text(text) } else { File::Packed(Upload::new(&text)?) },
-        })
-    };
-    let read: Vec<_> = args.files.par_iter().with_max_len(1).map(read).collect();
-    read.iter().filter_map(|file| file.as_ref().err()).for_each(|error| eprintln!("error: {error:#}"));
-    Ok(read.into_iter().map(Result::ok).collect())
-}
-
 async fn see_through(
     args: &Args,
     session: &Session,
     (client, uploads): (&Client, &Semaphore),
-    (name, packing): (String, Packing),
+    Submission { name, packed, .. }: Submission,
     line: &Line,
 ) -> Result<Answer> {
     let parameters = SubmitParameters {
@@ -161,8 +108,9 @@ async fn see_through(
         without: Some(args.solving.without.join(",")),
         round: args.solving.round.clone(),
         assurance: Some(args.settings().assurance),
+        edges: args.wait.then_some(Edges::OnceEnded),
     };
-    let file = packing.await?.context(name.clone())?;
+    let file = packed.await?.context(name.clone())?;
     let turn = uploads
         .acquire_many(file.0.len().clamp(BYTES_AT_ONCE as usize / 256, BYTES_AT_ONCE as usize) as u32)
         .await?;

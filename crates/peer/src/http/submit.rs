@@ -53,7 +53,7 @@ pub async fn submit(
     let is_packed = is_packed(&headers)?;
     let without = parameters.without.iter().flat_map(|names| names.split_terminator(',')).map(str::to_owned);
     let assurance = parameters.assurance.unwrap_or(Assurance::Verify);
-    let round = parameters.round.clone();
+    let (round, edges) = (parameters.round.clone(), parameters.edges.unwrap_or_default());
     let mut settings = JobSettings { without: without.collect(), assurance, round, ..JobSettings::default() };
     settings.owner = Some(user.name);
     settings.without.sort();
@@ -76,25 +76,25 @@ pub async fn submit(
             drop(turn);
             entry.set_job(spec.id());
             entry.begin().await?;
-            return acknowledge(&state, spec.ticket, spec.options, file).await;
+            return acknowledge(&state, spec.ticket, spec.options, file, edges).await;
         }
     }
     let (draft, _) = Draft::check(&state, options, settings, file).await?;
     drop(turn);
     has_heard?;
     if let Some(ticket) = ticket {
-        return draft.submit(&state, ticket, &entry).await;
+        return draft.submit(&state, ticket, edges, &entry).await;
     }
     let fresh = ticket::or_fresh(&state, None).await?;
     // With the founding, so that no retry is tied to keepers that the peer has given up on.
     let blank = Ticket { nonce: 0, founding: fresh.ticket.founding, founders: Vec::new() };
     let mut attempt = state.unanswered.begin(draft.spec(blank).id(), fresh.clone());
-    let mut answer = draft.clone().submit(&state, attempt.ticket.clone(), &entry).await;
+    let mut answer = draft.clone().submit(&state, attempt.ticket.clone(), edges, &entry).await;
     let is_called_off =
         |answer: &Json<Answer>| matches!(answer.status, api::Status::Cancelled | api::Status::Forgotten);
     if attempt.ticket.ticket != fresh.ticket && answer.as_ref().is_ok_and(is_called_off) {
         attempt.ticket = fresh.clone();
-        answer = draft.submit(&state, fresh, &entry).await;
+        answer = draft.submit(&state, fresh, edges, &entry).await;
     }
     attempt.is_answered = !matches!(&answer, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable);
     answer
@@ -132,10 +132,11 @@ async fn acknowledge(
     ticket: Ticket,
     options: JobOptions,
     file: Bytes,
+    edges: Edges,
 ) -> Outcome<Json<Answer>> {
     let view = answer::view(state, Request::Submit { ticket, options, file }).await?;
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
-    answer::describe(state, &view, Edges::Always).await
+    answer::describe(state, &view, edges).await
 }
 
 /// A job whose file has loaded.
@@ -215,10 +216,16 @@ impl Draft {
         }
     }
 
-    async fn submit(mut self, state: &Shared, dated: Dated, entry: &Entry) -> Outcome<Json<Answer>> {
+    async fn submit(
+        mut self,
+        state: &Shared,
+        dated: Dated,
+        edges: Edges,
+        entry: &Entry,
+    ) -> Outcome<Json<Answer>> {
         self.settings.submitted = Some(dated.milliseconds);
         let (options, file) = self.finish(&dated.ticket, entry).await?;
-        acknowledge(state, dated.ticket, options, file).await
+        acknowledge(state, dated.ticket, options, file, edges).await
     }
 
     /// From here on the job may come to exist, so the audit log is told.
