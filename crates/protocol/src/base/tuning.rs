@@ -122,6 +122,8 @@ in_beats! {
     feeder_head_start = 2;
     /// A blob that another site fetches first gives way to this site's own share for this long, which is a quarter's worth.
     second_crossing = 60;
+    /// A peer with no use for a job's large drafts takes one this often. If it alone survives, it repeats as much.
+    draft_gap = 30;
     /// Between requests for a job's stored ledgers. Nobody is waiting for them.
     stopped_ledgers_gap = 1;
     /// A peer that has lacked a neighbour's news for this long is not ready. It is as much as a blackout may cost.
@@ -232,6 +234,12 @@ in_beats! {
     setback_repeat = 5;
     /// Others keep them through three lost repeats.
     setback_memory = 20;
+}
+
+impl Timing {
+    pub(crate) fn transfer(&self, bytes: u32) -> Duration {
+        self.transfer_per_mib().mul_f64(f64::from(bytes) / f64::from(1 << 20))
+    }
 }
 
 // ---- base
@@ -370,6 +378,8 @@ pub const IN_FLIGHT_AT_HOME: usize = 8 * CHUNK_BYTES;
 pub const IN_FLIGHT_DOWN_THE_TREE: usize = 2 * CHUNK_BYTES;
 /// What a chunk in flight counts for, however small it is.
 pub const LEAST_CHUNK_BYTES: usize = 4 << 10;
+/// A draft up to this size goes to every peer at once. Bookmarks are smaller, and outputs are stored only with theirs.
+pub const SMALL_DRAFT_BYTES: u32 = 256 << 10;
 /// Of one download. One is used at a time.
 pub const MOST_SOURCES: usize = 8;
 /// Every event walks the active downloads. Beyond this many, those that only make a copy are put aside.

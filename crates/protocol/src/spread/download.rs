@@ -17,7 +17,6 @@ use crate::base::tuning::{
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 #[derive(Default)]
 pub struct Downloads {
@@ -36,12 +35,16 @@ pub enum Need {
     Presolve,
     /// A running job's file, or its plan.
     Work,
-    /// It would save work after a death, or let this peer help.
+    /// This peer goes on from it. Its feeder may have put it off.
+    OwnDraft,
+    /// It would save work after a death.
     Draft,
     /// A stopped job's plan. No feeder is going to offer this or the next.
     Progress,
     /// It only makes one more copy of an old job's file.
     Copy,
+    /// A draft that is put off. Only its sources are kept.
+    Nobody,
 }
 
 pub fn feeder(overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
@@ -79,10 +82,6 @@ fn chunk_count(blob: BlobId) -> u32 {
 
 fn chunk_weight(blob: BlobId) -> usize {
     (blob.length as usize).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES)
-}
-
-fn transfer_time(blob: BlobId, out: &Outbox) -> Duration {
-    out.timing.transfer_per_mib().mul_f64(f64::from(blob.length) / f64::from(1 << 20))
 }
 
 impl Downloads {
@@ -173,6 +172,9 @@ impl Downloads {
                 *in_flight.entry(source.site).or_default() += chunk_weight(blob);
             }
         }
+        for download in self.active.values_mut().filter(|download| download.need == Need::Nobody) {
+            (download.offered, download.waiting_since) = (out.now(), out.now());
+        }
         let mut queue: Vec<_> = self.active.iter_mut().collect();
         queue.retain(|(_, download)| download.next > 0 || !must_wait(download.need, download.is_idle_plan));
         queue.sort_by_key(|(_, download)| (download.need, download.due));
@@ -224,7 +226,7 @@ impl Download {
         let is_first = turn == 0 || turn == 1 + u32::from(job.0[5]) % (sites - 1) || chunk_count(blob) == 1;
         // A small blob overtakes a large one, but a stream of them does not starve it. Those that another site takes
         // first come in the opposite order, so that a site which runs out of its own begins with the other's last.
-        let time = transfer_time(blob, out);
+        let time = out.timing.transfer(blob.length);
         let due = out.now()
             + if is_first { time } else { out.timing.second_crossing().saturating_sub(time).max(time) };
         let (sources, chunks, in_flight, lost) = Default::default();
@@ -277,7 +279,7 @@ impl Download {
                 source => source,
             };
         }
-        let head_start = out.timing.gateway_head_start() + transfer_time(blob, out);
+        let head_start = out.timing.gateway_head_start() + out.timing.transfer(blob.length);
         let may_cross = at_once || out.is_due(self.waiting_since.max(fed) + head_start);
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
@@ -301,6 +303,7 @@ mod tests {
     use crate::base::message::Envelope;
     use crate::base::tuning::{CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS};
     use crate::base::wire;
+    use std::time::Duration;
 
     /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
     fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {

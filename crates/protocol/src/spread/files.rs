@@ -1,9 +1,10 @@
 //! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
 
 use super::download::{Downloads, Need};
+use super::drafts::is_used_here;
 use crate::base::holder::Holder;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::MOST_CHUNKS_OWED;
+use crate::base::tuning::{MOST_CHUNKS_OWED, SMALL_DRAFT_BYTES};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{BlobId, Bytes, JobId, PeerId, Time};
@@ -57,6 +58,8 @@ impl Files {
         let Some(whole) = self.downloads.on_chunk(job.id, blob, index, bytes, out) else { return };
         if blob == job.spec.file {
             job.file.receive(whole.clone());
+        } else if blob.length > SMALL_DRAFT_BYTES {
+            job.hints.took_plan = out.now();
         }
         job.kept.on_plan(blob, whole.clone(), out);
         job.plans.on_bytes(blob, whole);
@@ -82,17 +85,25 @@ impl Files {
             _ => Need::Work,
         };
         self.downloads.set_need(job.id, job.spec.file, need);
-        let need = if job.plans.awaits_search() { Need::Work } else { Need::Draft };
-        let running = job.plans.missing().map(|id| (id, need));
-        if let Some((plan, need)) = running.or(job.kept.wanted_plan().map(|id| (id, Need::Progress))) {
+        let need = match job.plans.awaits_search() {
+            true => Need::Work,
+            false if is_used_here(job, out) => Need::OwnDraft,
+            false => Need::Draft,
+        };
+        let plans = [
+            (job.plans.missing(), need),
+            (job.plans.put_off(), Need::Nobody),
+            (job.kept.wanted_plan(), Need::Progress),
+        ];
+        let plan = plans.into_iter().find_map(|(plan, need)| Some((plan?, need)));
+        if let Some((plan, need)) = plan {
             self.downloads.set_need(job.id, plan, need);
             self.downloads.set_is_idle_plan(job.id, plan, !job.is_in_work());
         }
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
         }
-        self.downloads
-            .keep_only(job.id, [Some(job.spec.file), job.plans.missing().or(job.kept.wanted_plan())]);
+        self.downloads.keep_only(job.id, [Some(job.spec.file), plan.map(|(plan, _)| plan)]);
         if let Some(mut owed) = self.chunks_owed.remove(&job.id) {
             owed.retain(|&(to, blob, index)| !serve(to, job, blob, index, out));
             self.chunks_owed.extend((!owed.is_empty()).then_some((job.id, owed)));
@@ -106,7 +117,8 @@ impl Files {
         let must_wait = |need, is_idle_plan| match need {
             Need::Copy => files,
             Need::Progress => is_behind,
-            Need::Presolve | Need::Work | Need::Draft => is_idle_plan && plans,
+            Need::Nobody => true,
+            Need::Presolve | Need::Work | Need::OwnDraft | Need::Draft => is_idle_plan && plans,
         };
         self.downloads.advance(must_wait, overlay, out);
     }

@@ -13,6 +13,7 @@ use stopped::Stopped;
 mod catalog;
 pub mod catch_up;
 mod download;
+mod drafts;
 mod excerpts;
 mod files;
 mod gossip;
@@ -132,6 +133,7 @@ impl Spread {
         }
         send_second_copies(job, overlay, out);
         outputs::send_outputs(job, overlay, out);
+        job.plans.is_put_off = drafts::can_wait(job, overlay, out);
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);
         trees::exchange(job, overlay, out);

@@ -26,6 +26,8 @@ pub struct Hints {
     pub was_held: bool,
     /// Who had the file when its presolve was placed here.
     pub file_at: Option<PeerId>,
+    /// When a large draft or plan last came from another peer.
+    pub took_plan: Time,
     /// A hash of its user's name, once it has been weighed.
     pub owner: Option<u64>,
     pub weight: f64,
@@ -107,6 +109,7 @@ impl Hints {
             service: Service::default(),
             was_held: false,
             file_at: None,
+            took_plan: Time::ZERO,
             owner: None,
             weight: 1.0,
             second_copies: BTreeMap::new(),

@@ -26,6 +26,8 @@ pub struct Plans {
     unopened: Option<Unopened>,
     /// The best offer of a still greater one, and when it was last made.
     wanted: Option<(PlanOffer, Time)>,
+    /// That is a draft which is not fetched for now, so nothing waits for it.
+    pub is_put_off: bool,
     /// The plan that the host is opening.
     opening: Option<PlanOffer>,
     /// Ledgers that wait for their plan.
@@ -169,7 +171,7 @@ impl Plans {
 
     /// Whether a plan is on its way or about to be opened, so that presolving again would be a waste.
     pub fn is_awaited(&self) -> bool {
-        self.wanted.is_some() || self.unopened().is_some_and(|offer| !offer.is_draft()) || self.awaits_disk
+        self.missing().is_some() || self.unopened().is_some_and(|offer| !offer.is_draft()) || self.awaits_disk
     }
 
     pub fn declined(&self) -> Option<BlobId> {
@@ -183,7 +185,15 @@ impl Plans {
 
     /// The plan to fetch from other peers.
     pub fn missing(&self) -> Option<BlobId> {
-        self.wanted.map(|(wanted, _)| wanted.id)
+        self.wanted.map(|(wanted, _)| wanted.id).filter(|_| self.put_off().is_none())
+    }
+
+    pub fn offered_draft(&self) -> Option<BlobId> {
+        self.wanted.filter(|(wanted, _)| wanted.is_draft()).map(|(wanted, _)| wanted.id)
+    }
+
+    pub fn put_off(&self) -> Option<BlobId> {
+        self.offered_draft().filter(|_| self.is_put_off)
     }
 
     /// Returns whether it should be fetched.

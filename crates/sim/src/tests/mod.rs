@@ -4,6 +4,7 @@ mod bounds;
 mod catching_up;
 mod checksums;
 mod detours;
+mod drafting;
 mod ending;
 mod flaws;
 mod founding;

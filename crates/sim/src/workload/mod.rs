@@ -183,20 +183,31 @@ impl Subject {
         self.presolve = if is_real {
             Pacing::Stepwise { stride: slices::count_steps(&*self.instance).div_ceil(steps) }
         } else {
-            Pacing::Delayed { steps, slice, rise: 0, is_parallel: false }
+            Pacing::Delayed { steps, slice, rise: 0, is_parallel: false, padding: 0 }
         };
     }
 
     /// A presolve of so many steps and no draft, each of which raises the lower bound by 1.
     #[cfg(test)]
     pub fn with_rising_bound(self, steps: u32) -> Self {
-        Self { presolve: Pacing::Delayed { steps, slice: steps, rise: 1, is_parallel: false }, ..self }
+        Self {
+            presolve: Pacing::Delayed { steps, slice: steps, rise: 1, is_parallel: false, padding: 0 },
+            ..self
+        }
     }
 
     /// A presolve of so many steps, which all its threads share, with a draft after each `slice` of them.
     #[cfg(test)]
     pub fn with_parallel_presolve(self, steps: u32, slice: u32) -> Self {
-        Self { presolve: Pacing::Delayed { steps, slice, rise: 0, is_parallel: true }, ..self }
+        Self { presolve: Pacing::Delayed { steps, slice, rise: 0, is_parallel: true, padding: 0 }, ..self }
+    }
+
+    #[cfg(test)]
+    pub fn with_drafts_of(mut self, bytes: usize) -> Self {
+        if let Pacing::Delayed { padding, .. } = &mut self.presolve {
+            *padding = bytes;
+        }
+        self
     }
 
     /// For a synthetic tree: presolve finds the optimum, as it does on most maps.

@@ -21,6 +21,8 @@ pub(super) enum Pacing {
         rise: Cost,
         /// Whether each of its threads takes a step at once.
         is_parallel: bool,
+        /// Zeros that follow each draft.
+        padding: usize,
     },
 }
 
@@ -43,7 +45,9 @@ impl Presolver for Sliced {
     fn run(&mut self, _threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         let (interrupted, best) = (context.interrupted(), context.best());
         match self.pacing {
-            Pacing::Delayed { steps, slice, rise, is_parallel } if self.done < steps && !interrupted => {
+            Pacing::Delayed { steps, slice, rise, is_parallel, padding }
+                if self.done < steps && !interrupted =>
+            {
                 self.done += if is_parallel { *context.threads().start() as u32 } else { 1 };
                 if rise > 0 {
                     context.raise_bound(rise * Cost::from(self.done));
@@ -52,7 +56,9 @@ impl Presolver for Sliced {
                     return Ok(Slice::Paused);
                 }
                 self.drafted = self.done;
-                Ok(Slice::Draft([&self.done.to_le_bytes()[..], &self.seed.to_le_bytes()].concat()))
+                Ok(Slice::Draft(
+                    [&self.done.to_le_bytes()[..], &self.seed.to_le_bytes(), &vec![0; padding]].concat(),
+                ))
             }
             Pacing::Stepwise { stride } => {
                 let context = &mut PolledOnce { interrupted, pauses: true, best, context };
@@ -64,9 +70,11 @@ impl Presolver for Sliced {
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let Pacing::Delayed { .. } = self.pacing else { return self.inner.follow(draft) };
-        let done =
-            draft.first_chunk().filter(|_| draft.len() == 12).ok_or_else(|| Failure("not a draft".into()))?;
+        let Pacing::Delayed { padding, .. } = self.pacing else { return self.inner.follow(draft) };
+        let done = draft
+            .first_chunk()
+            .filter(|_| draft.len() == 12 + padding)
+            .ok_or_else(|| Failure("not a draft".into()))?;
         self.drafted = u32::from_le_bytes(*done);
         self.done = self.done.max(self.drafted);
         Ok(())

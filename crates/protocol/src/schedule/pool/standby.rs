@@ -44,7 +44,7 @@ impl Pool {
                     .find(|job| drawn(job, &is_idle, overlay, out) == Some(out.me()))
                     .map(|job| job.id);
             }
-            let job = self.standby.and_then(|job| jobs.wake(job));
+            let job = self.standby.and_then(|job| jobs.wake(job)).filter(|job| job.plans.missing().is_none());
             let Some(job) = job.filter(|job| job.is_ready() && job.search().is_none()) else { return };
             let means = within_memory(job, out.threads(), 0, out);
             if let Some((task, work)) = self.presolves.resume(job, 0, means, out) {
@@ -57,7 +57,8 @@ impl Pool {
 
 /// An idle peer of the planner's site, or of the next if it is alone there. A root that is shared as tasks has none.
 fn drawn(job: &Job, is_idle: impl Fn(PeerId) -> bool, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
-    let is_due = job.plans.draft().is_some_and(|(_, draft)| !is_bookmark(&draft))
+    let is_due = (job.plans.put_off().is_some()
+        || job.plans.draft().is_some_and(|(_, draft)| !is_bookmark(&draft)))
         && job.elapsed(out) >= out.timing.long_presolve()
         && !job.hints.was_invited_within(out.timing.block_kept(), out)
         && !job.hints.restrictions.alone

@@ -192,5 +192,7 @@ fn has_reached(job: JobId, jobs: &Jobs, theirs: Reach) -> bool {
         true => has_no_ledgers || nodes >= theirs.nodes,
         false => plan > theirs.plan,
     };
-    !job.is_running() || job.plans.reach().is_some_and(is_as_far)
+    !job.is_running()
+        || (has_no_ledgers && job.plans.put_off().is_some())
+        || job.plans.reach().is_some_and(is_as_far)
 }
