@@ -2,8 +2,8 @@
 //!
 //! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
 //! Little more than the link's bandwidth times its delay is ever asked for, so no queue builds up in front of
-//! solutions. The other sites each take their own share of a batch first, and the rest from each other. So a
-//! batch leaves its site over all links at once.
+//! solutions. The other sites each take first the jobs that they solve, then a share of the rest, and what is left from each
+//! other. So a batch leaves its site over all links at once.
 //!
 //! Within a site blobs flow down a binary tree of the peers' ranks, so that nobody sends more than two copies. The
 //! overlay's parents have many children, and are asked only if a peer's **feeder** in that tree sends nothing.
@@ -29,11 +29,12 @@ pub struct Downloads {
 }
 
 /// Who waits for a blob. Earlier ones are fetched first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     /// The file of a job whose presolve this peer holds. It does not wait for the feeder.
     Presolve,
     /// A running job's file, or its plan.
+    #[default]
     Work,
     /// This peer goes on from it. Its feeder may have put it off.
     OwnDraft,
@@ -47,6 +48,15 @@ pub enum Need {
     Nobody,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Purpose {
+    pub need: Need,
+    /// It is a plan or a draft that nothing here will work on for now.
+    pub is_idle_plan: bool,
+    /// Where the job's presolve is.
+    pub solved_in: Option<Site>,
+}
+
 pub fn feeder(overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
     overlay.usable(out.me().site).get(overlay.place().checked_sub(1)? / 2).copied()
 }
@@ -56,6 +66,7 @@ pub fn fed(overlay: &Overlay, out: &Outbox) -> Vec<PeerId> {
     overlay.usable(out.me().site).iter().copied().skip(2 * overlay.place() + 1).take(2).collect()
 }
 
+#[derive(Default)]
 struct Download {
     /// Its place in the queue.
     due: Time,
@@ -64,9 +75,9 @@ struct Download {
     /// When the chunks in flight will have been silent for too long.
     stalls_at: Time,
     offered: Time,
-    need: Need,
-    /// It is a plan or a draft that nothing here will work on for now.
-    is_idle_plan: bool,
+    /// Where it was offered from then.
+    origin: Site,
+    purpose: Purpose,
     sources: VecDeque<PeerId>,
     chunks: BTreeMap<u32, Vec<u8>>,
     in_flight: BTreeMap<u32, (PeerId, Time)>,
@@ -96,7 +107,7 @@ impl Downloads {
     pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
         let is_put_aside = self.put_aside.contains_key(&(job, blob));
         let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
-        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(job, blob, source, out));
+        let download = downloads.entry((job, blob)).or_insert_with(|| Download::new(source.site, out));
         if source != out.me() && !download.sources.contains(&source) {
             download.sources.truncate(MOST_SOURCES - 1);
             download.sources.push_back(source);
@@ -107,20 +118,17 @@ impl Downloads {
         self.active.get(&(job, blob)).is_some_and(|download| !download.sources.is_empty())
     }
 
-    pub fn set_need(&mut self, job: JobId, blob: BlobId, need: Need) {
+    pub fn rank(&mut self, job: JobId, blob: BlobId, purpose: Purpose, out: &Outbox) {
         let key = (job, blob);
-        let Some(download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else { return };
-        let is_put_aside =
-            need == Need::Copy && download.in_flight.is_empty() && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
-        let downloads = if is_put_aside { &mut self.put_aside } else { &mut self.active };
-        downloads.insert(key, Download { need, ..download });
-    }
-
-    pub fn set_is_idle_plan(&mut self, job: JobId, blob: BlobId, is_idle_plan: bool) {
-        self.active
-            .get_mut(&(job, blob))
-            .into_iter()
-            .for_each(|download| download.is_idle_plan = is_idle_plan);
+        let Some(mut download) = self.active.remove(&key).or_else(|| self.put_aside.remove(&key)) else {
+            return;
+        };
+        download.purpose = purpose;
+        download.due = download.place(job, blob, out);
+        let is_put_aside = purpose.need == Need::Copy
+            && download.in_flight.is_empty()
+            && self.active.len() >= MOST_ACTIVE_DOWNLOADS;
+        if is_put_aside { &mut self.put_aside } else { &mut self.active }.insert(key, download);
     }
 
     pub fn cancel(&mut self, job: JobId, blob: BlobId) {
@@ -161,8 +169,8 @@ impl Downloads {
         (BlobId::of(&whole) == blob).then_some(whole)
     }
 
-    /// None begins that `must_wait` for memory, given its need and whether it is an idle plan.
-    pub fn advance(&mut self, must_wait: impl Fn(Need, bool) -> bool, overlay: &Overlay, out: &mut Outbox) {
+    /// None begins that `must_wait` for memory, or for a use.
+    pub fn advance(&mut self, must_wait: impl Fn(Purpose) -> bool, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
         self.feeder = feeder(overlay, out);
@@ -172,16 +180,16 @@ impl Downloads {
                 *in_flight.entry(source.site).or_default() += chunk_weight(blob);
             }
         }
-        for download in self.active.values_mut().filter(|download| download.need == Need::Nobody) {
+        for download in self.active.values_mut().filter(|download| download.purpose.need == Need::Nobody) {
             (download.offered, download.waiting_since) = (out.now(), out.now());
         }
         let mut queue: Vec<_> = self.active.iter_mut().collect();
-        queue.retain(|(_, download)| download.next > 0 || !must_wait(download.need, download.is_idle_plan));
-        queue.sort_by_key(|(_, download)| (download.need, download.due));
+        queue.retain(|(_, download)| download.next > 0 || !must_wait(download.purpose));
+        queue.sort_by_key(|(_, download)| (download.purpose.need, download.due));
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
-            let is_first = overlay.place() == 0 || !matches!(download.need, Need::Work | Need::Draft);
+            let is_first = overlay.place() == 0 || !matches!(download.purpose.need, Need::Work | Need::Draft);
             let at_home = if is_first { IN_FLIGHT_AT_HOME } else { IN_FLIGHT_DOWN_THE_TREE };
             while *bytes < if abroad { IN_FLIGHT_ABROAD } else { at_home }
                 && let Some(index) = download.next_chunk(blob)
@@ -220,30 +228,22 @@ impl Downloads {
 }
 
 impl Download {
-    fn new(job: JobId, blob: BlobId, source: PeerId, out: &Outbox) -> Self {
+    fn new(origin: Site, out: &Outbox) -> Self {
+        let now = out.now();
+        Self { due: now, waiting_since: now, stalls_at: now, offered: now, origin, ..Self::default() }
+    }
+
+    /// A small blob overtakes a large one, but a stream of them does not starve it. Those that another site takes
+    /// first come in the opposite order, so that a site which runs out of its own begins with the other's last.
+    fn place(&self, job: JobId, blob: BlobId, out: &Outbox) -> Time {
         let (me, sites) = (out.me().site, u32::from(out.config().sites));
-        let turn = (u32::from(me) + sites - u32::from(source.site)) % sites;
-        let is_first = turn == 0 || turn == 1 + u32::from(job.0[5]) % (sites - 1) || chunk_count(blob) == 1;
-        // A small blob overtakes a large one, but a stream of them does not starve it. Those that another site takes
-        // first come in the opposite order, so that a site which runs out of its own begins with the other's last.
-        let time = out.timing.transfer(blob.length);
-        let due = out.now()
-            + if is_first { time } else { out.timing.second_crossing().saturating_sub(time).max(time) };
-        let (sources, chunks, in_flight, lost) = Default::default();
-        let (waiting_since, stalls_at) = (out.now(), out.now());
-        let (offered, need) = (out.now(), Need::Work);
-        Self {
-            due,
-            waiting_since,
-            stalls_at,
-            offered,
-            need,
-            is_idle_plan: false,
-            sources,
-            chunks,
-            in_flight,
-            next: 0,
-            lost,
+        let turn = (u32::from(me) + sites - u32::from(self.origin)) % sites;
+        let (time, batch) = (out.timing.transfer(blob.length), out.timing.second_crossing());
+        match self.purpose.solved_in.filter(|&site| site != self.origin) {
+            _ if turn == 0 => self.offered + time,
+            site if site == Some(me) || chunk_count(blob) == 1 => self.offered + time - batch,
+            None if turn == 1 + u32::from(job.0[5]) % (sites - 1) => self.offered + time,
+            _ => self.offered + batch.saturating_sub(time).max(time),
         }
     }
 
@@ -274,7 +274,7 @@ impl Download {
             let is_overdue =
                 |out: &mut Outbox| out.is_due(self.offered.max(fed) + out.timing.feeder_head_start());
             return match on_its_way {
-                _ if at_once || !matches!(self.need, Need::Work | Need::Draft) => Some(any),
+                _ if at_once || !matches!(self.purpose.need, Need::Work | Need::Draft) => Some(any),
                 None => is_overdue(out).then_some(any),
                 source => source,
             };
@@ -315,7 +315,7 @@ mod tests {
         }
         while !downloads.active.is_empty() {
             out.begin_tick();
-            downloads.advance(|_, _| false, &Overlay::default(), &mut out);
+            downloads.advance(|_| false, &Overlay::default(), &mut out);
             let mut wake = out.next_tick();
             for effect in out.take_effects() {
                 if let Effect::Send { to, message, .. } = effect
@@ -338,10 +338,10 @@ mod tests {
         let blob = BlobId::of(&[]);
         for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
             downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
-            downloads.set_need(job, blob, Need::Copy);
+            downloads.rank(job, blob, Purpose { need: Need::Copy, ..Purpose::default() }, &out);
         }
         for _ in 0..1000 {
-            downloads.advance(|_, _| false, &Overlay::default(), &mut out);
+            downloads.advance(|_| false, &Overlay::default(), &mut out);
             assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
             let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
             let (&(job, _), _) = asked.unwrap();

@@ -1,6 +1,6 @@
 //! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
 
-use super::download::{Downloads, Need};
+use super::download::{Downloads, Need, Purpose};
 use super::drafts::is_used_here;
 use crate::base::holder::Holder;
 use crate::base::outbox::Outbox;
@@ -84,7 +84,8 @@ impl Files {
             Some(holder) if holder == Holder::me(out) => Need::Presolve,
             _ => Need::Work,
         };
-        self.downloads.set_need(job.id, job.spec.file, need);
+        let solved_in = job.hints.presolver(out).map(|holder| holder.site);
+        self.downloads.rank(job.id, job.spec.file, Purpose { need, is_idle_plan: false, solved_in }, out);
         let need = match job.plans.awaits_search() {
             true => Need::Work,
             false if is_used_here(job, out) => Need::OwnDraft,
@@ -97,8 +98,12 @@ impl Files {
         ];
         let plan = plans.into_iter().find_map(|(plan, need)| Some((plan?, need)));
         if let Some((plan, need)) = plan {
-            self.downloads.set_need(job.id, plan, need);
-            self.downloads.set_is_idle_plan(job.id, plan, !job.is_in_work());
+            self.downloads.rank(
+                job.id,
+                plan,
+                Purpose { need, is_idle_plan: !job.is_in_work(), solved_in },
+                out,
+            );
         }
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
@@ -114,7 +119,7 @@ impl Files {
         let (files, plans) = (jobs.cache.is_full(out), jobs.shelf.is_full(out));
         let is_behind = jobs.shelf.is_behind(out);
         // Plans that wait for their ledgers may fill the shelf for long, and must not keep a stopped job's from the disk.
-        let must_wait = |need, is_idle_plan| match need {
+        let must_wait = |Purpose { need, is_idle_plan, .. }| match need {
             Need::Copy => files,
             Need::Progress => is_behind,
             Need::Nobody => true,
