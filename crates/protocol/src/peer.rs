@@ -41,6 +41,8 @@ pub struct Peer {
     sweeps: Sweeps,
     next_beat: Time,
     has_left: bool,
+    /// The last message only moved a download on. A batch brings thousands a second, and no other layer need look.
+    is_mere_chunk: bool,
 }
 
 impl Peer {
@@ -82,6 +84,7 @@ impl Peer {
             requests,
             next_beat,
             has_left: false,
+            is_mere_chunk: false,
         };
         peer.tick(now);
         peer
@@ -91,7 +94,13 @@ impl Peer {
         self.set_time(now);
         let Self { out, overlay, jobs, schedule, .. } = self;
         match event {
-            Event::Received(bytes) => self.receive_envelope(wire::decode(&bytes)),
+            Event::Received(bytes) => {
+                self.is_mere_chunk = false;
+                self.receive_envelope(wire::decode(&bytes));
+                if self.is_mere_chunk {
+                    return self.spread.files.advance(&self.jobs, &self.overlay, &mut self.out);
+                }
+            }
             Event::Request(id, request) => self.requests.add(id, request, out),
             Event::Authorized(id, is_valid) => self.requests.on_authorized(id, is_valid),
             Event::Written(id, result) => self.on_written(id, result),
@@ -494,8 +503,12 @@ impl Peer {
         let Self { out, jobs, overlay, spread: Spread { files, stopped, .. }, .. } = self;
         let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
         match body {
-            Body::WantChunk { blob, index, .. } => files.serve_chunk(from, job, blob, index, out),
-            Body::Chunk { blob, index, bytes, .. } => files.on_chunk(job, blob, index, bytes.into_vec(), out),
+            Body::WantChunk { blob, index, .. } => {
+                self.is_mere_chunk = !files.serve_chunk(from, job, blob, index, out)
+            }
+            Body::Chunk { blob, index, bytes, .. } => {
+                self.is_mere_chunk = !files.on_chunk(job, blob, index, bytes.into_vec(), out)
+            }
             Body::WantSolution(id) => send_solution(from, id, job, out),
             Body::Kept(_, ledgers) if job.is_running() => {
                 job.plans.add_ledgers(ledgers);

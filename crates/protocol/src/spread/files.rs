@@ -40,7 +40,15 @@ impl Files {
         self.downloads.has_source(job, plan)
     }
 
-    pub fn serve_chunk(&mut self, to: PeerId, job: &mut Job, blob: BlobId, index: u32, out: &mut Outbox) {
+    /// Returns whether the blob has to be read first.
+    pub fn serve_chunk(
+        &mut self,
+        to: PeerId,
+        job: &mut Job,
+        blob: BlobId,
+        index: u32,
+        out: &mut Outbox,
+    ) -> bool {
         if blob == job.spec.file {
             job.file.need_bytes(out);
         } else if job.is_running() {
@@ -48,14 +56,24 @@ impl Files {
         } else if is_stored(blob, job) {
             job.kept.load(out);
         }
-        if !serve(to, job, blob, index, out) {
+        let is_owed = !serve(to, job, blob, index, out);
+        if is_owed {
             let owed = self.chunks_owed.entry(job.id).or_default();
             owed.extend((owed.len() < MOST_CHUNKS_OWED).then_some((to, blob, index)));
         }
+        is_owed
     }
 
-    pub fn on_chunk(&mut self, job: &mut Job, blob: BlobId, index: u32, bytes: Vec<u8>, out: &mut Outbox) {
-        let Some(whole) = self.downloads.on_chunk(job.id, blob, index, bytes, out) else { return };
+    /// Returns whether that made the blob whole.
+    pub fn on_chunk(
+        &mut self,
+        job: &mut Job,
+        blob: BlobId,
+        index: u32,
+        bytes: Vec<u8>,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(whole) = self.downloads.on_chunk(job.id, blob, index, bytes, out) else { return false };
         if blob == job.spec.file {
             job.file.receive(whole.clone());
         } else if blob.length > SMALL_DRAFT_BYTES {
@@ -63,6 +81,7 @@ impl Files {
         }
         job.kept.on_plan(blob, whole.clone(), out);
         job.plans.on_bytes(blob, whole);
+        true
     }
 
     /// Ranks or drops the job's downloads, and serves what it has just read.
