@@ -5,12 +5,13 @@ use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
 use crate::base::message::{Age, Body, Envelope, Parcel};
-use crate::base::tuning::{LINGERING_WORKERS, MOST_SEEDS};
+use crate::base::tuning::{LINGERING_WORKERS, LONGEST_TREE_IN_VOTES, MOST_SEEDS};
 use crate::base::wire;
 use crate::{
     Bytes, Config, Effect, Identity, Key, Note, PeerId, Process, Site, Stats, Time, Timing, WriteId,
 };
 use rand::SeedableRng;
+use rand::seq::IndexedRandom;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -155,16 +156,20 @@ impl Outbox {
         self.send_to_all(&[to], body);
     }
 
-    /// What goes by the gateways crosses once for each site, however many it is for.
+    /// What goes by the gateways crosses once for each site, however many it is for. So does a long tree, by one of them.
     pub fn send_to_all(&mut self, to: &[PeerId], body: Body) {
         let me = self.me();
         if to.iter().any(|&peer| peer != me) {
             let (lane, message) = (body.lane(), self.encode(&body));
+            let is_long =
+                body.verdict().is_some_and(|verdict| verdict.bytes() > LONGEST_TREE_IN_VOTES as u64);
+            let is_routed =
+                |peer| self.router.routes(&body, peer) || (is_long && to.len() > 1 && self.is_abroad(peer));
             let (routed, direct): (Vec<PeerId>, Vec<PeerId>) =
-                to.iter().filter(|&&peer| peer != me).partition(|&&peer| self.router.routes(&body, peer));
+                to.iter().filter(|&&peer| peer != me).partition(|&&peer| is_routed(peer));
             for site in 0..self.config.sites {
                 let to: Vec<PeerId> = routed.iter().copied().filter(|peer| peer.site == site).collect();
-                if let Some(&first) = to.first() {
+                if let Some(&first) = if is_long { to.choose(&mut self.rng) } else { to.first() } {
                     let hop = self.router.first_hop(&body, first, &mut self.rng);
                     self.multicast(
                         [hop],
