@@ -14,7 +14,7 @@ use crate::requests::Requests;
 use crate::schedule::Schedule;
 use crate::spread::catch_up::{Debts, NotReady, Passes, Readiness};
 use crate::spread::{Spread, send_solution, send_verdict, takes_ends_on_trust};
-use crate::truth::{Job, Jobs, Scrub, Search, job_sample};
+use crate::truth::{Held, Job, Jobs, Scrub, Search, job_sample};
 use crate::{
     BlobId, Bytes, Census, Config, Effect, Event, Founding, Identity, JobId, JobSample, KeepersView, Key,
     MemberView, PeerId, RunningJob, Stats, Status, Time, WriteId,
@@ -178,7 +178,7 @@ impl Peer {
     /// Whether no job takes any of its memory.
     pub fn is_idle(&self) -> bool {
         self.jobs.running().all(Job::is_hollow)
-            && self.jobs.cache.bytes() + self.jobs.shelf.bytes() == 0
+            && self.jobs.cache.bytes(&[Held::Files, Held::Plans, Held::PlansInTransit]) == 0
             && self.out.stats.busy == 0
     }
 

@@ -6,7 +6,7 @@ use crate::base::holder::Holder;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_CHUNKS_OWED, SMALL_DRAFT_BYTES};
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs};
+use crate::truth::{Held, Job, Jobs};
 use crate::{BlobId, Bytes, JobId, PeerId, Time};
 use std::collections::BTreeMap;
 
@@ -135,9 +135,9 @@ impl Files {
     }
 
     pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let (files, plans) = (jobs.cache.is_full(out), jobs.shelf.is_full(out));
-        let is_behind = jobs.shelf.is_behind(out);
-        // Plans that wait for their ledgers may fill the shelf for long, and must not keep a stopped job's from the disk.
+        let [files, plans, is_behind] =
+            [Held::Files, Held::Plans, Held::UnsavedPlans].map(|kind| jobs.cache.is_full(kind, out));
+        // Plans that wait for their ledgers may fill their share for long, and must not keep a stopped job's from the disk.
         let must_wait = |Purpose { need, is_idle_plan, .. }| match need {
             Need::Copy => files,
             Need::Progress => is_behind,

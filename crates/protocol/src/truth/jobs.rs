@@ -1,11 +1,9 @@
 //! The jobs that a peer knows.
 
-use super::cache::Cache;
+use super::cache::{Cache, Held};
 use super::graves::Graves;
 use super::hints::Hints;
 use super::lineage::Inheritances;
-use super::shelf::Shelf;
-use super::trees::Trees;
 use super::{Admission, Fit, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
@@ -30,8 +28,6 @@ pub struct Jobs {
     large_files: BTreeMap<(u32, JobId), BlobId>,
     inheritances: Inheritances,
     pub cache: Cache,
-    pub shelf: Shelf,
-    pub trees: Trees,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
     has_lost: bool,
@@ -159,7 +155,7 @@ impl Jobs {
     pub fn restore(&mut self, key: Key, bytes: &[u8], out: &mut Outbox) {
         match Job::from_record(key, bytes, out).inspect(|job| note_file(&mut self.large_files, job)) {
             Some(job) if job.can_be_buried() => {
-                self.trees.weigh(&job, out);
+                self.cache.weigh(&job, out);
                 self.graves.bury(&job, false);
             }
             Some(job) => {
@@ -194,13 +190,11 @@ impl Jobs {
             if !job.is_running() || job.fit.admission != Admission::Admitted {
                 job.file.drop_instance();
                 freed = freed.saturating_add(job.spec.options.needs.to_read);
-                self.cache.weigh(job);
+                self.cache.weigh(job, out);
             }
         }
-        let held = (self.cache.bytes() + self.shelf.bytes() + self.trees.bytes()) >> 20;
-        self.cache.shrink(true, &mut self.all, out);
-        self.shelf.shrink(true, &mut self.all, out);
-        self.trees.shrink(true, &mut self.all, &mut self.graves, out);
+        let held = self.cache.bytes(&[Held::Files, Held::Plans, Held::PlansInTransit, Held::Trees]) >> 20;
+        self.cache.shrink(true, &mut self.all, &mut self.graves, out);
         freed.saturating_add(Mib::try_from(held).unwrap_or(Mib::MAX))
     }
 
@@ -234,17 +228,15 @@ impl Jobs {
             let successor = self.hand_on(id, is_leaf, out);
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
-            job.tree.is_crowded = self.trees.is_full(out);
+            job.tree.is_crowded = self.cache.is_full(Held::Trees, out);
             // A forgotten job may be waiting for its successor's disk.
             let is_waiting =
                 turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released());
-            let is_waiting = self.trees.tend(job, out) || is_waiting;
+            let is_waiting = self.cache.tend(job, out) || is_waiting;
             if is_waiting {
                 self.awake.insert(id);
             }
             note_file(&mut self.large_files, job);
-            self.cache.weigh(job);
-            self.shelf.weigh(job, out);
             self.has_lost |= std::mem::take(&mut job.has_lost);
             self.failures.extend(job.take_failures());
             self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
@@ -258,12 +250,13 @@ impl Jobs {
                 self.running.remove(&id);
             }
             if !is_waiting && job.can_be_buried() {
+                job.tree.was_needed = false;
+                self.cache.weigh(job, out);
                 self.bury(id);
             }
         }
-        self.cache.shrink(false, &mut self.all, out);
-        self.shelf.advance(&mut self.all, out);
-        self.trees.shrink(false, &mut self.all, &mut self.graves, out);
+        self.cache.shrink(false, &mut self.all, &mut self.graves, out);
+        self.cache.read_plans(&mut self.all, out);
     }
 
     fn bury(&mut self, id: JobId) {

@@ -19,14 +19,13 @@ mod outputs;
 mod plans;
 mod scrub;
 mod search;
-mod shelf;
 mod tree;
-mod trees;
 mod unopened;
 mod upload;
 mod view;
 
 pub use self::search::Search;
+pub use cache::Held;
 pub use checkpoints::Checkpoint;
 pub use disk::{JobRecord, SavePoint};
 pub use fit::{Admission, Fit};

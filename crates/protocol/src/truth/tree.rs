@@ -1,4 +1,5 @@
-//! Whether an ended job's tree is in memory, or only on the disk.
+//! Whether an ended job's tree is in memory, or only on the disk. A [stub](crate::base::verdict::Verdict::abridge) is then left,
+//! which is enough for every mark. Whatever shows, sends or stores a verdict waits until the record has been read back.
 
 use crate::base::outbox::Outbox;
 use crate::{PeerId, Time};

@@ -15,7 +15,7 @@ use crate::base::task::Work;
 use crate::base::tuning::{FAR_LARGER_FILE, PARSED_AHEAD};
 use crate::overlay::Overlay;
 use crate::schedule::queue::{End, effort};
-use crate::truth::{Admission, Job, Jobs};
+use crate::truth::{Admission, Held, Job, Jobs};
 use crate::{JobId, Order};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -136,7 +136,7 @@ impl Pool {
         let must_wait = || {
             job.plans.is_shelved()
                 || (job.plans.missing().is_some() && !self.presolves.is_paused(job.id))
-                || jobs.shelf.is_behind(out)
+                || jobs.cache.is_full(Held::UnsavedPlans, out)
                 || self.workers.any(is_in_the_way)
         };
         job.file.instance().is_some() && (job.search().is_some() || !must_wait())
