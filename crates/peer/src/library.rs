@@ -9,12 +9,15 @@ use protocol::{Digest, Needs};
 use search::{Failure, Instance};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 use steiner::Settings;
 
-/// Files that nothing uses are kept up to this many, this much memory, and this fraction of what jobs may take.
+/// Files that nothing uses are kept up to this many, and this fraction of what jobs may take.
 const KEPT_FILES: usize = 64;
-const KEPT_BYTES: u64 = 256 * MIB;
 const KEPT_FRACTION: u64 = 8;
+/// By this time the first trees of a batch have come, and the protocol holds its files. Then only so much is kept.
+const KEPT_AT_FIRST: Duration = Duration::from_secs(10);
+const KEPT_BYTES: u64 = 256 * MIB;
 
 pub struct Library {
     memory: Arc<Memory>,
@@ -25,6 +28,7 @@ pub struct Library {
 struct Parsed {
     key: (Digest, Settings),
     bytes: u64,
+    since: Instant,
     instance: Weak<steiner::Instance>,
     kept: Option<Arc<steiner::Instance>>,
 }
@@ -85,7 +89,13 @@ impl Library {
         let loaded =
             Loaded::parse_accepted(&text, key.1).map_err(|failure| ErrorKind::BadInput.because(failure))?;
         if let Loaded::Steiner(instance) = &loaded {
-            self.add(Parsed { key, bytes, instance: Arc::downgrade(instance), kept: Some(instance.clone()) });
+            self.add(Parsed {
+                key,
+                bytes,
+                since: Instant::now(),
+                instance: Arc::downgrade(instance),
+                kept: Some(instance.clone()),
+            });
         }
         Ok((loaded, look(&text)))
     }
@@ -125,14 +135,28 @@ impl Library {
     }
 
     fn add(&self, newest: Parsed) {
+        lock(&self.parsed).push_front(newest);
+        self.tidy();
+    }
+
+    pub async fn keep_tidy(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(KEPT_AT_FIRST).await;
+            self.tidy();
+        }
+    }
+
+    fn tidy(&self) {
         let share = u64::from(self.memory.for_jobs()) * MIB / KEPT_FRACTION;
-        let mut left = share.min(KEPT_BYTES.max(newest.bytes));
-        let mut all = lock(&self.parsed);
-        all.push_front(newest);
+        let (mut all, mut taken) = (lock(&self.parsed), 0);
         for (place, parsed) in all.iter_mut().filter(|parsed| parsed.kept.is_some()).enumerate() {
-            match left.checked_sub(parsed.bytes).filter(|_| place < KEPT_FILES) {
-                Some(rest) => left = rest,
-                None => parsed.kept = None,
+            let is_new = place == 0 || parsed.since.elapsed() < KEPT_AT_FIRST;
+            if place < KEPT_FILES
+                && taken + parsed.bytes <= if is_new { share } else { share.min(KEPT_BYTES) }
+            {
+                taken += parsed.bytes;
+            } else {
+                parsed.kept = None;
             }
         }
         all.retain(|parsed| parsed.instance.strong_count() > 0);

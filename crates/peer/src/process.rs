@@ -136,6 +136,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     });
     api_runtime.spawn(network.revocations.clone().keep_saved());
     api_runtime.spawn(desk.clone().keep_tidy());
+    api_runtime.spawn(library.clone().keep_tidy());
     api_runtime.spawn(worklog.clone().keep_counting());
     api_runtime.spawn(http::ask_after_pauses(state.clone()));
     api_runtime.spawn(http::note_news(state.clone()));

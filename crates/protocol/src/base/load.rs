@@ -2,7 +2,7 @@
 
 use crate::base::activity::Activity;
 use crate::{Assignment, BlobId, Bytes, JobId, Needs};
-use search::{Failure, Instance, Plan};
+use search::{Failure, Instance, Plan, Solution};
 use std::sync::Arc;
 
 /// Turns a submitted file into an instance. It is the only place where the host says what problems exist.
@@ -17,7 +17,7 @@ pub struct Load {
 }
 
 pub(crate) enum Input {
-    File { bytes: Bytes, settings: String, needs: Needs },
+    File { bytes: Bytes, settings: String, needs: Needs, tree: Option<Arc<Solution>> },
     Plan { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
 }
 
@@ -38,8 +38,13 @@ impl Load {
 
     pub fn run(&self, loader: &dyn Loader) -> LoadResult {
         let output = match &self.input {
-            Input::File { bytes, settings, needs } => {
-                loader.load(bytes, settings, *needs).map(Output::Instance)
+            Input::File { bytes, settings, needs, tree } => {
+                let loaded = loader.load(bytes, settings, *needs);
+                // The first tree takes many times as long to verify as the next, and the protocol's thread is about to.
+                if let (Ok(Some(instance)), Some(tree)) = (&loaded, tree) {
+                    instance.cost_of(&tree.bytes);
+                }
+                loaded.map(Output::Instance)
             }
             Input::Plan { id, bytes, instance } => {
                 instance.open(bytes).map(|plan| Output::Plan(*id, bytes.clone(), plan))

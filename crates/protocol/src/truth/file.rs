@@ -35,6 +35,7 @@ pub struct File {
     looked_for: bool,
     bytes_needed_until: Time,
     instance_needed_until: Time,
+    parsed_until: Time,
     /// Clients that wait for it, each until a deadline.
     requests: Vec<(RequestId, Time)>,
 }
@@ -52,7 +53,7 @@ impl File {
             looked_for: was_on_disk,
             bytes_needed_until: Time::ZERO,
             instance_needed_until: Time::ZERO,
-
+            parsed_until: Time::ZERO,
             requests: Vec::new(),
         }
     }
@@ -220,6 +221,16 @@ impl File {
         }
     }
 
+    /// Whether it is parsed because something has lately needed that.
+    pub(super) fn verifies(&self, out: &Outbox) -> bool {
+        self.instance.is_some() && out.now() < self.instance_needed_until
+    }
+
+    /// If it is parsed it stays so, while the cache has room.
+    pub(super) fn keep_parsed(&mut self, out: &Outbox) {
+        self.parsed_until = out.now() + out.timing.linger();
+    }
+
     pub fn need_instance(&mut self, out: &Outbox) {
         self.need_bytes(out);
         self.instance_needed_until = self.bytes_needed_until;
@@ -251,7 +262,8 @@ impl File {
             _ => {}
         }
         if out.now() >= self.instance_needed_until {
-            (self.instance, self.no_memory_until, self.unverified) = (None, None, None);
+            (self.no_memory_until, self.unverified) = (None, None);
+            self.instance.take_if(|_| out.now() >= self.parsed_until);
         } else if !may_parse {
             self.no_memory_until = Some(out.now());
         } else if let (Some(bytes), None, false) = (&self.bytes, &self.instance, self.loading)
@@ -262,11 +274,12 @@ impl File {
                 bytes: bytes.clone(),
                 settings: options.settings.clone(),
                 needs: options.needs,
+                tree: self.unverified().and_then(|verdict| verdict.best.clone()),
             };
             out.emit(Effect::Load(Load { job, input }));
         }
         self.answer_requests(options, out);
-        needed || self.bytes.is_some() || !self.requests.is_empty()
+        needed || self.bytes.is_some() || self.instance.is_some() || !self.requests.is_empty()
     }
 
     fn answer_requests(&mut self, options: &JobOptions, out: &mut Outbox) {

@@ -26,7 +26,7 @@ use crate::base::load::Output;
 use crate::base::message::Capacity;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
-use crate::base::tuning::CLOCK_OFFSET;
+use crate::base::tuning::{CLOCK_OFFSET, HELD_FRACTION};
 use crate::{Assignment, JobId, JobOptions, Mib, Spec, Time};
 use search::Failure;
 use std::time::Duration;
@@ -209,6 +209,10 @@ impl Job {
             self.file.need_instance(out);
         } else if self.is_running() {
             self.file.verify_on_disk(out);
+            // More trees will come, and the edges of the last will be asked for.
+            if self.spec.options.needs.to_read <= out.config().memory / HELD_FRACTION {
+                self.file.keep_parsed(out);
+            }
         }
         let loading =
             self.file.advance(self.id, &self.spec.options, may_load && self.fit.can_be_read_here(), out);
