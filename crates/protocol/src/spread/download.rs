@@ -11,7 +11,7 @@
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    CHUNK_BYTES, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, IN_FLIGHT_DOWN_THE_TREE, LEAST_CHUNK_BYTES,
+    CHUNK_BYTES, GATEWAYS, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, IN_FLIGHT_DOWN_THE_TREE, LEAST_CHUNK_BYTES,
     MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
 };
 use crate::overlay::Overlay;
@@ -279,7 +279,9 @@ impl Download {
                 source => source,
             };
         }
-        let head_start = out.timing.gateway_head_start() + out.timing.transfer(blob.length);
+        // If the first gateway has died, the second alone should take its place.
+        let turn = out.timing.feeder_head_start() * overlay.place().saturating_sub(1).min(GATEWAYS) as u32;
+        let head_start = out.timing.gateway_head_start() + turn + out.timing.transfer(blob.length);
         let may_cross = at_once || out.is_due(self.waiting_since.max(fed) + head_start);
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
