@@ -13,6 +13,10 @@
 //! | Rest | Every other line that is no comment, and any that is not spelt in the usual way |
 //! | Comments | The `#` lines, with a map's names and geometry. No other section depends on them |
 //!
+//! A file of over a MiB is cut into pieces, so that all cores can work on it. Only the places are the whole file's, and the
+//! other six sections are its first piece's. The number of further pieces follows, and for each its bytes, its places and
+//! its own six.
+//!
 //! Whatever a reader computes is part of the format, predictions included.
 
 mod census;
@@ -22,23 +26,22 @@ mod error;
 mod format;
 mod line;
 mod number;
+mod piece;
 mod places;
 mod sites;
 mod stream;
 mod text;
+mod threads;
 
 pub use census::{Census, Size};
 pub use error::Error;
 pub use format::FORMAT;
 
-use edges::{EdgeReader, EdgeWriter};
 use error::Result;
 use format::MAGIC;
-use line::{Kind, Line};
+use piece::Piece;
 use places::Places;
-use sites::{SiteReader, SiteWriter};
-use stream::{ByteReader, ByteWriter, Sink, Source};
-use text::{TextReader, TextWriter};
+use stream::{Sink, Source};
 
 pub fn is_packed(bytes: &[u8]) -> bool {
     bytes.starts_with(MAGIC)
@@ -46,33 +49,27 @@ pub fn is_packed(bytes: &[u8]) -> bool {
 
 /// The same text always gives the same bytes, on any machine.
 pub fn pack(text: &[u8]) -> Result<Vec<u8>> {
-    let (places, mut layout) = (Places::of(text), ByteWriter::new()?);
-    let (mut edges, mut sites, mut prizes) =
-        (EdgeWriter::new(&places)?, SiteWriter::new()?, SiteWriter::new()?);
-    let (mut rest, mut comments) = (TextWriter::new()?, TextWriter::new()?);
-    let mut unread = text;
-    while !unread.is_empty() {
-        let (line, tag) = line::take(&mut unread);
-        layout.extend(&[tag])?;
-        match line {
-            Line::Edge(ends, cost) => edges.push(ends, cost)?,
-            Line::Place(..) => {}
-            Line::Site(vertex) => sites.push(vertex, Default::default())?,
-            Line::Prize(vertex, prize) => prizes.push(vertex, prize)?,
-            Line::Comment(text) => comments.push_with_numbers(text)?,
-            Line::Other(text) => rest.push(text)?,
-        }
-    }
-    let Size { bytes, lines, prizes: prize_lines } = Size::of(text);
-    let mut packed = Sink::new()?;
+    let texts = piece::cut(text);
+    let places = Places::of(&texts);
+    let (pieces, head) = threads::beside(
+        texts.len(),
+        || threads::map(texts, |text| piece::pack(text, &places)),
+        || (Size::of(text), blake3::hash(text), places.pack()),
+    );
+    let (Size { bytes, lines, prizes }, digest, places) = head;
+    let (mut packed, mut pieces) = (Sink::new()?, pieces.into_iter());
     packed.bytes.extend(MAGIC);
-    [FORMAT, bytes, lines, prize_lines].into_iter().for_each(|number| packed.number(number));
-    packed.bytes.extend(blake3::hash(text).as_bytes());
-    let [edges, sites, prizes] = [edges.finish()?, sites.finish()?, prizes.finish()?];
-    for section in
-        [layout.finish()?, places.pack()?, edges, sites, prizes, rest.finish()?, comments.finish()?]
-    {
-        packed.section(section);
+    [FORMAT, bytes, lines, prizes].into_iter().for_each(|number| packed.number(number));
+    packed.bytes.extend(digest.as_bytes());
+    let [layout, others @ ..] = pieces.next().expect("a text has a piece")?.sections;
+    [layout, places?].into_iter().chain(others).for_each(|section| packed.section(section));
+    if pieces.len() > 0 {
+        packed.number(pieces.len() as u64);
+    }
+    for piece in pieces {
+        let Piece { bytes, places, sections } = piece?;
+        [bytes, places].into_iter().for_each(|number| packed.number(number as u64));
+        sections.into_iter().for_each(|section| packed.section(section));
     }
     Ok(packed.bytes)
 }
@@ -96,32 +93,53 @@ pub fn size(packed: &[u8]) -> Result<Size> {
     header(packed).map(|(size, ..)| size)
 }
 
-/// The bytes may be anything. Time and memory follow their [`size`], which the caller must bound. What follows the last
-/// section is ignored.
+/// The bytes may be anything. Time and memory follow their [`size`], which the caller must bound. Zeros may follow the
+/// last section.
 pub fn unpack(packed: &[u8]) -> Result<Vec<u8>> {
     let (size, digest, mut source) = header(packed)?;
-    let mut layout = ByteReader::new(source.section()?);
+    let layout = source.section()?;
     let places = Places::unpack(source.section()?, most_places(size))?;
-    let mut edges = EdgeReader::new(source.section()?, &places);
-    let (mut sites, mut prizes) = (SiteReader::new(source.section()?), SiteReader::new(source.section()?));
-    let (mut rest, mut comments) = (TextReader::new(source.section()?)?, TextReader::new(source.section()?)?);
-
     let length = usize::try_from(size.bytes).map_err(|_| Error::NoMemory)?;
-    let (mut text, mut placed) = (Vec::new(), places.lines());
-    text.try_reserve_exact(length.saturating_add(line::SLACK)).map_err(|_| Error::NoMemory)?;
-    while text.len() < length {
-        let (kind, end) = line::untag(layout.byte()?)?;
-        let line = match kind {
-            Kind::Edge => edges.next()?,
-            Kind::Place => placed.next().ok_or(Error::Damaged)?,
-            Kind::Terminal | Kind::Group => Line::Site(sites.next()?.0),
-            Kind::Prize => prizes.next().map(|(vertex, prize)| Line::Prize(vertex, prize))?,
-            Kind::Comment => Line::Comment(comments.write_next(&mut text, length).map(|()| &[])?),
-            Kind::Other => Line::Other(rest.write_next(&mut text, length).map(|()| &[])?),
-        };
-        line.write(kind, end, &mut text);
+    let mut first = Piece { bytes: length, places: places.count(), sections: sections(layout, &mut source)? };
+    let (count, mut others) =
+        (if source.0.is_empty() { 0 } else { source.at_most(length / piece::LEAST_BYTES)? }, Vec::new());
+    for _ in 0..count {
+        let (bytes, places) = (source.at_most(first.bytes)?, source.at_most(first.places)?);
+        (first.bytes, first.places) = (first.bytes - bytes, first.places - places);
+        others.push(Piece { bytes, places, sections: sections(source.section()?, &mut source)? });
     }
-    if blake3::hash(&text) == *digest && Size::of(&text) == size { Ok(text) } else { Err(Error::Damaged) }
+    let text = match count {
+        0 => piece::unpack(first, &places, 0)?,
+        _ => side_by_side([first].into_iter().chain(others), length, &places)?,
+    };
+    let (hash, found) = threads::beside(count, || blake3::hash(&text), || Size::of(&text));
+    if hash == *digest && found == size { Ok(text) } else { Err(Error::Damaged) }
+}
+
+fn sections<'a>(layout: Source<'a>, rest: &mut Source<'a>) -> Result<piece::Sections<Source<'a>>> {
+    Ok([layout, rest.section()?, rest.section()?, rest.section()?, rest.section()?, rest.section()?])
+}
+
+/// The pieces add up to the `length`.
+fn side_by_side<'a>(
+    pieces: impl Iterator<Item = Piece<Source<'a>>>,
+    length: usize,
+    places: &Places,
+) -> Result<Vec<u8>> {
+    // Only the first can fail softly, and only the second leaves its pages for the threads to touch.
+    std::hint::black_box(&mut Vec::<u8>::new()).try_reserve_exact(length).map_err(|_| Error::NoMemory)?;
+    let mut text = vec![0; length];
+    let (mut rest, mut places_before, mut tasks) = (&mut text[..], 0, Vec::new());
+    for piece in pieces {
+        let room = rest.split_off_mut(..piece.bytes).filter(|room| room.len() <= piece::MOST_BYTES);
+        let before = places_before;
+        places_before += piece.places;
+        tasks.push((room.ok_or(Error::Damaged)?, before, piece));
+    }
+    let outcomes = threads::map(tasks, |(room, before, piece)| {
+        piece::unpack(piece, places, before).map(|text| room.copy_from_slice(&text))
+    });
+    outcomes.into_iter().collect::<Result<()>>().map(|()| text)
 }
 
 fn header(packed: &[u8]) -> Result<(Size, &[u8], Source<'_>)> {

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::line::{self, Line};
 use crate::number::Levelled;
 use crate::stream::{Sink, Source};
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 pub const SHORTEST_LINE: u64 = "DD 1 0 0\n".len() as u64;
 /// Its three numbers, and its share of the curve.
@@ -18,7 +18,7 @@ pub struct Places {
     axes: [Levelled; 2],
     /// How long a unit of the first axis is, in those of the second.
     stretch: f32,
-    curve: OnceCell<Curve>,
+    curve: OnceLock<Curve>,
 }
 
 /// The lines in the order of a Hilbert curve, on which neighbours get near numbers.
@@ -36,15 +36,28 @@ pub fn starts(text: &[u8]) -> impl Iterator<Item = usize> {
 }
 
 impl Places {
-    pub fn of(text: &[u8]) -> Self {
-        let (mut vertices, mut axes) = (Vec::new(), <[Levelled; 2]>::default());
-        for start in starts(text) {
-            if let (Line::Place(vertex, [x, y]), _) = line::take(&mut &text[start..]) {
-                vertices.push(vertex);
-                axes[0].push(x);
-                axes[1].push(y);
+    pub fn of(pieces: &[&[u8]]) -> Self {
+        let read = |text: &[u8]| {
+            let (mut vertices, mut axes) = (Vec::new(), <[Levelled; 2]>::default());
+            for start in starts(text) {
+                if let (Line::Place(vertex, [x, y]), _) = line::take(&mut &text[start..]) {
+                    vertices.push(vertex);
+                    axes[0].push(x);
+                    axes[1].push(y);
+                }
             }
-        }
+            (vertices, axes)
+        };
+        let joined =
+            crate::threads::map(pieces.to_vec(), read).into_iter().reduce(|mut all, (vertices, axes)| {
+                all.0.extend(vertices);
+                for (axis, more) in all.1.iter_mut().zip(axes) {
+                    axis.values.extend(more.values);
+                    axis.padded.extend(more.padded);
+                }
+                all
+            });
+        let (vertices, axes) = joined.unwrap_or_default();
         Self::new(vertices, axes.map(Levelled::level))
     }
 
@@ -56,7 +69,7 @@ impl Places {
         // Bhaskara's cosine, since the library's is not the same on all machines.
         let square = latitude.filter(|degrees| degrees.abs() < 89.0).map_or(0.0, |degrees| degrees * degrees);
         let stretch = (32_400.0 - 4.0 * square) / (32_400.0 + square) * unit(y) / unit(x);
-        Self { vertices, axes, stretch, curve: OnceCell::new() }
+        Self { vertices, axes, stretch, curve: OnceLock::new() }
     }
 
     pub fn pack(&self) -> Result<Vec<u8>> {
@@ -85,9 +98,9 @@ impl Places {
         Ok(Self::new(vertices, axes))
     }
 
-    pub fn lines(&self) -> impl Iterator<Item = Line<'static>> {
+    pub fn lines_from(&self, first: usize) -> impl Iterator<Item = Line<'static>> {
         let [x, y] = &self.axes;
-        self.vertices.iter().enumerate().map(|(at, &vertex)| Line::Place(vertex, [x.get(at), y.get(at)]))
+        (first..self.count()).map(|at| Line::Place(self.vertices[at], [x.get(at), y.get(at)]))
     }
 
     pub fn count(&self) -> usize {
@@ -145,12 +158,37 @@ impl Places {
 }
 
 /// How far along the curve a point of 16 bits by 16 lies.
-fn hilbert(mut x: u32, mut y: u32) -> u32 {
-    (0..16).rev().fold(0, |along, bit| {
-        let (is_right, is_up) = (x >> bit & 1, y >> bit & 1);
-        let flip = (is_right & !is_up).wrapping_neg();
-        let swap = (x ^ y) & is_up.wrapping_sub(1);
-        (x, y) = (x ^ flip ^ swap, y ^ flip ^ swap);
-        along << 2 | (3 * is_right) ^ is_up
-    })
+fn hilbert(x: u32, y: u32) -> u32 {
+    let step = |(along, turn): (u32, u32), shift: u32| {
+        let entry = u32::from(STEPS[(turn << 8 | (x >> shift & 15) << 4 | y >> shift & 15) as usize]);
+        (along << 8 | entry >> 2, entry & 3)
+    };
+    [12, 8, 4, 0].into_iter().fold((0, 0), step).0
+}
+
+/// From how the curve is flipped and swapped, and four bits of each axis, to eight bits along it and its next turn.
+static STEPS: [u16; 1024] = {
+    let (mut steps, mut index) = ([0; 1024], 0);
+    while index < steps.len() {
+        let (mut flip, mut swap, mut along, mut bit) = (index >> 9, index >> 8 & 1, 0, 4);
+        while bit > 0 {
+            bit -= 1;
+            let (x, y) = ((index >> (4 + bit) & 1) ^ flip, (index >> bit & 1) ^ flip);
+            let (is_right, is_up) = if swap == 1 { (y, x) } else { (x, y) };
+            (flip, swap) = (flip ^ (is_right & !is_up), swap ^ is_up ^ 1);
+            along = along << 2 | (3 * is_right) ^ is_up;
+        }
+        steps[index] = (along << 2 | flip << 1 | swap) as u16;
+        index += 1;
+    }
+    steps
+};
+
+#[test]
+fn the_curve_goes_from_neighbour_to_neighbour() {
+    for shift in [0, 5, 10] {
+        let mut cells = Vec::from_iter((0..64u32).flat_map(|x| (0..64u32).map(move |y| (x, y))));
+        cells.sort_by_key(|&(x, y)| hilbert(x << shift, y << shift));
+        assert!(cells.windows(2).all(|it| it[0].0.abs_diff(it[1].0) + it[0].1.abs_diff(it[1].1) == 1));
+    }
 }

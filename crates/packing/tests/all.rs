@@ -169,6 +169,25 @@ fn damage_gives_the_text_or_an_error() {
     }
 }
 
+#[test]
+fn a_map_of_many_pieces_comes_back_or_is_found_damaged() {
+    let (text, mut dice) = (map(240), Pcg64::seed_from_u64(0));
+    assert!(text.len() > 6 << 20);
+    let whole = comes_back(&text);
+    assert!(unpack(&[&whole[..], &[0; 100]].concat()).unwrap() == text);
+    // Here most of the packed bytes say where the pieces lie.
+    let text = [b"#".repeat(999), b"\nDD 1 1 1\n".to_vec()].concat().repeat(2200);
+    let whole = comes_back(&text);
+    for at in (0..whole.len()).step_by(3) {
+        let mut packed = whole.clone();
+        packed[at] ^= 1 << dice.random_range(0..8);
+        assert!(unpack(&whole[..at]).is_err());
+        if size(&packed).is_ok_and(|size| size.bytes < 1 << 24) {
+            assert!(unpack(&packed).ok().is_none_or(|back| back == text));
+        }
+    }
+}
+
 /// A peer sets memory aside by the header.
 #[test]
 fn a_header_that_understates_is_refused() {
