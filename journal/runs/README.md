@@ -15,6 +15,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [beside-release-0.3](beside-release-0.3.md) | 0.4 and 0.3 in turn: regions and the quarter gain, and small files lose |
 | [beside-release-0.3-again](beside-release-0.3-again.md) | The same, later: regions gain more, small files draw level, and one job of the quarter fails |
 | [eight-core-machines](eight-core-machines.md) | The quarter on 42 machines of eight cores, and the regions on nine |
+| [a-machine-for-each-job](a-machine-for-each-job.md) | The quarter, a curve and unseen regions on 42 machines |
 | [nine-hundred-machines](nine-hundred-machines.md) | 0.3 on 900 separate machines: the search scales, and real jobs never reach it |
 | [quarter-912](quarter-912.md) | 40 real maps on 912 cores with power cuts and a partition, a search on the same machines, and a million seeds |
 | [twenty-billion](twenty-billion.md) | One search for two hours on a small fleet, with faults, and what stayed flat |
