@@ -642,7 +642,7 @@ pub(crate) const SWEEP_RUNS_PER_ROUND: u32 = 4;
 /// On several threads it goes on for up to so many while its last round is judged. They count as one.
 pub(crate) const SWEEP_MOST_RUNS_AHEAD: u32 = 3;
 /// The stiffness starts at so many times the usual cost of an arc in use, and goes with this power of the creep.
-pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 2.0;
+pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 1.5;
 pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
 /// Below this creep the long cuts have their prices, and it goes with this power more.
 pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
@@ -713,7 +713,9 @@ pub(crate) const GROWTH_ARC_WEIGHT: f32 = 0.004;
 /// A cut of over so many arcs is mended wherever one has this value, by growths of so many vertices.
 pub(crate) const MENDING_FEWEST_ARCS: usize = if cfg!(test) { 4 } else { 28 };
 pub(crate) const MENDING_LEAST_VALUE: f32 = 0.005;
-pub(crate) const MENDING_VERTICES: usize = 16;
+pub(crate) const MENDING_VERTICES: usize = 12;
+/// Half of them are twice as large, and so on, up to the length of the cut.
+pub(crate) const MENDING_MOST_DOUBLINGS: u32 = 7;
 /// For each edge, its work before a run.
 pub(crate) const MENDING_WORK_PER_EDGE: u64 = 170;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.

@@ -7,7 +7,7 @@ use super::cut::Cut;
 use super::graph::{Mesh, Slot};
 use super::growth::{Growth, Widths};
 use crate::graph::Vertex;
-use crate::tuning::{MENDING_LEAST_VALUE, MENDING_VERTICES, MESH_WORK_PER_VISIT};
+use crate::tuning::{MENDING_LEAST_VALUE, MENDING_MOST_DOUBLINGS, MENDING_VERTICES, MESH_WORK_PER_VISIT};
 
 /// What an arc is to the set.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,14 +43,17 @@ impl<'a> Mender<'a> {
         self.mark_if_leaf(sink, Crossing::None);
         slots.iter().for_each(|&slot| self.enter(slot));
         self.work += 15 * slots.len() as u64;
+        let doublings = (slots.len() / MENDING_VERTICES).max(1).ilog2().min(MENDING_MOST_DOUBLINGS);
         for (turn, &slot) in
             slots.iter().enumerate().filter(|it| values[*it.1 as usize] > MENDING_LEAST_VALUE)
         {
+            // Each size gets the same work. A whole branch may have to change sides.
+            let most = MENDING_VERTICES << search::mix(self.work).trailing_zeros().min(doublings);
             for is_outwards in [turn % 2 == 0, turn % 2 == 1] {
                 match is_outwards {
                     _ if self.crossings[slot as usize] != Crossing::Enters => {}
-                    true => self.shift::<false>(mesh.ways[slot as usize].tail, mesh.root),
-                    false => self.shift::<true>(mesh.head(slot), sink),
+                    true => self.shift::<false>(mesh.ways[slot as usize].tail, mesh.root, most),
+                    false => self.shift::<true>(mesh.head(slot), sink, most),
                 }
             }
         }
@@ -85,7 +88,7 @@ impl<'a> Mender<'a> {
     }
 
     /// Moves as much of a growth into the set, or `OUT` of it, as narrows the cut most.
-    fn shift<const OUT: bool>(&mut self, start: Vertex, fixed: Vertex) {
+    fn shift<const OUT: bool>(&mut self, start: Vertex, fixed: Vertex, most: usize) {
         let Self { mesh, widths, ref mut growth, ref crossings, .. } = *self;
         if start == fixed {
             return;
@@ -94,7 +97,7 @@ impl<'a> Mender<'a> {
             true => matches!(crossings[slot], Crossing::Enters | Crossing::Foreign),
             false => crossings[slot] == Crossing::Leaves,
         };
-        growth.grow::<OUT>((mesh, widths), [start, fixed], MENDING_VERTICES, Some(is_across));
+        growth.grow::<OUT>((mesh, widths), [start, fixed], most, Some(is_across));
         self.work += MESH_WORK_PER_VISIT * growth.order.len() as u64;
         let narrower = growth.order.iter().zip(1..).filter(|(step, _)| step.1 < -1e-3);
         let count = narrower.min_by(|a, b| a.0.1.total_cmp(&b.0.1)).map_or(0, |best| best.1);

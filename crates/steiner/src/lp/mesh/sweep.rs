@@ -191,7 +191,10 @@ impl Sweep {
             let levels = gather(all, slots, &mut self.levels);
             let (lack, used) = single.lack(simd, levels, 0.0);
             let step = (lack / used).max(-single.terms.dual);
-            (single.is_calm, blocks) = (step.abs() * used < SWEEP_CALM_LACK, blocks + 1 + slots.len());
+            (single.is_calm, blocks) = (
+                step.abs() * used < SWEEP_CALM_LACK.min(SWEEP_CALM_CUTS / 2.0 * negligible),
+                blocks + 1 + slots.len(),
+            );
             if step.abs() * used < negligible {
                 continue;
             }
