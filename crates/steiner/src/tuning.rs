@@ -514,8 +514,6 @@ pub(crate) const PLACE_HALVINGS: u32 = 6;
 
 /// In a smaller graph a round of the whole is hardly longer than one of a place.
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
-/// Sweeps hand over to it once their creep is below this.
-pub(crate) const ENDGAME_SWEPT_CREEP: f64 = 1e-4;
 /// A pass leaves alone the smallest terms of the gap, up to this share.
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.
@@ -633,7 +631,9 @@ pub(crate) const MESH_MOST_ASCENDED_EDGES: usize = 100_000;
 /// The creep at first, its factor after each run, and where the gradient steps take over.
 pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
 pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
-pub(crate) const SWEEP_LAST_CREEP: f64 = 5e-6;
+pub(crate) const SWEEP_LAST_CREEP: f64 = 2e-6;
+/// Sweeps give way to the endgame once the gap is this share of the usual cost of an arc.
+pub(crate) const SWEEP_ENDGAME_GAP: f64 = 0.15;
 /// Below this, a round ends with a supple run, and the next begins with zero-half cuts.
 pub(crate) const SWEEP_LATE_CREEP: f64 = 1e-3;
 /// The sweeps of a run, and the runs of a round. The first round has twice as many, since it needs no flows.
@@ -646,7 +646,7 @@ pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 1.5;
 pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
 /// Below this creep the long cuts have their prices, and it goes with this power more.
 pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
-pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.45;
+pub(crate) const SWEEP_SETTLED_POWER: f64 = 0.12;
 /// Zero-half cuts are then sought again before this run of a round.
 pub(crate) const SWEEP_ZERO_HALF_RUN: u32 = 2;
 /// They are made only from cuts of fewer arcs than this.
@@ -721,7 +721,7 @@ pub(crate) const MENDING_WORK_PER_EDGE: u64 = 170;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.
 pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 /// It gives way to the reductions once only this share of the idle edges is left. The next root starts cold.
-pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.3;
+pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.2;
 /// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
 /// The support is searched after each late round, for this share of its work.

@@ -100,6 +100,11 @@ impl Rounding {
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
         self.patches.take(input, beside, held, effort);
+        // The sweeps go on meanwhile, and a tree that came a round late would rule out far less.
+        if relaxation.is_well_swept() {
+            self.support.wait(&|| effort.interrupted());
+            self.beside.iter().for_each(|(_, found)| found.exchange(held));
+        }
         let gain = relaxation.saddle_value - std::mem::replace(&mut self.last_value, relaxation.saddle_value);
         if (relaxation.has_its_cuts() || !relaxation.has_long_chains())
             && gain.abs() < ROUNDING_WAIT_SHARE * (held.cutoff() as f64 - relaxation.saddle_value)

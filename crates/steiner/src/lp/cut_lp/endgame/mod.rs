@@ -19,7 +19,7 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_SKIPPED_SHARE, ENDGAME_SWEPT_CREEP, PLACE_HOPS, POLISH_MOST_RUNS,
+    ENDGAME_SKIPPED_SHARE, PLACE_HOPS, POLISH_MOST_RUNS,
 };
 use plan::Plan;
 use search::Cost;
@@ -38,9 +38,7 @@ pub struct Endgame {
 impl CutLp {
     /// Whether the values have settled in most of the map. In a plain graph that cannot be focused, doubt is everywhere.
     pub fn is_ready_for_endgame(&self) -> bool {
-        self.has_focused()
-            || self.has_its_cuts() && self.chains.is_some()
-            || self.is_sweeping() && self.creep < ENDGAME_SWEPT_CREEP
+        self.has_focused() || self.has_its_cuts() && self.chains.is_some() || self.has_swept_its_districts()
     }
 }
 

@@ -16,9 +16,9 @@ use crate::lp::mesh::MeshLp;
 use crate::lp::row::at_plain_junctions;
 use crate::share::{Background, lock};
 use crate::tuning::{
-    LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_FIRST_CREEP, SWEEP_FLOW_LEEWAY,
-    SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_MOST_RUNS_AHEAD, SWEEP_RUNS_PER_ROUND,
-    SWEEP_SETTLED_CREEP, SWEEP_ZERO_HALF_RUN,
+    LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_ENDGAME_GAP, SWEEP_FIRST_CREEP,
+    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_MOST_RUNS_AHEAD,
+    SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_ZERO_HALF_RUN,
 };
 use clock::Clock;
 use rand::SeedableRng;
@@ -49,6 +49,11 @@ impl CutLp {
     /// Whether their clock has run out.
     pub fn is_swept_out(&self) -> bool {
         self.sweeping.as_ref().is_some_and(|sweeping| sweeping.runs == 0) && self.creep < SWEEP_LAST_CREEP
+    }
+
+    /// Until then the gap lies along the cuts round districts, and a place would be most of the map.
+    pub(super) fn has_swept_its_districts(&self) -> bool {
+        self.is_swept_out() || self.is_well_swept() && self.last_gap < SWEEP_ENDGAME_GAP * self.usual_size()
     }
 
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
