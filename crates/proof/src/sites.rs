@@ -46,6 +46,14 @@ fn total(costs: impl IntoIterator<Item = Cost>) -> Cost {
     costs.into_iter().fold(0, |sum, cost| MAX_COST.min(sum + cost))
 }
 
+/// Of each leaf, and of a hub that hangs. They are lean if ample ones would overflow.
+fn tolls(leaves: usize, has_root: bool, forest: Cost, dear: Cost) -> [Cost; 2] {
+    let (ample, lean) = if has_root { ([2, 0], [1, 0]) } else { ([10, 4], [2, 1]) };
+    let [leaf, hub] = ample.map(|times| MAX_COST.min(times * total([forest, dear])));
+    let fits = leaf.saturating_mul(leaves as Cost).saturating_add(hub) < MAX_COST;
+    if fits { [leaf, hub] } else { lean.map(|times| MAX_COST.min(times * dear)) }
+}
+
 impl Sites {
     pub fn are_plain(&self) -> bool {
         self.roots.len() < 2 && self.prizes.is_empty() && self.groups.is_empty()
@@ -127,9 +135,9 @@ impl Sites {
         let cable = needed.iter().map(|&group| total(ways(group).iter().map(|way| way.1).max()));
         let dear =
             total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
-        let far = total([forest, dear]);
-        let toll = MAX_COST.min(far * if root.is_some() { 2 } else { 10 });
         let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
+        let leaves = needed.len() + prizes().count() + usize::from(root.is_none() && needed.is_empty());
+        let [toll, hub_toll] = tolls(leaves, root.is_some(), forest, dear);
 
         let terminals = self.required.iter().copied().collect();
         let mut plain = Plain {
@@ -154,7 +162,7 @@ impl Sites {
                 places.insert((nowhere, 0));
                 plain.add_leaf(None, toll, places.iter().copied());
             }
-            plain.hang(hub, MAX_COST.min(4 * far), places);
+            plain.hang(hub, hub_toll, places);
             hub
         });
         for (&site, &prize) in prizes() {

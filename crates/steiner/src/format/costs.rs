@@ -80,6 +80,14 @@ pub(super) struct Counted {
     pub model: Model,
 }
 
+impl Counted {
+    /// A solution, at what it would cost with ample tolls.
+    fn ample_tree(&self) -> Option<Tree> {
+        let tree = self.model.fallback()?;
+        Some(if self.model.has_lean_tolls { Tree { cost: TOO_DEAR, ..tree } } else { tree })
+    }
+}
+
 impl StatedGraph<'_> {
     /// Each time that a line names a vertex.
     pub fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
@@ -102,7 +110,14 @@ impl StatedGraph<'_> {
         };
         let mut counted = self.counted_in(places);
         let may_overflow = capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
-        if may_overflow && counted.model.fallback().is_some_and(|tree| tree.cost == TOO_DEAR) {
+        // A stored job's decimals are found anew, so `auto` must round wherever it always has.
+        let overflows = |tree: Tree| tree.cost == TOO_DEAR;
+        let must_round = may_overflow
+            && (counted.model.fallback().is_some_and(overflows)
+                || rounding == Some(Rounding::Auto)
+                    && counted.ample_tree().is_some_and(overflows)
+                    && self.coarser_than(places).is_ok());
+        if must_round {
             drop(counted);
             let fitting;
             (fitting, counted) = self.coarser_than(places)?;
@@ -141,12 +156,12 @@ impl StatedGraph<'_> {
         let mut places = 0;
         loop {
             let counted = self.counted_in(places);
-            let Tree { cost, edges } = counted.model.fallback().unwrap_or_default();
+            let Tree { cost, edges } = counted.ample_tree().unwrap_or_default();
             if cost == TOO_DEAR && places > 0 {
                 drop(counted);
                 // Prizes that were 0 have come to have leaves, whose tolls no coarser tree showed.
                 let fits = |(_, counted): &(_, Counted)| {
-                    counted.model.fallback().is_none_or(|tree| tree.cost <= AUTO_LIMIT)
+                    counted.ample_tree().is_none_or(|tree| tree.cost <= AUTO_LIMIT)
                 };
                 let coarser = (1..places).rev().map(|places| (places, self.counted_in(places))).find(fits);
                 return Ok(coarser.unwrap_or_else(|| (0, self.counted_in(0))));

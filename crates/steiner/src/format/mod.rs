@@ -11,6 +11,7 @@ mod plain_line;
 mod sites;
 pub mod start;
 mod stp;
+mod tariff;
 #[cfg(test)]
 mod tests;
 mod tolls;

@@ -6,6 +6,7 @@
 //!
 //! The checker builds the same graph, vertex for vertex, from the rules in `docs/reference/certificate.md`.
 
+use super::tariff::Tariff;
 use super::{Sites, disguise};
 use crate::bitmap;
 use crate::disjoint_sets::DisjointSets;
@@ -26,6 +27,7 @@ pub struct Model {
     pub root: Option<Vertex>,
     /// What every tree pays beyond the cost of its plan.
     pub offset: Cost,
+    pub has_lean_tolls: bool,
     /// A tree that stands for a plan, as all do that cost no more. `None` if every tree does.
     pub ceiling: Option<Arc<Tree>>,
     last_read: Arc<Mutex<Option<Reading>>>,
@@ -48,13 +50,14 @@ impl Model {
                 root: file.terminals().first().copied(),
                 offset: 0,
                 ceiling: None,
+                has_lean_tolls: false,
                 last_read: Arc::default(),
             };
         }
         let mut builder = Builder::new(file, sites);
         let hub = builder.add_hub();
         builder.add_prizes(hub);
-        let Builder { vertices, mut edges, roles, offset, mut simplest, homes, .. } = builder;
+        let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, .. } = builder;
         drop(homes);
         edges.shrink_to_fit();
         let graph = Graph::new(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
@@ -72,6 +75,7 @@ impl Model {
             graph: graph.into(),
             witnesses: witness.into_iter().collect(),
             root: Some(hub),
+            has_lean_tolls: tolls.is_lean,
             offset,
         }
     }
@@ -104,9 +108,9 @@ struct Builder<'a> {
     homes: Vec<Option<Vertex>>,
     /// A terminal that is no group, and a root if there is any.
     root: Option<Vertex>,
-    /// More than the simplest plan costs, and more than that and any way between two vertices together.
+    /// More than the simplest plan costs.
     dear: Cost,
-    far: Cost,
+    tolls: Tariff,
     /// The vertices of the simplest plan.
     simplest: Vec<bool>,
     vertices: usize,
@@ -149,12 +153,14 @@ impl<'a> Builder<'a> {
         if file.terminals().is_empty() {
             sites.best_alone().into_iter().for_each(|site| simplest[site as usize] = true);
         }
+        let prizes = sites.prizes.iter().filter(|prize| prize.cost > 0).count();
+        let leaves = groups.len() + prizes + usize::from(file.terminals().is_empty());
         let mut builder = Self {
             file,
             sites,
             root,
             dear,
-            far: capped_sum([forest, dear]),
+            tolls: Tariff::new(leaves, root.is_some(), forest, dear),
             simplest,
             vertices: file.vertex_count(),
             edges: Vec::new(),
@@ -166,13 +172,9 @@ impl<'a> Builder<'a> {
             offset: 0,
             homes,
         };
-        builder.offset = builder.toll().saturating_mul(groups.len() as Cost).min(TOO_DEAR);
+        builder.offset = builder.tolls.leaf.saturating_mul(groups.len() as Cost).min(TOO_DEAR);
         builder.edges = file.edges().iter().map(|edge| builder.tolled(edge)).chain(between_roots).collect();
         builder
-    }
-
-    fn toll(&self) -> Cost {
-        (self.far * if self.root.is_some() { 2 } else { 10 }).min(TOO_DEAR)
     }
 
     fn tolled(&self, &Edge { ends, cost }: &Edge) -> Edge {
@@ -184,7 +186,7 @@ impl<'a> Builder<'a> {
             [true, true] => Edge { ends, cost },
             [false, false] => Edge { ends: [ends[0]; 2], cost: 0 },
             [_, is_second] if is_wanted(&ends[usize::from(!is_second)]) => {
-                Edge { ends, cost: capped_sum([cost, self.toll()]) }
+                Edge { ends, cost: capped_sum([cost, self.tolls.leaf]) }
             }
             _ => Edge { ends: [ends[0]; 2], cost: 0 },
         }
@@ -197,7 +199,7 @@ impl<'a> Builder<'a> {
 
     /// Makes `leaf` a terminal with these further edges, each of which carries the toll.
     fn hang(&mut self, leaf: Vertex, role: Role, edges: impl IntoIterator<Item = (Vertex, Cost)>) {
-        let toll = if role.is_hub() { (4 * self.far).min(TOO_DEAR) } else { self.toll() };
+        let toll = if role.is_hub() { self.tolls.hub } else { self.tolls.leaf };
         self.roles.push((leaf, role));
         self.offset = capped_sum([self.offset, toll]);
         let edge = |(other, cost)| Edge { ends: [leaf, other], cost: capped_sum([toll, cost]) };

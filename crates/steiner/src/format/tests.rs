@@ -126,3 +126,15 @@ proptest! {
         let _ = parse(&bytes);
     }
 }
+
+#[test]
+fn a_file_that_only_lean_tolls_fit_is_read_exactly_but_auto_rounds_it_as_ever() {
+    let edges: String = (1..=200).map(|at| format!("E {at} {} 100000000000.25\n", at + 1)).collect();
+    let prizes: String = (2..=201).map(|at| format!("TP {at} 200000000000\n")).collect();
+    let file = format!(
+        "SECTION Graph\nNodes 201\nEdges 200\n{edges}END\nSECTION Terminals\nTerminals 200\nRootP 1\n{prizes}END"
+    );
+    let exact = parse(file.as_bytes()).unwrap();
+    assert!(exact.model.has_lean_tolls && exact.costs.scale.places == 2);
+    assert_eq!(super::parse(file.as_bytes(), Some(Rounding::Auto)).unwrap().costs.scale.places, 0);
+}

@@ -79,7 +79,16 @@ fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refus
         };
         let refusal = |factor| Instance::parse(times(factor).stp().as_bytes(), Settings::default()).err();
         let fits = |factor| refusal(factor).is_none();
-        let most = (0..60).rev().fold(0, |most, bit| most | u64::from(fits(most | 1 << bit)) << bit);
+        let climb = |from: u64| {
+            (0..60).rev().fold(from, |most, bit| {
+                most + (u64::from(most + (1 << bit) < TOO_DEAR && fits(most + (1 << bit))) << bit)
+            })
+        };
+        // Just before the tolls turn lean, a few factors do not fit.
+        let first = climb(0);
+        let beyond =
+            (8..24).map(|eighths| first / 8 * eighths).rfind(|&factor| factor < TOO_DEAR && fits(factor));
+        let most = climb(beyond.unwrap_or(first));
         let (request, text) = (times(most), times(most).stp());
         let offset =
             search::Instance::offset(&Instance::parse(text.as_bytes(), Settings::default()).unwrap());
