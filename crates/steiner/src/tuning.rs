@@ -794,6 +794,8 @@ pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
 pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
 /// So many more are counted, if there are as many, since the passes over the whole graph do not shrink.
 pub(crate) const SUPPORT_FURTHER_TERMINALS: u64 = 1000;
+/// A longer search offers its tree after this much work, and then whenever that has doubled.
+pub(crate) const SUPPORT_FIRST_OFFER_WORK: u64 = if cfg!(test) { 100_000 } else { 1_000_000_000 };
 /// A search of it that the LP must wait for gets this share of that work.
 pub(crate) const SUPPORT_SHARE: f64 = 0.3;
 /// Among long chains the tree is first patched once the cuts fall short by less than the first, and then by the second.
@@ -913,6 +915,8 @@ pub(crate) const PROBE_MOST_SITES_PER_KEPT: u128 = 8;
 pub(crate) const PROBE_LEAST_EDGES_PER_PLACE: usize = 100;
 /// The mean count of a window's vertices. It fits a core's own cache, and a town has one for each of several threads.
 pub(crate) const PROBE_WINDOW: usize = 2000;
+/// A vertex is in no window if it has more edges than a window has vertices, over this.
+pub(crate) const PROBE_WINDOW_PER_GIANT: usize = 16;
 /// Each has other rims than the last. The third gains a hundredth.
 pub(crate) const PROBE_ROUNDS: usize = 3;
 /// Before each round, one of so many vertices is probed over the whole map.
@@ -926,5 +930,7 @@ pub(crate) const PROBE_GRACE: usize = 40;
 pub(crate) const PROBE_SAMPLE_SPACING: usize = 12;
 pub(crate) const PROBE_LEAST_SAMPLE: usize = 3;
 pub(crate) const PROBE_MOST_LEFT: f64 = 0.82;
+/// A map that is full of more sites than these is probed whatever those windows show.
+pub(crate) const PROBE_MOST_SAMPLED_SITES: usize = 10_000;
 /// With fewer terminals for its prizes, much of a map is not served, and the prizes stay edges to the hub.
 pub(crate) const PROBE_MOST_PRIZES_PER_TERMINAL: usize = 32;

@@ -62,11 +62,18 @@ pub(crate) struct Scale {
     pub window: usize,
     pub reach: usize,
     pub far_spacing: usize,
+    /// It gives up if more than this share is left of the first few windows.
+    pub most_left: f64,
 }
 
 impl Default for Scale {
     fn default() -> Self {
-        Self { window: PROBE_WINDOW, reach: PROBE_REACH, far_spacing: PROBE_FAR_SPACING }
+        Self {
+            window: PROBE_WINDOW,
+            reach: PROBE_REACH,
+            far_spacing: PROBE_FAR_SPACING,
+            most_left: PROBE_MOST_LEFT,
+        }
     }
 }
 
@@ -108,6 +115,9 @@ impl Rounds<'_> {
 
     /// `None` if it is stopped, or if the first few windows gain little.
     fn run(&mut self) -> Option<()> {
+        // Existing cable becomes one vertex, and each edit beside it would read all its clauses. A terminal has none.
+        let is_crowded = |&vertex: &Vertex| self.model[vertex].clauses.len() > self.scale.window / 2;
+        self.probe_far(self.model.vertices().filter(is_crowded).collect());
         self.tidy()?;
         for round in 0..PROBE_ROUNDS {
             self.spread_terminals();
@@ -115,7 +125,7 @@ impl Rounds<'_> {
             let few = (windows.count() / PROBE_SAMPLE_SPACING).max(PROBE_LEAST_SAMPLE);
             let few = if round == 0 { few.min(windows.count()) } else { 0 };
             let [before, after] = self.reduce(&windows, 0..few, reach)?;
-            (after as f64 <= PROBE_MOST_LEFT * before as f64).then_some(())?;
+            (after as f64 <= self.scale.most_left * before as f64).then_some(())?;
             self.reduce(&windows, few..windows.count(), reach)?;
             tracing::trace!(
                 size = self.model.size(),
@@ -145,7 +155,7 @@ impl Rounds<'_> {
     /// The last round's rims are due, so they come to lie in the middle.
     fn cut(&mut self) -> Windows {
         let seeds = self.sample(self.scale.window, |rounds, vertex| rounds.is_due[vertex as usize]);
-        Windows::around(&self.model, &seeds)
+        Windows::around(&self.model, seeds, self.scale.window)
     }
 
     /// Returns the size of these windows, before and after.
@@ -167,6 +177,10 @@ impl Rounds<'_> {
     /// No window can tell that its district is served at all, so a few probes go over the whole map.
     fn spread_terminals(&mut self) {
         let sample = self.sample(self.scale.far_spacing, |rounds, vertex| rounds.model[vertex].prize > 0);
+        self.probe_far(sample);
+    }
+
+    fn probe_far(&mut self, sample: Vec<Vertex>) {
         let mut reducer = Reducer::new(std::mem::take(&mut self.model), self.scale.reach);
         reducer.spread_terminals(sample.into_iter().take_while(|_| !self.stop.load(Relaxed)));
         let touched = std::mem::take(&mut reducer.model.touched);

@@ -138,7 +138,8 @@ impl Model {
     }
 
     pub fn find(&self, members: &[Vertex]) -> Option<ClauseId> {
-        self[*members.first()?].clauses.iter().copied().find(|&id| self.clause(id).members[..] == *members)
+        let shortest = members.iter().map(|&member| &self[member].clauses[..]).min_by_key(|ids| ids.len())?;
+        shortest.iter().copied().find(|&id| self.clause(id).members[..] == *members)
     }
 
     /// The members may come in any order, and twice.
@@ -174,7 +175,10 @@ impl Model {
 
     pub fn take(&mut self, id: ClauseId) -> Clause {
         let clause = std::mem::take(&mut self.clauses[id as usize]);
-        clause.members.iter().for_each(|&member| self[member].clauses.retain(|other| *other != id));
+        for &member in &clause.members {
+            let ids = &mut self[member].clauses;
+            ids.iter().rposition(|&other| other == id).map(|place| ids.remove(place));
+        }
         self.touched.extend_from_slice(&clause.members);
         clause
     }

@@ -20,7 +20,10 @@ impl Walker {
     /// An edge of the vertex that a path can stand in for. Each edge is tried from one end.
     pub fn long_edge(&mut self, model: &Model, vertex: Vertex) -> Option<Edit> {
         let rank = |vertex: Vertex| (model[vertex].ways.len(), vertex);
-        model[vertex].ways.iter().filter(|way| rank(vertex) < rank(way.to)).find_map(|way| {
+        // Another window may have made a cheaper edge between two giants.
+        let may_be_giant = |end: Vertex| model[end].is_frozen && model[end].is_terminal;
+        let is_own = |to: Vertex| rank(vertex) < rank(to) && !(may_be_giant(vertex) && may_be_giant(to));
+        model[vertex].ways.iter().filter(|way| is_own(way.to)).find_map(|way| {
             let is_target = |next| next == way.to;
             Some(Edit::Cut { path: self.path(model, vertex, way.cost, |next| !is_target(next), is_target)? })
         })

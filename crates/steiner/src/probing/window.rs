@@ -1,15 +1,20 @@
 //! Cuts a model into disjoint windows. Each is reduced by itself, and their edits then apply in any order.
 //!
 //! A vertex with an edge or a clause that leaves its window is frozen. No edit changes what another window can see.
+//!
+//! A *giant*, such as existing cable, has edges all over the map, and is in no window. If it is a terminal, each window
+//! beside it has a frozen copy.
 
 use super::model::{Clause, Junction, Model, Way};
 use super::reducer::Reducer;
 use crate::Settings;
 use crate::graph::Vertex;
 use crate::tasks::{self, Portable};
+use crate::tuning::PROBE_WINDOW_PER_GIANT;
 use proof::format::{Deduction, Edit, Probe};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -59,25 +64,42 @@ impl Portable for Window {
 
 impl Windows {
     /// Each vertex goes with the nearest seed, in steps along streets and across clauses.
-    pub fn around(model: &Model, seeds: &[Vertex]) -> Self {
-        let mut homes = vec![(NO_HOME, 0); model.vertices().len()];
-        (0..).zip(seeds).for_each(|(home, &seed)| homes[seed as usize].0 = home);
-        let (mut queue, mut visited, mut is_crossed) = (seeds.to_vec(), 0, vec![false; model.clauses.len()]);
-        while let Some(&vertex) = queue.get(visited) {
-            let ids = model[vertex]
-                .clauses
-                .iter()
-                .filter(|&&id| !std::mem::replace(&mut is_crossed[id as usize], true));
-            let others = ids.flat_map(|&id| model.clause(id).members.iter().copied());
-            for next in model[vertex].ways.iter().map(|way| way.to).chain(others) {
-                if homes[next as usize].0 == NO_HOME {
-                    homes[next as usize].0 = homes[vertex as usize].0;
-                    queue.push(next);
+    /// What giants cut off from all seeds makes further windows of about this `size`.
+    pub fn around(model: &Model, mut seeds: Vec<Vertex>, size: usize) -> Self {
+        let most_ways = (size / PROBE_WINDOW_PER_GIANT).max(3);
+        let may_join = |vertex: Vertex| model[vertex].ways.len() <= most_ways;
+        seeds.retain(|&seed| may_join(seed));
+        let (mut homes, mut is_crossed) =
+            (vec![(NO_HOME, 0); model.vertices().len()], vec![false; model.clauses.len()]);
+        (0..).zip(&seeds).for_each(|(home, &seed)| homes[seed as usize].0 = home);
+        let mut flood = |mut queue: Vec<Vertex>, homes: &mut [(u32, Vertex)]| {
+            let mut visited = 0;
+            while let Some(&vertex) = queue.get(visited) {
+                let ids = model[vertex]
+                    .clauses
+                    .iter()
+                    .filter(|&&id| !std::mem::replace(&mut is_crossed[id as usize], true));
+                let others = ids.flat_map(|&id| model.clause(id).members.iter().copied());
+                for next in model[vertex].ways.iter().map(|way| way.to).chain(others) {
+                    if homes[next as usize].0 == NO_HOME && may_join(next) {
+                        homes[next as usize].0 = homes[vertex as usize].0;
+                        queue.push(next);
+                    }
                 }
+                visited += 1;
             }
-            visited += 1;
+            visited
+        };
+        let (mut count, mut room) = (seeds.len(), 0);
+        flood(seeds, &mut homes);
+        for vertex in model.vertices() {
+            if homes[vertex as usize].0 == NO_HOME && model.is_alive(vertex) && may_join(vertex) {
+                (count, room) = if room == 0 { (count + 1, size) } else { (count, room) };
+                homes[vertex as usize].0 = count as u32 - 1;
+                room = room.saturating_sub(flood(vec![vertex], &mut homes));
+            }
         }
-        let mut members = vec![Vec::new(); seeds.len()];
+        let mut members = vec![Vec::new(); count];
         for (vertex, (home, number)) in (0..).zip(&mut homes).filter(|(_, home)| home.0 != NO_HOME) {
             *number = members[*home as usize].len() as Vertex;
             members[*home as usize].push(vertex);
@@ -93,16 +115,31 @@ impl Windows {
         self.members[homes].iter().flatten().copied()
     }
 
-    fn extract(&self, whole: &Model, home: u32) -> Model {
+    /// Also returns what each of its vertices is in the whole.
+    fn extract(&self, whole: &Model, home: u32) -> (Model, Vec<Vertex>) {
         let number =
             |vertex: Vertex| Some(self.homes[vertex as usize]).filter(|it| it.0 == home).map(|it| it.1);
         let members = &self.members[home as usize];
+        let is_shared = |way: &&Way| self.homes[way.to as usize].0 == NO_HOME && whole[way.to].is_terminal;
+        let to_giants = |(own, &vertex): (Vertex, &Vertex)| {
+            whole[vertex].ways.iter().filter(is_shared).map(move |&way| (own, way))
+        };
+        let to_giants = Vec::from_iter((0..).zip(members).flat_map(to_giants));
+        let giants = Vec::from_iter(BTreeSet::from_iter(to_giants.iter().map(|(_, way)| way.to)));
         let junction = |&vertex: &Vertex| {
             let Junction { ref ways, prize, is_terminal, .. } = whole[vertex];
             let ways = ways.iter().filter_map(|&way| Some(Way { to: number(way.to)?, ..way })).collect();
             Junction { ways, prize, is_terminal, ..Junction::default() }
         };
-        let mut model = Model::new(members.iter().map(junction).collect());
+        let copies =
+            giants.iter().map(|_| Junction { is_terminal: true, is_frozen: true, ..Junction::default() });
+        let mut model = Model::new(members.iter().map(junction).chain(copies).collect());
+        for (own, way) in to_giants {
+            model.offer(
+                own,
+                Way { to: (members.len() + giants.partition_point(|&it| it < way.to)) as Vertex, ..way },
+            );
+        }
         model.terminal_count += usize::from(model.terminal_count < whole.terminal_count);
         for (own, &vertex) in (0..).zip(members) {
             for clause in whole.clauses_at(vertex).filter(|clause| clause.members[0] == vertex) {
@@ -114,7 +151,7 @@ impl Windows {
             let counts = |junction: &Junction| (junction.ways.len(), junction.clauses.len());
             model[own].is_frozen = counts(&model[own]) != counts(&whole[vertex]);
         }
-        model
+        (model, [&members[..], &giants].concat())
     }
 
     /// What those of these windows find that have a vertex which is due, in the numbers of the whole model. `None` if it is stopped.
@@ -130,14 +167,15 @@ impl Windows {
         let window = |home: usize| {
             let members = &self.members[home];
             let due = Vec::from_iter((0..).zip(members).filter(|it| is_due[*it.1 as usize]).map(|it| it.0));
-            (!due.is_empty()).then(|| (home, Window { model: self.extract(whole, home as u32), due, reach }))
+            let (model, names) = (!due.is_empty()).then(|| self.extract(whole, home as u32))?;
+            Some((names, Window { model, due, reach }))
         };
         let mut windows: Vec<_> = homes.into_par_iter().filter_map(window).collect();
         windows.sort_by_key(|(_, window)| std::cmp::Reverse(window.due.len()));
-        let (homes, windows): (Vec<_>, Vec<_>) = windows.into_iter().unzip();
+        let (names, windows): (Vec<_>, Vec<_>) = windows.into_iter().unzip();
         let mut found = tasks::map(windows, settings, stop)?;
-        found.par_iter_mut().zip(homes).for_each(|(found, home)| {
-            let rename = |vertex: &mut Vertex| *vertex = self.members[home][*vertex as usize];
+        found.par_iter_mut().zip(names).for_each(|(found, names)| {
+            let rename = |vertex: &mut Vertex| *vertex = names[*vertex as usize];
             found.edits.iter_mut().for_each(|edit| rename_edit(edit, &rename));
             found.due.iter_mut().for_each(rename);
         });

@@ -8,7 +8,8 @@ use crate::Technique;
 use crate::graph::Role;
 use crate::probing::Scale;
 use crate::tuning::{
-    PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS, PROBE_MOST_SITES_PER_KEPT, PROBE_MOST_TERMINALS_PER_LEAF,
+    PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS, PROBE_MOST_SAMPLED_SITES, PROBE_MOST_SITES_PER_KEPT,
+    PROBE_MOST_TERMINALS_PER_LEAF, SITES_MOST_EDGES_EACH,
 };
 
 /// Changes only the whole instance, before any other reduction.
@@ -31,7 +32,12 @@ pub(crate) fn probe(piece: &mut Piece, run: Run) {
         return;
     }
     if !may_start_anywhere(&piece.network) {
-        match piece.network.probe(Scale::default(), run) {
+        let mut scale = Scale::default();
+        // There the clauses that add up pay, even if the windows do not.
+        if leaves > PROBE_MOST_SAMPLED_SITES && piece.network.edge_count() < SITES_MOST_EDGES_EACH * leaves {
+            scale.most_left = f64::MAX;
+        }
+        match piece.network.probe(scale, run) {
             Ok(has_changed) => _ = piece.best.take_if(|_| has_changed),
             Err(failure) => piece.bar(Technique::Clauses, failure, run),
         }

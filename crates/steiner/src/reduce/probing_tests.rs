@@ -68,7 +68,7 @@ fn probed(graph: &Graph, random: &mut Pcg64Mcg) -> Option<Network> {
         [[4, 9, 1000], [2, 4, 64], [1, 3, 200]].map(|it| *it.choose(random).unwrap());
     let (stop, work) = (&false.into(), &0.into());
     let run = Run::new(Settings::default(), stop, work);
-    network.probe(Scale { window, reach, far_spacing }, run).unwrap().then_some(network)
+    network.probe(Scale { window, reach, far_spacing, ..Scale::default() }, run).unwrap().then_some(network)
 }
 
 /// What the tree of the instance costs that these edges of the kernel stand for.

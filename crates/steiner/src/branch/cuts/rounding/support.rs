@@ -7,8 +7,8 @@ use super::heuristic::{Heuristic, Input};
 use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
 use crate::tuning::{
-    LP_WORK_PER_ROUNDING, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE,
-    WORK_PER_VISIT,
+    LP_WORK_PER_ROUNDING, SUPPORT_FIRST_OFFER_WORK, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS,
+    SUPPORT_SHARE, SWEEP_SUPPORT_SHARE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -82,13 +82,19 @@ impl Heuristic for Support {
             }
             let mut solver = solver(&dispute.graph, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&dispute.in_tree);
-            match stop {
-                Some(stop) => solver.run_in_pool(left, stop),
-                None => solver.run(left, &|| effort.interrupted()),
+            // Most of the gain comes early, and on a million premises the rest takes a minute.
+            let mut budget = SUPPORT_FIRST_OFFER_WORK.min(left);
+            while budget > 0 {
+                match stop {
+                    Some(stop) => solver.run_in_pool(budget, stop),
+                    None => solver.run(budget, &|| effort.interrupted()),
+                }
+                dispute.settle(graph, &solver.best_edges()).into_iter().for_each(|tree| held.offer(tree));
+                let goes_on = !solver.is_finished() && !effort.interrupted();
+                budget = if goes_on { solver.work().min(left.saturating_sub(solver.work())) } else { 0 };
             }
             let work = solver.work() + WORK_PER_VISIT * graph.edges().len() as u64;
             effort.spend(work);
-            dispute.settle(graph, &solver.best_edges()).into_iter().for_each(|tree| held.offer(tree));
             left = left.saturating_sub(work);
             let gain = best.cost.saturating_sub(held.tree().cost);
             tracing::trace!(radius, edges = dispute.graph.edges().len(), work, gain, "support");
