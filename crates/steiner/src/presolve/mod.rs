@@ -7,6 +7,7 @@ mod progress;
 mod source;
 mod subproblem;
 mod tiled;
+mod turns;
 mod workers;
 
 pub(crate) use source::Source;
@@ -16,7 +17,7 @@ use crate::evidence::{Evidence, blame, checked_bound};
 use crate::graph::Graph;
 use crate::lift::Settled;
 use crate::reduce::History;
-use crate::schedule::Scheduled;
+use crate::schedule::{Scheduled, saved_root};
 use crate::tiles::{Round, Tiling};
 use crate::tuning::{
     DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LONE_PLANNER_SAVING_HASTE,
@@ -49,6 +50,8 @@ pub(crate) struct Presolver {
     finished: Vec<Subproblem>,
     /// The open edges and the bytes of the last draft that it made or heard of.
     last_draft: (usize, u64),
+    /// Those of these bytes that saved a root.
+    root_bytes: u64,
     /// The work that no draft holds.
     undrafted: u64,
     /// The work since it last looked for a root to save.
@@ -72,6 +75,7 @@ impl Presolver {
             subproblems: None,
             finished: Vec::new(),
             last_draft: (usize::MAX, DRAFT_BYTES_PER_EDGE * edges as u64),
+            root_bytes: 0,
             undrafted: 0,
             unsaved: 0,
             threads: 1,
@@ -160,15 +164,21 @@ impl Presolver {
         self.source.settings
     }
 
-    /// One thread makes a draft, and the others wait.
+    /// For a draft of a graph that has shrunk, whose saved root is gone.
     fn least_work(&self) -> u64 {
-        let for_bytes = DRAFT_WORK_PER_BYTE * self.last_draft.1 * self.threads.isqrt() as u64;
+        self.work_for(self.last_draft.1.saturating_sub(self.root_bytes))
+    }
+
+    /// One thread makes a draft, and the others wait.
+    fn work_for(&self, bytes: u64) -> u64 {
+        let for_bytes = DRAFT_WORK_PER_BYTE * bytes * self.threads.isqrt() as u64;
         self.source.slice.unwrap_or(SLICE_WORK.max(for_bytes))
     }
 
     fn saving_work(&self, threads: usize) -> u64 {
         let haste = if self.has_helpers && threads == 1 { LONE_PLANNER_SAVING_HASTE } else { 1 };
-        (self.least_work() / haste).max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
+        (self.work_for(self.last_draft.1) / haste)
+            .max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
     }
 
     /// Whether it is time for a draft that is no smaller, but saves a root.
@@ -189,7 +199,8 @@ impl Presolver {
         if self.draft_due()(self.undrafted, edges) {
             return true;
         }
-        finished_work(subproblems).min(self.undrafted) >= self.least_work() && edges < self.last_draft.0
+        finished_work(subproblems).min(self.undrafted) >= self.work_for(self.last_draft.1)
+            && edges < self.last_draft.0
     }
 
     fn blueprint(&self, subproblems: &mut [Subproblem]) -> Result<Blueprint, Failure> {
@@ -330,6 +341,7 @@ impl search::Presolver for Presolver {
             Blueprint::decode(self.graph(), draft, self.settings())?;
         let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
         self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
+        self.root_bytes = parts.iter().map(|part| saved_root(&part.forecasts).len() as u64).sum();
         let current = self.subproblems.as_ref().map(Vec::len);
         let mut subproblems = self.subproblems.take().unwrap_or_default();
         subproblems.append(&mut self.finished);

@@ -3,6 +3,7 @@
 use super::first_tree;
 use super::progress::{News, Progress};
 use super::source::Source;
+use super::turns::Turns;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::schedule::{Conditions, Scheduled, Sharing, new_solver};
@@ -74,6 +75,7 @@ struct Batch<'a> {
     progress: Progress<'a>,
     pause: &'a AtomicBool,
     work: AtomicU64,
+    turns: Mutex<Turns>,
 }
 
 impl Workers<'_> {
@@ -112,12 +114,16 @@ impl Workers<'_> {
         let mut pieces = Vec::new();
         pool.in_place_scope(|scope| {
             scope.spawn(|_| {
-                let batch = Batch { workers: self, conditions, progress, pause, work: 0.into() };
+                let batch = Batch {
+                    workers: self,
+                    conditions,
+                    progress,
+                    pause,
+                    work: 0.into(),
+                    turns: Mutex::default(),
+                };
                 rayon::scope_fifo(|scope| {
-                    for scheduled in active {
-                        let batch = &batch;
-                        scope.spawn_fifo(move |scope| batch.work_on(scheduled, scope));
-                    }
+                    batch.queue(active, scope);
                     if seeks_first_tree {
                         let grow = || (self.grow)().inspect(|tree| batch.progress.offer(tree));
                         let trees = held.into_iter().chain(self.trees.grown.clone().unwrap_or_else(grow));
@@ -156,19 +162,26 @@ impl Workers<'_> {
 }
 
 impl<'a> Batch<'a> {
+    fn queue<'s>(&'s self, pieces: Vec<Scheduled>, scope: &rayon::ScopeFifo<'s>) {
+        let mut turns = lock(&self.turns);
+        turns.extend(pieces);
+        if turns.call() {
+            scope.spawn_fifo(|scope| self.work_on(scope));
+        }
+    }
+
     /// Takes a turn, and queues what is left. No piece waits for another, and on one thread they take turns.
     ///
     /// A small piece takes many steps in its turn. It would otherwise wait for as many of a large one's, and there is
     /// no bound to show until it has its own.
-    fn work_on<'s>(&'s self, scheduled: Scheduled, scope: &rayon::ScopeFifo<'s>) {
-        let (mut next, mut turn) = (Some(scheduled), 0);
+    fn work_on<'s>(&'s self, scope: &rayon::ScopeFifo<'s>) {
+        let (mut next, mut turn) = (lock(&self.turns).next(), 0);
+        self.queue(Vec::new(), scope);
         while let Some(scheduled) = next.take() {
             let (work, mut pieces) = self.step(scheduled, scope);
             turn += work;
             next = pieces.pop_if(|last| last.is_heavy() || turn < PIECE_TURN_WORK);
-            for scheduled in pieces {
-                scope.spawn_fifo(move |scope| self.work_on(scheduled, scope));
-            }
+            self.queue(pieces, scope);
         }
     }
 
@@ -183,9 +196,14 @@ impl<'a> Batch<'a> {
         if let Some((cost, inside)) = foreign.filter(|_| !self.conditions.stopped()) {
             scheduled.hear_of(cost, self.workers.graph, &inside);
         }
+        let (age, edges) = (scheduled.age, scheduled.open_edges().max(1) as u64);
         let unbooked = std::mem::take(&mut scheduled.work);
         let (work, mut pieces) = scheduled.advance(self.conditions);
-        pieces.iter_mut().for_each(|scheduled| scheduled.subproblem = subproblem);
+        for scheduled in &mut pieces {
+            let is_ageing = age > 0 || scheduled.piece.shows_bound();
+            (scheduled.subproblem, scheduled.age) =
+                (subproblem, if is_ageing { age + work.div_ceil(edges) } else { 0 });
+        }
         pieces.iter_mut().take(1).for_each(|scheduled| scheduled.work = unbooked + work);
         let (pieces, open_edges, trees) = self.progress.update(name, work, pieces, self.conditions.stopped());
         match trees {

@@ -61,6 +61,11 @@ impl Piece {
         self.bound.max(self.network.fixed_cost)
     }
 
+    /// Whether users see a bound on what is left of it.
+    pub fn shows_bound(&self) -> bool {
+        self.bound > self.network.fixed_cost && self.network.trail.checked_bound() != Some(0)
+    }
+
     /// `bound` is on the network's optimum.
     pub fn raise_bound(&mut self, bound: Cost) {
         let error = if is_planted(Flaw::InflatedPresolveBound) { bound / 20 } else { 0 };

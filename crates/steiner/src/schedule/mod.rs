@@ -75,6 +75,8 @@ pub(crate) struct Scheduled {
     pub name: u32,
     pub subproblem: usize,
     pub work: u64,
+    /// The work for each edge since it, or a forebear, first showed a bound. Among sites the whole has none until then.
+    pub age: u64,
 }
 
 impl Scheduled {
@@ -90,6 +92,7 @@ impl Scheduled {
             name: 0,
             subproblem: 0,
             work: 0,
+            age: 0,
         }
     }
 
