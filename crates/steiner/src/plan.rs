@@ -10,12 +10,13 @@ use crate::lift::{self, Fold};
 use crate::origins::Origins;
 use crate::part::Part;
 use crate::schedule::{new_solver, saved_root};
+use crate::share::lock;
 use crate::{Assurance, Settings, bitmap};
 use proof::Fingerprint;
 use proof::format::{Ends, PieceId};
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Failure, Problem, Receipt, Solution};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// The search of a connected graph with positive costs and no parallel edges, with no presolve and no evidence.
 pub fn bare_search(graph: Graph, settings: Settings) -> SharedSearch {
@@ -32,6 +33,8 @@ pub(crate) struct Plan {
     evidence: Option<(Evidence, Arc<Reading>)>,
     pieces: Vec<(PieceId, Fingerprint)>,
     assurance: Assurance,
+    /// What the checker last passed. A job asks twice as it ends, and a region takes seconds.
+    confirmed: Mutex<Option<(Vec<Receipt>, Solution)>>,
 }
 
 impl Plan {
@@ -69,6 +72,7 @@ impl Plan {
             problems,
             evidence,
             pieces,
+            confirmed: Mutex::default(),
             assurance: settings.assurance,
         })
     }
@@ -127,11 +131,15 @@ impl search::Plan for Plan {
 
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
         let Some((evidence, file)) = &self.evidence else { return Ok(()) };
+        let claim = Some((roots.to_vec(), solution.clone()));
+        if *lock(&self.confirmed) == claim {
+            return Ok(());
+        }
         let roots = self.pieces.iter().map(|piece| piece.1).zip(roots.iter().copied()).collect();
         // The checker looks each up among its own, which are in this order.
         let mut tree = self.tree_of(&solution.bytes);
         tree.sort_unstable_by_key(|&[a, b]| a.min(b));
-        evidence.confirm(file, roots, &tree, solution.cost)
+        evidence.confirm(file, roots, &tree, solution.cost).map(|()| *lock(&self.confirmed) = claim)
     }
 
     fn is_certifying(&self) -> bool {

@@ -13,6 +13,12 @@ pub(super) fn find(graph: &Graph, walker: &mut Walker, edge: Ends) -> (Vec<Verte
     if let Some(&leaf) = edge.iter().find(|&&end| graph.is_terminal(end) && graph.links(end).len() == 1) {
         return (vec![leaf], Vec::new());
     }
+    let is_cheapest = |&[end, _]: &Ends| graph.links(end).iter().all(|link| link.1 >= cost);
+    let mut ways = [edge, [edge[1], edge[0]]];
+    ways.sort_by_key(|way| graph.links(way[0]).len());
+    if edge.iter().all(|&end| graph.is_terminal(end)) && is_cheapest(&ways[0]) {
+        return (vec![ways[0][0]], ways[0].to_vec());
+    }
     let mut nearest_terminal = |end| {
         let ball =
             walker.ball(graph, end, Some(edge), Cost::MAX, |reached| !graph.is_terminal(reached.vertex));
