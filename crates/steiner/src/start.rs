@@ -47,7 +47,9 @@ impl Start {
         }
         let mut kept: Vec<EdgeId> = cheapest.values().flatten().copied().collect();
         kept.sort_unstable();
-        let is_kept = |edge: &EdgeId| kept.binary_search(edge).is_ok();
+        let mut is_kept = vec![false; graph.edges().len()];
+        kept.iter().for_each(|&edge| is_kept[edge as usize] = true);
+        let is_kept = |&edge: &EdgeId| is_kept[edge as usize];
 
         let mut chosen = vec![false; graph.vertex_count()];
         let ends = kept.iter().flat_map(|&edge| file.edges()[edge as usize].ends);
@@ -60,6 +62,13 @@ impl Start {
         let length = |next: &Neighbour| match is_kept(&next.edge) {
             true => next.cost.saturating_sub(file.edges()[next.edge as usize].cost),
             false => next.cost,
+        };
+        // A toll that all terminals share orders none. Left in, it has the whole graph searched before each one is joined.
+        let others = graph.terminals().iter().filter(|&&terminal| Some(terminal) != model.root);
+        let least = |&terminal: &Vertex| graph.neighbours(terminal).iter().map(length).min();
+        let toll = others.filter_map(least).min().filter(|_| model.offset > 0).unwrap_or(0);
+        let length = |next: &Neighbour| {
+            length(next).saturating_sub(if graph.is_terminal(next.vertex) { toll } else { 0 })
         };
         let mended = match model.root {
             Some(root) => shortest_paths::construct(graph, root, |_, next| length(next))?,
