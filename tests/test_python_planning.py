@@ -249,3 +249,12 @@ def test_no_variable_and_no_config_changes_what_a_call_asks_for(monkeypatch, tmp
     facts = gridwise.solve(nx.Graph([(0, 1, {"weight": Decimal("1.5")})]), [0, 1]).graph
     assert (facts.get("assurance"), facts["status"], facts["rounded"]) == (None, "optimal", None)
     assert gridwise.solve(nx.path_graph(2), [0, 1], verify=False).graph["assurance"] == "plain"
+
+
+@pytest.mark.parametrize("weight", [0, 0.0, 7, 7.0, 0.1, 1e-4, 9e-5, 1e-7, 9.9e15, 1e16, 10**17, True])
+def test_a_file_spells_each_weight_as_a_decimal_does(weight):
+    """`collect` knows a job by its file, which an earlier release may have written."""
+    graph = nx.MultiGraph()
+    graph.add_weighted_edges_from([("a", "b", float("inf")), ("b", "a", 10**18), ("a", "b", weight)])
+    file = gridwise.instance.Instance(graph, "ab", "weight", None).file.decode()
+    assert f"\nEdges 1\nE 1 2 {Decimal(repr(weight + 0))}\nEND" in file

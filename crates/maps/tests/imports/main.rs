@@ -24,6 +24,7 @@ mod sheets;
 mod stopping;
 mod streets;
 mod tariffs;
+mod threads;
 mod town;
 mod towns;
 mod trees;
