@@ -63,7 +63,7 @@ struct Claim {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::suit_a_solver(std::thread::available_parallelism().map_or(1, Into::into));
+    peer::Allocator::use_huge_pages();
     // The solver's reader only names what is wrong with a file. All numbers are the checker's.
     let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
     let ensure_graph = || match Loaded::parse(&bytes, input::any_rounding())? {

@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::suit_a_solver(std::thread::available_parallelism().map_or(1, Into::into));
+    peer::Allocator::use_huge_pages();
     let files = args.plans.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>()?;
     let outputs = [&args.geojson, &args.gpkg, &args.csv, &args.plot].into_iter().flatten();
     output::ensure_usable(outputs, &Vec::from_iter(files.iter().map(|file| &file.path)))?;

@@ -120,7 +120,7 @@ struct Towns {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::suit_a_solver(std::thread::available_parallelism().map_or(1, Into::into));
+    peer::Allocator::use_huge_pages();
     let Args { roads, towns, output, .. } = &args;
     let report = roads.report.clone().unwrap_or_else(|| output.with_extension("report.geojson"));
     let inputs = [

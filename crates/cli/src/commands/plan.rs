@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::suit_a_solver(std::thread::available_parallelism().map_or(1, Into::into));
+    peer::Allocator::use_huge_pages();
     let given = Opened::new(&args.answer)?;
     output::ensure_usable(args.plan_files.paths(), &[&args.file, &given.path])?;
     let (input, answers) = rayon::join(|| Input::read(&args.file, input::any_rounding()), || given.answers());

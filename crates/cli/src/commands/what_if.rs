@@ -74,7 +74,7 @@ struct ChangeFlags {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::suit_a_solver(std::thread::available_parallelism().map_or(1, Into::into));
+    peer::Allocator::use_huge_pages();
     let Args { output, changes, original, .. } = &args;
     let (file, start) = (&original.file, original.solving.open_start()?);
     let outputs = || original.outputs().chain(changes);
