@@ -170,8 +170,8 @@ pub(crate) const TILE_MOST_WIDENING: usize = 4;
 pub(crate) const TILE_SPARE_RINGS: u32 = 1;
 pub(crate) const TILE_UNLISTED_SPARE_RINGS: u32 = 2;
 /// A home is listed without prices if its sample's last size has at most so many times the labels of the one before.
-/// That is up to 1.21 on rasters, and 1.35 or more on roads.
-pub(crate) const TILE_MOST_UNPRICED_GROWTH: f64 = 1.28;
+/// That is up to 1.21 on rasters, and 1.35 or more on roads. At 1.27 a listing ends, but takes ten times as long.
+pub(crate) const TILE_MOST_UNPRICED_GROWTH: f64 = 1.22;
 /// What a listing with no virtual edges leaves is solved while it is checked, which takes about a third of this.
 /// A harder map goes to the ordinary presolve, which can share it and save it.
 pub(crate) const TILE_TRIAL_WORK_PER_TERMINAL: u64 = 100_000;
@@ -193,6 +193,8 @@ pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.0005;
 pub(crate) const VIRTUAL_RAISE: f64 = 0.05;
 /// After a raise, prices are first tried within so many edges of the places where the tree has to change.
 pub(crate) const VIRTUAL_TRIAL_RADIUS: usize = 14;
+/// A trial falls into hundreds of pieces. Those of up to so many edges, and so much work in their races, go side by side.
+pub(crate) const NESTED_SMALL_PIECE: (usize, u64) = (1_000, 2_000_000);
 
 // ---- the scheduler: the race between methods
 

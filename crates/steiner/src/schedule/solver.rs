@@ -6,7 +6,9 @@ use crate::evidence::{Inner, argument};
 use crate::graph::{EdgeId, Graph};
 use crate::nested::NestedSolver;
 use crate::reduce::{History, Network, Piece};
+use crate::tuning::NESTED_SMALL_PIECE;
 use proof::format::Argument;
+use rayon::prelude::*;
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -103,13 +105,28 @@ impl Solver {
         if self.evidence.is_some() { piece.network.fixed_cost } else { piece.lower_bound() }
     }
 
+    /// The next piece takes one turn. With threads to spare, all small pieces take theirs meanwhile.
     fn step(&mut self, conditions: Conditions) {
-        let Some(mut next) = self.open.pop_front() else { return };
-        self.bound -= self.bound_of(&next.piece);
-        next.piece.ceiling = self.cutoff - self.bound;
-        let (work, results) = next.advance(conditions);
-        self.work += work;
-        for result in results {
+        let mut next = Vec::from_iter(self.open.pop_front());
+        if crate::share::threads() > 1 {
+            let (small, rest): (VecDeque<_>, _) = self.open.drain(..).partition(is_small);
+            next.extend(small);
+            self.open = rest;
+        }
+        let room = self.cutoff - self.bound;
+        for one in &mut next {
+            let own = self.bound_of(&one.piece);
+            (one.piece.ceiling, self.bound) = (room + own, self.bound - own);
+        }
+        let advance = |one: Scheduled| one.advance(conditions);
+        let (works, results): (Vec<_>, Vec<_>) = if next.len() > 1 {
+            let span = tracing::Span::current();
+            next.into_par_iter().with_max_len(1).map(|one| span.in_scope(|| advance(one))).unzip()
+        } else {
+            next.into_iter().map(advance).unzip()
+        };
+        self.work += works.iter().sum::<u64>();
+        for result in results.into_iter().flatten() {
             self.bound += self.bound_of(&result.piece);
             if result.piece.is_solved() {
                 self.solved.push(result)
@@ -120,4 +137,9 @@ impl Solver {
             }
         }
     }
+}
+
+/// Its turn is short, so that many together neither overrun a budget nor add up to much memory.
+fn is_small(one: &Scheduled) -> bool {
+    one.open_edges() <= NESTED_SMALL_PIECE.0 && one.race_work().unwrap_or(0) <= NESTED_SMALL_PIECE.1
 }

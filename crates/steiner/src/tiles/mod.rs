@@ -117,6 +117,8 @@ impl Tiling {
             Stage::ToHandOut => {
                 self.post_checks(context);
                 self.stage = Stage::HandedOut(context.board().post(self.round.tasks(&original.block)));
+                // That also passes the tasks on, so they need not wait for the tree.
+                _ = context.interrupted();
                 if context.best().is_none() {
                     let first = original.solution(&atlas.part.first_tree().vertices(atlas.graph()));
                     first.into_iter().for_each(|first| context.offer(first));
