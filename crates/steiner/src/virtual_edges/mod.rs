@@ -217,7 +217,7 @@ impl VirtualEdges {
     /// Once its work beside the listings is far beyond its guess, it is solving graphs as hard as the map itself, over and over.
     fn work_left(&self) -> f64 {
         let (guess, rest) = (Self::guess(Size::of(self.trials.part.graph())), self.other_work() as f64);
-        (guess - self.work as f64).max(self.listing_forecast).max(rest * rest / guess)
+        (guess - self.work as f64).max(self.listing_forecast).max(rest * (rest / guess).powi(3))
     }
 }
 
