@@ -172,6 +172,8 @@ pub(crate) const TILE_UNLISTED_SPARE_RINGS: u32 = 2;
 /// A home is listed without prices if its sample's last size has at most so many times the labels of the one before.
 /// That is up to 1.21 on rasters, and 1.35 or more on roads. At 1.27 a listing ends, but takes ten times as long.
 pub(crate) const TILE_MOST_UNPRICED_GROWTH: f64 = 1.22;
+/// One tile that gives up ends them all. So however small it is, it may take what the cut LP would for this share of the map.
+pub(crate) const TILE_LEAST_PATIENCE: f64 = 0.25;
 /// What a listing with no virtual edges leaves is solved while it is checked, which takes about a third of this.
 /// A harder map goes to the ordinary presolve, which can share it and save it.
 pub(crate) const TILE_TRIAL_WORK_PER_TERMINAL: u64 = 100_000;

@@ -9,10 +9,11 @@ use crate::evidence::check_window;
 use crate::graph::{Edge, EdgeId, Vertex};
 use crate::part::Part;
 use crate::tuning::{
-    TILE_ADVICE_RINGS, TILE_LEAST_SIZE, TILE_MOST_UNPRICED_GROWTH, TILE_MOST_WIDENING, WINDOW_BYTES_PER_EDGE,
+    TILE_ADVICE_RINGS, TILE_LEAST_PATIENCE, TILE_LEAST_SIZE, TILE_MOST_UNPRICED_GROWTH, TILE_MOST_WIDENING,
+    WINDOW_BYTES_PER_EDGE,
 };
 use crate::virtual_edges::VirtualEdges;
-use crate::{Assurance, Technique};
+use crate::{Assurance, Technique, ladder};
 use proof::format::Window;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -91,7 +92,7 @@ impl Home<'_> {
         VirtualEdges::sample(&mut plain, &stopped).then_some(())?;
         tracing::trace!(labels = ?Vec::from_iter(plain.label_counts()), "sampled");
         // Virtual edges in one home would cost the whole map its trials, so a listing that starts well gets more time.
-        if plain.growth() <= TILE_MOST_UNPRICED_GROWTH && VirtualEdges::complete(&mut plain, &stopped) {
+        if plain.growth() <= TILE_MOST_UNPRICED_GROWTH && VirtualEdges::complete(&mut plain, 0.0, &stopped) {
             note(&plain);
             return Some(Sheet { edges: plain.union(&|terminals| terminals.iter().any(is_home)), ..sheet });
         }
@@ -102,7 +103,8 @@ impl Home<'_> {
         let (graph, origins) = self.with_room(&vertices, stop, || whole.induced(&vertices))?;
         let sample = Vec::from_iter((0..).zip(&origins).filter(|it| sample.contains(it.1)).map(|it| it.0));
         let part = Part::new(graph, Vec::new(), settings, self.atlas.part.solver);
-        let (edges, added) = VirtualEdges::new(part.into()).advise(&sample, &mut note, stop)?;
+        let (edges, added) =
+            VirtualEdges::new(part.into()).advise(&sample, self.patience(), &mut note, stop)?;
         // No virtual edge joins two homes. Their prices would not agree, and an optimum would take the lower of each.
         let added = among(added, vertices.len(), |vertex| is_home(&vertices[vertex as usize]));
         let in_whole = |edge: Edge| Edge { ends: edge.ends.map(|end| vertices[end as usize]), ..edge };
@@ -117,7 +119,7 @@ impl Home<'_> {
         let mut listing =
             self.with_room(&vertices, stop, || Listing::within(graph, added, vertices.clone()))??;
         let stop = || stop.load(Relaxed);
-        let is_complete = VirtualEdges::complete(&mut listing, &stop);
+        let is_complete = VirtualEdges::complete(&mut listing, self.patience(), &stop);
         tracing::trace!(labels = ?Vec::from_iter(listing.label_counts().take_while(|&count| count > 0)), cells = cells.len(), home = self.cells().count());
         is_complete.then_some(())?;
         let edges = listing.union(&|terminals| homes[terminals[0] as usize] == self.number);
@@ -140,6 +142,12 @@ impl Home<'_> {
         let passed = check_window(graph, &listing, &window, sheet.is_guess, &|| stop.load(Relaxed));
         tracing::trace!(self.number, took = ?started.elapsed(), passed = passed.is_some(), "tile checked");
         passed
+    }
+
+    fn patience(&self) -> f64 {
+        TILE_LEAST_PATIENCE
+            * ladder::work_per_edge(Technique::CutLp)
+            * self.atlas.graph().edges().len() as f64
     }
 
     /// For a step that copies the window, as every thread does when a round begins. With no room, the tile is stopped.

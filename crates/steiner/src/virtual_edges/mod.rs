@@ -90,6 +90,7 @@ impl VirtualEdges {
     pub fn advise(
         mut self,
         sample: &[EdgeId],
+        patience: f64,
         show: &mut dyn FnMut(&Listing),
         stop: &AtomicBool,
     ) -> Option<(Vec<EdgeId>, Vec<Edge>)> {
@@ -100,7 +101,8 @@ impl VirtualEdges {
         self.work = effort.spent() + 1;
         while !self.trials.was_complete || matches!(self.stage, Stage::Trying) {
             let size = Size::of(self.trials.part.graph());
-            let goes_on = !stopped() && self.work_left() <= rival_work(size).max(Self::guess(size));
+            let goes_on =
+                !stopped() && self.work_left() <= rival_work(size).max(Self::guess(size)).max(patience);
             (goes_on && !matches!(self.stage, Stage::GaveUp)).then_some(())?;
             let effort = &mut Effort::new(self.work, &stopped);
             self.step(effort, show, stop);
@@ -115,10 +117,10 @@ impl VirtualEdges {
         (0..VIRTUAL_SAMPLE_SIZE).all(|_| grow(listing, stop) && may_go_on(listing))
     }
 
-    /// Grows a listing with tried prices to its end. Returns false if that would be too much.
-    pub fn complete(listing: &mut Listing, stop: &dyn Fn() -> bool) -> bool {
+    /// Grows a listing with tried prices to its end. Returns false if that would take more than the cut LP, and than `patience`.
+    pub fn complete(listing: &mut Listing, patience: f64, stop: &dyn Fn() -> bool) -> bool {
         while !listing.is_complete()
-            && listing.forecast() < listing.guess_of(Technique::CutLp)
+            && listing.forecast() < listing.guess_of(Technique::CutLp).max(patience)
             && grow(listing, stop)
         {}
         listing.is_complete()
