@@ -195,9 +195,6 @@ pub(crate) const VIRTUAL_FIRST_MARGIN: f64 = 0.0005;
 pub(crate) const VIRTUAL_RAISE: f64 = 0.05;
 /// After a raise, prices are first tried within so many edges of the places where the tree has to change.
 pub(crate) const VIRTUAL_TRIAL_RADIUS: usize = 14;
-/// A race of more than this is ended only for a reduction that takes this share of a copy's edges.
-pub(crate) const SCOUT_LEAST_RACE_WORK: u64 = 500_000_000;
-pub(crate) const SCOUT_LEAST_SHARE: f64 = 0.03;
 /// A trial falls into hundreds of pieces. Those of up to so many edges, and so much work in their races, go side by side.
 pub(crate) const NESTED_SMALL_PIECE: (usize, u64) = (1_000, 2_000_000);
 

@@ -10,7 +10,6 @@ mod leader;
 mod pace;
 mod prover;
 mod race;
-mod scout;
 mod search;
 mod showing;
 mod solver;
@@ -248,8 +247,7 @@ impl Scheduled {
         match choice::next(size, &self.forecasts, self.race.as_deref(), conditions.sharing, run.settings) {
             Task::Reduce(reduction, patience) => {
                 self.reduce(reduction, Run { patience, ..run });
-                let is_due = self.piece.network.edge_count() < size.edges || reduction == Reduction::Cheap;
-                if is_due && self.race.is_none() {
+                if self.piece.network.edge_count() < size.edges || reduction == Reduction::Cheap {
                     self.forecasts.keeps_a_tree |= self.piece.best.is_some();
                     if run.settings.uses(Technique::Split) && !run.stopped() {
                         return self.piece.split();
@@ -266,11 +264,6 @@ impl Scheduled {
     }
 
     fn reduce(&mut self, reduction: Reduction, run: Run) {
-        let edges = self.piece.network.edge_count();
-        let planned = (reduction, self.forecasts.yields[reduction as usize].work(edges));
-        if let Some(work) = self.race.as_ref().and_then(|race| scout::veto(&self.piece, race, planned, run)) {
-            return self.forecasts.record(reduction, work, edges, 0.0);
-        }
         self.end_race(run);
         if self.piece.is_solved() {
             return;
