@@ -587,8 +587,12 @@ pub(crate) const CREEP_REACH: f64 = 0.2;
 pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
 /// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
 pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
-/// The most cuts again, for the walk that goes from each sink to the next. The second is for long chains.
+/// The most cuts again, for the walk that goes from each sink to the next. The second is for groups among long chains.
 pub(crate) const TOUR_MOST_CUTS_PER_SINK: [usize; 2] = [8, 2];
+/// There a site with a prize gets cuts for as long as that lasts. Each is taken to cost this share of a chain across it.
+pub(crate) const NESTED_CUT_PRICE: f64 = 0.5;
+/// And the richest of each so many neighbours is visited before all others.
+pub(crate) const TOUR_SITES_PER_RICH: usize = 25;
 /// After so many relabels for each junction that its last search reached, its flow searches again.
 pub(crate) const TOUR_RELABELS_PER_JUNCTION: f64 = 0.3;
 /// One counts once more for each so many links of its junction.

@@ -14,9 +14,9 @@ use super::rims::Chain;
 use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
-    PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS, TOUR_LINKS_PER_RELABEL,
-    TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS,
-    WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
+    NESTED_CUT_PRICE, PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS,
+    TOUR_LINKS_PER_RELABEL, TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES,
+    WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -80,6 +80,8 @@ pub(super) struct Flow<'a> {
     /// Where each chain is among the links.
     slots: std::sync::Arc<[u32]>,
     links: Vec<Link>,
+    /// Those of their chains, if there are prizes.
+    sizes: std::sync::Arc<[f32]>,
     states: Vec<State>,
     /// The vertices that can still send flow to the sink, nearest first.
     reached: Vec<Vertex>,
@@ -113,6 +115,9 @@ impl<'a> Flow<'a> {
             let residual = arc.map_or(0, |arc| units(values[arc as usize] + creep));
             Link { tail, arc, residual, flow: 0, twin: slots[chain as usize ^ 1] }
         };
+        let size = |way: &(Vertex, Chain)| {
+            chains.arcs_of(way.1).iter().map(|&arc| digraph.sizes[arc as usize / 2] as f32).sum()
+        };
         let (links, mut states) =
             (ways().map(link).collect(), vec![State::default(); junctions.vertex_count()]);
         states[junctions.root as usize].is_source = true;
@@ -127,6 +132,7 @@ impl<'a> Flow<'a> {
             first,
             slots,
             links,
+            sizes: ways().filter(|_| digraph.with_prizes.is_some()).map(size).collect(),
             states,
             reached,
             search: 0,
@@ -151,19 +157,23 @@ impl<'a> Flow<'a> {
     }
 
     /// The nested cuts that let less than `enough` through. A site has a `surplus` if some of its prize is not yet spent.
-    pub fn serve(&mut self, sink: Vertex, enough: f64, surplus: Option<f64>) -> Vec<Row> {
+    pub fn serve(&mut self, sink: Vertex, enough: f64, mut surplus: Option<f64>) -> Vec<Row> {
         self.open(sink);
         let mut rows = vec![];
         let range = if surplus.is_some() { self.range() } else { usize::MAX };
         let most = if self.skims {
             SKIM_CUTS_PER_SINK
         } else {
-            TOUR_MOST_CUTS_PER_SINK[usize::from(self.chains.are_long())]
+            TOUR_MOST_CUTS_PER_SINK[usize::from(self.chains.are_long() && surplus.is_none())]
         };
         while rows.len() < most && self.fill(enough, range) {
             rows.push(self.cut(sink));
             surplus.into_iter().for_each(|surplus| self.pledge(surplus));
-            self.widen();
+            // Elsewhere an ascent has given each site its nest.
+            if let Some(surplus) = surplus.as_mut().filter(|_| self.chains.are_long()) {
+                *surplus -= NESTED_CUT_PRICE * self.missing() / f64::from(WHOLE) * self.mean_crossing();
+            }
+            self.widen(self.chains.are_long() && surplus.is_some_and(|surplus| surplus > 0.0));
         }
         // A widened arc keeps what its flow needs, so that later sinks do not find the same cut.
         for slot in self.widened.drain(..) {
@@ -269,6 +279,13 @@ impl<'a> Flow<'a> {
         self.reached.iter().flat_map(|&head| self.slots(head)).filter(crosses)
     }
 
+    /// Of their sizes.
+    fn mean_crossing(&self) -> f64 {
+        let (sum, count) =
+            self.crossing().fold((0.0, 0), |(sum, count), slot| (sum + self.sizes[slot], count + 1));
+        f64::from(sum) / f64::from(count.max(1))
+    }
+
     fn cut(&self, sink: Vertex) -> Row {
         let inlets = self.inlets.iter().filter(|inlet| !self.is_reached(inlet.vertex));
         let arcs = self.crossing().map(|slot| self.links[slot].arc).chain(inlets.map(|inlet| inlet.arc));
@@ -290,21 +307,21 @@ impl<'a> Flow<'a> {
             if self.states[link.tail as usize].is_source {
                 continue;
             }
-            let (before, after) = link.arc.map(|arc| self.chains.around(arc)).unwrap_or_default();
-            let size: u64 = before.iter().chain(after).map(|&arc| self.digraph.sizes[arc as usize / 2]).sum();
             self.pledged[slot] += surplus as f32;
-            if self.pledged[slot] > PLEDGE_MARGIN * size as f32 {
+            if self.pledged[slot] > PLEDGE_MARGIN * self.sizes[slot] {
                 (link.residual, self.pledged[slot]) = (link.residual + WHOLE, f32::MIN);
             }
         }
     }
 
-    fn widen(&mut self) {
+    /// Every cut of a site has its prize, so to widen that ends the nest.
+    fn widen(&mut self, keeps_prize: bool) {
         for slot in Vec::from_iter(self.crossing()) {
             self.links[slot].residual += WHOLE;
             self.widened.push(slot);
         }
-        for inlet in self.inlets.iter_mut().filter(|inlet| inlet.arc.is_some()) {
+        let hub = keeps_prize.then_some(self.chains.junctions.root);
+        for inlet in self.inlets.iter_mut().filter(|inlet| inlet.arc.is_some() && Some(inlet.vertex) != hub) {
             let state = &mut self.states[inlet.vertex as usize];
             if state.search != self.search {
                 (inlet.capacity, state.room) = (inlet.capacity + WHOLE, state.room + i64::from(WHOLE));

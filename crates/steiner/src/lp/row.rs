@@ -181,10 +181,10 @@ pub(super) fn tight_at_vertices(
 /// escapes by the next street, round after round.
 pub(super) fn at_plain_junctions(digraph: &Digraph, chains: Option<&Chains>, feeds: bool) -> Vec<Row> {
     // With a reach, the streets that lie on no rim are mostly far from all sites, and may be most of the map.
-    let rims = chains.filter(|chains| chains.are_long());
-    let is_near = |vertex| {
-        rims.is_none_or(|chains| digraph.links(vertex).iter().any(|link| chains.junction(link.0).is_none()))
-    };
+    let mut serves = vec![!chains.is_some_and(Chains::are_long); digraph.vertex_count()];
+    let leaves = digraph.sinks.iter().filter(|&&sink| digraph.is_leaf(sink));
+    leaves.flat_map(|&leaf| digraph.links(leaf)).for_each(|link| serves[link.0 as usize] = true);
+    let is_near = |vertex| digraph.links(vertex).iter().any(|link| serves[link.0 as usize]);
     let is_plain =
         |vertex, _| is_near(vertex) && digraph.incoming(vertex).count() <= PLAIN_JUNCTION_MOST_WAYS;
     at_vertices(digraph, chains, &vec![0.0; digraph.alive.len()], feeds, -0.5, is_plain)

@@ -15,7 +15,7 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::tuning::{
     LEAST_PLEDGE, SKIM_PRIZE_SHARE, SKIM_SINK_SHARE, SPARE_FEWEST_TESTS, SPARE_JUNCTIONS_PER_INLET,
-    SPARE_MOST_PER_CHAIN, SPARE_TESTS_PER_SERVED,
+    SPARE_MOST_PER_CHAIN, SPARE_TESTS_PER_SERVED, TOUR_SITES_PER_RICH,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,17 @@ pub(super) fn walk(digraph: &Digraph, lengths: &[u64]) -> Vec<Vertex> {
 /// idle arc would lead to sinks whose flow has yet to come the long way round.
 pub(super) fn length(value: f64, random: &mut impl Rng) -> u64 {
     (random.random_range(50.0..150.0) / (value + 0.005).powi(2)) as u64
+}
+
+/// Whoever first finds a town cut off gets its cuts, and hides them from the others. A poor site would only be
+/// forgone for them, and a trunk would get its price from one prize in each round.
+fn put_the_rich_first(stops: &mut [Stop]) {
+    let wealth = |stop: &&mut Stop| stop.surplus.map_or(u64::MAX, |surplus| surplus as u64);
+    for richest in stops.chunks_mut(TOUR_SITES_PER_RICH).filter_map(|near| near.iter_mut().max_by_key(wealth))
+    {
+        (richest.rank, richest.source, richest.is_spare) = (0, None, false);
+    }
+    stops.sort_by_key(|stop| stop.rank);
 }
 
 impl Tour<'_> {
@@ -212,6 +223,9 @@ impl Tour<'_> {
         stops.sort_by_key(|stop| stop.rank);
         if digraph.with_prizes.is_some() {
             self.add_surpluses(&mut stops);
+            if chains.are_long() {
+                put_the_rich_first(&mut stops);
+            }
         }
         stops
     }
