@@ -810,6 +810,8 @@ pub(crate) const SUPPORT_SHARE: f64 = 0.3;
 pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
 /// The least difference from the tree that puts a street in a window, before the cuts are in and after.
 pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
+/// All streets that differ by this much are one more window, wherever they lie.
+pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 /// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
 pub(crate) const PATCH_MOST_STREETS: usize = 600;
 /// For each edge of its graph. That pays for a root and a few dives.

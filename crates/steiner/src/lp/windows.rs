@@ -19,6 +19,14 @@ pub(crate) struct Window {
     pub margin: Vec<EdgeId>,
 }
 
+impl Window {
+    pub fn join(mut self, other: Self) -> Self {
+        self.own.extend(other.own);
+        self.margin.extend(other.margin);
+        self
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Extent {
     /// The least difference that counts.

@@ -7,11 +7,13 @@ use super::patchwork::Patchwork;
 use crate::branch::cuts::incumbent::Incumbent;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
-use crate::lp::Extent;
+use crate::heuristic::Tree;
+use crate::lp::{Extent, Window};
 use crate::nested::NewSolver;
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
+    WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -50,34 +52,48 @@ impl Heuristic for Patches {
         false
     }
 
-    fn run(
-        &mut self,
-        Input { graph, relaxation, solver, .. }: Input,
-        held: &mut dyn Incumbent,
-        effort: &mut Effort,
-    ) {
-        let (best, before) = (held.tree(), effort.spent());
+    fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
+        let (Input { graph, relaxation, .. }, best, before) = (input, held.tree(), effort.spent());
         // Presolve needs a graph whose optimum fits.
         if best.cost == TOO_DEAR {
             return;
         }
         self.passes += 1;
-        let tolerance = PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())];
-        let extent = Extent { tolerance, most_streets: PATCH_MOST_STREETS };
-        let mut patchwork =
-            Patchwork::new(graph, &best, relaxation.windows(graph, &best, extent, self.passes));
-        effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
-        let solved = self.solve(&patchwork, solver, effort);
-        let gain = capped_sum(solved.into_iter().map(|(index, laid)| patchwork.put_in(index, laid)));
-        (gain > 0).then(|| patchwork.tree()).flatten().into_iter().for_each(|tree| held.offer(tree));
+        let windows = |tree: &Tree, tolerance| {
+            relaxation.windows(
+                graph,
+                tree,
+                Extent { tolerance, most_streets: PATCH_MOST_STREETS },
+                self.passes,
+            )
+        };
+        let (first, near) =
+            (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
+        let best = self.patch(input, best, near, effort);
+        // The tree may cross a river at one end of the town, and the LP at the other.
+        let (second, far) = (best.cost, windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join));
+        let best = self.patch(input, best, Vec::from_iter(far), effort);
         let work = effort.spent() - before;
-        tracing::trace!(windows = patchwork.count(), work, gain, "patches");
-        self.misses = if gain > 0 { 0 } else { self.misses + 1 };
+        tracing::trace!(work, near = first - second, far = second - best.cost, "patches");
+        self.misses = if best.cost < first { 0 } else { self.misses + 1 };
         self.pause = work.saturating_mul(2u64.saturating_pow(self.misses));
+        held.offer(best);
     }
 }
 
 impl Patches {
+    fn patch(&self, input: Input, tree: Tree, windows: Vec<Window>, effort: &mut Effort) -> Tree {
+        let mut patchwork = Patchwork::new(input.graph, &tree, windows);
+        effort.spend(WORK_PER_VISIT * input.graph.edges().len() as u64);
+        let solved = self.solve(&patchwork, input.solver, effort);
+        let gain = capped_sum(solved.into_iter().map(|(index, laid)| patchwork.put_in(index, laid)));
+        (gain > 0)
+            .then(|| patchwork.tree())
+            .flatten()
+            .filter(|better| better.cost < tree.cost)
+            .unwrap_or(tree)
+    }
+
     /// The best edges that are found for each window, in their order.
     fn solve(
         &self,
