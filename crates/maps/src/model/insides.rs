@@ -183,9 +183,10 @@ impl<'a> Map<'a> {
         };
         let revenues: Vec<(usize, f64)> = budget.map(&sites, revenue).collect::<Result<_, _>>()?;
         let richest = revenues.iter().max_by(|one, other| one.1.total_cmp(&other.1));
-        let gain = richest
-            .and_then(|&(site, _)| self.neighbours(site).first())
-            .map_or(0.0, |next| self.gain(next.0));
+        let Some(&(richest, most)) = richest else { return Ok(HashSet::default()) };
+        let starts = self.neighbours(richest).first().map(|next| next.0).into_iter().chain(self.starts());
+        let gain = starts
+            .fold(0.0, |best, start| if best > MARGIN * most { best } else { self.gain(start).max(best) });
         Ok(revenues
             .into_iter()
             .filter(|&(_, revenue)| MARGIN * revenue >= gain)
@@ -197,10 +198,13 @@ impl<'a> Map<'a> {
     fn has_a_rich_spur(&self) -> bool {
         let worths = self.spurs().shared().map(|spur| spur.sites.iter().map(|&site| self.prize(site)).sum());
         let richest = worths.fold(0.0, f64::max);
-        // Some of the sites may lie on islands.
-        let starts = self.draft.groups.iter().step_by(1 + self.draft.groups.iter().count() / STARTS);
-        let mut starts = starts.filter_map(|site| self.neighbours(site).first());
-        starts.all(|next| MARGIN * richest >= self.gain(next.0))
+        self.starts().all(|start| MARGIN * richest >= self.gain(start))
+    }
+
+    /// Several, since some of the sites may lie on islands.
+    fn starts(&self) -> impl Iterator<Item = usize> {
+        let sites = self.draft.groups.iter().step_by(1 + self.draft.groups.iter().count() / STARTS);
+        sites.filter_map(|site| Some(self.neighbours(site).first()?.0))
     }
 
     /// What the best part of a tree of shortest paths gains.
