@@ -173,7 +173,9 @@ impl<'a> Flow<'a> {
             if let Some(surplus) = surplus.as_mut().filter(|_| self.chains.are_long()) {
                 *surplus -= NESTED_CUT_PRICE * self.missing() / f64::from(WHOLE) * self.mean_crossing();
             }
-            self.widen(self.chains.are_long() && surplus.is_some_and(|surplus| surplus > 0.0));
+            // There is no cut beyond the hub, and a whole tree from there would hide this one from the other sites.
+            let is_last = || self.crossing().any(|slot| self.links[slot].tail == self.chains.junctions.root);
+            self.widen(self.chains.are_long() && surplus.is_some_and(|surplus| surplus > 0.0) && !is_last());
         }
         // A widened arc keeps what its flow needs, so that later sinks do not find the same cut.
         for slot in self.widened.drain(..) {

@@ -13,8 +13,7 @@ use crate::format::disguise::at_most_one_of;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
-use crate::part::Size;
-use crate::tuning::REACH_ROOTING_WORK_PER_EDGE;
+use crate::tuning::{REACH_MOST_REDUCED_EDGES, REACH_ROOTING_WORK_PER_EDGE};
 use proof::format::{Leaf, Rooting};
 use search::Cost;
 use std::cmp::Reverse;
@@ -48,7 +47,7 @@ impl<'a> Unrooted<'a> {
         first.sort_unstable();
         let is_rooted = first.len() == places.len();
         // There it can rule out nothing else.
-        let only_roots = Size::of(graph).is_left_to_the_lp() && !hub.forgoes_many(&tree.edges);
+        let only_roots = has_a_reach(graph, hub) && !hub.forgoes_many(&tree.edges);
         let budget =
             if only_roots { REACH_ROOTING_WORK_PER_EDGE * graph.edges().len() as u64 } else { u64::MAX };
         (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget })
@@ -119,6 +118,16 @@ fn first_places(graph: &Graph, hub: Hub, tree: &Tree, places: &[Neighbour]) -> V
         .max()
         .map_or(links.neighbours(hub.vertex), |(_, site)| graph.neighbours(site));
     ways.iter().map(|link| link.vertex).filter(|&vertex| is_place[vertex as usize]).collect()
+}
+
+/// As [`crate::part::Size::is_left_to_the_lp`], which sees no rim while the hub may hang from each point of it.
+fn has_a_reach(graph: &Graph, hub: Hub) -> bool {
+    let free_ways = |site: Vertex| {
+        let toll = graph.toll(site);
+        graph.neighbours(site).iter().filter(|way| way.cost == toll).count()
+    };
+    graph.edges().len() > REACH_MOST_REDUCED_EDGES
+        && hub.prizes().map(|prize| free_ways(prize.vertex)).sum::<usize>() > 3 * hub.prizes().count()
 }
 
 /// Takes the places away one by one.
