@@ -65,9 +65,5 @@ It is still open after 15 s on four seeds, where 0.3, with its better build, pro
 
 ## Next
 
-- Solve the places of a trial side by side. `open_places` makes one graph of them all.
-- `hexcells` is listed three times: for advice, in its windows, and by the checker, which takes longest. Prices may shorten all three.
-- A second round lists every window, though few prices changed, because a receipt names all the added edges. If it named only the window's own bottlenecks, the others could be kept.
-- Tiles still come before the ordinary presolve. On `cabinets` and on one `bands`, a single tile of advice gives up after its trials grew long, which wastes 3.9 of 6.8 s and 2.0 of 3.9.
-- On `blocks-420` a deep reduction ends a race of 6 billion units, and removes 0.6%. A scout could serve as a veto alone.
+- [Plain maps](plain-maps.md) follows up the tiles, `towers` and `blocks-420`.
 - On `cc6-3nu` with probing, an absurd estimate of a tree let the program over subsets starve a search that lacked only a better tree. The scout's commit has an untimed cure.

@@ -14,6 +14,8 @@ shares of one thread's work on `roads-demanding`, roughly, from its trace. Nothi
 3. **Listing.** Each window [lists its components](full-components.md), and its helper's checker passes that. The result is some edges and a receipt.
 4. The holder solves what is left. A window that proved too narrow is listed again, and so are all if the optimum uses a virtual edge.
 
+[Later](plain-maps.md) the checks became tasks of their own, and most second listings went.
+
 Advice is only advice: a test spoils all of it, and that costs rounds and nothing else. Every peer makes the graph for itself from the file, by the first pass. So a round's draft has only
 the virtual edges and the windows' cells, a few hundred kilobytes, and a successor needs nothing more.
 
