@@ -352,11 +352,9 @@ fn forgotten_jobs_take_no_memory() {
         }
         peak_kib(&fleet, 0)
     };
-    let (before, after) = (churn(50), churn(700));
-    assert!(after < before + 2048, "it leaks, from {before} to {after} KiB");
-    known::may_fail("a-busy-peer-grows-by-a-mebibyte", "it grew", || {
-        assert!(after >> 10 < (before >> 10) + 2, "it grew from {before} to {after} KiB")
-    });
+    // Up to 0.7 MiB are pages of code and threads' heaps, however many jobs there are.
+    let (before, after) = (churn(50), churn(1400));
+    assert!(after < before + 2048, "it grew from {before} to {after} KiB");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::setup::options;
-use crate::world::{Damage, Partition};
+use crate::world::{Damage, Partition, Sighting};
 use protocol::{JobId, Key, Reply, Request, Site, Status, Time, inspect};
 use search::Cost;
 use std::time::Duration;
@@ -391,5 +391,30 @@ fn two_keepers_that_have_moved_are_taken_in_though_their_first_meeting_was_cut_s
             fleet.heal_for(together);
         }
         trial.is_soon_readable_everywhere();
+    }
+}
+
+#[test]
+fn a_site_that_is_wiped_on_slow_disks_soon_answers_beside_other_clients() {
+    let mut trial = Trial::begin(fleet(3));
+    // A write is two syncs, of 0.8 s on average.
+    trial.fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::from_millis(3200));
+    for site in [[0, 1, 2], [6, 7, 8], [3, 4, 5]] {
+        trial.lose(&site);
+        let (Trial { fleet, job, .. }, mut refusing) = (&mut trial, site.to_vec());
+        fleet.wait(2.0);
+        for second in 0..45 {
+            fleet.log.clear();
+            // Opening an empty disk takes each of them three to five seconds.
+            site.iter().zip(3..).filter(|it| it.1 == second).for_each(|(&one, _)| fleet.world.boot(one));
+            for machine in Vec::from_iter(fleet.world.live()) {
+                let read = Request::Status { job: *job, seen: None };
+                fleet.world.tell(machine, protocol::Event::Request(fleet.world.now().as_secs(), read));
+            }
+            fleet.wait(1.0);
+            let is_shown = |seen: &Sighting| matches!(seen, Sighting::Replied(_, Reply::Job(_)));
+            refusing.retain(|one| !fleet.log.iter().any(|(_, at, seen)| at == one && is_shown(seen)));
+            assert!(refusing.is_empty() || second < 14, "{refusing:?}");
+        }
     }
 }

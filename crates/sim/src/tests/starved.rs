@@ -100,14 +100,17 @@ fn those_who_fell_silent_only_with_the_quorum_get_the_whole_grace_after_it() {
     assert!(!has_weight_moved(&fleet));
 }
 
-/// Each peer in turn stands still for up to so many milliseconds, and runs for up to so many.
-fn move_the_weight_within(seconds: u64, still: u64, running: u64) {
-    let (mut dice, (mut trial, left)) = (Dice::new(still + running), bare_majority());
+/// Each peer in turn stands still for up to so many milliseconds, and runs for up to so many. Returns how many seconds
+/// the weight takes to move, and how many rounds beyond 15 s. A round lasts until each peer has run.
+fn move_the_weight_within(seconds: u64, still: u64, running: u64, draw: u64) -> (f64, usize) {
+    let (mut dice, (mut trial, left)) = (Dice::new(still + running + draw), bare_majority());
     let fleet = &mut trial.fleet;
-    let (deadline, mut turns) = (fleet.world.now() + Duration::from_secs(seconds), [Duration::ZERO; 5]);
+    let (began, mut turns) = (fleet.world.now(), [Duration::ZERO; 5]);
+    let (mut rounds, mut yet_to_run) = (0, Vec::new());
     while !has_weight_moved(fleet) {
         let now = fleet.world.now();
-        assert!(now < deadline, "too late, with stalls of up to {still} ms and {running} between them");
+        let is_in_time = now < began + Duration::from_secs(seconds);
+        assert!(is_in_time, "too late, with stalls of up to {still} ms and {running} between them");
         for (&machine, turn) in left.iter().zip(&mut turns).filter(|(_, turn)| **turn <= now) {
             let resumes = fleet.world.is_paused(machine);
             if resumes {
@@ -117,22 +120,38 @@ fn move_the_weight_within(seconds: u64, still: u64, running: u64) {
             }
             *turn = now + dice.up_to(Duration::from_millis(if resumes { running } else { still }));
         }
+        if yet_to_run.is_empty() && now >= began + Duration::from_secs(15) {
+            (rounds, yet_to_run) = (rounds + 1, left.clone());
+        }
+        yet_to_run.retain(|&machine| fleet.world.is_paused(machine));
         fleet.wait(0.1);
     }
+    ((fleet.world.now() - began).as_secs_f64(), rounds)
 }
 
 #[test]
 fn the_weight_moves_though_every_peer_keeps_standing_still() {
     for (still, running) in [(2600, 300), (2600, 3000), (4000, 6000)] {
-        move_the_weight_within(150, still, running);
+        move_the_weight_within(150, still, running, 0);
     }
 }
 
 #[test]
 fn it_does_so_within_15_seconds() {
-    known::may_fail("starved-peers-refuse-for-too-long", "too late", || {
-        move_the_weight_within(15, 2600, 300)
+    known::fails("starved-peers-refuse-for-too-long", "too late", || {
+        (0..20).for_each(|draw| _ = move_the_weight_within(15, 2600, 300, draw))
     });
+}
+
+#[test]
+fn beyond_those_it_only_waits_for_the_peers_to_run() {
+    for still in [100, 600, 2600] {
+        let all = Vec::from_iter((0..20).map(|draw| move_the_weight_within(150, still, 300, draw)));
+        println!("{still} ms: {all:.1?}");
+        // Noticing the loss and syncing the seal take one each. Two rounds of probes, the seal and the fill take two each.
+        let most = if still <= 100 { 0 } else { 10 };
+        assert!(all.iter().all(|&(_, rounds)| rounds <= most));
+    }
 }
 
 /// Two keepers of a site of 18 are lost after so many seconds, and return. Says who keeps it meanwhile, and who then.
