@@ -360,6 +360,8 @@ pub const PASS_WINDOW: usize = 3 * PASS_PAGE;
 pub const GOSSIP_TO_PARENTS: (usize, u32) = (40_000, 1);
 /// The same between sites: a third of a Mbit/s.
 pub const GOSSIP_ABROAD: (usize, u32) = (40_000, 2);
+/// That rest ends once a search has only this share of the holders that it had. One site of three that runs dry is enough.
+pub const SHRUNKEN_SEARCH: f64 = 0.75;
 /// A gateway has many children, so each gets less. The rest stays within half a lease.
 pub const GOSSIP_TO_CHILDREN: (usize, u32) = (25_000, 3);
 /// Leaves are most of the fleet, and need only the totals.
@@ -441,6 +443,8 @@ pub const MOST_QUEUED: usize = 50_000;
 pub const MOST_WAITING_THIEVES: usize = 64;
 /// A presolve that has changed hands so often waits for the beat before it is pushed on. The fleet is then likely full.
 pub const MOST_PLACEMENTS: u32 = 5;
+/// A packed file beyond this takes its first peer tens of milliseconds to read, and reading comes before solving.
+pub const LARGE_FILE_BYTES: u32 = 128 << 10;
 /// A peer with less than this share of another's memory is smaller. Machines of one kind differ a little.
 pub const SMALLER_PEER: f64 = 0.9;
 /// Gifts that wait for their job or their plan. Any more are dropped, and so become orphans.

@@ -46,7 +46,7 @@ impl Schedule {
     pub fn start(&mut self, job: &mut Job, part: Option<u32>, out: &Outbox) {
         match part {
             Some(_) => self.pool.queue.push(job, Subtree { part, ..Subtree::default() }, 0, out),
-            None => self.placement.on_arrival(job, 0, &mut self.pool, out),
+            None => self.placement.on_submission(job, &mut self.pool, out),
         }
     }
 

@@ -13,7 +13,7 @@ use crate::base::epochs::Epochs;
 use crate::base::holder::Holder;
 use crate::base::message::{Body, Placed, Subtree, Taken};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::MOST_PLACEMENTS;
+use crate::base::tuning::{LARGE_FILE_BYTES, MOST_PLACEMENTS};
 use crate::overlay::Overlay;
 use crate::spread::summary;
 use crate::truth::{Job, Jobs};
@@ -27,6 +27,9 @@ pub struct Placement {
     unanswered: BTreeMap<JobId, Sent>,
     /// Peers that have passed a presolve on to this one, or have not taken one, and until when they get none.
     shunned: BTreeMap<PeerId, Time>,
+    /// The last large file that a client brought, and when. Two in a row are a batch, which keeps this peer reading.
+    last_upload: Option<(JobId, Time)>,
+    reads_until: Time,
 }
 
 struct Sent {
@@ -45,7 +48,18 @@ struct Machine {
 }
 
 impl Placement {
-    pub fn on_arrival(&mut self, job: &mut Job, generation: u32, pool: &mut Pool, out: &Outbox) {
+    pub fn on_submission(&mut self, job: &mut Job, pool: &mut Pool, out: &Outbox) {
+        if job.spec.file.length > LARGE_FILE_BYTES
+            && let Some((last, at)) = self.last_upload.replace((job.id, out.now()))
+            && out.since(at) < out.timing.slice()
+        {
+            self.reads_until = out.now() + out.timing.slice();
+            pool.to_place.insert(last);
+        }
+        self.on_arrival(job, 0, pool, out);
+    }
+
+    fn on_arrival(&mut self, job: &mut Job, generation: u32, pool: &mut Pool, out: &Outbox) {
         pool.queue.push(job, Subtree::default(), generation, out);
         job.hints.hurry();
         pool.to_place.extend((generation < MOST_PLACEMENTS).then_some(job.id));
@@ -101,6 +115,7 @@ impl Placement {
             due.extend(jobs.running().map(|job| job.id));
         }
         let each_has_a_machine = !due.is_empty() && jobs.running().count() <= overlay.roster.len();
+        let is_reading = out.now() < self.reads_until;
         let is_free_to_go = |job: &&Job| {
             let waits = pool.queue.len_of(job.id) > 0 && pool.workers_on(job.id) == 0;
             is_unplanned(job)
@@ -108,6 +123,7 @@ impl Placement {
                     !pool.is_kept_from_thieves(job, out)
                 } else {
                     pool.could_move(job, each_has_a_machine, out)
+                        || (is_reading && pool.has_just_begun(job, out))
                 }
         };
         let mut due = Vec::from_iter(due.into_iter().filter_map(|job| jobs.get(job)).filter(is_free_to_go));
@@ -124,11 +140,14 @@ impl Placement {
         let mut machines = self.machines(jobs, epochs, overlay, out);
         for id in due {
             let Some(job) = jobs.wake(id) else { continue };
-            let (threads, is_running) = (out.threads(), pool.could_move(job, each_has_a_machine, out));
+            let (threads, is_running) = (out.threads(), pool.workers_on(id) > 0);
             let is_better = |one: &&mut Machine| {
-                let is_idle = one.is_idle && one.presolves == 0 && one.threads * held > threads;
-                (threads == 0 || one.presolves * threads < (held - 1) * one.threads)
-                    && (is_idle || !is_running)
+                let is_idle = one.is_idle && one.presolves == 0;
+                let has_fewer = (threads == 0 || one.presolves * threads < (held - 1) * one.threads)
+                    && (!is_running || (is_idle && one.threads * held > threads));
+                let is_calmer =
+                    is_idle && !one.has_duties && !out.is_abroad(one.peer) && one.threads >= threads;
+                (has_fewer || (is_reading && is_calmer))
                     && overlay.roster.get(one.peer).is_some_and(|member| job.fit.suits(member.capacity()))
             };
             // The bits of floats that are not negative are in their order.

@@ -9,7 +9,9 @@ use super::excerpts;
 use crate::base::holder::WireLease;
 use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS};
+use crate::base::tuning::{
+    GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS, SHRUNKEN_SEARCH,
+};
 use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
 use crate::{Digest, JobId, PeerId, Time};
@@ -29,6 +31,24 @@ struct Cadence {
     rested: [Time; AUDIENCES.len()],
     /// Whether to send as soon as rested, or only with the next beat.
     hurry: [bool; AUDIENCES.len()],
+    /// How many peers held work when it was last sent abroad, and when they are next counted.
+    holders: usize,
+    next_count: Time,
+}
+
+impl Cadence {
+    /// A search's end must not wait out the rest after a large ledger. The ledgers shrink with the holders, so all
+    /// that go sooner come to a few whole ones.
+    fn end_rest_if_shrinking(&mut self, job: &mut Job, out: &mut Outbox) {
+        let rested = &mut self.rested[Audience::Abroad as usize];
+        if out.now() < *rested && out.is_due(self.next_count) {
+            self.next_count = out.timer(out.timing.gossip_slack());
+            drop_finished_claims(job);
+            if (job.holders(out) as f64) < SHRUNKEN_SEARCH * self.holders as f64 {
+                *rested = out.now();
+            }
+        }
+    }
 }
 
 impl Gossip {
@@ -74,6 +94,9 @@ impl Gossip {
         let (running, mut batch, mut peers) = (jobs.running().count(), Vec::new(), None);
         jobs.for_each_running(|job| {
             let cadence = self.0.entry(job.id).or_default();
+            if audience == Audience::Abroad {
+                cadence.end_rest_if_shrinking(job, out);
+            }
             let (rested, hurry) =
                 (&mut cadence.rested[audience as usize], &mut cadence.hurry[audience as usize]);
             let beat_is_near = on_beat && *rested <= out.now() + out.timing.gossip_slack();
@@ -93,6 +116,10 @@ impl Gossip {
                 *rested =
                     out.now() + out.timing.beat.mul_f64(beats.min(longest.into())).max(out.timing.moment());
                 batch.push(gossip);
+            }
+            if audience == Audience::Abroad {
+                (cadence.holders, cadence.next_count) =
+                    (job.holders(out), out.now() + out.timing.gossip_slack());
             }
         });
         if let Some(peers) = peers.filter(|_| !batch.is_empty()) {
@@ -180,9 +207,7 @@ fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbo
     if audience == Audience::Parents {
         return take_news(job, if overlay.is_leaf() { Scope::Paths } else { Scope::News }, out);
     }
-    for (part, ledger) in (0..).zip(job.plans.search().into_iter().flat_map(Search::ledgers)) {
-        job.hints.claims_mut(Some(part)).into_iter().for_each(|claims| claims.drop_unwanted(ledger.trie()));
-    }
+    drop_finished_claims(job);
     if audience == Audience::Leaves {
         let scope = Scope::Sample(excerpts::totals(job, out));
         let presolve_claims = presolve_claims(job, out);
@@ -195,6 +220,12 @@ fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbo
         search.set_encoded_bytes(tries + solutions, out);
     }
     gossip
+}
+
+fn drop_finished_claims(job: &mut Job) {
+    for (part, ledger) in (0..).zip(job.plans.search().into_iter().flat_map(Search::ledgers)) {
+        job.hints.claims_mut(Some(part)).into_iter().for_each(|claims| claims.drop_unwanted(ledger.trie()));
+    }
 }
 
 fn blank(job: &Job, scope: Scope) -> JobGossip {

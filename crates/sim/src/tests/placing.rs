@@ -138,3 +138,14 @@ fn keepers_and_gateways_get_a_presolve_last() {
     let busy = busy(&fleet);
     assert!(fleet.world.keepers().iter().chain(&site[..2]).all(|&machine| busy[machine] == 0));
 }
+
+#[test]
+fn a_lone_job_stays_where_it_was_read_but_the_peer_that_reads_a_batch_keeps_none() {
+    let (mut fleet, ticket) = fleet(20, 8, 3, 500_000, 1);
+    let first = first_site(&fleet)[2];
+    for (number, kept) in [1, 0, 0].into_iter().enumerate() {
+        fleet.submit_with(ticket.clone(), first, number..number + 1);
+        fleet.wait(0.3);
+        assert_eq!((busy(&fleet)[first], busy(&fleet).iter().sum()), (kept, number + 1));
+    }
+}

@@ -185,7 +185,7 @@ fn so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short() {
         fleet.answer_for(job).elapsed > Duration::from_secs(3)
     };
     let late = (0..100).filter(is_late).count();
-    known::fails("an-easy-job-meets-a-shortage", "it is late", || assert_eq!(late, 0, "it is late"));
+    assert_eq!(late, 0, "it is late");
 }
 
 #[test]
@@ -546,4 +546,14 @@ fn an_easy_job_passes_another_users_batch_wherever_it_stands_in_it() {
     let jobs =
         Vec::from_iter((0..41).map(|it| fleet.add_with(it, JobOptions { name: name(it), ..options(it) })));
     fleet.assert_proved_within(1.5, &[jobs[20]]);
+}
+
+#[test]
+fn a_small_job_does_not_wait_for_what_far_larger_ones_are_owed() {
+    let large = (0..3).map(|_| presolving(10_000, 100_000));
+    let mut fleet = lone_peer(1, large.chain((0..6).map(|_| job(1, 0))).collect());
+    (0..3).for_each(|it| _ = fleet.add_with(it, JobOptions { priority: 8, ..options(it) }));
+    fleet.wait(30.0);
+    let small = Vec::from_iter((3..9).map(|subject| fleet.add(subject, SMALL_FILE)));
+    fleet.assert_proved_within(3.0, &small);
 }

@@ -161,12 +161,16 @@ impl Pool {
                 || (has_a_machine && service.undrafted <= out.timing.long_presolve())
                 || threads * THREADS_PER_RESTART <= out.threads()
         };
-        service.total >= out.timing.slice()
+        shares::is_tried(job, out)
             && self.workers.any(|slot| {
                 slot.job == job.id
                     && slot.is_active()
                     && matches!(slot.task, Task::Presolve { means, .. } if is_worth_it(means.threads))
             })
+    }
+
+    pub fn has_just_begun(&self, job: &Job, out: &Outbox) -> bool {
+        !shares::is_tried(job, out) && self.holds(job.id)
     }
 
     /// Ends the job's presolve here, and queues it.

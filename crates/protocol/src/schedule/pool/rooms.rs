@@ -6,7 +6,7 @@
 //! whether that was too much.
 
 use super::fair_queue::{FairQueue, Place};
-use super::shares::{is_new, shares};
+use super::shares::{is_new, is_tried, shares};
 use super::workers::{Slot, State};
 use super::{Pool, Rooms};
 use crate::base::outbox::Outbox;
@@ -61,10 +61,6 @@ enum Right {
     Queued(Place),
     /// Most jobs end in their trial, and are not worth closing a search for.
     IfOneIsFree(Place),
-}
-
-fn is_tried(job: &Job, out: &Outbox) -> bool {
-    job.hints.service.total >= out.timing.slice()
 }
 
 impl Pool {

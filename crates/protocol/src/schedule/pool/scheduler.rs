@@ -5,7 +5,7 @@
 
 use super::Pool;
 use super::fair_queue::Place;
-use super::shares::{is_new, shares};
+use super::shares::{is_new, is_tried, shares};
 use super::suspects::Way;
 use super::task::{Searching, Task};
 use super::workers::{Slot, State};
@@ -28,6 +28,10 @@ fn turn(job: &Job, out: &Outbox) -> Duration {
     if is_new(job, out) { out.timing.short_slice() } else { out.timing.slice() }
 }
 
+fn is_far_larger(one: &Job, other: &Job) -> bool {
+    one.spec.file.length / FAR_LARGER_FILE > other.spec.file.length
+}
+
 /// The order of the jobs.
 impl Pool {
     /// Books the workers' time up to now.
@@ -47,7 +51,13 @@ impl Pool {
         };
         let able = jobs.running().filter(|job| job.is_ready() && has_work(job)).collect();
         let shut_out = Vec::from_iter(jobs.running().filter(|job| job.fit.admission == Admission::Waiting));
-        self.turns.line_up(shares(able, &shut_out, out), out.timing.slice());
+        let mut shares = shares(able, &shut_out, out);
+        // Others wait for the place of a job on trial, so it keeps up with any.
+        let largest = shares.iter().map(|&(_, share)| share).fold(0.0, f64::max);
+        let is_on_trial =
+            |job: &Job| job.is_in_work() && !is_tried(job, out) && !self.rooms.tenants.contains_key(&job.id);
+        shares.iter_mut().filter(|it| jobs.get(it.0).is_some_and(is_on_trial)).for_each(|it| it.1 = largest);
+        self.turns.line_up(shares, out.timing.slice());
     }
 
     /// Of the job, if it had so many workers.
@@ -152,8 +162,11 @@ impl Pool {
             return has_thread;
         }
         let place = self.place(job, own + 1, out);
-        let behind = served.iter().take_while(|(Reverse(other), _)| *other > place);
-        for other in behind.filter_map(|&(_, other)| jobs.get(other)).filter(|other| other.id != job.id) {
+        // For its first slice a job takes every other short turn from a far larger one, whatever that is owed.
+        let may_pass = |other: &Job| has_thread && !is_tried(job, out) && is_far_larger(other, job);
+        let gives_way =
+            |&(Reverse(last), other): &_| jobs.get(other).filter(|it| last > place || may_pass(it));
+        for other in Vec::from_iter(served.iter().filter_map(gives_way).filter(|other| other.id != job.id)) {
             let turn = turn(job, out).min(turn(other, out));
             let is_able = |slot: &Slot| {
                 slot.job == other.id && slot.is_active() && (free == 0 || !slot.task.is_planner())
@@ -170,9 +183,9 @@ impl Pool {
     /// A worker that is slow to yield runs on beside its successor, but only a few may. A step takes time by the size of
     /// its file, so those of far larger files do not count, and no job waits much longer than it would itself take.
     fn has_thread_for(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> bool {
-        let is_far_larger = |other: &Job| other.spec.file.length / FAR_LARGER_FILE > job.spec.file.length;
-        let counted =
-            self.workers.count(|slot| slot.is_active() || !jobs.get(slot.job).is_some_and(is_far_larger));
+        let counted = self
+            .workers
+            .count(|slot| slot.is_active() || !jobs.get(slot.job).is_some_and(|it| is_far_larger(it, job)));
         counted < self.throttle.most_workers(out)
             && self.workers.len() < self.throttle.limit().unwrap_or(out.config().most_workers())
     }

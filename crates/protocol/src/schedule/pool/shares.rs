@@ -14,6 +14,10 @@ pub fn is_new(job: &Job, out: &Outbox) -> bool {
     job.hints.service.total < out.timing.head_start()
 }
 
+pub fn is_tried(job: &Job, out: &Outbox) -> bool {
+    job.hints.service.total >= out.timing.slice()
+}
+
 /// Sets each running job's [weight](Job::weight).
 pub fn weigh(jobs: &mut Jobs, out: &Outbox) {
     let by_priority = |job: &Job| 2f64.powi(job.priority().into());
