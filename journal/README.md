@@ -45,6 +45,7 @@ Read these five first:
 | [asking-a-quorum](asking-a-quorum.md) | One header for every question to the keepers, and polls that outlast a change of them |
 | [short-waits](short-waits.md) | Jobs are pushed to idle machines, a dead link is gone round, and what a small job still waits for |
 | [fair-queue](fair-queue.md) | One weighted fair queue for threads and memory, and a machine of its own for a long job |
+| [a-machine-for-each-job](a-machine-for-each-job.md) | Why jobs of a batch doubled up, when two part, a small job among large ones, and the tail of a search |
 | [standby](standby.md) | What racers and challengers still bought, and the one second copy that replaced them |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [packed-files](packed-files.md) | Files cross the links as predicted columns, at 40% of zstd, and what did not help a larger fleet |

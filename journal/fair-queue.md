@@ -32,7 +32,7 @@ A presolve ends its step before it yields, which can take seconds. Stopping its 
 The express worker let one file of up to 16 KiB pass. Now a job ignores lingering workers whose files are eight times its own, up to six in all, so a city passes a region as a toy passes a city.
 
 **That starts it at once, but does not prove it at once.** `bands-moderate` takes 0.3 s alone. Sent with five large maps to one real peer of one thread, on a busy machine, it took 3.7, 4.3, 9.3 and 4.5 s before, and 6.7, 1.7, 7.6 and 1.3 s now.
-The slow runs were not traced. It shares its core with the workers that linger and with parsing, which has the higher priority, so look there first.
+[That was traced later](a-machine-for-each-job.md#a-small-job-among-large-ones).
 
 ## Machines of eight cores
 

@@ -376,3 +376,10 @@ By a reviewer who wrote none of these changes.
 | The forest against Kruskal's | Stricter. It now demands the order too |
 
 Several expected failures became plain assertions with the same limits. `forgotten_jobs_take_no_memory` was one of them for a while, and is back as it was. One expected failure is new: [an easy job that meets a shortage](bugs/an-easy-job-meets-a-shortage.md).
+
+Two tests that were allowed to fail now and then were replaced later. **Nobody else has read these yet.**
+
+| Replaced | Was it wrong? | As strict? |
+|---|---|---|
+| `forgotten_jobs_take_no_memory` allows 2,048 KiB for 1,400 jobs, and not 1,024 to 2,048 for 700 | Yes. [Over half of the growth does not depend on the jobs](bugs/a-busy-peer-grows-by-a-mebibyte.md) | Its rate is the old one's tightest. Beside 600 KiB of such growth it always fails at 1.03 KiB a job. The old one always failed at 2.07, and now and then from 0.61 |
+| `it_does_so_within_15_seconds` is expected to fail every time, over 20 draws | Yes. [No system that keeps the grace of 12 s can always pass it](bugs/starved-peers-refuse-for-too-long.md) | The scene, the limit and the first draw are the same. A new test that must pass limits the rounds beyond those 15 s |

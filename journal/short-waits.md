@@ -81,4 +81,4 @@ One guess was that paced workers wake late on busy cores, since they make up onl
 - **Presolves are slow to yield.** Before probing, 594 yields took a median of 0.95 s, 4.6 s at the 90th percentile and 11 s at the 99th. A job too large for the express worker waits for that.
 - A presolve still counts as one thread, and gains none. Rescued presolves gather at the gateway once every machine has one for each thread.
 - The protocol's thread took 8 to 10% of a core for each peer. It was not profiled.
-- [Starved peers](bugs/starved-peers-refuse-for-too-long.md) stay open: that test stops whole processes, which no niceness helps.
+- [Starved peers](bugs/starved-peers-refuse-for-too-long.md) still refuse for too long: that test stops whole processes, which no niceness helps.

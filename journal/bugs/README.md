@@ -286,17 +286,15 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [On a busy machine, a peer grows by more than its test allows](a-busy-peer-grows-by-a-mebibyte.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
-| [On slow disks, a wiped site can refuse for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
-| [An easy job that comes just as memory runs short now and then takes over 3 s](an-easy-job-meets-a-shortage.md) | Open |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Open |
+| [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
@@ -313,6 +311,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
+| [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
@@ -338,7 +337,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
+| [On slow disks, a wiped site refused for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
+| [An easy job that came just as memory ran short now and then took over 3 s](an-easy-job-meets-a-shortage.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |

@@ -1,6 +1,6 @@
-# On a busy machine, a peer grows by more than its test allows
+# On a busy machine, a peer grew by more than its test allowed
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** `forgotten_jobs_take_no_memory` failed once, on a busy machine: over 700 jobs the peak "grew from 24 to 26 MiB". It cuts both peaks down to whole mebibytes, so that is between 1 and 3 MiB.
 
@@ -20,8 +20,11 @@ what the parse has freed. A new thread for the disk takes such a heap over for g
 
 The last was not taken: the protocol's thread would then wait for a heap's lock while a solver's thread, at a low priority, held it.
 
-**Test.** The first assertion, unchanged, which may fail. [The leak that it was written for](forgotten-jobs-fill-the-memory.md) takes 3,908.
+What is left is the test's fault: it counted what a peer takes once as if each job took it. Three more replays grew by 984 to 1,108 KiB. Of that 304 to 320 were pages of the program's own file, 280 to 370 were other threads' heaps and stacks, and only 404 to 416 were on the protocol's heap.
+
+**Test.** It now allows 2,048 KiB for 1,400 jobs. That is 1,024 for 700, the least that the old one allowed. [The leak that it was written for](forgotten-jobs-fill-the-memory.md) takes 3,908 for 700.
 
 **Cost.** None. It saves starting a thread for each file.
 
 **Tried.** To replace the assertion with the new one, and call the rounding the cause. Its reviewer refused that, since it is looser.
+Deletions that wait for one thread, so that the disk starts fewer. Threads were still started, and the protocol's heap grew by 524 KiB.

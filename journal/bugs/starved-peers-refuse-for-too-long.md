@@ -1,6 +1,6 @@
 # Peers that are starved of CPU refuse for too long
 
-Class 5. Open.
+Class 5. Cannot be fixed.
 
 **Seen.** After a blackout of 30 peers on one core, where a client at each peer submits until it is served, the last one can wait over 15 s. With assertions on, on a very busy machine, it did so in 16 of 38 blackouts, mostly for 16 to 21 s.
 That is the scene of [`a-remembered-seed-is-not-dialled`](a-remembered-seed-is-not-dialled.md). So built, 18 peers on one core also broke P20 and P27 in `slow-disks`, with seed 915005071.
@@ -21,7 +21,8 @@ A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and t
 
 **Fix.** None. No limit in seconds can hold however seldom a quorum runs, since no timeout may stand in for it (rule 9). Faster code would move the point at which it breaks.
 
-**Test.** `it_does_so_within_15_seconds` in `sim/src/tests/starved.rs`, which is expected to fail. The one before it demands that the change does come.
+**Test.** `it_does_so_within_15_seconds` in `sim/src/tests/starved.rs`, which is expected to fail, on one of 20 draws at least. The one before it demands that the change does come.
+The one after it counts **rounds**, in each of which every peer has run once. Beyond the 15 s the change may take ten, one for each message in its chain. It takes none with stalls of up to 0.1 s, up to 2 with 0.6 s, and 2 to 8 with 2.6 s.
 
 **Tried.** A link that holds back the copies of a message until the first is acknowledged. The last client still waited over 15 s in 6 of 38 blackouts, and in 2 of 6 beside a build without it, which did in 3 of 7.
 That is too little for what it risks: a probe would wait behind a lost packet or a dead connection.

@@ -86,4 +86,4 @@ At 7ba9e539 the job failed with an index out of bounds, and with the code of f4f
 On another machine f4ffa437 proved `i640-211` and `i640-334` in 8.3 and 9.1 s, and 0.3 in 8.6 and 8.5, once each. An earlier build without link-time optimisation took 18.8 and 14.1 s, for about as many nodes.
 So we suspect the compiled inner loop, and not the search. That was not traced.
 
-For a job of a batch that failed, `bench` quoted the command's last line as the reason, which was another job's. That is not mended.
+For a job of a batch that failed, `bench` quoted the command's last line as the reason, which was another job's. It now quotes the answer's own.
