@@ -47,3 +47,9 @@ Five circles were real, and needed a change of design.
 | An argument has regions, whose cases have arguments | A region lists its cases, and the argument checks them |
 | An epoch asked the outbox for the number of sites, and the outbox sends epochs | It takes the settings |
 | In `peer/network`, sending dials, a new connection receives, and admitting a message may send one | A link and the admission have their own state, and are handed a closure to dial or to nudge. Moving `Network`'s fields to another file would have passed the test and changed nothing |
+
+## `maps`
+
+It had 164, and nearly all its folders lay on one circle. Most were a `mod.rs` that held what its files share. The rest ran through the legend, which holds a site and a recipe,
+while readers and tariffs took small things from it: a line's role, a finding, and the marks of a plan's own features. Those moved down to the stage that first needs them.
+`roads/` had priced lines, joined them, numbered the graph and run the import. It is now `price/`, `roads/`, `model/` and `import/`.
