@@ -138,7 +138,9 @@ impl Tiling {
             }
             Stage::Answered => return Ok(self.conclude_round(original, context)),
             Stage::Checking(last) => {
-                let Some((numbers, batch)) = &mut self.checks else { return Ok(Turn::GaveUp) };
+                let Some((numbers, batch)) = &mut self.checks else {
+                    return Ok(std::mem::replace(last, Turn::Paused));
+                };
                 let Some(outputs) = batch.advance(run, &|| context.interrupted())? else {
                     return Ok(Turn::Paused);
                 };
@@ -189,8 +191,8 @@ impl Tiling {
     /// A check that was posted before goes on, or keeps its output. One whose sheet is gone is withdrawn.
     fn post_checks(&mut self, context: &dyn Context) {
         let check = |number| Some((number, self.sheets[usize::from(number)].as_ref()?.check.clone()?));
-        let (numbers, checks) = self.dearest_first().filter_map(check).unzip();
-        self.checks = Some((numbers, context.board().post(checks)));
+        let (numbers, checks): (_, Vec<_>) = self.dearest_first().filter_map(check).unzip();
+        self.checks = (!checks.is_empty()).then(|| (numbers, context.board().post(checks)));
     }
 
     fn add_receipts(&mut self, mut last: Turn, outputs: Vec<(u8, Output)>) -> Result<Turn, Failure> {
