@@ -2,42 +2,79 @@
 //!
 //! Each side charges the arcs in its own way, for the trees with or without one vertex. Any tree is on one side, so it
 //! costs at least the lesser bound, plus the lesser reduced cost of each of its arcs.
+//!
+//! A side changes the node and the costs in place, and is then taken back. So it costs only what it touches.
 
-use super::node::{Entries, Node};
 use super::problem::Scaled;
-use crate::Vertex;
+use std::ops::{Index, IndexMut};
 
-/// Each level holds a copy of the node and of its prices.
-pub(super) const MOST_DEPTH: u32 = 8;
+/// Each level may hold a copy of every reduced cost.
+pub(super) const MOST_DEPTH: u8 = 16;
 
 /// The reduced cost of an arc that no side leaves open. No tree has it, so any would do.
 const OUT_OF_REACH: Scaled = 1 << 100;
 
-/// The node's trees with the vertex, or without it.
-pub(super) fn side(node: &Node, entries: &Entries, vertex: Vertex, is_inside: bool) -> Node {
-    let mut side = node.clone();
-    side.is_required[vertex as usize] |= is_inside;
-    for (arc, _) in entries.of(vertex).filter(|_| !is_inside) {
-        (side.is_open[arc], side.is_open[arc ^ 1]) = (false, false);
-    }
-    side
+/// Some arcs, each once, with a reduced cost.
+pub(super) type Changes = Vec<(usize, Scaled)>;
+
+/// The reduced costs, and what they were before each side that has begun.
+pub(super) struct Reduced {
+    pub costs: Vec<Scaled>,
+    /// For each of those sides, the arcs that it has changed. Each arc also knows the depth of the last that has.
+    before: Vec<Vec<(usize, u8, Scaled)>>,
+    depths: Vec<u8>,
 }
 
-/// The least of the sides so far.
-pub(super) struct Least {
-    pub bound: Scaled,
-    pub reduced: Vec<Scaled>,
+impl Index<usize> for Reduced {
+    type Output = Scaled;
+
+    fn index(&self, arc: usize) -> &Scaled {
+        &self.costs[arc]
+    }
 }
 
-impl Least {
-    pub fn new(node: &Node) -> Self {
-        Self { bound: Scaled::MAX, reduced: vec![OUT_OF_REACH; node.is_open.len()] }
+impl IndexMut<usize> for Reduced {
+    #[inline]
+    fn index_mut(&mut self, arc: usize) -> &mut Scaled {
+        let depth = self.depth();
+        if let Some(before) = self.before.last_mut().filter(|_| self.depths[arc] != depth) {
+            before.push((arc, std::mem::replace(&mut self.depths[arc], depth), self.costs[arc]));
+        }
+        &mut self.costs[arc]
+    }
+}
+
+impl Reduced {
+    pub fn new(costs: Vec<Scaled>) -> Self {
+        Self { costs, before: Vec::new(), depths: Vec::new() }
     }
 
-    pub fn add(&mut self, side: &Node, bound: Scaled, reduced: &[Scaled]) {
-        self.bound = self.bound.min(bound);
-        for arc in (0..reduced.len()).filter(|&arc| side.is_open[arc]) {
-            self.reduced[arc] = self.reduced[arc].min(reduced[arc]);
+    #[inline]
+    pub fn depth(&self) -> u8 {
+        self.before.len() as u8
+    }
+
+    pub fn begin_side(&mut self) {
+        self.depths.resize(self.costs.len(), 0);
+        self.before.push(Vec::new());
+    }
+
+    /// Takes back what the side has changed, and returns that. None of its trees has a `closed` arc.
+    pub fn end_side(&mut self, closed: &[usize]) -> Changes {
+        closed.iter().for_each(|&arc| self[arc] = OUT_OF_REACH);
+        let take_back = |(arc, depth, cost)| {
+            self.depths[arc] = depth;
+            (arc, std::mem::replace(&mut self.costs[arc], cost))
+        };
+        self.before.pop().into_iter().flatten().map(take_back).collect()
+    }
+
+    /// An arc that only one side has changed is as it was on the other.
+    pub fn keep_least(&mut self, mut both: Changes) {
+        both.sort_unstable();
+        for sides in both.chunk_by(|a, b| a.0 == b.0) {
+            let (arc, least) = sides[0];
+            self[arc] = least.min(if sides.len() == 2 { OUT_OF_REACH } else { self[arc] });
         }
     }
 }

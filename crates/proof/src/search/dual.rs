@@ -5,7 +5,7 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
-use super::cases::{self, Least};
+use super::cases::{self, Reduced};
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
 use super::problem::{Problem, Scaled};
@@ -14,18 +14,25 @@ use crate::format::{Dual, Inequality, Layer, Table};
 use crate::rejection::{ensure, rejection};
 use crate::stop::{Poll, go_on};
 use crate::{Checked, Cost, MAX_COST, Vertex};
+use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 const MAX_UNIT: u64 = 1 << 48;
 
 /// The tree costs at least `bound` plus the reduced costs of its arcs.
-#[derive(Clone)]
 pub(super) struct Prices {
     pub bound: Scaled,
     pub reduced: Vec<Scaled>,
     /// For each vertex, what the bound gains if the tree does without it.
     pub absence: Vec<Scaled>,
+}
+
+/// The same, before the tolls.
+struct Account {
+    bound: Scaled,
+    reduced: Reduced,
 }
 
 /// What a dual and all its cases share.
@@ -34,8 +41,12 @@ struct Frame<'a, 's> {
     entries: &'a Entries,
     streets: Streets,
     proved: &'a mut Vec<Proved>,
-    /// How many cases are open.
-    depth: u32,
+    /// The node before any case, with its open entries and the numbers of its arcs.
+    whole: &'a Node,
+    open: OnceCell<Entries>,
+    numbers: OnceCell<Vec<Option<u32>>>,
+    /// All zeros, between layers.
+    potential: Vec<u64>,
     stop: Poll<'s>,
 }
 
@@ -84,8 +95,13 @@ impl Prices {
     ) -> Checked<Self> {
         let reduced = node.arcs().map(|(.., cost)| Scaled::from(cost) * Scaled::from(dual.scale)).collect();
         let vertex_count = node.vertices().len();
-        let mut prices = Self { bound: 0, reduced, absence: vec![0; vertex_count] };
-        prices.charge(&mut Frame { problem, entries, streets, proved, depth: 0, stop }, node, dual)?;
+        let mut account = Account { bound: 0, reduced: Reduced::new(reduced) };
+        let (open, numbers, potential) = (OnceCell::new(), OnceCell::new(), vec![0; vertex_count]);
+        let frame =
+            &mut Frame { problem, entries, streets, proved, whole: node, open, numbers, potential, stop };
+        account.charge(frame, &mut Cow::Borrowed(node), dual)?;
+        let mut prices =
+            Self { bound: account.bound, reduced: account.reduced.costs, absence: vec![0; vertex_count] };
         let mut tolls = vec![0; vertex_count];
         for &(vertex, toll) in &dual.tolls {
             ensure!((vertex as usize) < vertex_count, "a toll is on no vertex");
@@ -97,23 +113,36 @@ impl Prices {
         Ok(prices)
     }
 
-    /// All but the tolls.
-    fn charge(&mut self, frame: &mut Frame, node: &Node, dual: &Dual) -> Checked {
-        let Frame { problem, entries, stop, .. } = *frame;
+    /// Takes the toll from every way in, after lowering it until none of them is negative.
+    fn charge_toll(&mut self, node: &Node, entries: &Entries, vertex: Vertex, toll: Scaled) {
+        let open = || entries.of(vertex).map(|(arc, _)| arc).filter(|&arc| node.is_open[arc]);
+        let Some(cheapest) = open().map(|arc| self.reduced[arc]).min() else { return };
+        let is_required = node.is_required[vertex as usize];
+        let toll = toll.min(cheapest).min(if is_required { Scaled::MAX } else { 0 });
+        open().for_each(|arc| self.reduced[arc] -= toll);
+        self.bound += toll;
+        self.absence[vertex as usize] = -toll;
+    }
+}
+
+impl Account {
+    fn charge(&mut self, frame: &mut Frame, node: &mut Cow<Node>, dual: &Dual) -> Checked {
+        let Frame { problem, entries, whole, stop, .. } = *frame;
         let vertex_count = node.vertices().len();
-        let mut potential = vec![0; vertex_count];
-        // Only an open arc has a reduced cost, and where sites have a reach half of the arcs into a layer are closed.
-        let open = (!dual.layers.is_empty()).then(|| entries.open_in(node));
-        for (layer, open) in dual.layers.iter().zip(open.iter().cycle()) {
+        for layer in &dual.layers {
+            // Only an open arc has a reduced cost, and where sites have a reach half of the arcs into a layer are closed.
+            let open = frame.open.get_or_init(|| entries.open_in(whole));
             go_on(stop)?;
             ensure!((layer.sink as usize) < vertex_count, "a layer's sink is no vertex");
             frame.streets.begin_layer(&layer.vertices);
-            self.charge_layer(node, open, &frame.streets, dual.root, layer, &mut potential)?;
+            self.charge_layer(node, open, &frame.streets, dual.root, layer, &mut frame.potential)?;
         }
         self.charge_table(node, dual.root, &dual.table)?;
         let edges = if dual.rebate < 0 { node.edge_counts.end - 1 } else { node.edge_counts.start };
         self.bound += Scaled::from(dual.rebate) * Scaled::from(edges);
-        self.reduced.iter_mut().for_each(|reduced| *reduced -= Scaled::from(dual.rebate));
+        if dual.rebate != 0 {
+            (0..node.is_open.len()).for_each(|arc| self.reduced[arc] -= Scaled::from(dual.rebate));
+        }
         for &(vertex, price) in &dual.balances {
             ensure!(
                 problem.is_terminal.get(vertex as usize) == Some(&false),
@@ -133,7 +162,12 @@ impl Prices {
             }
         }
         if !dual.inequalities.is_empty() || !dual.prices.is_empty() {
-            self.charge_inequalities(&View::new(problem, node, entries, dual.root), dual, frame.proved)?;
+            let numbers = frame.numbers.get_or_init(|| whole.numbers(problem));
+            self.charge_inequalities(
+                &View { problem, node, entries, root: dual.root, numbers },
+                dual,
+                frame.proved,
+            )?;
         }
         for inequality in &dual.inequalities {
             if let Inequality::Cases { vertex, sides } = inequality {
@@ -144,29 +178,37 @@ impl Prices {
         Ok(())
     }
 
-    fn charge_cases(&mut self, frame: &mut Frame, node: &Node, vertex: Vertex, sides: &[Dual; 2]) -> Checked {
+    fn charge_cases(
+        &mut self,
+        frame: &mut Frame,
+        node: &mut Cow<Node>,
+        vertex: Vertex,
+        sides: &[Dual; 2],
+    ) -> Checked {
         ensure!(node.vertices().contains(&vertex), "cases are about no vertex");
         ensure!(sides.iter().all(|side| side.table == Table::default()), "a case has a table");
-        ensure!(frame.depth < cases::MOST_DEPTH, "cases lie too deep");
-        let (mut least, known) = (Least::new(node), frame.proved.len());
+        ensure!(sides.iter().all(|side| side.rebate == 0), "a case has a rebate");
+        ensure!(self.reduced.depth() < cases::MOST_DEPTH, "cases lie too deep");
+        let (bound, known, was_required) =
+            (self.bound, frame.proved.len(), node.is_required[vertex as usize]);
+        let (mut least_bound, mut changes) = (Scaled::MAX, Vec::new());
         for (dual, is_inside) in sides.iter().zip([false, true]) {
             go_on(frame.stop)?;
-            let (mut side, mut own) = (cases::side(node, frame.entries, vertex, is_inside), self.clone());
-            side.drop_dead_ends_from(
-                frame.problem,
-                frame.entries,
-                frame.entries.of(vertex).map(|way| way.1).collect(),
-            );
-            frame.depth += 1;
-            let charged = own.charge(frame, &side, dual);
-            frame.depth -= 1;
+            let closed = node.to_mut().assume(frame.problem, frame.entries, vertex, is_inside);
+            self.reduced.begin_side();
+            let charged = self.charge(frame, node, dual);
             // What one side has proved need not hold on the other.
             frame.proved.truncate(known);
             charged?;
-            own.charge_stated_tolls(&side, frame.entries, dual)?;
-            least.add(&side, own.bound, &own.reduced);
+            self.charge_stated_tolls(node, frame.entries, dual)?;
+            least_bound = least_bound.min(std::mem::replace(&mut self.bound, bound));
+            changes.extend(self.reduced.end_side(&closed));
+            let node = node.to_mut();
+            node.is_required[vertex as usize] = was_required;
+            closed.into_iter().for_each(|arc| node.is_open[arc] = true);
         }
-        (self.bound, self.reduced) = (least.bound, least.reduced);
+        self.bound = least_bound;
+        self.reduced.keep_least(changes);
         Ok(())
     }
 
@@ -259,17 +301,6 @@ impl Prices {
             inequality.terms(view).for_each(|(arc, coefficient)| self.reduced[arc] -= times(coefficient));
         }
         Ok(())
-    }
-
-    /// Takes the toll from every way in, after lowering it until none of them is negative.
-    fn charge_toll(&mut self, node: &Node, entries: &Entries, vertex: Vertex, toll: Scaled) {
-        let open = || entries.of(vertex).map(|(arc, _)| arc).filter(|&arc| node.is_open[arc]);
-        let Some(cheapest) = open().map(|arc| self.reduced[arc]).min() else { return };
-        let is_required = node.is_required[vertex as usize];
-        let toll = toll.min(cheapest).min(if is_required { Scaled::MAX } else { 0 });
-        open().for_each(|arc| self.reduced[arc] -= toll);
-        self.bound += toll;
-        self.absence[vertex as usize] = -toll;
     }
 }
 

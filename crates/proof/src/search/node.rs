@@ -121,6 +121,15 @@ impl Node {
         2 * self.places[arc / 2] as usize + arc % 2
     }
 
+    /// For each of the problem's arcs, its number here if it is open.
+    pub fn numbers(&self, problem: &Problem) -> Vec<Option<u32>> {
+        let mut numbers = vec![None; 2 * problem.edges.len()];
+        for arc in (0..self.is_open.len()).filter(|&arc| self.is_open[arc]) {
+            numbers[self.place_of(arc)] = Some(arc as u32);
+        }
+        numbers
+    }
+
     pub fn open_arc(&self, [tail, head]: Ends) -> Option<usize> {
         let found = self.edges.binary_search_by_key(&[tail.min(head), tail.max(head)], |&(ends, _)| ends);
         Some(2 * found.ok()? + usize::from(tail > head)).filter(|&arc| self.is_open[arc])
@@ -177,12 +186,34 @@ impl Node {
     /// Closes each arc that no other edge can come before, or after unless it ends at a terminal.
     pub fn drop_dead_ends(&mut self, problem: &Problem) -> Entries {
         let entries = self.entries();
-        self.drop_dead_ends_from(problem, &entries, self.vertices().collect());
+        self.drop_dead_ends_from(problem, &entries, self.vertices().collect(), drop);
         entries
     }
 
-    /// The same, where only the `pending` vertices have lost arcs.
-    pub fn drop_dead_ends_from(&mut self, problem: &Problem, entries: &Entries, mut pending: Vec<Vertex>) {
+    /// Keeps only the trees with the vertex, or without it. Returns the arcs that this has closed.
+    pub fn assume(
+        &mut self,
+        problem: &Problem,
+        entries: &Entries,
+        vertex: Vertex,
+        is_inside: bool,
+    ) -> Vec<usize> {
+        self.is_required[vertex as usize] |= is_inside;
+        let arcs = entries.of(vertex).filter(|_| !is_inside).flat_map(|(arc, _)| [arc, arc ^ 1]);
+        let mut closed = Vec::from_iter(arcs.filter(|&arc| std::mem::take(&mut self.is_open[arc])));
+        let pending = entries.of(vertex).map(|way| way.1).collect();
+        self.drop_dead_ends_from(problem, entries, pending, |arc| closed.push(arc));
+        closed
+    }
+
+    /// Only the `pending` vertices have lost arcs. It tells each arc that it has `closed`.
+    fn drop_dead_ends_from(
+        &mut self,
+        problem: &Problem,
+        entries: &Entries,
+        mut pending: Vec<Vertex>,
+        mut closed: impl FnMut(usize),
+    ) {
         while let Some(vertex) = pending.pop() {
             let is_terminal = problem.is_terminal[vertex as usize];
             let may_start = self.root.map_or(is_terminal, |root| root == vertex);
@@ -199,6 +230,9 @@ impl Node {
                 self.is_open[arc ^ 1] &= may_start || ways_in > usize::from(inward);
                 if (inward, outward) != (self.is_open[arc], self.is_open[arc ^ 1]) {
                     pending.push(next);
+                    let both = [(arc, inward), (arc ^ 1, outward)].into_iter();
+                    both.filter(|&(arc, was_open)| was_open && !self.is_open[arc])
+                        .for_each(|it| closed(it.0));
                 }
             }
             if pending.len() > waiting {

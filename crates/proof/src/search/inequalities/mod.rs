@@ -28,30 +28,24 @@ pub(super) struct Proved {
 impl Proved {
     /// The open arcs and their coefficients.
     pub fn terms(&self, view: &View) -> impl Iterator<Item = (usize, i64)> {
-        let open = |&(arc, coefficient): &(u32, i16)| Some((view.open[arc as usize]?, coefficient.into()));
-        self.terms.iter().filter_map(open).map(|(arc, coefficient)| (arc as usize, coefficient))
+        let open = |&(arc, coefficient): &(u32, i16)| {
+            Some((view.numbers[arc as usize]? as usize, coefficient.into()))
+        };
+        self.terms.iter().filter_map(open).filter(|&(arc, _)| view.node.is_open[arc])
     }
 }
 
 /// A node that is directed away from `root`.
 pub(super) struct View<'a> {
-    problem: &'a Problem,
-    node: &'a Node,
-    entries: &'a Entries,
-    root: Vertex,
-    /// For each of the problem's arcs, its number in the node if it is open.
-    open: Vec<Option<u32>>,
+    pub problem: &'a Problem,
+    pub node: &'a Node,
+    pub entries: &'a Entries,
+    pub root: Vertex,
+    /// From [`Node::numbers`]. Arcs may have closed since.
+    pub numbers: &'a [Option<u32>],
 }
 
-impl<'a> View<'a> {
-    pub fn new(problem: &'a Problem, node: &'a Node, entries: &'a Entries, root: Vertex) -> Self {
-        let mut open = vec![None; 2 * problem.edges.len()];
-        for arc in (0..node.is_open.len()).filter(|&arc| node.is_open[arc]) {
-            open[node.place_of(arc)] = Some(arc as u32);
-        }
-        Self { problem, node, entries, root, open }
-    }
-
+impl View<'_> {
     /// The one that has `back` others after it.
     pub fn earlier<'b>(&self, proved: &'b [Proved], back: u32) -> Checked<&'b Proved> {
         let found = proved.iter().nth_back(back as usize).filter(|found| found.root == self.root);
