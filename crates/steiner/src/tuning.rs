@@ -525,12 +525,16 @@ pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
 /// It has stalled after so many passes that together leave this share of the gap.
 pub(crate) const ENDGAME_MOST_IDLE_PASSES: u32 = 4;
 pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
+/// That count begins again after a merge of two searches, but only so often.
+pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
 /// One that has stalled is tried again once the LP's own gap has fallen to this share.
 pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
 /// Of its flows over the whole map.
 pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-4;
 /// A pass earns the search for a better tree so many times what a round of the same work would.
 pub(crate) const ENDGAME_TREE_FACTOR: u64 = 2;
+/// Among long chains the support is searched as a whole only if patches gain less than this share of the gap.
+pub(crate) const ENDGAME_PATCHED_SHARE: f64 = 0.25;
 /// A pass takes at most so many runs at the spots where only the duals lag, of so many iterations.
 pub(crate) const POLISH_MOST_RUNS: u32 = 3;
 pub(crate) const POLISH_ITERATIONS: usize = 120;
@@ -547,6 +551,8 @@ pub(crate) const PLACE_WELL_SERVED: f64 = 0.3;
 /// The duals' share of a place's steps at first, and at least. Values cross a near tie only if that is tiny.
 pub(crate) const PLACE_DUAL_SHARE: f64 = 0.2;
 pub(crate) const PLACE_LEAST_DUAL_SHARE: f64 = 1e-7;
+/// It may fall this far below its most.
+pub(crate) const PLACE_DUAL_SHARE_RANGE: f64 = 100.0;
 /// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
 pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
@@ -556,10 +562,16 @@ pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
 pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
 /// The checker takes no deeper cases, and each leaf holds an LP.
-pub(crate) const CASES_MOST_DEPTH: u32 = 8;
+pub(crate) const CASES_MOST_DEPTH: u32 = 16;
 pub(crate) const CASES_MOST_LEAVES: usize = 64;
 /// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
 pub(crate) const CASES_LEAST_GAIN: f64 = 0.1;
+/// A term of the gap counts this much less towards a split, with each junction between them.
+pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
+/// A search takes in other doubt that reaches its core, if that has at most this share of its edges.
+pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
+/// After so many visits that gain little, a search is merged with one that stands in its way.
+pub(crate) const CASES_IDLE_VISITS: u32 = 2;
 /// A visit ends after so many that are not kept.
 pub(crate) const CASES_MOST_FAILURES: u32 = 3;
 /// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.

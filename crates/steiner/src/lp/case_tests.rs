@@ -5,9 +5,9 @@ use super::tests::covering;
 use super::{CutLp, Endgame};
 use crate::effort::Effort;
 use crate::evidence::{Notes, bound_of_notes};
-use crate::graph::{Edge, Graph};
+use crate::graph::{Edge, Graph, Role};
 use crate::heuristic::Tree;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 const OTHERS: u32 = 9;
@@ -39,29 +39,68 @@ fn hard_places(seed: u64) -> (Graph, Tree) {
     (graph, tree)
 }
 
-#[test]
-fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
-    let mut open = [0, 0];
-    for seed in 0..12 {
-        let ((graph, tree), effort) = (hard_places(seed), &mut Effort::new(u64::MAX, &|| false));
-        let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
-        relaxation.allows_zero_half = seed % 2 == 0;
-        relaxation.wants_zero_half = relaxation.allows_zero_half;
-        (0..20).for_each(|_| relaxation.improve(effort));
-        let notes = Notes::new(true);
-        let plain = relaxation.evaluate(&graph, tree.cost, &notes, effort).unwrap();
-        open[0] += tree.cost - plain.bound();
-        let mut endgame = Endgame::new(&relaxation);
-        endgame.aim_at(&graph, &tree);
+/// Three squares along a road, each with six streets of four points, and sites that are in reach of three points.
+/// The best tree is found by trying every way into the streets of each.
+fn squares(seed: u64) -> (Graph, Tree) {
+    let random = &mut Pcg64Mcg::seed_from_u64(seed);
+    let (mut edges, mut roles, mut inside) = (vec![], vec![], vec![]);
+    for square in [0, 45, 90] {
+        edges.extend((square > 0).then(|| Edge { ends: [square - 45, square], cost: 500 }));
+        let (costs, point) = ([(); 24].map(|()| random.random_range(20..30u64)), |at: u32| square + 1 + at);
+        let before = |at| if at % 4 == 0 { square } else { point(at - 1) };
+        let cost = |at: u32| costs[at as usize] + if at.is_multiple_of(4) { 200 } else { 0 };
+        edges.extend((0..24).map(|at| Edge { ends: [before(at), point(at)], cost: cost(at) }));
+        let sites = [(); 20].map(|()| {
+            let streets = rand::seq::index::sample(random, 6, 3).into_iter();
+            Vec::from_iter(streets.map(|street| 4 * street as u32 + random.random_range(0..4)))
+        });
+        for (site, points) in (point(24)..).zip(&sites) {
+            edges.extend(points.iter().map(|&at| Edge { ends: [point(at), site], cost: 1 << 20 }));
+            roles.push((site, Role::Group));
+        }
+        roles.push((square, Role::Terminal));
+        let has = |ways: u32, at: u32| at % 4 < ways / 5u32.pow(at / 4) % 5;
+        let serves = |&ways: &u32| sites.iter().all(|points| points.iter().any(|&at| has(ways, at)));
+        let price = |&ways: &u32| (0..24).filter(|&at| has(ways, at)).map(cost).sum::<u64>();
+        let best = (0..5u32.pow(6)).filter(serves).min_by_key(price).unwrap();
+        inside.extend([true].into_iter().chain((0..24).map(|at| has(best, at))).chain([true; 20]));
+    }
+    roles.sort_unstable();
+    let graph = Graph::new(inside.len(), edges, roles.iter().map(|role| role.0).collect()).with_roles(roles);
+    let tree = Tree::spanning(&graph, &inside).unwrap();
+    (graph, tree)
+}
+
+/// The gaps to the `best` tree before the endgame and after it. In some it first aims at a tree with every vertex.
+fn play(seed: u64, (graph, best): &(Graph, Tree)) -> [u64; 2] {
+    let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(1);
+    let mut relaxation = CutLp::new(Digraph::new(graph, 0).with_leaves(graph), true, effort);
+    let first = Tree::spanning(graph, &vec![true; graph.vertex_count()]).unwrap();
+    relaxation.start_from(graph, &first);
+    relaxation.allows_zero_half = seed.is_multiple_of(2);
+    relaxation.wants_zero_half = relaxation.allows_zero_half;
+    (0..12).for_each(|_| relaxation.improve(effort));
+    let notes = Notes::new(true);
+    let plain = relaxation.evaluate(graph, best.cost, &notes, effort).unwrap().bound();
+    let mut endgame = Endgame::new(&relaxation);
+    for tree in [&first, best].into_iter().skip(usize::from(!seed.is_multiple_of(3))) {
+        endgame.aim_at(graph, tree);
         while !endgame.is_over(tree.cost - 1) {
             endgame.pass(tree.cost - 1, effort);
         }
-        let bound = endgame.evaluate(&graph, &mut relaxation, tree.cost, &notes, effort).unwrap().bound();
-        assert!(bound <= tree.cost, "seed {seed}");
-        assert!(tree.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
-        open[1] += tree.cost - bound;
-        let checked = bound_of_notes(&graph, &notes, tree.cost + 1);
-        assert!((bound..=tree.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
     }
-    assert!(20 * open[1] < open[0], "gaps of {open:?}");
+    let bound = endgame.evaluate(graph, &mut relaxation, best.cost, &notes, effort).unwrap().bound();
+    assert!(best.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
+    let checked = bound_of_notes(graph, &notes, best.cost + 1);
+    assert!((bound..=best.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
+    [plain, bound].map(|bound| best.cost - bound)
+}
+
+#[test]
+fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
+    for map in [hard_places, squares] {
+        let gaps = (0..12).map(|seed| play(seed, &map(seed)));
+        let open = gaps.fold([0, 0], |sums, gaps| [sums[0] + gaps[0], sums[1] + gaps[1]]);
+        assert!(20 * open[1] < open[0], "gaps of {open:?}");
+    }
 }

@@ -64,6 +64,14 @@ pub(super) struct Cases {
 }
 
 impl Cases {
+    /// How much more these values pay to it than the tree does that has the arcs of `aim`.
+    pub fn excess(&self, values: &[(Arc, f64)], aim: &[bool]) -> f64 {
+        let more = |&(arc, value): &(Arc, f64)| {
+            Some(self.charges[self.arcs.binary_search(&arc).ok()?] * (value - f64::from(aim[arc as usize])))
+        };
+        values.iter().filter_map(more).sum()
+    }
+
     /// Of all its leaves.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.search.leaves().into_iter().flat_map(|leaf| &leaf.rows)

@@ -15,6 +15,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 const NOWHERE: u32 = u32::MAX;
+/// The weight of an arc that one case has ruled out.
+const BARRED: u64 = u64::MAX;
 
 /// The live arcs into each vertex.
 pub(super) struct Ways<'a> {
@@ -54,11 +56,12 @@ impl<'a> Ways<'a> {
 pub(super) struct Descent<'a> {
     ways: &'a Ways<'a>,
     weights: Vec<u64>,
-    /// The last sink that each vertex was listed for.
-    listed_for: Vec<Vertex>,
-    /// The last sink whose potential may change at each vertex, and within each street.
-    marked_for: Vec<Vertex>,
-    parted_for: Vec<Vertex>,
+    /// The number of the present layer, and the last that each vertex was listed for.
+    turn: u32,
+    listed_for: Vec<u32>,
+    /// The last whose potential may change at each vertex, and within each street.
+    marked_for: Vec<u32>,
+    parted_for: Vec<u32>,
     queue: BinaryHeap<Reverse<(u64, Vertex)>>,
     /// These only keep their memory.
     unscanned: Vec<Vertex>,
@@ -71,72 +74,86 @@ impl<'a> Descent<'a> {
         Self {
             ways,
             weights: vec![0; digraph.alive.len()],
-            listed_for: vec![digraph.root; digraph.vertex_count()],
-            marked_for: vec![digraph.root; digraph.vertex_count()],
-            parted_for: vec![digraph.root; chains.map_or(0, |chains| chains.count() / 2)],
+            turn: 0,
+            listed_for: vec![0; digraph.vertex_count()],
+            marked_for: vec![0; digraph.vertex_count()],
+            parted_for: vec![0; chains.map_or(0, |chains| chains.count() / 2)],
             queue: BinaryHeap::new(),
             unscanned: Vec::new(),
             listed: Vec::new(),
         }
     }
 
+    /// From now on it takes these arcs for ruled out, or no longer.
+    pub fn bar(&mut self, arcs: &[Arc], are_barred: bool) {
+        arcs.iter().for_each(|&arc| self.weights[arc as usize] = if are_barred { BARRED } else { 0 });
+    }
+
     pub fn layer(&mut self, cuts: &[(Vertex, u64, &[Arc])]) -> Layer {
         let sink = cuts[0].0;
+        self.turn += 1;
         let crossings =
             || cuts.iter().flat_map(|&(_, price, arcs)| arcs.iter().map(move |&arc| (arc, price)));
         for (arc, price) in crossings() {
-            self.weights[arc as usize] = self.weights[arc as usize].saturating_add(price);
-            self.mark_head(arc, sink);
+            let weight = &mut self.weights[arc as usize];
+            *weight = weight.saturating_add(price).min(BARRED - 1).max(*weight);
+            self.mark_head(arc);
         }
         if let Some(chains) = self.ways.chains {
             let digraph = self.ways.digraph;
             let served_at = self.ways.to(sink).iter().map(|way| way.tail).chain([sink]);
             for point in served_at.filter(|&at| chains.junction(at).is_none() && !digraph.is_leaf(at)) {
                 let way = digraph.links(point).iter().find(|link| chains.chain_of(link.1).is_some());
-                way.into_iter().for_each(|way| self.mark_head(way.1, sink));
+                way.into_iter().for_each(|way| self.mark_head(way.1));
             }
         }
         let (total, mut levels) =
             (cuts.iter().fold(0u64, |total, &(_, price, _)| total.saturating_add(price)), Vec::new());
         self.queue.push(Reverse((0, sink)));
         while let Some(Reverse((distance, vertex))) = self.queue.pop() {
-            let count = self.flood(sink, vertex, distance, total);
+            let count = self.flood(vertex, distance, total);
             match levels.last_mut() {
                 Some((potential, listed)) if *potential == total - distance => *listed += count,
                 _ => levels.extend((count > 0).then_some((total - distance, count))),
             }
         }
-        crossings().for_each(|(arc, _)| self.weights[arc as usize] = 0);
+        crossings().for_each(|(arc, _)| {
+            self.weights[arc as usize] *= u64::from(self.weights[arc as usize] == BARRED)
+        });
         Layer { sink, levels, vertices: self.listed.drain(..).collect() }
     }
 
-    fn mark_head(&mut self, arc: Arc, sink: Vertex) {
+    fn mark_head(&mut self, arc: Arc) {
         if let Some(chains) = self.ways.chains
             && let Some(chain) = chains.chain_of(arc)
             && let Some(&head) = chains.vertices_of(chain).get(chains.around(arc).0.len())
         {
-            (self.marked_for[head as usize], self.parted_for[chain as usize / 2]) = (sink, sink);
+            (self.marked_for[head as usize], self.parted_for[chain as usize / 2]) = (self.turn, self.turn);
         }
     }
 
     /// The last junction or marked point on the way to an arc.
-    fn behind(&self, Way { tail, arc, chain }: Way, sink: Vertex) -> Vertex {
+    fn behind(&self, Way { tail, arc, chain }: Way) -> Vertex {
         let Some(chains) = self.ways.chains.filter(|_| chain != NOWHERE) else { return tail };
         let vertices = chains.vertices_of(chain);
-        let passed = if self.parted_for[chain as usize / 2] == sink { chains.around(arc).0.len() } else { 0 };
-        *vertices[..passed].iter().rfind(|&&at| self.marked_for[at as usize] == sink).unwrap_or(&vertices[0])
+        let passed =
+            if self.parted_for[chain as usize / 2] == self.turn { chains.around(arc).0.len() } else { 0 };
+        *vertices[..passed]
+            .iter()
+            .rfind(|&&at| self.marked_for[at as usize] == self.turn)
+            .unwrap_or(&vertices[0])
     }
 
     /// Lists all that reaches `start` without crossing a cut, and returns how many that is.
-    fn flood(&mut self, sink: Vertex, start: Vertex, distance: u64, total: u64) -> u32 {
+    fn flood(&mut self, start: Vertex, distance: u64, total: u64) -> u32 {
         let before = self.listed.len();
-        self.list(start, sink);
+        self.list(start);
         while let Some(head) = self.unscanned.pop() {
             for &way in self.ways.to(head) {
                 match self.weights[way.arc as usize] {
-                    0 => self.list(self.behind(way, sink), sink),
+                    0 => self.list(self.behind(way)),
                     weight if weight < total - distance => {
-                        self.queue.push(Reverse((distance + weight, self.behind(way, sink))))
+                        self.queue.push(Reverse((distance + weight, self.behind(way))))
                     }
                     _ => {}
                 }
@@ -146,8 +163,8 @@ impl<'a> Descent<'a> {
     }
 
     #[inline]
-    fn list(&mut self, vertex: Vertex, sink: Vertex) {
-        if std::mem::replace(&mut self.listed_for[vertex as usize], sink) != sink {
+    fn list(&mut self, vertex: Vertex) {
+        if std::mem::replace(&mut self.listed_for[vertex as usize], self.turn) != self.turn {
             self.listed.push(vertex);
             self.unscanned.push(vertex);
         }

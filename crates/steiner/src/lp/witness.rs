@@ -1,6 +1,6 @@
 //! The LP's multipliers in the checker's terms.
 
-use super::cases::Case;
+use super::cases::{Case, Leaf};
 use super::chains::Chains;
 use super::descent::{Descent, Ways};
 use super::digraph::{Arc, Digraph};
@@ -18,7 +18,52 @@ pub(super) fn witness(
     (shift, exact): (u32, &Charges),
     effort: &mut Effort,
 ) -> Dual {
-    let mut dual = Dual { root: digraph.root, scale: 1 << shift, ..Dual::default() };
+    let (mut dual, cuts) = without_layers(graph, digraph.root, rows, (shift, exact));
+    let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
+    let ways = Ways::new(digraph, chains);
+    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
+        let mut descent = Descent::new(&ways);
+        sinks.iter().take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
+    });
+    dual.layers = layers.into_iter().flatten().collect();
+    dual
+}
+
+/// The same for leaves of cases. Each takes only as long as its own rows do.
+pub(super) fn witnesses_of_leaves(
+    graph: &Graph,
+    (digraph, chains): (&Digraph, Option<&Chains>),
+    leaves: &[(&Leaf, &Charges)],
+    shift: u32,
+    effort: &mut Effort,
+) -> Vec<Dual> {
+    let ways = std::sync::LazyLock::new(|| Ways::new(digraph, chains));
+    let duals = effort.share(leaves.chunks(effort.stretch(leaves.len())), |leaves, effort| {
+        let mut descent = Descent::new(&ways);
+        let dual = |&(Leaf { rows, dead }, exact): &(&Leaf, _)| {
+            let (dual, cuts) = without_layers(graph, digraph.root, rows, (shift, exact));
+            descent.bar(dead, true);
+            let sinks = cuts.chunk_by(|a, b| a.0 == b.0).take_while(|_| !effort.interrupted());
+            let layers = sinks.map(|cuts| descent.layer(cuts)).collect();
+            descent.bar(dead, false);
+            Dual { layers, ..dual }
+        };
+        Vec::from_iter(leaves.iter().map(dual))
+    });
+    duals.into_iter().flatten().collect()
+}
+
+/// A sink, a price and the arcs.
+type PricedCut<'a> = (Vertex, u64, &'a [Arc]);
+
+/// With the cuts that are to become layers, by their sinks.
+fn without_layers<'a>(
+    graph: &Graph,
+    root: Vertex,
+    rows: &'a [Row],
+    (shift, exact): (u32, &Charges),
+) -> (Dual, Vec<PricedCut<'a>>) {
+    let mut dual = Dual { root, scale: 1 << shift, tolls: exact.entries.clone(), ..Dual::default() };
     let mut cuts = Vec::new();
     for (row, &price) in rows.iter().zip(&exact.multipliers).filter(|&(_, &price)| price > 0) {
         match row.kind {
@@ -29,18 +74,10 @@ pub(super) fn witness(
         }
     }
     cuts.sort_unstable_by_key(|&(sink, ..)| sink);
-    let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
-    let ways = Ways::new(digraph, chains);
-    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
-        let mut descent = Descent::new(&ways);
-        sinks.iter().take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
-    });
-    dual.layers = layers.into_iter().flatten().collect();
     dual.feeds.extend(
         exact.feeds.iter().filter(|feed| feed.1 > 0).map(|&(arc, price)| (ends_of(graph, arc), price)),
     );
-    dual.tolls = exact.entries.clone();
-    dual
+    (dual, cuts)
 }
 
 /// A search as one dual, given those of its leaves in their order.

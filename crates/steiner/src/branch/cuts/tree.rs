@@ -336,7 +336,7 @@ impl BranchAndCut {
             self.rounding.settle(
                 graph,
                 &rivals,
-                ENDGAME_TREE_FACTOR * (effort.spent() - before),
+                (ENDGAME_TREE_FACTOR * (effort.spent() - before), endgame.gap()),
                 held,
                 effort,
             );

@@ -9,7 +9,7 @@ use crate::lp::digraph::Arc;
 use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::Row;
-use crate::lp::witness::{nest, witness};
+use crate::lp::witness::{nest, witness, witnesses_of_leaves};
 use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
 use proof::format::{Dual, Inequality};
 use search::Cost;
@@ -87,15 +87,7 @@ impl CutLp {
         let mut told = std::mem::take(&mut self.inequalities);
         notes.dual(|| {
             let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), &mut told, effort);
-            for (place, charges) in places.iter().zip(&dual.cases) {
-                witness.inequalities.push(self.witness_of_cases(
-                    graph,
-                    place,
-                    (dual.shift, charges),
-                    &told,
-                    effort,
-                ));
-            }
+            witness.inequalities.extend(self.witnesses_of_cases(graph, places, &dual, &told, effort));
             witness
         });
         self.inequalities = told;
@@ -106,23 +98,26 @@ impl CutLp {
         self.reaches_all_sinks(notes).then_some(dual)
     }
 
-    fn witness_of_cases(
+    fn witnesses_of_cases(
         &self,
         graph: &Graph,
-        place: &Cases,
-        (shift, charges): (u32, &Case<Charges>),
+        places: &[&Cases],
+        exact: &ExactDual,
         told: &Inequalities,
         effort: &mut Effort,
-    ) -> Inequality {
-        let (mut leaves, mut exact) = (vec![], vec![]);
-        place.search.map(&mut vec![], &mut |leaf, decisions| leaves.push((leaf, decisions.clone())));
-        charges.map(&mut vec![], &mut |charges, _| exact.push(charges));
-        let duals = effort.share(leaves.into_iter().zip(exact), |((leaf, decisions), charges), effort| {
-            let mut side = self.without_rows();
-            decisions.into_iter().for_each(|(vertex, included)| side.decide(vertex, included));
-            side.witness_of(graph, &leaf.rows, (shift, charges), &mut told.clone(), effort)
+    ) -> Vec<Inequality> {
+        let (own, leaves) =
+            ((&self.digraph, self.chains.as_deref()), places.iter().flat_map(|place| place.search.leaves()));
+        let leaves = Vec::from_iter(leaves.zip(exact.cases.iter().flat_map(Case::leaves)));
+        let duals = witnesses_of_leaves(graph, own, &leaves, exact.shift, effort).into_iter();
+        let mut duals = duals.zip(leaves).map(|(mut dual, (leaf, charges))| {
+            told.clone().price(graph, own, &leaf.rows, &charges.multipliers, &mut dual);
+            dual
         });
-        nest(&place.search, self.digraph.root, &mut duals.into_iter()).inequalities.swap_remove(0)
+        places
+            .iter()
+            .flat_map(|place| nest(&place.search, self.digraph.root, &mut duals).inequalities)
+            .collect()
     }
 
     fn reaches_all_sinks(&self, notes: &Notes) -> bool {

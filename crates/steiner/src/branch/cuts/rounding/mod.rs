@@ -15,7 +15,7 @@ use crate::graph::Graph;
 use crate::lp::CutLp;
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
+use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -128,17 +128,24 @@ impl Rounding {
     }
 
     /// Seeks the best tree where these values differ from the held one, with the `work` that has earned it.
+    /// It can gain the `gap` at most.
     pub fn settle(
-        &self,
+        &mut self,
         graph: &Graph,
         values: &CutLp,
-        work: u64,
+        (work, gap): (u64, f64),
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
         let input = Input { graph, relaxation: values, solver: self.solver, earned: work, stop: None };
         self.beside.iter().for_each(|(_, found)| found.exchange(held));
-        self.support.heuristic.at_once().run(input, held, effort);
+        let cutoff = held.cutoff();
+        if values.has_long_chains() {
+            self.patches.heuristic.run(input, held, effort);
+        }
+        if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {
+            self.support.heuristic.at_once().run(input, held, effort);
+        }
     }
 
     /// Whether the gap may be about to shrink by much.

@@ -6,6 +6,7 @@
 mod plan;
 mod polish;
 mod small;
+mod stakes;
 mod survey;
 mod tips;
 mod visit;
@@ -19,9 +20,9 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_SKIPPED_SHARE, PLACE_HOPS, POLISH_MOST_RUNS,
+    ENDGAME_MOST_MERGES, ENDGAME_SKIPPED_SHARE, PLACE_HOPS, POLISH_MOST_RUNS,
 };
-use plan::Plan;
+use plan::{Place, Plan};
 use search::Cost;
 use small::Small;
 use survey::Survey;
@@ -68,10 +69,23 @@ impl Endgame {
             (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
         let goal = Goal { much, little, budget: budget * u64::from(1 + idle) };
+        let (threads, weight) = (effort.threads(), plan.places.iter().map(Place::weight).sum::<usize>());
         let outcomes = effort.share(&plan.places, |place, effort| {
-            (!effort.interrupted()).then(|| Small::new(whole, &ledger, &plan, place).visit(goal, effort))
+            // The others' threads soon fall idle.
+            let (stop, threads) =
+                (|| effort.interrupted(), (2 * threads * place.weight()).div_ceil(weight).min(threads));
+            let own = &mut Effort::new(u64::MAX, &stop).on_threads(threads);
+            let outcome = (!stop()).then(|| Small::new(whole, &ledger, &plan, place).visit(goal, own));
+            let work = own.spent();
+            effort.spend(work);
+            outcome
         });
+        let merges = self.whole.merges;
         let rivals = self.whole.take_in(outcomes.into_iter().flatten(), effort);
+        // A merge first widens the gap.
+        if (merges + 1..=ENDGAME_MOST_MERGES).contains(&self.whole.merges) {
+            self.gaps.clear();
+        }
         self.gaps.push(self.whole.gap());
         let (edges, searches) = (self.whole.relaxation.digraph.costs.len(), self.whole.searches.len());
         tracing::trace!(edges, places = plan.places.len(), searches, before = gap, gap = self.gap(), "pass");
@@ -105,7 +119,7 @@ impl Endgame {
         self.cost.saturating_sub(dearest).max(1) as f64
     }
 
-    fn gap(&self) -> f64 {
+    pub fn gap(&self) -> f64 {
         self.gaps.last().copied().unwrap_or(f64::INFINITY)
     }
 

@@ -29,6 +29,13 @@ pub(super) struct Place {
     pub edges: Set,
 }
 
+impl Place {
+    /// A guess at its share of a pass.
+    pub fn weight(&self) -> usize {
+        (1 + self.rows.len()) * if self.is_ripe { 4 } else { 1 }
+    }
+}
+
 impl Plan {
     pub fn new(whole: &Whole, ledger: &Ledger, cores: Vec<Core>) -> Self {
         let count = ledger.aim.len() / 2;
@@ -39,7 +46,8 @@ impl Plan {
                 .for_each(|&edge| plan.homes[edge as usize] = plan.homes[edge as usize].min(name));
             let doubts = || core.edges.iter().filter(|&&edge| ledger.net_deviation(edge) > PLACE_TOLERANCE);
             let is_ripe = core.search.is_some()
-                || 2 * doubts().filter(|&&edge| whole.ripe.has(edge)).count() > doubts().count();
+                || 2 * doubts().filter(|&&edge| whole.sought.has(edge)).count() > doubts().count()
+                    && !core.edges.iter().any(|&edge| whole.changed.has(edge));
             plan.places.push(Place { name, core, is_ripe, rows: vec![], edges: Set::default() });
         }
         plan.deal_rows(ledger);
@@ -49,8 +57,7 @@ impl Plan {
             place.edges.list.iter().for_each(|&edge| plan.claims[edge as usize] += plan.claim(&place, edge));
             plan.places.push(place);
         }
-        plan.places
-            .sort_by_key(|place| std::cmp::Reverse(place.rows.len() << (2 * u32::from(place.is_ripe))));
+        plan.places.sort_by_key(|place| std::cmp::Reverse(place.weight()));
         plan
     }
 

@@ -1,10 +1,8 @@
 //! Sorts the gap into places of doubt, and scattered spots at which only the duals lag.
 
-use super::whole::{Doubt, Whole};
-use crate::lp::cases::Cases;
-use crate::lp::digraph::Arc;
+use super::whole::{Doubt, Search, Whole};
 use crate::lp::place::{Ground, Ledger, Set};
-use crate::tuning::{ENDGAME_CLOSED, ENDGAME_SKIPPED_SHARE, PLACE_TOLERANCE};
+use crate::tuning::{CASES_MOST_GROWTH, ENDGAME_CLOSED, ENDGAME_SKIPPED_SHARE, PLACE_TOLERANCE};
 
 /// Where all but a small part of the gap lies.
 pub(super) struct Survey {
@@ -29,7 +27,8 @@ impl Survey {
         let ledger = &whole.relaxation.ledger();
         let mut terms = ledger.terms();
         let mut cores = cores(whole, ledger, &terms, hops);
-        for Core { edges, gap, .. } in &mut cores {
+        // Other doubt that runs through a search's core has made the terms there.
+        for Core { edges, gap, .. } in cores.iter_mut().rev() {
             *gap += edges.iter().map(|&edge| std::mem::take(&mut terms[edge as usize])).sum::<f64>();
         }
         let lag = terms.iter().sum::<f64>();
@@ -67,12 +66,21 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
     stuck.iter().flatten().for_each(|&edge| _ = all_stuck.insert(edge));
     for edges in ground.parts(&near.list, &stuck) {
         let within = edges.iter().filter(|edge| differs(edge)).map(|&edge| homes[edge as usize]).min();
-        let home = within.filter(|&home| home < u32::MAX).or_else(|| {
-            let stuck = Vec::from_iter(edges.iter().copied().filter(|&edge| all_stuck.has(edge)));
-            let gap = edges.iter().map(|&edge| terms[edge as usize]).sum::<f64>();
-            let excesses = whole.searches.iter().map(|search| excess(&search.cases, ledger, &stuck)).zip(0..);
-            Some(excesses.filter(|it| it.0 > gap.abs() / 2.0).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
-        });
+        let is_small_beside =
+            |search: &Search| edges.len() as f64 <= CASES_MOST_GROWTH * search.core.len() as f64;
+        let home = within
+            .filter(|&home| whole.searches.get(home as usize).is_some_and(is_small_beside))
+            .or_else(|| {
+                let arcs = edges
+                    .iter()
+                    .filter(|&&edge| all_stuck.has(edge))
+                    .flat_map(|edge| [2 * edge, 2 * edge + 1]);
+                let stuck = Vec::from_iter(arcs.map(|arc| (arc, ledger.values[arc as usize])));
+                let gap = edges.iter().map(|&edge| terms[edge as usize]).sum::<f64>();
+                let excesses =
+                    whole.searches.iter().map(|search| search.cases.excess(&stuck, ledger.aim)).zip(0..);
+                Some(excesses.filter(|it| it.0 > gap.abs() / 2.0).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
+            });
         match home {
             Some(home) => cores[home as usize].edges.extend(edges),
             None => cores.push(Core { edges, gap: 0.0, search: None }),
@@ -83,13 +91,6 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
         edges.dedup();
     }
     cores
-}
-
-/// How much more the values pay to the cases than the best tree does, on these edges.
-fn excess(cases: &Cases, ledger: &Ledger, edges: &[u32]) -> f64 {
-    let more = |arc: Arc| ledger.values[arc as usize] - f64::from(ledger.aim[arc as usize]);
-    let arcs = edges.iter().flat_map(|edge| [2 * edge, 2 * edge + 1]);
-    arcs.filter_map(|arc| Some(cases.charges[cases.arcs.binary_search(&arc).ok()?] * more(arc))).sum()
 }
 
 fn surroundings(ground: Ground, doubt: &Doubt, hops: u32) -> Set {

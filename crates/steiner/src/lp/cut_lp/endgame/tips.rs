@@ -4,10 +4,11 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::lp::cut_lp::CutLp;
+use crate::lp::place::for_each_chain;
 use crate::tuning::{
     CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES,
-    CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP, LP_SMALL_CREEP, PLACE_SCALED_CREEP,
-    PLACE_SCALED_DUAL_SHARE, PLACE_WELL_SERVED, PROBE_DUAL_WEIGHT, PROBE_SETTLED_INFLOW,
+    CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE,
+    PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, PLACE_WELL_SERVED,
 };
 use rustc_hash::FxHashSet;
 
@@ -127,11 +128,13 @@ impl Tip {
             }
             let (scale, before) = (least / own.steps.typical_dual, guess);
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
-            own.steps.dual_share = own.steps.dual_share.min(PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
+            let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
+            own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
             own.wants_zero_half = own.allows_zero_half && guess > gap / 10.0;
             own.improve(effort);
             // A flow that is carried from sink to sink might use one up.
             own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
+            own.move_strays();
             [gap, guess] = own.ledger().gaps();
             least = least.min(gap);
             // New cuts first lower a bound.
@@ -149,28 +152,24 @@ impl Tip {
 }
 
 impl CutLp {
-    /// The fractional vertex with the dearest edges and the largest zero-half duals around it.
-    fn most_at_stake(&self, tried: &FxHashSet<Vertex>) -> Option<Vertex> {
-        let (digraph, duals) = (&self.digraph, self.zero_half_duals());
-        let is_open = |vertex: &Vertex| {
-            !(digraph.required[*vertex as usize]
-                || digraph.is_leaf(*vertex)
-                || digraph.is_on_rim(*vertex)
-                || tried.contains(vertex))
-                && (PROBE_SETTLED_INFLOW..1.0 - PROBE_SETTLED_INFLOW).contains(&self.inflow(*vertex))
-        };
-        let stakes = digraph.vertices().filter(is_open).map(|vertex| (self.stake(vertex, &duals), vertex));
-        Some(stakes.max_by(|a, b| a.0.total_cmp(&b.0))?.1)
-    }
-
-    /// The cost of the edges around a vertex that are in doubt, and their [`CutLp::zero_half_duals`].
-    pub fn stake(&self, vertex: Vertex, duals: &[f64]) -> f64 {
-        let cost = |arc: usize| {
-            (self.values[arc] + self.values[arc ^ 1])
-                * (self.digraph.costs[arc / 2] as f64 + PROBE_DUAL_WEIGHT * duals[arc / 2])
-        };
-        let inflow = self.inflow(vertex);
-        let doubt = (inflow.min(1.0 - inflow) - PROBE_SETTLED_INFLOW).max(1e-9);
-        doubt * self.digraph.links(vertex).iter().map(|link| cost(link.1 as usize)).sum::<f64>()
+    /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
+    fn move_strays(&mut self) {
+        let mut is_held = vec![false; self.values.len()];
+        self.rows.iter().flat_map(|row| row.arcs()).for_each(|&arc| is_held[arc as usize] = true);
+        let paid = Vec::from_iter(self.steps.frozen_duals());
+        let Self { digraph, chains, aim, values, .. } = self;
+        for_each_chain(chains.as_deref(), paid.len(), |chain| {
+            let arcs = || chain.iter().map(|&arc| arc as usize).take_while(|&arc| digraph.alive[arc]);
+            if arcs().any(|arc| is_held[arc] || digraph.costs[arc / 2] == 0) {
+                return;
+            }
+            let (mut sum, mut least, mut length) = (0.0, 0.0, 0);
+            for (count, arc) in (1..).zip(arcs()) {
+                // A tie goes to the best tree.
+                sum += digraph.costs[arc / 2] as f64 - paid[arc] + if aim[arc] { -1e-4 } else { 1e-4 };
+                (least, length) = if sum < least { (sum, count) } else { (least, length) };
+            }
+            arcs().enumerate().for_each(|(index, arc)| values[arc] = f64::from(index < length));
+        });
     }
 }

@@ -7,9 +7,9 @@ use crate::effort::Effort;
 use crate::lp::cases::{Case, Cases, Leaf};
 use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
-use crate::lp::place::for_each_chain;
+use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
-use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, PLACE_TOLERANCE};
+use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE};
 use rustc_hash::FxHashMap;
 
 impl Small<'_> {
@@ -28,7 +28,7 @@ impl Small<'_> {
         let cheapest = leaves.iter().max_by(|a, b| a.guess.total_cmp(&b.guess)).expect("a search has a leaf");
         let rival = self.differences(&cheapest.relaxation);
         let outcome = match &tips {
-            Case::Leaf(tip) if gap > goal.little.max(place.core.gap / 2.0) => {
+            Case::Leaf(tip) if may_split && gap > goal.little.max(place.core.gap / 2.0) => {
                 Outcome { stuck: rival.iter().map(|it| it.0 / 2).collect(), ..self.plain(tip) }
             }
             Case::Leaf(tip) => self.plain(tip),
@@ -99,7 +99,30 @@ impl Small<'_> {
         let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));
         let values = cases.arcs.iter().filter(|&&arc| plan.is_home(place, arc / 2)).map(of_tree).collect();
         let doubt = self.doubt(tips, gap, little);
-        let mut search = Search { cases, bound: 0.0, starts, core: place.core.edges.clone(), doubt };
+        let worst = tips
+            .leaves()
+            .into_iter()
+            .filter(|tip| tip.gap == gap)
+            .take(1)
+            .flat_map(|tip| &tip.relaxation.rows);
+        let dealt = worst.filter_map(|row| Some((names.given(row, &given[..common.len()])?, row.dual)));
+        let remains = dealt
+            .filter(|&(at, dual)| dual > common[at])
+            .map(|(at, dual)| given[at].clone().with_dual(dual - common[at]));
+        let old = place.core.search.map(|index| &self.whole.searches[index]);
+        let old = old.filter(|old| gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap)));
+        let (idle_visits, mut core) = (old.map_or(0, |old| old.idle_visits + 1), place.core.edges.clone());
+        core.sort();
+        let mut search = Search {
+            cases,
+            bound: 0.0,
+            starts,
+            core,
+            doubt,
+            remains: remains.collect(),
+            idle_visits,
+            last_gap: gap,
+        };
         // What the charges leave has terms too, which are the whole's from now on.
         search.bound = search.gap(&all.aim) - (gap - left.gap());
         let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual))).collect();
@@ -126,9 +149,14 @@ impl Small<'_> {
         };
         let kept = own.rows.iter().filter(|row| is_open || beyond(row) > 0.0);
         let has_died = |&(arc, &alive): &(usize, &bool)| !alive && self.whole.relaxation.digraph.alive[arc];
+        let (mut dead, chains) = (Set::new(self.whole.relaxation.values.len()), self.whole.ground().chains);
+        for arc in names.arcs().zip(&own.digraph.alive).filter(has_died).map(|pair| pair.0 as Arc) {
+            let after = chains.iter().flat_map(|chains| chains.around(arc).1);
+            _ = [&arc].into_iter().chain(after).all(|&arc| dead.insert(arc));
+        }
         Leaf {
             rows: kept.map(|row| names.lifted(row, given, known).with_dual(beyond(row))).collect(),
-            dead: names.arcs().zip(&own.digraph.alive).filter(has_died).map(|pair| pair.0 as Arc).collect(),
+            dead: dead.list,
         }
     }
 

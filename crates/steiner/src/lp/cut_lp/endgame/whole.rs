@@ -8,7 +8,7 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger, Set, tails};
 use crate::lp::row::{Row, reduced_costs};
-use crate::tuning::{ENDGAME_FLOW_CREEP, LP_SMALL_CREEP, PLACE_TOLERANCE};
+use crate::tuning::{CASES_IDLE_VISITS, ENDGAME_FLOW_CREEP, LP_SMALL_CREEP, PLACE_TOLERANCE};
 
 pub(super) struct Whole {
     /// Its costs are what the searches leave.
@@ -16,11 +16,12 @@ pub(super) struct Whole {
     pub searches: Vec<Search>,
     /// For each place that its last visit left with no search and most of its gap, where it differed from the best tree.
     pub stuck: Vec<Vec<u32>>,
-    /// The edges of the last pass's rivals, unless the best tree has changed there since.
-    pub ripe: Set,
-    rivals: Vec<Vec<Arc>>,
+    /// The edges among which a better tree was sought after the last pass, and those that it has changed.
+    pub sought: Set,
+    pub changed: Set,
     /// The vertices on which a place has been split in vain.
     pub ties: Set,
+    pub merges: u32,
     tails: Vec<Vertex>,
 }
 
@@ -30,8 +31,14 @@ pub(super) struct Search {
     /// Every tree pays at least this, at the charges of the cases.
     pub bound: f64,
     pub starts: Case<Start>,
+    /// In order.
     pub core: Vec<u32>,
     pub doubt: Doubt,
+    /// The duals of its worst leaf, as far as their rows hold for all trees. The whole gets those if it is given up.
+    pub remains: Vec<Row>,
+    /// How many of its last visits have each left it most of its gap, and that gap.
+    pub idle_visits: u32,
+    pub last_gap: f64,
 }
 
 /// The edges whose use is in doubt, and others whose direction is. Those only pass the doubt on.
@@ -100,9 +107,10 @@ impl Whole {
             relaxation,
             searches: vec![],
             stuck: vec![],
-            rivals: vec![],
+            merges: 0,
+            changed: Set::new(original.digraph.costs.len()),
             ties: Set::new(original.digraph.vertex_count()),
-            ripe: Set::new(original.digraph.costs.len()),
+            sought: Set::new(original.digraph.costs.len()),
         }
     }
 
@@ -121,14 +129,13 @@ impl Whole {
         // The LP holds all free arcs at 1.
         *aim =
             (0..aim.len()).map(|arc| aim[arc] || digraph.alive[arc] && digraph.costs[arc / 2] == 0).collect();
-        self.rivals.retain(|arcs| arcs.iter().all(|&arc| old[arc as usize] == aim[arc as usize]));
-        self.ripen();
+        for (arc, _) in old.iter().zip(aim.iter()).enumerate().filter(|(_, (old, new))| old != new) {
+            // An edge that is only turned is no sign of a better tree here.
+            if (old[arc] || old[arc ^ 1]) != (aim[arc] || aim[arc ^ 1]) {
+                self.changed.insert(arc as u32 / 2);
+            }
+        }
         self.ties = Set::new(graph.vertex_count());
-    }
-
-    fn ripen(&mut self) {
-        self.ripe = self.ground().no_edges();
-        self.rivals.iter().flatten().for_each(|arc| _ = self.ripe.insert(arc / 2));
     }
 
     pub fn gap(&self) -> f64 {
@@ -138,8 +145,10 @@ impl Whole {
 
     /// Returns an LP with the rivals' values, if there are any.
     pub fn take_in(&mut self, outcomes: impl Iterator<Item = Outcome>, effort: &mut Effort) -> Option<CutLp> {
-        (self.stuck, self.rivals) = (vec![], vec![]);
+        (self.stuck, self.sought, self.changed) =
+            (vec![], self.ground().no_edges(), self.ground().no_edges());
         let (relaxation, searches, mut rivals) = (&mut self.relaxation, &mut self.searches, vec![]);
+        let mut idle = vec![];
         for Outcome { changes, new_rows, values, search, rival, stuck, ties } in outcomes {
             for (row, change) in changes {
                 let dual = &mut relaxation.rows[row as usize].dual;
@@ -148,14 +157,19 @@ impl Whole {
             relaxation.rows.extend(new_rows);
             values.into_iter().for_each(|(arc, value)| relaxation.values[arc as usize] = value);
             match search {
-                Some((Some(index), search)) => searches[index] = search,
+                Some((Some(index), search)) => {
+                    idle.extend((search.idle_visits >= CASES_IDLE_VISITS).then(|| (index, rival.clone())));
+                    searches[index] = search;
+                }
                 new => searches.extend(new.map(|new| new.1)),
             }
             ties.into_iter().for_each(|vertex| _ = self.ties.insert(vertex));
             self.stuck.push(stuck);
-            self.rivals.push(rival.iter().map(|it| it.0).collect());
+            rival.iter().for_each(|it| _ = self.sought.insert(it.0 / 2));
             rivals.extend(rival);
         }
+        self.merge(&idle);
+        let Self { relaxation, searches, .. } = self;
         let mut paid = vec![0.0; relaxation.values.len()];
         searches
             .iter()
@@ -163,8 +177,43 @@ impl Whole {
             .for_each(|(arc, charge)| paid[arc] += charge);
         relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
         relaxation.purge(effort);
-        self.ripen();
         (!rivals.is_empty()).then(|| self.cut_off(&rivals, effort))
+    }
+
+    /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced. So of
+    /// such a pair, the smaller is given up, and the other gets its core. Each of the `idle` ones comes with its rival.
+    fn merge(&mut self, idle: &[(usize, Vec<(Arc, f64)>)]) {
+        let Self { relaxation, searches, merges, .. } = self;
+        let pair = |(own, rival): &(usize, Vec<_>)| {
+            let others = searches.iter().enumerate().filter(|other| other.0 != *own);
+            let excesses =
+                others.map(|(other, search)| (search.cases.excess(rival, &relaxation.aim).abs(), other));
+            let (excess, other) = excesses.max_by(|a, b| a.0.total_cmp(&b.0))?;
+            let overlaps = |&other: &usize| {
+                other != *own
+                    && rival.iter().any(|it| {
+                        (it.1 - f64::from(relaxation.aim[it.0 as usize])).abs() > 0.1
+                            && searches[other].core.binary_search(&(it.0 / 2)).is_ok()
+                    })
+            };
+            let other = idle
+                .iter()
+                .map(|it| it.0)
+                .find(overlaps)
+                .or((excess > searches[*own].last_gap / 4.0).then_some(other))?;
+            Some([*own, other])
+        };
+        let Some(mut pair) = idle.iter().find_map(pair) else { return };
+        pair.sort_by_key(|&index| searches[index].core.len());
+        let [small, large] = pair;
+        let Search { core, remains, .. } = searches.remove(small);
+        let large = &mut searches[large - usize::from(small < large)];
+        tracing::trace!(small = core.len(), large = large.core.len(), "merged");
+        large.core.extend(core);
+        large.core.sort();
+        large.core.dedup();
+        relaxation.rows.extend(remains);
+        (large.idle_visits, *merges) = (0, *merges + 1);
     }
 
     /// A place takes all that lies around it for the root. So only the whole map can show which cuts round districts
