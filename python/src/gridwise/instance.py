@@ -93,7 +93,8 @@ class Instance(Generic[Node]):
 
         This runs for millions of edges, so it makes no object for one, and calls nothing for a plain number.
         """
-        numbers, attribute, is_directed = self._numbers, self._weight, self._graph.is_directed()
+        attribute: Any = self._weight
+        numbers, is_directed = self._numbers, self._graph.is_directed()
         weights, bare, is_multigraph = dict[int, Any](), 0, self._graph.is_multigraph()
         for one, neighbours in self._graph.adjacency():
             start = numbers[one]
@@ -103,7 +104,7 @@ class Instance(Generic[Node]):
                     continue
                 key = start << BITS | end if start < end else end << BITS | start
                 for data in between.values() if is_multigraph else (between,):
-                    weight = data.get(attribute)
+                    weight: Any = data.get(attribute)
                     if type(weight) not in (float, int) or not 0 <= weight < math.inf:
                         bare += attribute not in data
                         weight = self._checked_weight(one, other, data)
