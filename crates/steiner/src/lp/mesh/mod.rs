@@ -4,6 +4,7 @@
 
 mod ascent;
 mod cut;
+mod districts;
 mod exchange;
 mod graph;
 mod growth;
