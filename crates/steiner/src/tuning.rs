@@ -727,14 +727,6 @@ pub(crate) const GROWTH_RETRY_CHANCE: f64 = 0.3;
 /// A growth round a sink takes in so many vertices, and yields up to so many cuts.
 pub(crate) const GROWTH_VERTICES: usize = 150;
 pub(crate) const GROWTH_MOST_CUTS: usize = 5;
-/// A cluster is a district from so many vertices on. If it has only prizes, so many of them get its cut.
-pub(crate) const DISTRICT_FEWEST_VERTICES: u32 = 60;
-pub(crate) const DISTRICT_PRIZES: usize = 4;
-/// What clusters must share in order to join falls by this factor after a slow pass, and there are so many passes.
-pub(crate) const DISTRICT_SHARE_FACTOR: f32 = 0.85;
-pub(crate) const DISTRICT_MOST_PASSES: usize = 80;
-/// They widen a tight arc by so many times as much as growths do.
-pub(crate) const DISTRICT_WIDENING: f32 = 1.0;
 /// A vertex's merit falls by this with each arc from the start, and each arc counts as this much wider in it.
 pub(crate) const GROWTH_HOP_DEMERIT: f32 = 0.04;
 pub(crate) const GROWTH_ARC_WEIGHT: f32 = 0.004;

@@ -8,6 +8,7 @@ use super::graph::{Mesh, Slot};
 use super::levels::{Levels, cells};
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::lp::digraph::Digraph;
 use crate::share::lock;
 use crate::tuning::{MESH_ASCENT_GRAIN, MESH_ASCENT_TURN_GROWTH, MESH_ASCENT_WORK_PER_EDGE};
 use rustc_hash::FxHashMap;
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 struct Ascent<'a> {
     mesh: &'a Mesh,
     unpaid: Levels<'a>,
+    is_site: Vec<bool>,
     /// The root, and the sinks that are still growing.
     is_active: Vec<AtomicBool>,
 }
@@ -48,12 +50,16 @@ struct Component {
     work: u64,
 }
 
-pub(super) fn first_cuts(mesh: &Mesh, effort: &mut Effort) -> Vec<Vec<Cut>> {
+pub(super) fn first_cuts(mesh: &Mesh, digraph: &Digraph, effort: &mut Effort) -> Vec<Vec<Cut>> {
     let (cells, count) = (cells(mesh.ways.len()), mesh.vertices.len());
+    let is_site = |&vertex: &Vertex| {
+        digraph.is_leaf(vertex) || digraph.with_prizes.as_ref().is_some_and(|it| it.role(vertex).is_site())
+    };
     let ascent = Ascent {
         mesh,
         unpaid: Levels::new(&cells),
-        is_active: mesh.is_sink.iter().map(|&is_sink| is_sink.into()).collect(),
+        is_site: mesh.vertices.iter().map(is_site).collect(),
+        is_active: mesh.vertices.iter().map(|&vertex| digraph.required[vertex as usize].into()).collect(),
     };
     (0..).zip(&mesh.costs).for_each(|(slot, &cost)| ascent.unpaid.set(slot, cost as f32));
     let queue = mesh.sinks.iter().map(|&sink| Reverse((0, sink))).collect();
@@ -79,7 +85,7 @@ impl Turns {
     fn end(&mut self, ascent: &Ascent, (sink, ways): (Vertex, usize), outcome: Outcome, own: &Component) {
         let is_active = |vertex: Vertex| &ascent.is_active[vertex as usize];
         self.work += own.work;
-        if ascent.mesh.is_site[sink as usize] && ascent.paid_ways(sink).count() > ways {
+        if ascent.is_site[sink as usize] && ascent.paid_ways(sink).count() > ways {
             let mut woken = self.waiting_for.remove(&sink).unwrap_or_default();
             // If one has had the same component, the others can wait for that.
             if let Some(place) = woken.iter().rposition(|&other| ascent.holds(own, other)) {
@@ -150,8 +156,8 @@ impl Ascent<'_> {
             own.work += 30;
             for slot in mesh.entering(head) {
                 let tail = mesh.ways[slot].tail;
-                if mesh.is_site[tail as usize] {
-                    if is_rival(tail) && mesh.is_site[sink as usize] && self.holds(own, tail) {
+                if self.is_site[tail as usize] {
+                    if is_rival(tail) && self.is_site[sink as usize] && self.holds(own, tail) {
                         return Some(Outcome::Waits(tail));
                     } else if mesh.is_leaf[tail as usize] {
                         continue;

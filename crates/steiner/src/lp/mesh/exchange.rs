@@ -25,7 +25,7 @@ impl MeshLp {
         let mut own = Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort);
         own.add(rows, effort);
         if rows.iter().all(|row| row.sink().is_none()) {
-            own.add_cuts(ascent::first_cuts(&own.mesh, effort));
+            own.add_cuts(ascent::first_cuts(&own.mesh, digraph, effort));
         }
         own
     }

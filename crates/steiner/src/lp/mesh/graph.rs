@@ -22,9 +22,6 @@ pub(super) struct Mesh {
     pub root: Vertex,
     /// In their order.
     pub sinks: Vec<Vertex>,
-    /// The root counts as one here.
-    pub is_sink: Vec<bool>,
-    pub is_site: Vec<bool>,
     pub is_leaf: Vec<bool>,
     pub ways: Vec<Way>,
     /// Infinite for a dead arc.
@@ -79,14 +76,9 @@ impl Mesh {
             |arc: usize| if digraph.alive[arc] { digraph.costs[arc / 2] as f64 } else { f64::INFINITY };
         let mut sinks = Vec::from_iter(digraph.sinks.iter().map(|&sink| numbers[sink as usize]));
         sinks.sort_unstable();
-        let is_site = |&vertex: &Vertex| {
-            digraph.is_leaf(vertex) || digraph.with_prizes.as_ref().is_some_and(|it| it.role(vertex).is_site())
-        };
         Self {
             root: numbers[digraph.root as usize],
             sinks,
-            is_sink: vertices.iter().map(|&vertex| digraph.required[vertex as usize]).collect(),
-            is_site: vertices.iter().map(is_site).collect(),
             is_leaf: vertices.iter().map(|&vertex| digraph.is_leaf(vertex)).collect(),
             ways: links.iter().map(way).collect(),
             costs: links.iter().map(|link| cost(link.1 as usize)).collect(),

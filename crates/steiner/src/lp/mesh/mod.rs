@@ -4,7 +4,6 @@
 
 mod ascent;
 mod cut;
-mod districts;
 mod exchange;
 mod graph;
 mod growth;

@@ -1,7 +1,6 @@
 //! The state of a mesh's LP, and the renewal of its cuts between two runs.
 
 use super::cut::Cut;
-use super::districts::short_districts;
 use super::graph::{Mesh, Slot};
 use super::growth::{Growth, Widths};
 use super::junctions::Junctions;
@@ -11,7 +10,7 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::row::Row;
 use crate::share::lock;
-use crate::tuning::{DISTRICT_WIDENING, MENDING_FEWEST_ARCS, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
+use crate::tuning::{MENDING_FEWEST_ARCS, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::sync::Mutex;
@@ -53,36 +52,14 @@ impl MeshLp {
         &mut self,
         (enough, widening): (f32, f32),
         chance: f64,
-        random: &mut (impl Rng + Send),
+        random: &mut impl Rng,
         effort: &mut Effort,
     ) {
-        let Self { mesh, tiles, values, tightness, widths, growths, .. } = self;
+        let Self { mesh, values, tightness, widths, growths, .. } = self;
         widths.measure(mesh, |slot| values[slot] + widening * tightness[slot], effort);
         growths.resize_with(effort.threads(), Growth::default);
-        let seed = random.random();
-        let width = |slot: usize| values[slot] + DISTRICT_WIDENING * widening * tightness[slot] + 1e-7;
-        let districts = |effort: &mut Effort| short_districts(mesh, (values, width), enough, seed, effort);
-        let (districts, mut cuts) = effort.beside(districts, |effort| {
-            let mended = mend((mesh, widths, values), (tiles, growths), enough, random, effort);
-            grow((mesh, widths), (tiles, growths), (enough, chance), random, effort);
-            mended
-        });
-        cuts.push(districts);
-        self.add_cuts(cuts);
-    }
-
-    pub(super) fn add_cuts(&mut self, cuts: Vec<Vec<Cut>>) {
-        cuts.into_iter().flatten().for_each(|cut| self.tiles[self.mesh.tile_of(cut.sink)].cuts.push(cut));
-    }
-}
-
-fn grow(
-    (mesh, widths): (&Mesh, &Widths),
-    (tiles, growths): (&mut [Tile], &mut [Growth]),
-    (enough, chance): (f32, f64),
-    random: &mut impl Rng,
-    effort: &mut Effort,
-) {
+        let mended = self.mend(enough, random, effort);
+        let Self { mesh, tiles, widths, growths, .. } = self;
         let queue = Mutex::new(tiles.iter_mut().zip(random.random::<u64>() / 2..));
         effort.share(growths, |growth, effort| {
             for (Tile { sinks, cuts, .. }, seed) in std::iter::from_fn(|| lock(&queue).next()) {
@@ -99,10 +76,16 @@ fn grow(
                 }
             }
         });
-}
+        self.add_cuts(mended);
+    }
+
+    pub(super) fn add_cuts(&mut self, cuts: Vec<Vec<Cut>>) {
+        cuts.into_iter().flatten().for_each(|cut| self.tiles[self.mesh.tile_of(cut.sink)].cuts.push(cut));
+    }
 
     /// Mends a sample of the long cuts that have a price. Returns those that the values then fill by less than `enough`.
-fn mend((mesh, widths, values): (&Mesh, &Widths, &[f32]), (tiles, growths): (&[Tile], &mut [Growth]), enough: f32, random: &mut impl Rng, effort: &mut Effort) -> Vec<Vec<Cut>> {
+    pub(super) fn mend(&mut self, enough: f32, random: &mut impl Rng, effort: &mut Effort) -> Vec<Vec<Cut>> {
+        let Self { mesh, tiles, values, widths, growths, .. } = self;
         let is_long = |cut: &&Cut| cut.dual > 0.0 && cut.slots.len() > MENDING_FEWEST_ARCS;
         let mut cuts = Vec::from_iter(tiles.iter().flat_map(|tile| &tile.cuts).filter(is_long));
         let merit = |cut: &Cut| cut.dual.sqrt() * cut.slots.len() as f64;
@@ -120,3 +103,4 @@ fn mend((mesh, widths, values): (&Mesh, &Widths, &[f32]), (tiles, growths): (&[T
             mended
         })
     }
+}

@@ -17,7 +17,7 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    pub fn seek_cuts(self, mesh: &mut MeshLp, random: &mut (impl Rng + Send), effort: &mut Effort) {
+    pub fn seek_cuts(self, mesh: &mut MeshLp, random: &mut impl Rng, effort: &mut Effort) {
         let [leeway, widening] =
             [SWEEP_GROWTH_LEEWAY, SWEEP_GROWTH_WIDENING].map(|share| (share * self.creep.sqrt()) as f32);
         let chance = if self.creep < SWEEP_LATE_CREEP { GROWTH_RETRY_CHANCE } else { 1.0 };
