@@ -646,8 +646,8 @@ pub(crate) const MESH_FEWEST_EDGES: usize = if cfg!(test) { 3000 } else { 20_000
 pub(crate) const MESH_VERTICES_PER_TERMINAL: f64 = 4.5;
 /// Most of its terminals are sites of at most so many edges.
 pub(crate) const MESH_WIDEST_SITE: usize = 8;
-/// With more edges than this, no ascent tries to prune it before its LP.
-pub(crate) const MESH_MOST_ASCENDED_EDGES: usize = 100_000;
+/// With more edges than this, neither an ascent nor the cheap tests try to prune it. Both are serial.
+pub(crate) const MESH_LARGE_EDGES: usize = 100_000;
 /// The creep at first, its factor after each run, and where the gradient steps take over.
 pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
 pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
@@ -744,6 +744,8 @@ pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.2;
 /// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
+/// Until then it rules out no arcs, unless they are so many for each edge.
+pub(crate) const SWEEP_FEWEST_RULED_OUT: f64 = 0.25;
 /// The support is searched after each late round, for this share of its work.
 pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;
 

@@ -16,7 +16,7 @@ use crate::heuristic::{self, local_search_work, pass_work};
 use crate::hub::Hub;
 use crate::part::Size;
 use crate::tuning::{
-    MESH_MOST_ASCENDED_EDGES, PROBE_LEAST_EDGES_PER_PLACE, PROBE_LEAST_LEFT_BY_ASCENT, PROBE_MOST_MEMBERS,
+    MESH_LARGE_EDGES, PROBE_LEAST_EDGES_PER_PLACE, PROBE_LEAST_LEFT_BY_ASCENT, PROBE_MOST_MEMBERS,
 };
 use search::Cost;
 
@@ -32,7 +32,7 @@ pub(super) fn reduce(piece: &mut Piece, run: Run) -> Option<()> {
     network.terminals().find(|&at| matches!(network.role(at), Role::Prize | Role::Relay))?;
     // The sweeps rule out the same, and on all threads.
     let is_swept = run.settings.uses(Technique::Sweeps) && network.size().is_fine_mesh();
-    if is_swept && hub == Role::Hub && network.edge_count() > MESH_MOST_ASCENDED_EDGES {
+    if is_swept && hub == Role::Hub && network.edge_count() > MESH_LARGE_EDGES {
         return Some(());
     }
     pass(piece, run.settings.uses(Technique::Rooting), &mut true, run)

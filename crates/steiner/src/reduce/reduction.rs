@@ -5,7 +5,7 @@ use super::extension::{self, Reach};
 use super::network::Network;
 use super::piece::Piece;
 use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links};
-use crate::tuning::{CHEAP_MOST_BLIND_EDGES, SITES_MOST_LISTED_EDGES};
+use crate::tuning::{CHEAP_MOST_BLIND_EDGES, MESH_LARGE_EDGES, SITES_MOST_LISTED_EDGES};
 use crate::{Settings, Technique};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +71,8 @@ impl Reduction {
                 return;
             }
             Self::Cheap if piece.network.size().is_full_of_sites() => {}
+            // The short extensions follow, and remove the same.
+            Self::Cheap if edges > MESH_LARGE_EDGES && piece.network.size().is_fine_mesh() => return,
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Prizes => {
