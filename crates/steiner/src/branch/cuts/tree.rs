@@ -147,6 +147,7 @@ impl BranchAndCut {
     ) -> Option<Expansion> {
         let mut node = self.path.pop().or_else(|| self.build(graph, held, effort))?;
         let expansion = self.tighten(graph, &mut node, held, effort);
+        node.relaxation.call_back(effort);
         self.path.push(node);
         expansion
     }

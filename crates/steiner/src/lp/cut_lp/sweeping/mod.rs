@@ -115,16 +115,26 @@ impl CutLp {
         true
     }
 
-    /// With all that has happened since its last run, and the runs that this round has had. `None` after an interruption.
-    fn take_mesh(&mut self, effort: &mut Effort) -> Option<(Box<MeshLp>, u32)> {
-        let Self { sweeping, digraph, feeds, rows, values, creep, .. } = self;
-        let sweeping = sweeping.as_mut()?;
-        if let Some(Ahead { is_wanted, task }) = &sweeping.ahead {
+    /// Waits for a mesh that has gone ahead. `None` after an interruption. No turn may end without this: the thread that
+    /// leads those runs might take the next turn in the middle of one, and then wait for itself.
+    pub fn call_back(&mut self, effort: &mut Effort) -> Option<()> {
+        if let Some(sweeping) = &mut self.sweeping
+            && let Some(Ahead { is_wanted, task }) = &sweeping.ahead
+        {
             is_wanted.store(true, Relaxed);
             let (mesh, work) = lock(task).wait(&|| effort.interrupted())?;
-            (sweeping.mesh, sweeping.runs, *creep) = (Some(mesh), 1, *creep * SWEEP_CREEP_FACTOR);
+            (sweeping.mesh, sweeping.ahead, sweeping.runs) = (Some(mesh), None, 1);
+            self.creep *= SWEEP_CREEP_FACTOR;
             effort.spend(work);
         }
+        Some(())
+    }
+
+    /// With all that has happened since its last run, and the runs that this round has had. `None` after an interruption.
+    fn take_mesh(&mut self, effort: &mut Effort) -> Option<(Box<MeshLp>, u32)> {
+        self.call_back(effort)?;
+        let Self { sweeping, digraph, feeds, rows, values, .. } = self;
+        let sweeping = sweeping.as_mut()?;
         let Sweeping { runs, mesh, known, .. } = std::mem::take(sweeping);
         // A decision may have made another sink.
         let Some(mut mesh) = mesh.filter(|mesh| mesh.sink_count() == digraph.sinks.len()) else {
