@@ -21,8 +21,11 @@ Reading runs ten steps of niceness above the solver, and on every core. A lone j
 |---|---|---|---|---|---|
 | Before | 2.9, doubled up | 4.8, doubled up | 1.9, doubled up | 2.1 | 1.4 |
 | With the first six rows | 4.6 | 4.8 | 3.4 | 1.2 | 1.2 |
+| With all, and gateways that [fetch their own site's jobs first](uploads.md) | 2.4 | 2.4 | 2.2 | 1.1 | 3.1 |
+| **And a leaf abroad that tells its gateway itself** | 2.4 | 2.3 | 2.2 | 1.1 | 1.2 |
 
-So a machine of its own was not free, while a job abroad waited for its file. The client now sends the largest files first, so the small ones go abroad.
+The last file comes at 0.8 s. A machine of its own was not free, while a job abroad waited for its file. The 3.1 was a leaf whose relay had dropped its claim, not knowing the job yet. The client now sends the largest files first, so the small ones go abroad.
+When every taker told its gateway, and not only leaves, a gateway's death on 3 × 7 made 4.6 copies cross, where four draws without it made 3.0 to 3.5. That was not traced.
 
 ## When two jobs part
 

@@ -471,7 +471,7 @@ impl Peer {
                         .file_at
                         .into_iter()
                         .for_each(|source| spread.files.on_file_offer(source, job, out));
-                    self.schedule.on_placed(from, job, generation, out);
+                    self.schedule.on_placed(from, job, generation, overlay, out);
                 }
             }
             Body::WantSummary(job) => spread.catalog.send_summary(from, job, jobs, out),

@@ -50,8 +50,15 @@ impl Schedule {
         }
     }
 
-    pub fn on_placed(&mut self, from: PeerId, job: &mut Job, generation: u32, out: &mut Outbox) {
-        self.placement.on_placed(from, job, generation, &mut self.pool, out);
+    pub fn on_placed(
+        &mut self,
+        from: PeerId,
+        job: &mut Job,
+        generation: u32,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
+        self.placement.on_placed(from, job, generation, &mut self.pool, overlay, out);
     }
 
     pub fn queued(&self) -> usize {

@@ -15,7 +15,7 @@ use crate::base::message::{Body, Placed, Subtree, Taken};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LARGE_FILE_BYTES, MOST_PLACEMENTS};
 use crate::overlay::Overlay;
-use crate::spread::summary;
+use crate::spread::{summary, tell_all};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId, Time};
 use rand::seq::SliceRandom;
@@ -71,12 +71,21 @@ impl Placement {
         job: &mut Job,
         generation: u32,
         pool: &mut Pool,
+        overlay: &Overlay,
         out: &mut Outbox,
     ) {
         if !pool.is_leaving() {
             self.on_arrival(job, generation, pool, out);
             self.shunned.insert(from, out.now() + out.timing.first_claim());
             out.send(from, Body::Taken(Taken { job: job.id, by: Holder::me(out), generation }));
+            // The gateway fetches the file first once it has this claim, which a relay drops until it knows the job.
+            if let Some(&gateway) = overlay.usable(out.me().site).first()
+                && out.is_abroad(from)
+                && overlay.is_leaf()
+            {
+                out.send(gateway, Body::Summaries(vec![summary(job, true, out)]));
+                tell_all(gateway, job, overlay, out);
+            }
         }
     }
 

@@ -117,7 +117,7 @@ fn a_quarter_that_comes_file_by_file_fills_its_own_site_first_and_doubles_up_now
         let busy = busy(&fleet);
         let (at_home, most) = (busy[..size].iter().sum::<usize>(), *busy.iter().max().unwrap());
         println!("3 x {size}, at {place}: {took:.2} s, {at_home} at home, {most} at one peer");
-        all.push(at_home == size && most == 1 && took < 6.0);
+        all.push(at_home == size && most == 1 && took < if size == 37 { 1.8 } else { 3.5 });
     }
     assert!(!all.contains(&false));
 }
