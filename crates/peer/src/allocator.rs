@@ -1,7 +1,7 @@
 //! The system's allocator, set up for a process that only solves (journal/root-of-a-region.md).
 //!
-//! A solver's passes over a large map make and drop arrays of many megabytes. A peer leaves all this off, since it must
-//! give memory back to stay within its budget.
+//! A solver's passes over a large map make and drop arrays of many megabytes. A peer must give memory back to stay within
+//! its budget, so it takes only the huge pages, and only if that is large.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,7 +15,7 @@ pub struct Allocator;
 impl Allocator {
     /// Filling a large array then takes a 512th of the page faults.
     pub fn use_huge_pages() {
-        WANTS_HUGE_PAGES.store(true, Relaxed);
+        ask_for_huge_pages();
     }
 
     /// To be called before any thread is started.
@@ -32,6 +32,10 @@ impl Allocator {
             }
         }
     }
+}
+
+pub(crate) fn ask_for_huge_pages() {
+    WANTS_HUGE_PAGES.store(true, Relaxed);
 }
 
 /// Asks for huge pages wherever a whole one fits. A refusal changes nothing.

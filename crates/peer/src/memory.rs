@@ -76,9 +76,15 @@ pub fn mebibytes(bytes: u64) -> Mib {
     Mib::try_from(bytes.div_ceil(MIB)).unwrap_or(Mib::MAX)
 }
 
+/// A smaller peer could not spare what they leave unused.
+const HUGE_PAGES_LEAST_BUDGET: u64 = 8192 * MIB;
+
 impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
+        if budget >= HUGE_PAGES_LEAST_BUDGET {
+            crate::allocator::ask_for_huge_pages();
+        }
         let (promised, rooms, steps, lodgers) = Default::default();
         Arc::new(Self { budget, limit: budget / 4 * 3, promised, rooms, steps, lodgers })
     }

@@ -100,6 +100,12 @@ impl Directory {
     /// Deletes the runs that another has overtaken in its tree, its bound and its nodes, or that never saved.
     /// Another build's may be good for that build, and stay.
     pub fn tidy(&self) {
+        // A region's run takes seconds to read.
+        if self.named(&self.prefix()).count() == 1
+            && self.named(&self.prefix()).all(|folder| folder.has_state())
+        {
+            return;
+        }
         let (mut kept, mut overtaken) = (Vec::<Usable>::new(), Vec::new());
         for run in self.usable_named(&self.prefix()).into_iter().rev().filter(|run| self.is_own(&run.header))
         {
