@@ -456,6 +456,8 @@ pub(crate) const ABROAD_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 30_000
 pub(crate) const FIRST_FLOW_WORK_PER_EDGE: u64 = 2000;
 /// The work that one thread does while the values reach the helpers of its site: in all, and for each edge.
 pub(crate) const FLOW_TRIP_WORK: [u64; 2] = if cfg!(test) { [0, 0] } else { [40_000_000, 300] };
+/// With drops, the sinks along the trunk give one stretch about this part of all the work.
+pub(crate) const FLOW_MOST_SPEEDUP: u64 = 7;
 /// A stretch gets this much work for each edge of the graph, which is a few times what its empty flow takes.
 pub(crate) const FLOW_TASK_WORK_PER_EDGE: u64 = 100;
 /// A few sinks take most of the work. But each stretch starts with no flow, and 256 of them double the work.
@@ -506,13 +508,20 @@ pub(crate) const LP_NOISE_SLACK: f64 = 1e-4;
 pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
 /// So many times that, if there are no first duals to go by.
 pub(crate) const COLD_TYPICAL_DUAL: f64 = 10.0;
-/// A shard has rows of at least the first size in all, so that an iteration takes far longer than a meeting of threads.
-/// Up to the second, the vectors that it looks things up in stay in a core's own cache.
-pub(crate) const SHARD_SIZES: [usize; 2] = [12_000, 100_000];
+/// The least that is worth a thread, the least of which a thread has several, and the most. Smaller shards repeat more
+/// arcs, and a larger one's vectors leave the cache.
+pub(crate) const SHARD_SIZES: [usize; 3] = [12_000, 100_000, 400_000];
+/// So that a step takes little longer while some threads have other work.
+pub(crate) const SHARDS_PER_THREAD: usize = 3;
+/// The fewest vertices whose inlets are worth a thread.
+pub(crate) const CHAINS_LEAST_STRETCH: usize = if cfg!(debug_assertions) { 20 } else { 20_000 };
 /// What it costs, in entries, to write a row as a difference from another.
 pub(crate) const ROW_LINK_COST: usize = 3;
 /// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
 pub(crate) const PLACE_HALVINGS: u32 = 6;
+/// A map is halved as about so many patches, if each would have this many vertices.
+pub(crate) const PLACE_PATCHES: usize = 4096;
+pub(crate) const PLACE_LEAST_PATCH: usize = 8;
 
 // ---- the cut LP: its endgame. See `journal/endgame.md`
 

@@ -7,7 +7,9 @@
 
 use super::digraph::{Arc, Digraph};
 use super::rims::{Chain, Inlet, Rims};
+use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Vertex};
+use crate::tuning::CHAINS_LEAST_STRETCH;
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -57,13 +59,25 @@ impl Chains {
     /// Every other vertex is a leaf, or lies along a street.
     pub fn with_junctions(digraph: &Digraph, is_junction: Vec<bool>) -> Self {
         let mut own = Self::between(digraph, is_junction);
-        let mut rims = own.are_long().then(|| Rims::new(&own.junctions));
-        for vertex in digraph.vertices() {
-            let ways = digraph.incoming(vertex).filter(|_| digraph.is_leaf(vertex));
-            let mut inlets = own.inlets_by(digraph, ways.map(|(tail, arc)| (tail, Some(arc))));
-            rims.iter_mut().for_each(|rims| rims.keep_outer(&mut inlets));
+        let effort = &mut Effort::new(u64::MAX, &|| false);
+        let stretch = effort.stretch(digraph.vertex_count()).max(CHAINS_LEAST_STRETCH);
+        let found = effort.share(digraph.vertices().step_by(stretch), |first, _| {
+            let (mut rims, mut all, mut ends) =
+                (own.are_long().then(|| Rims::new(&own.junctions)), vec![], vec![]);
+            for vertex in (first..digraph.vertices().end).take(stretch) {
+                if digraph.is_leaf(vertex) {
+                    let mut inlets =
+                        own.inlets_by(digraph, digraph.incoming(vertex).map(|(tail, arc)| (tail, Some(arc))));
+                    rims.iter_mut().for_each(|rims| rims.keep_outer(&mut inlets));
+                    all.extend(inlets);
+                }
+                ends.push(all.len() as u32);
+            }
+            (all, ends)
+        });
+        for (inlets, ends) in found {
+            own.first_inlets.extend(ends.into_iter().map(|end| own.inlets.len() as u32 + end));
             own.inlets.extend(inlets);
-            own.first_inlets.push(own.inlets.len() as u32);
         }
         own
     }

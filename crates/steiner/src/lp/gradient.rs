@@ -22,7 +22,7 @@ use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
-    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
+    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES, SHARDS_PER_THREAD,
 };
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -86,8 +86,9 @@ impl Run {
 impl Steps {
     pub fn new(rows: &[Row]) -> Self {
         let mut duals: Vec<f64> = rows.iter().map(|row| row.dual).collect();
-        duals.sort_unstable_by(f64::total_cmp);
-        let typical_dual = duals.get(duals.len() / 2).copied().unwrap_or(1.0);
+        let middle = duals.len() / 2;
+        let typical_dual =
+            if duals.is_empty() { 1.0 } else { *duals.select_nth_unstable_by(middle, f64::total_cmp).1 };
         Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default(), frozen: [].into() }
     }
 
@@ -220,9 +221,16 @@ impl Steps {
                 .concat()
         };
         let lengths = for_all(&|row| row.arcs().len());
-        let (total, nonzeros) = (lengths.iter().map(size).sum(), lengths.iter().map(|&it| it as usize).sum());
+        let (total, nonzeros): (usize, _) =
+            (lengths.iter().map(size).sum(), lengths.iter().map(|&it| it as usize).sum());
 
-        let count = (threads - threads / 4).min(total / SHARD_SIZES[0]).max(total / SHARD_SIZES[1]);
+        let for_balance = if threads > 1 { SHARDS_PER_THREAD * threads } else { 1 };
+        let wanted = [threads - threads / 4, for_balance, usize::MAX];
+        let count = wanted
+            .into_iter()
+            .zip(SHARD_SIZES)
+            .map(|(count, size)| count.min(total / size))
+            .fold(0, usize::max);
         if count <= 1 {
             return (vec![Lot { rows: awake, size: total }], nonzeros);
         }

@@ -8,7 +8,9 @@ use crate::lp::row::{Kind, Row};
 use crate::lp::tour::{Stop, Tour};
 use crate::lp::visits::{Found, Visits};
 use crate::tasks::{self, Posted, Reader, block, decode};
-use crate::tuning::{FLOW_TASK_WORK_PER_EDGE, FLOW_TASKS, FLOW_TASKS_PER_WORKER, FLOW_TRIP_WORK};
+use crate::tuning::{
+    FLOW_MOST_SPEEDUP, FLOW_TASK_WORK_PER_EDGE, FLOW_TASKS, FLOW_TASKS_PER_WORKER, FLOW_TRIP_WORK,
+};
 use rand_pcg::Pcg64Mcg;
 use search::tasks::Block;
 use serde::{Deserialize, Serialize};
@@ -88,9 +90,10 @@ impl CutLp {
 
     /// Whether the last round's flows took this machine longer than a trip to others would.
     fn sends_flows(&self, threads: usize) -> bool {
+        let longest = if self.has_long_chains() { 0 } else { self.flow_work() / FLOW_MOST_SPEEDUP };
         self.has_helpers()
             && tasks::helpers() >= threads
-            && self.flow_work() / threads as u64 > self.trip_work()
+            && self.flow_work() / threads as u64 > longest + self.trip_work()
     }
 
     fn flow_work(&self) -> u64 {
