@@ -117,10 +117,11 @@ impl Rounds<'_> {
     fn run(&mut self) -> Option<()> {
         // Existing cable becomes one vertex, and each edit beside it would read all its clauses. A terminal has none.
         let is_crowded = |&vertex: &Vertex| self.model[vertex].clauses.len() > self.scale.window / 2;
-        self.probe_far(self.model.vertices().filter(is_crowded).collect());
+        self.probe_far(self.model.vertices().filter(is_crowded).collect(), false);
         self.tidy()?;
         for round in 0..PROBE_ROUNDS {
-            self.spread_terminals();
+            // With a reach, cases would take longer than all else before the first windows fail.
+            self.spread_terminals(round > 0 || self.scale.most_left > 1.0);
             let (windows, reach) = (self.cut(), self.scale.reach);
             let few = (windows.count() / PROBE_SAMPLE_SPACING).max(PROBE_LEAST_SAMPLE);
             let few = if round == 0 { few.min(windows.count()) } else { 0 };
@@ -175,14 +176,14 @@ impl Rounds<'_> {
     }
 
     /// No window can tell that its district is served at all, so a few probes go over the whole map.
-    fn spread_terminals(&mut self) {
+    fn spread_terminals(&mut self, tries_cases: bool) {
         let sample = self.sample(self.scale.far_spacing, |rounds, vertex| rounds.model[vertex].prize > 0);
-        self.probe_far(sample);
+        self.probe_far(sample, tries_cases);
     }
 
-    fn probe_far(&mut self, sample: Vec<Vertex>) {
+    fn probe_far(&mut self, sample: Vec<Vertex>, tries_cases: bool) {
         let mut reducer = Reducer::new(std::mem::take(&mut self.model), self.scale.reach);
-        reducer.spread_terminals(sample.into_iter().take_while(|_| !self.stop.load(Relaxed)));
+        reducer.spread_terminals(sample.into_iter().take_while(|_| !self.stop.load(Relaxed)), tries_cases);
         let touched = std::mem::take(&mut reducer.model.touched);
         reducer.around(touched).into_iter().for_each(|vertex| self.is_due[vertex as usize] = true);
         self.work += reducer.work();

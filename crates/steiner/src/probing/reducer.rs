@@ -133,12 +133,14 @@ impl Reducer {
     }
 
     /// Probes these vertices as far as it takes, and makes no other edit.
-    pub fn spread_terminals(&mut self, vertices: impl Iterator<Item = Vertex>) {
+    pub fn spread_terminals(&mut self, vertices: impl Iterator<Item = Vertex>, tries_cases: bool) {
         self.hopeless.clear(self.model.vertices().len());
         for vertex in vertices {
             if self.is_in_doubt(vertex) && !self.hopeless.has(vertex) {
                 self.probe(vertex);
-                self.require_if_refuted(vertex);
+                if tries_cases || self.prober.refuted.is_some() || self.prober.is_full() {
+                    self.require_if_refuted(vertex);
+                }
             }
         }
     }

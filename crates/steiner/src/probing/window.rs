@@ -210,3 +210,20 @@ fn rename_edit(edit: &mut Edit, rename: &impl Fn(&mut Vertex)) {
         }
     }
 }
+
+#[test]
+fn a_giant_draws_no_map_into_one_window_and_each_beside_it_has_a_copy() {
+    let mut model = Model::new(vec![Junction::default(); 3001]);
+    model.require(0);
+    for first in (1..3001).step_by(3) {
+        for [from, to] in [[0, first], [first, first + 1], [first + 1, first + 2]] {
+            model.offer(from, Way { to, name: 0, cost: 1 });
+        }
+    }
+    let windows = Windows::around(&model, vec![0, 1], 300);
+    assert_eq!(windows.vertices(0..windows.count()).count(), 3000);
+    for (window, names) in (0..windows.count() as u32).map(|home| windows.extract(&model, home)) {
+        let frozen = Vec::from_iter(window.vertices().filter(|&at| window[at].is_frozen));
+        assert!(names.len() <= 301 && frozen.len() == 1 && names[frozen[0] as usize] == 0);
+    }
+}

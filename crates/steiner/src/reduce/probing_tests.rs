@@ -163,3 +163,32 @@ fn a_false_kernel_that_is_checked_beside_the_solver_gives_no_bound_and_no_receip
     }
     assert!(refused > 10, "{refused}");
 }
+
+/// Existing cable is vertex 1, and each village has three corners beside it.
+#[test]
+fn the_work_for_each_village_along_existing_cable_does_not_grow_with_their_number() {
+    let work = |villages: Vertex| {
+        let (random, corners) = (&mut Pcg64Mcg::seed_from_u64(0), 2..2 + 3 * villages);
+        let (mut edges, mut roles) = (vec![Edge { ends: [0, 1], cost: 50 }], vec![(0, Role::Hub)]);
+        for corner in corners.clone() {
+            let (next, site) = (2 + (corner - 2) / 3 * 3 + (corner - 1) % 3, corner + 3 * villages);
+            let streets = [[1, corner], [corner, next]].map(|ends| (ends, 10));
+            let drops = [([site, corner], 0), ([site, next], 10), ([site, 1], 20), ([site, 0], 99)];
+            let all = streets.into_iter().chain(drops.map(|(ends, cost)| (ends, cost + (1 << 30))));
+            edges.extend(all.map(|(ends, cost)| Edge { ends, cost: cost + random.random_range(0..20) }));
+            roles.push((site, Role::Prize));
+        }
+        let terminals = roles.iter().map(|role| role.0).collect();
+        let graph = Graph::new(2 + 2 * corners.len(), edges, terminals).with_roles(roles);
+        let (derivation, trail) = Derivation::of_part(&graph, Assurance::Verify).unwrap();
+        let mut network = Network::new(&graph, History::new(graph.edges().len()).into(), trail);
+        let (stop, work) = (&false.into(), &0.into());
+        let run = Run::new(Settings::default(), stop, work);
+        assert!(network.probe(Scale::default(), run).unwrap());
+        network.trail.file();
+        assert!(derivation.conclude().is_ok() && network.edge_count() < graph.edges().len() / 2);
+        run.work() / u64::from(villages)
+    };
+    let [few, many] = [500, 5000].map(work);
+    assert!(many < 2 * few, "{few}, then {many}");
+}

@@ -70,9 +70,14 @@ impl Reduction {
             Self::Cheap if edges > CHEAP_MOST_BLIND_EDGES && piece.network.size().plain_share() < 0.5 => {
                 return;
             }
-            Self::Cheap if piece.network.size().is_full_of_sites() => {}
             // The short extensions follow, and remove the same.
             Self::Cheap if edges > MESH_LARGE_EDGES && piece.network.size().is_fine_mesh() => return,
+            Self::Cheap if piece.network.size().is_full_of_sites() => {
+                // Until a bound has thinned it out, even the short links remove only a hundredth.
+                if piece.lower_bound() == piece.network.fixed_cost {
+                    return;
+                }
+            }
             Self::Cheap => apply(&mut piece.network, run, Technique::Bottleneck, bottleneck::reduce),
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Prizes => {

@@ -232,7 +232,14 @@ impl Scheduled {
     fn step(&mut self, conditions: Conditions, run: Run) -> Vec<Piece> {
         if let Some(inside) = conditions.first_tree.get().filter(|_| !self.forecasts.knows_first_tree) {
             self.forecasts.knows_first_tree = true;
-            self.piece.hear_of_first_tree(inside);
+            // That takes two snapshots, and a region's LP soon has better trees.
+            if !self
+                .race
+                .as_ref()
+                .is_some_and(|race| race.size.is_full_of_sites() || race.size.is_left_to_the_lp())
+            {
+                self.piece.hear_of_first_tree(inside);
+            }
         }
         if !self.forecasts.has_begun {
             reduce::probe(&mut self.piece, run);
