@@ -522,8 +522,6 @@ pub(crate) const PLACE_HALVINGS: u32 = 6;
 /// A map is halved as about so many patches, if each would have this many vertices.
 pub(crate) const PLACE_PATCHES: usize = 4096;
 pub(crate) const PLACE_LEAST_PATCH: usize = 8;
-/// How far ahead a step fetches each of its arrays.
-pub(crate) const PREFETCH_BYTES: usize = 2048;
 
 // ---- the cut LP: its endgame. See `journal/endgame.md`
 

@@ -7,7 +7,7 @@
 //! none. So eight chains lie side by side in a *bundle*, and only one that fails the test is pooled afresh.
 //! See `journal/chains-in-lanes.md`.
 
-use super::matrix::{Block, LANES, fetch_beyond};
+use super::matrix::{Block, LANES};
 use super::side::single;
 
 type Wide = [f64; LANES];
@@ -175,9 +175,7 @@ impl Falling {
 fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut [Sums]) {
     let mut sum = Sums { own: ZEROS, pull: ZEROS, weight: ZEROS, discount: ZEROS };
     for block in 0..members.len() {
-        [&current[block], &products[block]].into_iter().for_each(fetch_beyond);
         let (members, current, products) = (&members[block], current[block], products[block]);
-        fetch_beyond(members);
         for lane in 0..LANES {
             let (weight, leads) = (members.weight(lane), members.weight[lane] < 0.0);
             let own = members.pull[lane] + weight * f64::from(current[lane]) - f64::from(products[lane]);
@@ -199,7 +197,6 @@ fn move_pools(members: &[Members], sums: &[Sums], thin: f64, projected: &mut [Bl
     for block in (0..members.len()).rev() {
         let (members, sums, projected) = (&members[block], &sums[block], &mut projected[block]);
         let mut changes = [0.0; LANES];
-        fetch_beyond(projected);
         for lane in 0..LANES {
             let (pull, weight, discount) = (sums.pull[lane], sums.weight[lane], sums.discount[lane]);
             let (is_last, next) = (ends[lane] < 0.0, value[lane]);

@@ -3,24 +3,8 @@
 //! Lines are sorted by length and stored in blocks, entry by entry, so that a product is one long run of
 //! independent loads, with no branch to mispredict at the end of each short line.
 
-use crate::tuning::PREFETCH_BYTES;
-
 pub const LANES: usize = 8;
 pub type Block = [f32; LANES];
-
-/// Asks for what lies some way past the item. A large LP's shards come from memory in each step, and the processor's own
-/// guesses stop at the end of each page.
-#[inline(always)]
-pub fn fetch_beyond<T>(item: &T) {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
-        for line in 0..size_of::<T>().div_ceil(64) {
-            let ahead = std::ptr::from_ref(item).cast::<i8>().wrapping_add(PREFETCH_BYTES + 64 * line);
-            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(ahead);
-        }
-    }
-    let _ = (item, PREFETCH_BYTES);
-}
 
 /// A vector, its negation, and then zeros. An entry of a matrix is an index into it.
 pub struct SignedVector {
@@ -91,7 +75,6 @@ impl Matrix {
         for (block, product) in self.starts.windows(2).zip(product.as_chunks_mut().0) {
             let mut sums = [0.0; LANES];
             for indices in &self.entries[block[0] as usize..block[1] as usize] {
-                fetch_beyond(indices);
                 for lane in 0..LANES {
                     sums[lane] += vector.values[indices[lane] as usize & mask];
                 }

@@ -1,6 +1,6 @@
 //! One side of the saddle-point problem: the arcs or the rows, eight at a time, relative to the run's anchor.
 
-use super::matrix::{Block, LANES, fetch_beyond};
+use super::matrix::{Block, LANES};
 
 /// Each field is an array of its own, so that the dual side leaves those that it does not need out of the cache.
 #[derive(Default)]
@@ -63,13 +63,6 @@ impl Side {
         let products = products.as_chunks_mut::<LANES>().0;
         for (block, products) in products.iter_mut().enumerate() {
             let (slope, step, lowest) = (self.slope[block], self.step[block], self.lowest[block]);
-            for field in [&self.slope, &self.step, &self.lowest, &self.current] {
-                fetch_beyond(&field[block]);
-            }
-            if PRIMAL {
-                fetch_beyond(&self.limits[block]);
-                fetch_beyond(products);
-            }
             let limits = if PRIMAL { self.limits[block] } else { ArcLimits::default() };
             let (mut current, mut shown, mut projected) = (self.current[block], *products, [0.0; LANES]);
             for lane in 0..LANES {
