@@ -94,6 +94,10 @@ pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
 pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
 /// The ascent that roots such a map has 98% of its bound after this work, and would take ten times as long.
 pub(crate) const REACH_ROOTING_WORK_PER_EDGE: u64 = 700;
+/// It grows towards the richest of the outermost sites, which are one in so many.
+pub(crate) const REACH_SITES_PER_OUTERMOST: usize = 50;
+/// The plan may then start at the richest sites of a district there, whose prizes are so many times the gap.
+pub(crate) const REACH_ROOTING_GAPS: u64 = 4;
 /// A group with so many edges has more than its rim.
 pub(crate) const GIANT_GROUP_EDGES: usize = if cfg!(test) { 4 } else { 1000 };
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.

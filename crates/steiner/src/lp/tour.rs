@@ -189,6 +189,9 @@ impl Tour<'_> {
                 && digraph.is_leaf(sink)
                 && chains.are_long();
             let share = |inlet: &Inlet| value(inlet).min(inflows[inlet.junction as usize]);
+            if is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare) {
+                return None;
+            }
             // Sites that the root serves for their prizes are no neighbours for that.
             let merit = |inlet: &Inlet| if inlet.junction == junctions.root { -1.0 } else { share(inlet) };
             let best = inlets.iter().max_by(|a, b| merit(a).total_cmp(&merit(b)));
@@ -200,8 +203,7 @@ impl Tour<'_> {
             let source = best
                 .filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep))
                 .map(|best| best.junction);
-            let is_served = is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare);
-            (!is_served).then_some(Stop { sink, is_spare, rank, source, surplus: None })
+            Some(Stop { sink, is_spare, rank, source, surplus: None })
         };
         let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };
         let sample = digraph.sinks.iter().filter(|_| !self.skims || random.random_bool(share));
@@ -234,20 +236,19 @@ impl Tour<'_> {
     fn farthest<T>(&self, mut missed: Vec<(Vertex, T)>) -> Vec<T> {
         let Self { digraph, chains, values, .. } = *self;
         if missed.len() > 1 {
-            let unpaid = |arcs: &[u32]| {
-                let unpaid =
-                    |&arc: &u32| digraph.costs[arc as usize / 2] as f64 * (1.0 - values[arc as usize]);
-                arcs.iter().map(unpaid).sum::<f64>() as u64
-            };
-            let lengths: Vec<u64> =
-                (0..chains.count() as Chain).map(|chain| unpaid(chains.arcs_of(chain))).collect();
+            // Along a chain, from its tail.
+            let own = |(arc, value): (usize, &f64)| (digraph.costs[arc / 2] as f64 * (1.0 - value)) as f32;
+            let mut unpaid = Vec::from_iter(values.iter().enumerate().map(own));
+            for pair in chains.long_ones().flat_map(|arcs| arcs.windows(2)) {
+                unpaid[pair[1] as usize] += unpaid[pair[0] as usize];
+            }
+            let unpaid = |arc: u32| unpaid[arc as usize] as u64;
+            let lengths =
+                Vec::from_iter((0..chains.count() as Chain).map(|chain| unpaid(chains.last(chain))));
             let depths =
                 chains.junctions.distances(&[chains.junctions.root], Direction::Along, &lengths, u64::MAX);
-            let depth = |inlet: &Inlet| {
-                let arcs =
-                    inlet.chain.and(inlet.arc).map_or(inlet.arc.as_slice(), |arc| chains.around(arc).0);
-                depths[inlet.junction as usize].saturating_add(unpaid(arcs))
-            };
+            let depth =
+                |inlet: &Inlet| depths[inlet.junction as usize].saturating_add(inlet.arc.map_or(0, unpaid));
             missed.sort_by_cached_key(|&(sink, _)| {
                 Reverse(chains.inlets(digraph, sink).iter().map(depth).min())
             });

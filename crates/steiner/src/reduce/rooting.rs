@@ -6,14 +6,17 @@
 
 use super::piece::Piece;
 use crate::Technique;
-use crate::bound::arc;
 use crate::bound::dual_ascent::{Dual, ascend_from};
+use crate::bound::{Direction, arc};
 use crate::evidence::Notes;
 use crate::format::disguise::at_most_one_of;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
-use crate::tuning::{REACH_MOST_REDUCED_EDGES, REACH_ROOTING_WORK_PER_EDGE};
+use crate::lp::digraph::Digraph;
+use crate::tuning::{
+    REACH_MOST_REDUCED_EDGES, REACH_ROOTING_GAPS, REACH_ROOTING_WORK_PER_EDGE, REACH_SITES_PER_OUTERMOST,
+};
 use proof::format::{Leaf, Rooting};
 use search::Cost;
 use std::cmp::Reverse;
@@ -30,6 +33,8 @@ pub(super) struct Unrooted<'a> {
     first: Vec<Vertex>,
     /// Of the ascent.
     budget: u64,
+    /// With a reach, the sites that the tree serves, by their distance from one at its edge.
+    outskirts: Vec<Neighbour>,
 }
 
 impl<'a> Unrooted<'a> {
@@ -42,15 +47,22 @@ impl<'a> Unrooted<'a> {
         let anchors = graph.leaves().filter(|&at| !hub.is_site(at));
         let anchor = anchors.max_by_key(|&at| graph.neighbours(at).len())?;
         let hanging = at_most_one_of(graph, hub.vertex, &places)?;
+        // There the ascent can rule out nothing else.
+        let only_roots = has_a_reach(graph, hub) && !hub.forgoes_many(&tree.edges);
+        let outskirts = if only_roots { from_the_edge(graph, hub, tree) } else { vec![] };
         // A few places of one group are as good as a root.
-        let mut first = first_places(graph, hub, tree, &places);
+        let mut first = first_places(
+            graph,
+            hub,
+            tree,
+            &places,
+            &outskirts[..outskirts.len() / REACH_SITES_PER_OUTERMOST],
+        );
         first.sort_unstable();
         let is_rooted = first.len() == places.len();
-        // There it can rule out nothing else.
-        let only_roots = has_a_reach(graph, hub) && !hub.forgoes_many(&tree.edges);
         let budget =
             if only_roots { REACH_ROOTING_WORK_PER_EDGE * graph.edges().len() as u64 } else { u64::MAX };
-        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget })
+        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget, outskirts })
     }
 
     pub fn ascend(&self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
@@ -82,9 +94,21 @@ impl<'a> Unrooted<'a> {
         peeling.keep(if has_first {
             self.first.clone()
         } else {
-            first_places(self.graph, self.hub, tree, &self.places)
+            first_places(self.graph, self.hub, tree, &self.places, &[])
         });
-        let (order, kept) = peeling.finish(self.hub);
+        // The LP may start a little of the tree at each place that is kept, so those should lie together.
+        let (left, mut wanted) = (
+            |site: &Neighbour| dual.reduced[self.arc_to(site)],
+            cap.saturating_sub(dual.bound).saturating_mul(REACH_ROOTING_GAPS),
+        );
+        let mut ranks = vec![usize::MAX; self.graph.vertex_count()];
+        for (rank, site) in self.outskirts.iter().enumerate() {
+            ranks[site.vertex as usize] = if wanted > 0 { 0 } else { rank };
+            wanted = wanted.saturating_sub(left(site));
+        }
+        let mut sites = Vec::from_iter(self.hub.prizes());
+        sites.sort_unstable_by_key(|site| (Reverse(ranks[site.vertex as usize]), left(site)));
+        let (order, kept) = peeling.finish(sites);
         tracing::trace!(places = order.len(), kept = kept.len(), gap = cap - dual.bound.min(cap), "rooted");
         let Self { graph, hub, hanging, anchor, first, .. } = self;
         let layers = || notes.layers_from(hub.vertex).unwrap_or_default();
@@ -105,17 +129,21 @@ impl<'a> Unrooted<'a> {
 }
 
 /// The places of the site that gains most from the tree, or else the one that the hub hangs from.
-fn first_places(graph: &Graph, hub: Hub, tree: &Tree, places: &[Neighbour]) -> Vec<Vertex> {
+fn first_places(
+    graph: &Graph,
+    hub: Hub,
+    tree: &Tree,
+    places: &[Neighbour],
+    preferred: &[Neighbour],
+) -> Vec<Vertex> {
     let (links, mut is_place) = (tree.as_graph(graph), vec![false; graph.vertex_count()]);
     places.iter().for_each(|link| is_place[link.vertex as usize] = true);
     let gain = |prize: &Neighbour| {
         let drop = links.neighbours(prize.vertex).iter().find(|drop| is_place[drop.vertex as usize])?;
         Some((prize.cost.checked_sub(drop.cost)?, prize.vertex))
     };
-    let ways = hub
-        .prizes()
-        .filter_map(gain)
-        .max()
+    let ways = (preferred.iter().filter_map(gain).max())
+        .or_else(|| hub.prizes().filter_map(gain).max())
         .map_or(links.neighbours(hub.vertex), |(_, site)| graph.neighbours(site));
     ways.iter().map(|link| link.vertex).filter(|&vertex| is_place[vertex as usize]).collect()
 }
@@ -130,10 +158,29 @@ fn has_a_reach(graph: &Graph, hub: Hub) -> bool {
         && hub.prizes().map(|prize| free_ways(prize.vertex)).sum::<usize>() > 3 * hub.prizes().count()
 }
 
+/// The prizes that the tree wins, by their distance from one at the edge of them all.
+fn from_the_edge(graph: &Graph, hub: Hub, tree: &Tree) -> Vec<Neighbour> {
+    let mut is_laid = vec![false; graph.edges().len()];
+    tree.edges.iter().for_each(|&edge| is_laid[edge as usize] = true);
+    let drop =
+        |prize: &Neighbour| graph.neighbours(prize.vertex).iter().find(|drop| is_laid[drop.edge as usize]);
+    let won = hub.prizes().filter(|prize| !is_laid[prize.edge as usize]);
+    let mut sites = Vec::from_iter(won.filter_map(|prize| Some((*prize, drop(prize)?.vertex))));
+    let (digraph, lengths) = (
+        Digraph::new(graph, hub.vertex),
+        Vec::from_iter(graph.edges().iter().flat_map(|edge| [edge.cost; 2])),
+    );
+    for _ in 0..2 {
+        let last = Vec::from_iter(sites.last().map(|site| site.1));
+        let distances = digraph.distances(&last, Direction::Along, &lengths, u64::MAX);
+        sites.sort_by_key(|site| distances[site.1 as usize]);
+    }
+    sites.into_iter().map(|site| site.0).collect()
+}
+
 /// Takes the places away one by one.
 struct Peeling<'a> {
     graph: &'a Graph,
-    dual: &'a Dual,
     /// By how much the bound for a plan that starts at each falls short of the cap, most first.
     shortfalls: Vec<(i128, Vertex)>,
     is_left: Vec<bool>,
@@ -163,7 +210,6 @@ impl<'a> Peeling<'a> {
         let loss = ways.iter().filter_map(|ways| ways.last()).map(|&(cost, _)| i128::from(cost)).sum();
         Self {
             graph,
-            dual,
             shortfalls,
             is_gone: vec![false; is_left.len()],
             is_left,
@@ -198,10 +244,8 @@ impl<'a> Peeling<'a> {
         true
     }
 
-    /// Whenever no place can be ruled out, it keeps those of the site with most to lose. Returns the order, and them.
-    fn finish(mut self, hub: Hub) -> (Vec<Vertex>, Vec<Vertex>) {
-        let mut sites: Vec<_> = hub.prizes().collect();
-        sites.sort_unstable_by_key(|link| self.dual.reduced[arc(link.edge, hub.vertex, link.vertex)]);
+    /// Whenever no place can be ruled out, it keeps those of the last of the `sites`. Returns the order, and them.
+    fn finish(mut self, mut sites: Vec<&Neighbour>) -> (Vec<Vertex>, Vec<Vertex>) {
         while let Some(&(shortfall, place)) = self.shortfalls.last() {
             if shortfall <= self.loss || !self.is_left[place as usize] {
                 self.take(place);

@@ -8,7 +8,7 @@ use crate::bound::Direction;
 use crate::bound::dual_ascent::best_dual;
 use crate::disjoint_sets::DisjointSets;
 use crate::effort::Effort;
-use crate::graph::{Graph, Role, Vertex};
+use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::digraph::Digraph;
 use std::cmp::Reverse;
@@ -50,13 +50,22 @@ fn in_the_core(graph: &Graph, tree: &Tree) -> Option<Vertex> {
 /// Of two terminals that are farthest from each other, the one with fewer edges.
 fn outermost(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Vertex {
     let digraph = Digraph::new(graph, terminals[0]).with_arcs_into_root();
-    let lengths = Vec::from_iter(graph.edges().iter().flat_map(|edge| [edge.cost; 2]));
+    // A leaf would wait in the queue once for each of its edges.
+    let length =
+        |edge: &Edge| if edge.ends.into_iter().any(|end| graph.is_leaf(end)) { u64::MAX } else { edge.cost };
+    let lengths = Vec::from_iter(graph.edges().iter().flat_map(|edge| [length(edge); 2]));
+    let places = |end: Vertex| match graph.is_leaf(end) {
+        true => graph.neighbours(end).iter().map(|link| link.vertex).collect(),
+        false => vec![end],
+    };
     let mut farthest_from = |start: Vertex| {
         effort.spend(20 * graph.edges().len() as u64);
-        let distances = digraph.distances(&[start], Direction::Along, &lengths, u64::MAX);
-        let toll = |end: Vertex| if graph.is_leaf(end) { graph.toll(end) } else { 0 };
+        let distances = digraph.distances(&places(start), Direction::Along, &lengths, TOO_DEAR);
         let rank = |&end: &Vertex| {
-            (distances[end as usize].saturating_sub(toll(end)), Reverse(graph.neighbours(end).len()))
+            (
+                places(end).iter().map(|&place| distances[place as usize]).min(),
+                Reverse(graph.neighbours(end).len()),
+            )
         };
         terminals.iter().copied().max_by_key(rank).unwrap_or(start)
     };
@@ -68,7 +77,6 @@ fn outermost(graph: &Graph, terminals: &[Vertex], effort: &mut Effort) -> Vertex
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::graph::Edge;
 
     /// Five groups lie along a street. The one at its far end has the fewer places.
     #[test]
