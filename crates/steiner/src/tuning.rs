@@ -94,6 +94,8 @@ pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
 pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
 /// The ascent that roots such a map has 98% of its bound after this work, and would take ten times as long.
 pub(crate) const REACH_ROOTING_WORK_PER_EDGE: u64 = 700;
+/// That holds from so many edges on.
+pub(crate) const REACH_ROOTING_FEWEST_EDGES: usize = if cfg!(test) { 10 } else { REACH_MOST_REDUCED_EDGES };
 /// It grows towards the richest of the outermost sites, which are one in so many.
 pub(crate) const REACH_SITES_PER_OUTERMOST: usize = 50;
 /// The plan may then start at the richest sites of a district there, whose prizes are so many times the gap.
@@ -612,8 +614,10 @@ pub(crate) const CREEP_REACH: f64 = 0.2;
 pub(crate) const MOST_CUTS_PER_SINK: usize = 32;
 /// One sink in a hundred may take a twentieth of the work, so threads take few at a time.
 pub(crate) const SINK_STRETCHES_PER_THREAD: usize = 16;
-/// The most cuts again, for the walk that goes from each sink to the next. The second is for groups among long chains.
-pub(crate) const TOUR_MOST_CUTS_PER_SINK: [usize; 2] = [8, 2];
+/// The most cuts again, for the walk that goes from each sink to the next.
+pub(crate) const TOUR_MOST_CUTS_PER_SINK: usize = 8;
+/// Among long chains a group gets no more once those after its first have so many arcs. A farm needs all, and a town two.
+pub(crate) const TOUR_MOST_ARCS_PER_GROUP: usize = 40;
 /// There a site with a prize gets cuts for as long as that lasts. Each is taken to cost this share of a chain across it.
 pub(crate) const NESTED_CUT_PRICE: f64 = 0.5;
 /// And the richest of each so many neighbours is visited before all others.

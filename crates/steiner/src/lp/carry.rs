@@ -15,8 +15,9 @@ use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
     NESTED_CUT_PRICE, PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS,
-    TOUR_LINKS_PER_RELABEL, TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION, TOUR_SOUGHT_SHARES,
-    WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
+    TOUR_LINKS_PER_RELABEL, TOUR_MOST_ARCS_PER_GROUP, TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION,
+    TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES,
+    WIDE_CUTS_RATIONED_CREEP,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -161,12 +162,11 @@ impl<'a> Flow<'a> {
         self.open(sink);
         let mut rows = vec![];
         let range = if surplus.is_some() { self.range() } else { usize::MAX };
-        let most = if self.skims {
-            SKIM_CUTS_PER_SINK
-        } else {
-            TOUR_MOST_CUTS_PER_SINK[usize::from(self.chains.are_long() && surplus.is_none())]
-        };
-        while rows.len() < most && self.fill(enough, range) {
+        let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
+        let room =
+            if self.chains.are_long() && surplus.is_none() { TOUR_MOST_ARCS_PER_GROUP } else { usize::MAX };
+        let has_room = |rows: &[Row]| rows.iter().skip(1).map(|row| row.arcs().len()).sum::<usize>() < room;
+        while rows.len() < most && has_room(&rows) && self.fill(enough, range) {
             rows.push(self.cut(sink));
             surplus.into_iter().for_each(|surplus| self.pledge(surplus));
             // Elsewhere an ascent has given each site its nest.

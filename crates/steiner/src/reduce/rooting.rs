@@ -15,7 +15,7 @@ use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
 use crate::tuning::{
-    REACH_MOST_REDUCED_EDGES, REACH_ROOTING_GAPS, REACH_ROOTING_WORK_PER_EDGE, REACH_SITES_PER_OUTERMOST,
+    REACH_ROOTING_FEWEST_EDGES, REACH_ROOTING_GAPS, REACH_ROOTING_WORK_PER_EDGE, REACH_SITES_PER_OUTERMOST,
 };
 use proof::format::{Leaf, Rooting};
 use search::Cost;
@@ -154,7 +154,7 @@ fn has_a_reach(graph: &Graph, hub: Hub) -> bool {
         let toll = graph.toll(site);
         graph.neighbours(site).iter().filter(|way| way.cost == toll).count()
     };
-    graph.edges().len() > REACH_MOST_REDUCED_EDGES
+    graph.edges().len() > REACH_ROOTING_FEWEST_EDGES
         && hub.prizes().map(|prize| free_ways(prize.vertex)).sum::<usize>() > 3 * hub.prizes().count()
 }
 
@@ -258,5 +258,68 @@ impl<'a> Peeling<'a> {
         }
         self.kept.sort_unstable();
         (self.order, self.kept)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{History, Network};
+    use super::*;
+    use crate::Assurance;
+    use crate::evidence::Derivation;
+    use crate::graph::{Edge, Role};
+    use rand::{Rng, SeedableRng};
+
+    const PLACES: Vertex = 9;
+
+    fn best_tree(graph: &Graph) -> Tree {
+        let has = |set: u32, at: Vertex| at >= PLACES || set >> at & 1 == 1;
+        let chosen = |set| Vec::from_iter((0..graph.vertex_count() as Vertex).map(|at| has(set, at)));
+        (0..1 << PLACES)
+            .filter_map(|set| Tree::spanning(graph, &chosen(set)))
+            .min_by_key(|tree| tree.cost)
+            .unwrap()
+    }
+
+    /// A ring of places, with sites that any four in a row serve.
+    #[test]
+    fn with_a_reach_the_optimum_stays_however_soon_the_ascent_is_cut_short() {
+        let mut shrunk = 0;
+        for seed in 0..100 {
+            let (random, toll) = (&mut rand_pcg::Pcg64Mcg::seed_from_u64(seed), 100_000);
+            let (hub, anchor, sites) = (PLACES, PLACES + 1, PLACES + 2..PLACES + 14);
+            let mut edges = vec![];
+            for at in 0..PLACES {
+                edges.push(Edge { ends: [at, (at + 1) % PLACES], cost: random.random_range(1..30) });
+                edges.extend([hub, anchor].map(|end| Edge { ends: [at, end], cost: 2 * toll }));
+            }
+            for site in sites.clone() {
+                let first = random.random_range(0..PLACES);
+                edges.extend((first..first + 4).map(|at| Edge { ends: [at % PLACES, site], cost: toll }));
+                edges.push(Edge { ends: [hub, site], cost: toll + random.random_range(1..60) });
+            }
+            let roles = sites
+                .clone()
+                .map(|site| (site, Role::Prize))
+                .chain([(hub, Role::HangingHub), (anchor, Role::Group)]);
+            let graph = Graph::new(sites.end as usize, edges, (hub..sites.end).collect()).with_roles(roles);
+            let (tree, (derivation, trail)) =
+                (best_tree(&graph), Derivation::of_part(&graph, Assurance::Verify).unwrap());
+            let mut piece =
+                Piece::new(Network::new(&graph, History::new(graph.edges().len()).into(), trail), seed);
+            let mut unrooted = Unrooted::of(&graph, Hub::of(&graph).unwrap(), &tree).unwrap();
+            if unrooted.outskirts.is_empty() {
+                continue;
+            }
+            unrooted.budget = 40 * seed;
+            let notes = piece.network.trail.notes();
+            let dual = unrooted.ascend(&|| false, &notes).unwrap();
+            unrooted.root(&mut piece, &dual, &tree, &notes);
+            assert!(derivation.rejection().is_none(), "seed {seed}");
+            let left = graph.with_edges(piece.network.edges().map(|(edge, _)| edge));
+            assert_eq!(best_tree(&left).cost, tree.cost, "seed {seed}");
+            shrunk += u32::from(left.edges().len() < graph.edges().len());
+        }
+        assert!(shrunk > 30, "{shrunk}");
     }
 }
