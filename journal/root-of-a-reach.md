@@ -70,10 +70,28 @@ Side by side, at 82f7d04a, `aachen-all` and `aachen-full` took 21 and 20 s where
 The regions are not solved. On two threads at 85 s, `utrecht-reach50` had a checked gap of 0.8% in 2.4 GB, and `leipzig-reach50` one of 0.0001% in 1.7 GB.
 On one thread, builds on the way had Utrecht at 0.12% after 157 s, and proved Leipzig in 96 s and 1 GB: it costs 73,726,237.70.
 
+## A second look
+
+Trees have since become [patches](patches.md), and revenue has [a page of its own](reach-with-prizes.md). The rest of the profile was flat: on `aachen-reach200`, steps 27%, flows 21%, the checker 14%, and no other part over 8%.
+
+| Change | By itself |
+|---|---|
+| A group gets no more nested cuts once they are long | Two cuts each were a fifth less work to the same bound, on four cities. But they cost Leipzig's farms a round or two, so the limit is on arcs |
+| Arcs are ruled out a fifth at a time, since each time takes a dual to the checker, and each shown bound checks all of those again | One such dual in the root of `aachen-reach200`, not four |
+| A bound is not hurried to the checker for a gap far below 0.1% | Leipzig had spent 7 s of 55 on four checks, the last for a gap of 10^-7 |
+| No zero-half cuts in a node whose value is above the cutoff | Not measured alone |
+
+| Tried, and not committed | What happened |
+|---|---|
+| Dropping each group that another implies, in a throwaway program | 13% of Utrecht's, 24% of Leipzig's, 43% of Prince Edward Island's, and 3% of Aachen's at 100 m. Not worth a rule in the checker |
+| Strict tests of the spare groups, or tests of all | Level at 100 to 500 m. They are not what makes the last rounds slow |
+| Flows for half of the sinks, or only for those with a dual | Level |
+| A smaller or faster falling creep, at 300 and 500 m | Fewer rounds early, and dearer ones |
+| Few steps while the LP's value still rises, or in strong branching | Level on eight cities, within a noise of a factor of two for each |
+
 ## What to try next
 
-- **Nodes.** The root of `aachen-reach100` is done in 6 to 11 s. A node then takes five to ten rounds, many of them with its value already above the cutoff, while each round's new zero-half cuts renew the lag.
-- **A warm support.** In Utrecht the dispute has 280,000 edges, and its cold LP uses up the budget in nine rounds. It could start from the parent's rows.
-- **The last missed groups.** At 500 m twenty rounds gain 0.1% each. Spare groups may fall short by 2%, and are only sampled. A full, strict test once the cuts are in was not tried.
-- **Flows** are still half of the root, and drafts, shown bounds and the exact dual still pass over every point.
-- The ascent that roots a plan with no exchange still takes 2.5 s, and the hub still hangs from 94 places. A file still has an edge for each rim point.
+- **The LP on only the groups that have rows.** A window of 34,000 edges has a round in 10 ms, and the city of 305,000 in 200. Utrecht has 26,000 junctions among 950,000 points.
+  Exact duals, drafts and the checker all pass over every point, mostly on one thread. So four threads give a city only twice the speed, and Utrecht takes 1.6 GB.
+- **Deep nests for a few far groups.** At 500 m the LP has 2,000 rows, and takes 30 rounds to find them, two for each group in a round.
+- A file still has an edge for each rim point.
