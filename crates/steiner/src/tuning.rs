@@ -533,6 +533,9 @@ pub(crate) const PLACE_LEAST_PATCH: usize = 8;
 
 /// In a smaller graph a round of the whole is hardly longer than one of a place.
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
+/// With a reach, an LP of so many nonzeros also waits for this shortfall. Until then one place has most of the map.
+pub(crate) const ENDGAME_REGION_SIZE: usize = 300_000;
+pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
 /// A pass leaves alone the smallest terms of the gap, up to this share.
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.

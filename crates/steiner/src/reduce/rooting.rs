@@ -307,6 +307,7 @@ mod tests {
                 (best_tree(&graph), Derivation::of_part(&graph, Assurance::Verify).unwrap());
             let mut piece =
                 Piece::new(Network::new(&graph, History::new(graph.edges().len()).into(), trail), seed);
+            piece.adopt(&graph, &tree);
             let mut unrooted = Unrooted::of(&graph, Hub::of(&graph).unwrap(), &tree).unwrap();
             if unrooted.outskirts.is_empty() {
                 continue;
