@@ -92,6 +92,8 @@ pub(crate) const MOST_RIM_SHARE: f64 = 0.9;
 pub(crate) const REACH_MOST_REDUCED_EDGES: usize = 50_000;
 /// It has an ascent first if its tree forgoes one in so many prizes, since what that rules out is what does not pay.
 pub(crate) const REACH_PRIZES_PER_FORGONE: usize = 4;
+/// An LP of more nonzeros is a region's, and has many places and windows.
+pub(crate) const REACH_REGION_SIZE: usize = 300_000;
 /// The ascent that roots such a map has 98% of its bound after this work, and would take ten times as long.
 pub(crate) const REACH_ROOTING_WORK_PER_EDGE: u64 = 700;
 /// That holds from so many edges on.
@@ -533,8 +535,7 @@ pub(crate) const PLACE_LEAST_PATCH: usize = 8;
 
 /// In a smaller graph a round of the whole is hardly longer than one of a place.
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
-/// With a reach, an LP of so many nonzeros also waits for this shortfall. Until then one place has most of the map.
-pub(crate) const ENDGAME_REGION_SIZE: usize = 300_000;
+/// A region with a reach also waits for this shortfall. Until then one place has most of the map.
 pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
 /// A pass leaves alone the smallest terms of the gap, up to this share.
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
@@ -850,6 +851,8 @@ pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 pub(crate) const PATCH_MOST_STREETS: usize = 600;
 /// For each edge of its graph. That pays for a root and a few dives.
 pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
+/// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.
+pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;
 /// A dive begins once the cuts fall short by less than this.
 pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
 pub(crate) const DIVE_MOST_STEPS: usize = 30;

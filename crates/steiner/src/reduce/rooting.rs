@@ -273,8 +273,11 @@ mod tests {
     const PLACES: Vertex = 9;
 
     fn best_tree(graph: &Graph) -> Tree {
-        let has = |set: u32, at: Vertex| at >= PLACES || set >> at & 1 == 1;
-        let chosen = |set| Vec::from_iter((0..graph.vertex_count() as Vertex).map(|at| has(set, at)));
+        let chosen = |set: u32| {
+            let mut chosen = vec![true; graph.vertex_count()];
+            (0..).zip(graph.non_terminals()).for_each(|(bit, at)| chosen[at as usize] = set >> bit & 1 == 1);
+            chosen
+        };
         (0..1 << PLACES)
             .filter_map(|set| Tree::spanning(graph, &chosen(set)))
             .min_by_key(|tree| tree.cost)
@@ -291,7 +294,7 @@ mod tests {
             let mut edges = vec![];
             for at in 0..PLACES {
                 edges.push(Edge { ends: [at, (at + 1) % PLACES], cost: random.random_range(1..30) });
-                edges.extend([hub, anchor].map(|end| Edge { ends: [at, end], cost: 2 * toll }));
+                edges.extend([hub, anchor].map(|end| Edge { ends: [at, end], cost: toll / 4 }));
             }
             for site in sites.clone() {
                 let first = random.random_range(0..PLACES);
@@ -317,7 +320,7 @@ mod tests {
             let dual = unrooted.ascend(&|| false, &notes).unwrap();
             unrooted.root(&mut piece, &dual, &tree, &notes);
             assert!(derivation.rejection().is_none(), "seed {seed}");
-            let left = graph.with_edges(piece.network.edges().map(|(edge, _)| edge));
+            let left = piece.network.snapshot();
             assert_eq!(best_tree(&left).cost, tree.cost, "seed {seed}");
             shrunk += u32::from(left.edges().len() < graph.edges().len());
         }

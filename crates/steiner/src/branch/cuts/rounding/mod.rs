@@ -99,7 +99,7 @@ impl Rounding {
         self.paths.take(input, beside, held, effort);
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
-        self.patches.take(input, beside, held, effort);
+        self.patches.take(input, beside.filter(|_| !Patches::fill_all_threads(relaxation)), held, effort);
         // The sweeps go on meanwhile, and a tree that came a round late would rule out far less.
         if relaxation.is_well_swept() {
             self.support.wait(&|| effort.interrupted());

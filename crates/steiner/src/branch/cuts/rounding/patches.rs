@@ -8,12 +8,12 @@ use crate::branch::cuts::incumbent::Incumbent;
 use crate::effort::Effort;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
-use crate::lp::{Extent, Window};
+use crate::lp::{CutLp, Extent, Window};
 use crate::nested::NewSolver;
 use crate::share::{self, lock};
 use crate::tuning::{
     PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
-    WORK_PER_VISIT,
+    REACH_REGION_SIZE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -33,6 +33,10 @@ pub(super) struct Patches {
 impl Patches {
     pub fn new(settings: Settings) -> Self {
         Self { settings, pause: 0, misses: 0, passes: 0 }
+    }
+
+    pub fn fill_all_threads(relaxation: &CutLp) -> bool {
+        relaxation.size() > REACH_REGION_SIZE
     }
 }
 

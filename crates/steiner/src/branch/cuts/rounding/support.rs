@@ -8,7 +8,7 @@ use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
 use crate::tuning::{
     LP_WORK_PER_ROUNDING, SUPPORT_FIRST_OFFER_WORK, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS,
-    SUPPORT_SHARE, SWEEP_SUPPORT_SHARE, WORK_PER_VISIT,
+    SUPPORT_MOST_WORK_AFTER_PATCHES, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -79,6 +79,9 @@ impl Heuristic for Support {
                 }
                 let share = if stop.is_some() { 1.0 } else { SUPPORT_SHARE };
                 left = (share * std::mem::take(&mut self.saved) as f64) as u64;
+            }
+            if relaxation.has_long_chains() {
+                left = left.min(SUPPORT_MOST_WORK_AFTER_PATCHES);
             }
             let mut solver = solver(&dispute.graph, Cost::MAX, settings, relaxation.rounds.into());
             solver.start_from(&dispute.in_tree);

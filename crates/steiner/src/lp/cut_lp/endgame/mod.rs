@@ -20,8 +20,8 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_MOST_MERGES, ENDGAME_REGION_SHORTFALL, ENDGAME_REGION_SIZE, ENDGAME_SKIPPED_SHARE, PLACE_HOPS,
-    POLISH_MOST_RUNS,
+    ENDGAME_MOST_MERGES, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, PLACE_HOPS, POLISH_MOST_RUNS,
+    REACH_REGION_SIZE,
 };
 use plan::{Place, Plan};
 use search::Cost;
@@ -41,7 +41,7 @@ impl CutLp {
     /// Whether the values have settled in most of the map. In a plain graph that cannot be focused, doubt is everywhere.
     pub fn is_ready_for_endgame(&self) -> bool {
         if self.has_long_chains()
-            && self.size() > ENDGAME_REGION_SIZE
+            && self.size() > REACH_REGION_SIZE
             && self.shortfall > ENDGAME_REGION_SHORTFALL
         {
             return false;
