@@ -79,7 +79,7 @@ pub fn bytes_to_pack(text: &[u8]) -> u64 {
     places::BYTES_EACH * places::starts(text).count() as u64
 }
 
-/// The most that [`unpack`] takes, the text included.
+/// The most that [`unpack`] takes, the text included, apart from a few pieces.
 pub fn bytes_to_unpack(size: Size) -> u64 {
     size.bytes + places::BYTES_EACH * most_places(size)
 }
@@ -131,7 +131,7 @@ fn side_by_side<'a>(
     let mut text = vec![0; length];
     let (mut rest, mut places_before, mut tasks) = (&mut text[..], 0, Vec::new());
     for piece in pieces {
-        let room = rest.split_off_mut(..piece.bytes).filter(|room| room.len() <= piece::MOST_BYTES);
+        let room = rest.split_off_mut(..piece.bytes).filter(|room| room.len() <= piece::most_bytes(length));
         let before = places_before;
         places_before += piece.places;
         tasks.push((room.ok_or(Error::Damaged)?, before, piece));

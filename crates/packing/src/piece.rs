@@ -10,8 +10,6 @@ use crate::text::{TextReader, TextWriter};
 
 /// A piece ends with the line that makes it this long.
 pub const LEAST_BYTES: usize = 1 << 20;
-/// A file with lines too long for that is one piece.
-pub const MOST_BYTES: usize = 2 * LEAST_BYTES;
 
 /// Layout, edges, sites, prizes, rest and comments.
 pub type Sections<T> = [T; 6];
@@ -24,6 +22,11 @@ pub struct Piece<T> {
     pub sections: Sections<T>,
 }
 
+/// Of one piece, so that those in work take little beside the text. A file with lines too long for that is one piece.
+pub fn most_bytes(of_file: usize) -> usize {
+    (of_file / 16).max(2 * LEAST_BYTES)
+}
+
 /// Into one at least.
 pub fn cut(text: &[u8]) -> Vec<&[u8]> {
     let (mut pieces, mut rest) = (Vec::new(), text);
@@ -31,7 +34,7 @@ pub fn cut(text: &[u8]) -> Vec<&[u8]> {
         pieces.extend(rest.split_off(..=LEAST_BYTES + end));
     }
     pieces.push(rest);
-    if pieces.iter().all(|piece| piece.len() <= MOST_BYTES) { pieces } else { vec![text] }
+    if pieces.iter().all(|piece| piece.len() <= most_bytes(text.len())) { pieces } else { vec![text] }
 }
 
 pub fn pack(text: &[u8], places: &Places) -> Result<Piece<Vec<u8>>> {
