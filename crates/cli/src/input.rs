@@ -72,7 +72,10 @@ fn read_text(path: &Path, memory: u64) -> Result<Vec<u8>> {
     fits(length, length)?;
     text.try_reserve_exact(length as usize)?;
     file.take(memory.min(MAX_FILE_BYTES as u64) + 1).read_to_end(&mut text)?;
-    fits(text.len() as u64, steiner::Instance::least_bytes_to_parse(&text)).map(|()| text)
+    // Counting the edges takes a twentieth as long as parsing them.
+    let is_near = text.len() as u64 > memory / 32;
+    let to_parse = if is_near { steiner::Instance::least_bytes_to_parse(&text) } else { 0 };
+    fits(text.len() as u64, to_parse).map(|()| text)
 }
 
 /// The one answer in a file, or of several the one with this name.

@@ -86,8 +86,10 @@ impl Library {
         if let Some(loaded) = self.find(key) {
             return Ok((loaded, look(&text)));
         }
-        let loaded =
-            Loaded::parse_accepted(&text, key.1).map_err(|failure| ErrorKind::BadInput.because(failure))?;
+        let copy = packed.to_vec();
+        let again = Box::new(move || Upload::unpack(&copy).map_err(|error| Failure(error.message)));
+        let loaded = Loaded::parse_without_copy(&text, key.1, Some(again))
+            .map_err(|failure| ErrorKind::BadInput.because(failure))?;
         if let Loaded::Steiner(instance) = &loaded {
             self.add(Parsed {
                 key,

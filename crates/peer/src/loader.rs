@@ -30,14 +30,22 @@ impl Loaded {
 
     /// For a job's file. What an earlier release has accepted stays readable.
     pub fn parse_accepted(file: &[u8], settings: Settings) -> Result<Self, Failure> {
+        Self::parse_without_copy(file, settings, None)
+    }
+
+    pub fn parse_without_copy(
+        file: &[u8],
+        settings: Settings,
+        again: Option<steiner::Text>,
+    ) -> Result<Self, Failure> {
         if Synthetic::is_synthetic(file) {
             if settings.assurance == steiner::Assurance::Certify {
                 return Err(Failure("a synthetic tree cannot be certified".into()));
             }
             return Synthetic::parse(file).map(Self::Synthetic);
         }
-        let instance =
-            steiner::Instance::parse(file, settings).map_err(|error| Failure(error.to_string()))?;
+        let instance = steiner::Instance::parse_without_copy(file, settings, again)
+            .map_err(|error| Failure(error.to_string()))?;
         Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
     }
 

@@ -2,7 +2,7 @@
 
 use crate::blueprint::{Blueprint, no_evidence};
 use crate::disjoint_sets::DisjointSets;
-use crate::evidence::Reading;
+use crate::evidence::{Reading, Text};
 use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Sites, Tolls};
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
@@ -61,6 +61,15 @@ impl Instance {
 
     /// Reads a SteinLib `.stp` or PACE `.gr` file, which may come after a [starting tree](format::start).
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
+        Self::parse_without_copy(bytes, settings, None)
+    }
+
+    /// For a caller that can give the same bytes `again`, if the checker should need them. Most peers only verify trees.
+    pub fn parse_without_copy(
+        bytes: &[u8],
+        settings: Settings,
+        again: Option<Text>,
+    ) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
         let format::File {
@@ -76,7 +85,17 @@ impl Instance {
             has_new_lines,
         } = format::parse(bytes, settings.rounding)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
-        let file = (settings.assurance != Assurance::Plain).then(|| Reading::new(bytes, rounded_to).into());
+        let skipped = section.len();
+        let without_start = move |mut text: Vec<u8>| {
+            text.drain(..skipped);
+            text
+        };
+        let file = (settings.assurance != Assurance::Plain).then(|| match again {
+            Some(again) => {
+                Reading::of(Box::new(move || again().map(without_start)), bytes.len(), rounded_to).into()
+            }
+            None => Reading::new(bytes, rounded_to).into(),
+        });
         let tolls = sites
             .are_plain()
             .then(|| Tolls::read(bytes, settings.has_tolls, &graph, &numbering, costs.scale));

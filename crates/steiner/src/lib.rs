@@ -49,6 +49,7 @@ mod tiles;
 mod tuning;
 mod virtual_edges;
 
+pub use evidence::Text;
 pub use format::ParseError;
 pub use instance::{Instance, WrongAnswer};
 pub use kinds::run_task;

@@ -32,6 +32,7 @@ pub(crate) use inner::Inner;
 pub(crate) use layers::Raises;
 pub use notes::Notes;
 pub(crate) use reading::Reading;
+pub use reading::Text;
 pub(crate) use rejections::blame;
 pub(crate) use size::numbers_of_argument;
 pub(crate) use trail::{PassedBound, Trail};

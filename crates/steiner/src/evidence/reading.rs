@@ -5,18 +5,26 @@ use crate::share::{Later, lock};
 use search::Failure;
 use std::sync::{Arc, Mutex, OnceLock};
 
+/// Gives the file once more.
+pub type Text = Box<dyn FnOnce() -> Result<Vec<u8>, Failure> + Send>;
+
 pub(crate) struct Reading {
     /// Until it has been read.
-    file: Mutex<Box<[u8]>>,
+    file: Mutex<Option<Text>>,
     file_bytes: usize,
     /// Those that its costs were rounded to.
     decimals: Option<u32>,
-    instance: OnceLock<proof::Checked<Arc<proof::Instance>>>,
+    instance: OnceLock<Result<Arc<proof::Instance>, Failure>>,
 }
 
 impl Reading {
     pub fn new(file: &[u8], decimals: Option<u32>) -> Self {
-        Self { file: Mutex::new(file.into()), file_bytes: file.len(), decimals, instance: OnceLock::new() }
+        let copy = file.to_vec();
+        Self::of(Box::new(|| Ok(copy)), file.len(), decimals)
+    }
+
+    pub fn of(file: Text, file_bytes: usize, decimals: Option<u32>) -> Self {
+        Self { file: Mutex::new(Some(file)), file_bytes, decimals, instance: OnceLock::new() }
     }
 
     pub fn file_bytes(&self) -> usize {
@@ -36,11 +44,10 @@ impl Reading {
 
     pub(super) fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {
         let parse = || {
-            let mut file = lock(&self.file);
-            let instance = proof::Instance::parse_rounded(&file, self.decimals);
-            *file = Box::default();
-            instance.map(Arc::new)
+            let text =
+                lock(&self.file).take().ok_or_else(|| Failure("reading the file has panicked".into()))?;
+            proof::Instance::parse_rounded(&text()?, self.decimals).map(Arc::new).map_err(failure)
         };
-        self.instance.get_or_init(parse).clone().map_err(failure)
+        self.instance.get_or_init(parse).clone()
     }
 }
