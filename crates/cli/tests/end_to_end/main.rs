@@ -31,6 +31,7 @@ mod starting;
 mod stored;
 mod tls;
 mod upgrades;
+mod uploading;
 mod what_if;
 mod wiping;
 mod writing;
