@@ -122,10 +122,11 @@ struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     fn new(file: &'a Graph, sites: &'a Sites) -> Self {
-        let (groups, others): (Vec<_>, Vec<_>) = file.terminals().iter().partition(|&&at| sites.is_group(at));
-        let root = sites.roots.first().or(others.first()).copied();
         let mut is_group = vec![false; file.vertex_count()];
         sites.groups.iter().for_each(|&group| is_group[group as usize] = true);
+        let (groups, others): (Vec<_>, Vec<_>) =
+            file.terminals().iter().partition(|&&at| is_group[at as usize]);
+        let root = sites.roots.first().or(others.first()).copied();
         let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| is_group[end as usize]);
         let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
         let mut lines: Vec<Edge> =
@@ -133,7 +134,7 @@ impl<'a> Builder<'a> {
         lines.sort_unstable_by_key(|edge| edge.cost);
         let mut sets = DisjointSets::new(file.vertex_count());
         let forest = capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost));
-        let homes = homes(file, sites, &mut sets);
+        let homes = homes(file, &is_group, &mut sets);
 
         let is_home = |vertex: Vertex| homes[vertex as usize].is_some();
         let drop = |&group: &Vertex| {
@@ -173,19 +174,19 @@ impl<'a> Builder<'a> {
             homes,
         };
         builder.offset = builder.tolls.leaf.saturating_mul(groups.len() as Cost).min(TOO_DEAR);
-        builder.edges = file.edges().iter().map(|edge| builder.tolled(edge)).chain(between_roots).collect();
+        let mut is_wanted = vec![false; file.vertex_count()];
+        let prized = sites.prizes.iter().filter(|prize| prize.cost > 0).map(|prize| &prize.site);
+        file.terminals().iter().chain(prized).for_each(|&site| is_wanted[site as usize] = true);
+        builder.edges =
+            file.edges().iter().map(|edge| builder.tolled(edge, &is_wanted)).chain(between_roots).collect();
         builder
     }
 
-    fn tolled(&self, &Edge { ends, cost }: &Edge) -> Edge {
-        let is_wanted = |end: &Vertex| {
-            let prize = self.sites.prizes.binary_search_by_key(end, |prize| prize.site);
-            self.file.is_terminal(*end) || prize.is_ok_and(|place| self.sites.prizes[place].cost > 0)
-        };
+    fn tolled(&self, &Edge { ends, cost }: &Edge, is_wanted: &[bool]) -> Edge {
         match ends.map(|end| self.homes[end as usize].is_some()) {
             [true, true] => Edge { ends, cost },
             [false, false] => Edge { ends: [ends[0]; 2], cost: 0 },
-            [_, is_second] if is_wanted(&ends[usize::from(!is_second)]) => {
+            [_, is_second] if is_wanted[ends[usize::from(!is_second)] as usize] => {
                 Edge { ends, cost: capped_sum([cost, self.tolls.leaf]) }
             }
             _ => Edge { ends: [ends[0]; 2], cost: 0 },
@@ -261,11 +262,11 @@ impl<'a> Builder<'a> {
 }
 
 /// Names the sets of vertices that can serve every terminal. Groups are in none.
-fn homes(file: &Graph, sites: &Sites, sets: &mut DisjointSets) -> Vec<Option<Vertex>> {
+fn homes(file: &Graph, is_group: &[bool], sets: &mut DisjointSets) -> Vec<Option<Vertex>> {
     // How many terminals in a row each set can serve, from the first on.
     let mut served = vec![0; file.vertex_count()];
     for (before, &terminal) in file.terminals().iter().enumerate() {
-        let drops = file.neighbours(terminal).iter().filter(|_| sites.is_group(terminal));
+        let drops = file.neighbours(terminal).iter().filter(|_| is_group[terminal as usize]);
         for place in drops.map(|next| next.vertex).chain([terminal]) {
             let count = &mut served[sets.find(place) as usize];
             *count += usize::from(*count == before);
@@ -273,7 +274,7 @@ fn homes(file: &Graph, sites: &Sites, sets: &mut DisjointSets) -> Vec<Option<Ver
     }
     let home = |vertex| {
         let set = sets.find(vertex);
-        (served[set as usize] == file.terminals().len() && !sites.is_group(vertex)).then_some(set)
+        (served[set as usize] == file.terminals().len() && !is_group[vertex as usize]).then_some(set)
     };
     (0..file.vertex_count() as Vertex).map(home).collect()
 }

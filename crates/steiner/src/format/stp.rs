@@ -9,6 +9,7 @@ use crate::graph::Vertex;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 const MAX_NAME_LETTERS: usize = 200;
+const LONG_LIST: usize = 1 << 12;
 
 /// Keywords and section names that only other Steiner variants use.
 const VARIANT_KEYWORDS: &[(&[&str], &str)] = &[
@@ -124,6 +125,15 @@ fn in_range(vertex: u64, vertices: u64) -> Result<Vertex, Fault> {
     }
 }
 
+/// Once a list is long, it grows to its `declared` length at once, as far as the `rest` of the file could fill it.
+#[inline]
+fn make_room<T>(list: &mut Vec<T>, declared: Option<u64>, rest: &[u8]) {
+    if list.len() == LONG_LIST {
+        let more = (declared.unwrap_or(0) as usize).saturating_sub(LONG_LIST);
+        _ = list.try_reserve_exact(more.min(rest.len() / "E 1 2 3\n".len()));
+    }
+}
+
 impl<'a> Parser<'a> {
     /// Takes the first line in one pass if it is a sound edge or place in the usual spelling, as nearly all are, and
     /// returns what follows it. [`Self::read`] would make the same of it.
@@ -135,6 +145,7 @@ impl<'a> Parser<'a> {
                 let ends =
                     [in_range(line.integer()?, vertices).ok()?, in_range(line.integer()?, vertices).ok()?];
                 let (cost, rest) = (line.cost()?, line.end(line_end)?);
+                make_room(&mut self.edges, self.edge_count, text);
                 self.edges.push(StatedEdge { line: self.line, ends, cost });
                 Some(rest)
             }
@@ -142,6 +153,7 @@ impl<'a> Parser<'a> {
                 let mut line = PlainLine(rest);
                 let (place, rest) =
                     ((line.integer()?, [line.coordinate()?, line.coordinate()?]), line.end(line_end)?);
+                make_room(&mut self.coordinates, self.vertex_count, text);
                 self.coordinates.push((self.line, place));
                 Some(rest)
             }
