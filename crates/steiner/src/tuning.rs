@@ -548,10 +548,18 @@ pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
 pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
 /// One that has stalled is tried again once the LP's own gap has fallen to this share.
 pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
-/// Of its flows over the whole map.
-pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-4;
+/// Of its flows over the whole map. They go to the sinks near each rival, and to twice so many that it may cut off.
+pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-5;
+pub(crate) const ENDGAME_FAR_SINKS: usize = 40;
+/// A gap of more than this share of the cost is mostly for want of cuts or of a tree. It is split only after an idle pass.
+pub(crate) const ENDGAME_WIDE_GAP: f64 = 0.004;
 /// A pass earns the search for a better tree so many times what a round of the same work would.
 pub(crate) const ENDGAME_TREE_FACTOR: u64 = 2;
+/// It begins with the places whose gap, for each arc in dispute and so many more, is within this factor of the best.
+pub(crate) const RIVAL_FURTHER_ARCS: usize = 200;
+pub(crate) const RIVAL_RANGE: f64 = 4.0;
+/// With several threads the next pass waits for that search only if the last gained this share of the gap.
+pub(crate) const ENDGAME_AWAITED_GAIN: f64 = 0.3;
 /// Among long chains the support is searched as a whole only if patches gain less than this share of the gap.
 pub(crate) const ENDGAME_PATCHED_SHARE: f64 = 0.25;
 /// A pass takes at most so many runs at the spots where only the duals lag, of so many iterations.
@@ -561,8 +569,8 @@ pub(crate) const POLISH_ITERATIONS: usize = 120;
 pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
-/// A place with this share of the rows, and half of their arcs, takes the whole map.
-pub(crate) const PLACE_MOST_ROW_SHARE: f64 = 0.3;
+/// Two places with so many junctions each are not joined by their margins alone.
+pub(crate) const PLACE_APART_JUNCTIONS: u32 = 600;
 /// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
 pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
 /// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.
@@ -591,6 +599,8 @@ pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 /// After so many visits that gain little, a search is merged with one that stands in its way.
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
+/// With more threads than their sides, each LP gets several.
+pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// A visit ends after so many that are not kept.
 pub(crate) const CASES_MOST_FAILURES: u32 = 3;
 /// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.

@@ -24,6 +24,13 @@ impl<Leaf> Case<Leaf> {
         leaves
     }
 
+    pub fn leaves_mut(&mut self) -> Vec<&mut Leaf> {
+        match self {
+            Self::Leaf(leaf) => vec![leaf],
+            Self::Split(_, sides) => sides.iter_mut().flat_map(Self::leaves_mut).collect(),
+        }
+    }
+
     pub fn renamed(self, name: &impl Fn(Vertex) -> Vertex) -> Self {
         match self {
             Self::Split(vertex, sides) => {

@@ -101,7 +101,12 @@ impl Steps {
             load: if paid.abs() > 1e-6 && is_along(arc) { f64::MIN_POSITIVE } else { 0.0 },
         };
         let frozen = (0..).zip(paid).map(column).collect();
-        Self { places: Default::default(), frozen, dual_share: PLACE_DUAL_SHARE, ..*self }
+        Self { places: self.places.clone(), frozen, dual_share: PLACE_DUAL_SHARE, ..*self }
+    }
+
+    #[must_use]
+    pub(super) fn for_another_graph(self) -> Self {
+        Self { places: Default::default(), ..self }
     }
 
     fn frozen_columns(&self, digraph: &Digraph) -> Vec<Column> {

@@ -43,6 +43,6 @@ mod zero_half;
 
 pub(crate) use ascent::first_cuts;
 pub(crate) use cut_lp::Stretch;
-pub use cut_lp::{CutLp, Endgame, threads_for};
+pub use cut_lp::{CutLp, Endgame, Rivals, threads_for};
 pub use saved::Saved;
 pub(crate) use windows::{Extent, Window};

@@ -2,6 +2,7 @@
 
 mod convergence;
 mod incumbent;
+mod passes;
 mod probing;
 mod root;
 mod rounding;

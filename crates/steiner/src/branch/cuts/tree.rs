@@ -5,6 +5,7 @@
 
 use super::convergence::Convergence;
 use super::incumbent::Incumbent;
+use super::passes::Passes;
 use super::probing::{self, Candidate, Prober};
 use super::root;
 use super::rounding::Rounding;
@@ -15,11 +16,11 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
-use crate::lp::{CutLp, Endgame, Saved};
+use crate::lp::{CutLp, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_TREE_FACTOR, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
-    LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE,
+    LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -37,7 +38,7 @@ struct Node {
     /// The gap when its last endgame began.
     gap_at_endgame: f64,
     /// While it is under way, the LP waits.
-    endgame: Option<Endgame>,
+    endgame: Option<Passes>,
     /// Of the round that is under way.
     work: u64,
     /// The vertex that it was split on, and where probing left each side.
@@ -297,7 +298,7 @@ impl BranchAndCut {
             && gap < ENDGAME_AGAIN * node.gap_at_endgame
             && [Technique::Cases, Technique::LpSupport].into_iter().all(|it| self.settings.uses(it))
         {
-            (node.gap_at_endgame, node.endgame) = (gap, Some(Endgame::new(relaxation)));
+            (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(relaxation)));
             return ControlFlow::Continue(());
         }
         if self.path.is_empty() && relaxation.is_well_swept() {
@@ -329,26 +330,16 @@ impl BranchAndCut {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> bool {
-        let Some(mut endgame) = node.endgame.take() else { return false };
+        let Some(mut passes) = node.endgame.take() else { return false };
         let dearest = |held: &dyn Incumbent| held.cutoff().saturating_sub(1) / self.divisor * self.divisor;
-        let before = effort.spent();
-        endgame.aim_at(graph, &held.tree());
-        if let Some(rivals) = endgame.pass(dearest(held), effort) {
-            self.rounding.settle(
-                graph,
-                &rivals,
-                (ENDGAME_TREE_FACTOR * (effort.spent() - before), endgame.gap()),
-                held,
-                effort,
-            );
-            endgame.aim_at(graph, &held.tree());
-        }
+        passes.next(graph, dearest(held), &mut self.rounding, held, effort);
         let dearest = dearest(held);
-        if effort.interrupted() || !endgame.is_over(dearest) {
-            node.endgame = Some(endgame);
+        if effort.interrupted() || !passes.endgame.is_over(dearest) {
+            node.endgame = Some(passes);
             return false;
         }
-        let Some(dual) = endgame.evaluate(graph, &mut node.relaxation, dearest, &self.notes, effort) else {
+        let Some(dual) = passes.endgame.evaluate(graph, &mut node.relaxation, dearest, &self.notes, effort)
+        else {
             return true;
         };
         held.raise_bound(dual.bound().next_multiple_of(self.divisor));

@@ -11,7 +11,7 @@ mod state;
 mod stretches;
 mod sweeping;
 
-pub use endgame::Endgame;
+pub use endgame::{Endgame, Rivals};
 pub(crate) use stretches::Stretch;
 
 use crate::effort::Effort;

@@ -6,6 +6,7 @@ use crate::graph::Vertex;
 use crate::lp::chains::Chains;
 use crate::lp::digraph::{Arc, Digraph};
 use crate::lp::rims::Chain;
+use crate::tuning::PLACE_APART_JUNCTIONS;
 use rustc_hash::FxHashMap;
 
 /// The whole map, from which places are cut.
@@ -41,12 +42,6 @@ impl Ground<'_> {
     /// The tail and the head of its first arc.
     pub fn ends(&self, edge: u32) -> [Vertex; 2] {
         [0, 1].map(|end| self.tails[2 * edge as usize + end])
-    }
-
-    /// Whether it is neither forgotten, nor a free edge of a site with a reach.
-    pub fn is_street(&self, edge: u32) -> bool {
-        let ([a, b], is_free) = (self.ends(edge), self.digraph.costs[edge as usize] == 0);
-        a != b && !(is_free && self.chains.is_some_and(Chains::are_long))
     }
 
     /// Adds an edge with its chain, or with the chain within which it ends.
@@ -96,10 +91,21 @@ impl Ground<'_> {
     }
 
     /// The connected parts of some edges. The root joins nothing, and each of the `ties` all its own edges.
-    pub fn parts(&self, edges: &[u32], ties: &[Vec<u32>]) -> Vec<Vec<u32>> {
+    /// Two large parts are joined only by an edge that `is_firm`.
+    pub fn parts(&self, edges: &[u32], is_firm: impl Fn(u32) -> bool, ties: &[Vec<u32>]) -> Vec<Vec<u32>> {
         let (root, mut sets) = (self.digraph.root, DisjointSets::new(self.digraph.vertex_count()));
-        for ends in edges.iter().map(|&edge| self.ends(edge)).filter(|ends| !ends.contains(&root)) {
-            sets.join(ends);
+        let is_junction = |vertex| self.chains.is_none_or(|chains| chains.junction(vertex).is_some());
+        // Beyond the one vertex that stands for a set.
+        let mut junctions = vec![0; self.digraph.vertex_count()];
+        for &edge in edges.iter().filter(|&&edge| !self.ends(edge).contains(&root)) {
+            let [a, b] = self.ends(edge).map(|end| sets.find(end));
+            let [one, other] =
+                [a, b].map(|leader| junctions[leader as usize] + u32::from(is_junction(leader)));
+            if a != b && (one.min(other) < PLACE_APART_JUNCTIONS || is_firm(edge)) {
+                sets.join([a, b]);
+                let leader = sets.find(a);
+                junctions[leader as usize] = one + other - u32::from(is_junction(leader));
+            }
         }
         let end = |edge: u32| self.ends(edge).into_iter().find(|&end| end != root).unwrap_or(root);
         for pair in ties.iter().flat_map(|tie| tie.windows(2)) {

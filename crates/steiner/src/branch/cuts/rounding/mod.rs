@@ -12,7 +12,7 @@ mod support;
 use super::incumbent::Incumbent;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::lp::CutLp;
+use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
 use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
@@ -127,25 +127,48 @@ impl Rounding {
         self.waited_at = cutoff;
     }
 
-    /// Seeks the best tree where these values differ from the held one, with the `work` that has earned it.
+    /// Seeks the best tree where the rivals differ from the held one, with the `work` that has earned it.
     /// It can gain the `gap` at most.
     pub fn settle(
         &mut self,
         graph: &Graph,
-        values: &CutLp,
+        rivals: &Rivals,
         (work, gap): (u64, f64),
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
-        let input = Input { graph, relaxation: values, solver: self.solver, earned: work, stop: None };
+        let input = Input { graph, relaxation: &rivals.all, solver: self.solver, earned: work, stop: None };
         self.beside.iter().for_each(|(_, found)| found.exchange(held));
         let cutoff = held.cutoff();
-        if values.has_long_chains() {
+        if let Some(relaxation) = &rivals.likeliest {
+            self.support.heuristic.at_once().run(Input { relaxation, ..input }, held, effort);
+        }
+        if rivals.all.has_long_chains() {
             self.patches.heuristic.run(input, held, effort);
         }
         if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {
             self.support.heuristic.at_once().run(input, held, effort);
         }
+    }
+
+    /// The same on other threads, while this one does its `own` work.
+    pub fn settle_beside<T>(
+        &mut self,
+        graph: &Graph,
+        rivals: &Rivals,
+        (work, gap): (u64, f64),
+        held: &mut dyn Incumbent,
+        effort: &mut Effort,
+        own: impl FnOnce(&mut Effort) -> T,
+    ) -> T {
+        let (mut found, threads) =
+            (Found(Arc::new(Mutex::new((held.tree(), held.cutoff())))), effort.threads());
+        // The support is searched on one thread, and must not outlast the others.
+        let earned = (work / threads.div_ceil(2) as u64, gap);
+        let settle = |effort: &mut Effort| self.settle(graph, rivals, earned, &mut found, effort);
+        let (result, ()) = effort.beside(own, |effort| effort.on_at_most(threads.div_ceil(3), settle));
+        found.exchange(held);
+        result
     }
 
     /// Whether the gap may be about to shrink by much.

@@ -3,6 +3,7 @@
 //! It has a copy of the LP. What a place's search proves is taken off the costs of that copy, so the rest goes on
 //! beside it, and no doubt multiplies another. See `journal/endgame.md`.
 
+mod deepen;
 mod plan;
 mod polish;
 mod small;
@@ -20,14 +21,15 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_MOST_MERGES, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, PLACE_HOPS, POLISH_MOST_RUNS,
-    REACH_REGION_SIZE,
+    ENDGAME_MOST_MERGES, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS,
+    POLISH_MOST_RUNS, REACH_REGION_SIZE,
 };
 use plan::{Place, Plan};
 use search::Cost;
 use small::Small;
 use survey::Survey;
 use tips::Goal;
+pub use whole::Rivals;
 use whole::Whole;
 
 pub struct Endgame {
@@ -63,9 +65,8 @@ impl Endgame {
         }
     }
 
-    /// One visit to each place that has much of the gap. If any stays open, it returns an LP whose values are those of
-    /// their cheapest cases, among which a better tree should be sought.
-    pub fn pass(&mut self, dearest: Cost, effort: &mut Effort) -> Option<CutLp> {
+    /// One visit to each place that has much of the gap. A better tree should be sought among those that stay open.
+    pub fn pass(&mut self, dearest: Cost, effort: &mut Effort) -> Option<Rivals> {
         let (allowed, idle) = (self.allowed(dearest), self.idle_passes());
         let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
         let (whole, count) = (&self.whole, cores.len().max(1) as f64);
@@ -75,7 +76,10 @@ impl Endgame {
         let budget =
             (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
-        let goal = Goal { much, little, budget: budget * u64::from(1 + idle) };
+        let digraph = &whole.relaxation.digraph;
+        let is_wide =
+            gap > ENDGAME_WIDE_GAP * (self.cost as f64 - digraph.tolls() - digraph.root_toll as f64);
+        let goal = Goal { much, little, budget: budget * u64::from(u32::from(!is_wide) + idle) };
         let (threads, weight) = (effort.threads(), plan.places.iter().map(Place::weight).sum::<usize>());
         let outcomes = effort.share(&plan.places, |place, effort| {
             // The others' threads soon fall idle.

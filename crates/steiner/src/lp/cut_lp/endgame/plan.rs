@@ -5,7 +5,7 @@ use super::whole::Whole;
 use crate::lp::chains::Chains;
 use crate::lp::place::{Ledger, Set};
 use crate::lp::row::Row;
-use crate::tuning::{PLACE_HOME_CLAIM, PLACE_MOST_ROW_SHARE, PLACE_TOLERANCE};
+use crate::tuning::{PLACE_HOME_CLAIM, PLACE_TOLERANCE};
 use rustc_hash::FxHashSet;
 
 const NOWHERE: u32 = u32::MAX;
@@ -51,7 +51,6 @@ impl Plan {
             plan.places.push(Place { name, core, is_ripe, rows: vec![], edges: Set::default() });
         }
         plan.deal_rows(ledger);
-        plan.widen_the_largest(whole, ledger);
         for mut place in std::mem::take(&mut plan.places) {
             place.edges = edges_of(whole, &place);
             place.edges.list.iter().for_each(|&edge| plan.claims[edge as usize] += plan.claim(&place, edge));
@@ -77,7 +76,6 @@ impl Plan {
     /// Gives each row to the places whose cores it touches, and its dual to the one that has most of its value.
     fn deal_rows(&mut self, ledger: &Ledger) {
         let (Self { places, homes, .. }, mut weights) = (self, Vec::<(u32, f64)>::new());
-        places.iter_mut().for_each(|place| place.rows.clear());
         for (index, row) in (0..).zip(ledger.rows) {
             for arc in row.arcs().iter().map(|&arc| arc as usize).filter(|&arc| homes[arc / 2] != NOWHERE) {
                 let weight = 1e-3 + ledger.values[arc] + f64::from(ledger.aim[arc]);
@@ -91,26 +89,6 @@ impl Plan {
                 .drain(..)
                 .for_each(|(home, _)| places[home as usize].rows.push((index, Some(home) == owner)));
         }
-    }
-
-    /// A search of most of the LP would only lose by a rim, so it takes all that the others leave.
-    fn widen_the_largest(&mut self, whole: &Whole, ledger: &Ledger) {
-        let size = |place: &Place| {
-            place.rows.iter().map(|row| ledger.rows[row.0 as usize].arcs().len()).sum::<usize>()
-        };
-        let is_most = |place: &&mut Place| {
-            place.is_ripe
-                && place.rows.len() as f64 > PLACE_MOST_ROW_SHARE * ledger.rows.len() as f64
-                && 2 * size(place) > whole.relaxation.size()
-        };
-        let Some(place) = self.places.iter_mut().find(is_most) else { return };
-        for (edge, home) in (0..).zip(&mut self.homes) {
-            if *home == NOWHERE && whole.ground().is_street(edge) {
-                *home = place.name;
-                place.core.edges.push(edge);
-            }
-        }
-        self.deal_rows(ledger);
     }
 }
 

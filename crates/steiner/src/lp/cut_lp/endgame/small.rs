@@ -37,7 +37,7 @@ impl<'a> Small<'a> {
         let mut paid = Vec::from_iter((0..names.arcs().len()).map(|arc| own.digraph.costs[arc / 2] as f64));
         names.pairs().zip(room).for_each(|((_, own), room)| paid[own] -= room);
         let blank = CutLp {
-            steps: all.steps.beside(paid, chains.as_ref()),
+            steps: all.steps.beside(paid, chains.as_ref()).for_another_graph(),
             chains: chains.map(Into::into),
             aim,
             rounds: all.rounds.max(2),
@@ -98,7 +98,12 @@ impl<'a> Small<'a> {
             start.settled_at.is_some_and(|gap| (tip.gap - gap).abs() < gap / 10.0 && tip.guess > gap / 3.0);
         let state =
             if is_as_it_was && !is_upset { State::Settled } else { State::Loose(CASES_FEWEST_ROUNDS[0]) };
-        Tip { tried: start.tried.iter().map(|&vertex| names.own_vertex(vertex)).collect(), state, ..tip }
+        Tip {
+            tried: start.tried.iter().map(|&vertex| names.own_vertex(vertex)).collect(),
+            state,
+            was_rival: start.was_rival,
+            ..tip
+        }
     }
 }
 

@@ -37,8 +37,8 @@ impl CutLp {
         nearness
     }
 
-    /// The fractional vertex with the dearest edges and the largest zero-half duals around it, near to the gap.
-    pub(super) fn most_at_stake(&self, tried: &FxHashSet<Vertex>) -> Option<Vertex> {
+    /// So many fractional vertices with the dearest edges and the largest zero-half duals around it, near to the gap.
+    pub(super) fn most_at_stake(&self, tried: &FxHashSet<Vertex>, count: usize) -> Vec<Vertex> {
         let (digraph, duals, nearness) = (&self.digraph, self.zero_half_duals(), self.nearness_to_gap());
         let is_open = |vertex: &Vertex| {
             !(digraph.required[*vertex as usize]
@@ -51,7 +51,20 @@ impl CutLp {
             .vertices()
             .filter(is_open)
             .map(|vertex| (self.stake(vertex, &duals) * nearness[vertex as usize], vertex));
-        Some(stakes.max_by(|a, b| a.0.total_cmp(&b.0))?.1)
+        let (mut stakes, mut chosen) = (Vec::from_iter(stakes), Vec::<Vertex>::new());
+        stakes.sort_by(|a, b| b.0.total_cmp(&a.0));
+        // Vertices with the same value mostly stand for the same choice.
+        let doubt = |vertex: Vertex| (self.inflow(vertex) - 0.5).abs();
+        for least in [0.01, 0.0] {
+            for &(_, vertex) in &stakes {
+                let is_apart =
+                    |&other: &Vertex| other != vertex && (doubt(vertex) - doubt(other)).abs() >= least;
+                if chosen.len() < count && chosen.iter().all(is_apart) {
+                    chosen.push(vertex);
+                }
+            }
+        }
+        chosen
     }
 
     /// The cost of the edges around a vertex that are in doubt, and their [`CutLp::zero_half_duals`].

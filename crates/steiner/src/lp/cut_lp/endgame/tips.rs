@@ -1,14 +1,12 @@
-//! Branch and cut within one place, always at the leaf with the largest gap.
+//! The leaves of a place's search, each with an LP of its own.
 
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::lp::cases::Case;
 use crate::lp::cut_lp::CutLp;
 use crate::lp::place::for_each_chain;
 use crate::tuning::{
-    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES,
-    CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE,
-    PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, PLACE_WELL_SERVED,
+    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP,
+    LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
 };
 use rustc_hash::FxHashSet;
 
@@ -23,6 +21,8 @@ pub(super) struct Tip {
     pub tried: FxHashSet<Vertex>,
     pub depth: u32,
     pub state: State,
+    /// Whether a better tree has been sought among its values.
+    pub was_rival: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,81 +44,43 @@ pub(super) struct Goal {
     pub budget: u64,
 }
 
-pub(super) fn deepen(tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) {
-    let (mut spent, mut failures, mut leaves) = (0, 0, tips.leaves().len());
-    let urgency = |tip: &Tip| match tip.state {
-        _ if tip.gap <= goal.little => 0.0,
-        State::Settled => tip.guess,
-        _ => tip.gap,
-    };
-    while let (_, worst) = worst_of(tips, &urgency)
-        && let Case::Leaf(tip) = worst
-        && tip.gap > goal.little
-        && !effort.interrupted()
-    {
-        if let (State::Loose(rounds), before) = (tip.state, tip.gap) {
-            tip.tighten(rounds, goal, effort);
-            if tip.depth == 0 && tip.gap < PLACE_WELL_SERVED * before {
-                break;
-            }
-            continue;
-        }
-        let has_room = tip.depth < CASES_MOST_DEPTH && leaves < CASES_MOST_LEAVES;
-        let goes_on =
-            has_room && tip.gap > goal.much && spent < goal.budget && failures < CASES_MOST_FAILURES;
-        let Some(vertex) = goes_on.then(|| tip.relaxation.most_at_stake(&tip.tried)).flatten() else { break };
-        let before = effort.spent();
-        match tip.split(vertex, goal, effort) {
-            Some(sides) => (*worst, leaves) = (Case::Split(vertex, sides.map(Case::Leaf).into()), leaves + 1),
-            None => failures += 1,
-        }
-        spent += effort.spent() - before;
-    }
-}
-
-fn worst_of<'a>(case: &'a mut Case<Tip>, urgency: &impl Fn(&Tip) -> f64) -> (f64, &'a mut Case<Tip>) {
-    match case {
-        Case::Leaf(tip) => (urgency(tip), case),
-        Case::Split(_, sides) => {
-            let [without, with] = sides.each_mut().map(|side| worst_of(side, urgency));
-            std::cmp::max_by(without, with, |a, b| a.0.total_cmp(&b.0))
-        }
-    }
-}
-
 impl Tip {
     pub fn new(relaxation: CutLp, depth: u32) -> Self {
         let ledger = relaxation.ledger();
         let ([gap, guess], state) = (ledger.gaps(), State::Loose(CASES_FEWEST_ROUNDS[1]));
-        Self { gap, guess, relaxation, tried: FxHashSet::default(), depth, state }
+        Self { gap, guess, relaxation, tried: FxHashSet::default(), depth, state, was_rival: false }
     }
 
-    /// Without the vertex and with it, if either gains.
-    fn split(&mut self, vertex: Vertex, goal: Goal, effort: &mut Effort) -> Option<[Self; 2]> {
-        let threads = effort.threads().div_ceil(2);
-        let side = |included, effort: &mut Effort| {
-            let mut side = self.relaxation.clone();
-            side.decide(vertex, included);
-            let mut side = Self::new(side, self.depth + 1);
-            effort.on_at_most(threads, |effort| side.tighten(CASES_FEWEST_ROUNDS[1], goal, effort));
-            side
-        };
-        let sides: [Self; 2] =
-            effort.beside(|effort| side(false, effort), |effort| side(true, effort)).into();
-        if sides
-            .iter()
-            .any(|side| side.gap <= goal.little || side.guess < self.guess - CASES_LEAST_GAIN * self.gap)
-        {
-            return Some(sides);
-        }
-        // Whatever goes with it is part of the same tie.
+    /// It goes by the LP's own gap, once that is known.
+    pub fn urgency(&self) -> f64 {
+        if self.state == State::Settled { self.guess } else { self.gap }
+    }
+
+    pub fn side(&self, vertex: Vertex, included: bool, goal: Goal, effort: &mut Effort) -> Self {
+        let mut side = self.relaxation.clone();
+        side.decide(vertex, included);
+        let mut side = Self::new(side, self.depth + 1);
+        side.tighten(goal, effort);
+        side
+    }
+
+    /// The product of what the `sides` gain, if either gains enough.
+    pub fn merit(&self, sides: &[Self; 2], goal: Goal) -> Option<f64> {
+        let gain =
+            |side: &Self| if side.gap <= goal.little { 1.0 } else { (self.guess - side.guess) / self.gap };
+        let [one, other] = sides.each_ref().map(|side| gain(side).clamp(CASES_LEAST_GAIN / 2.0, 1.0));
+        (one.max(other) > CASES_LEAST_GAIN).then_some(one * other)
+    }
+
+    /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.
+    pub fn give_up(&mut self, vertex: Vertex, sides: &[Self; 2]) {
         let [without, with] = sides.each_ref().map(|side| &side.relaxation);
         let goes_along = |&other: &Vertex| (with.inflow(other) - without.inflow(other)).abs() > 0.8;
         self.tried.extend(with.digraph.vertices().filter(goes_along).chain([vertex]));
-        None
     }
 
-    fn tighten(&mut self, fewest: u32, goal: Goal, effort: &mut Effort) {
+    pub fn tighten(&mut self, goal: Goal, effort: &mut Effort) {
+        let State::Loose(fewest) = self.state else { return };
         let (mut own, mut least, [mut gap, mut guess]) =
             (self.relaxation.clone(), self.gap, [self.gap, self.guess]);
         self.state = State::Lagging;

@@ -1,7 +1,8 @@
 //! Works on one place, and says what that changes in the whole.
 
+use super::deepen::deepen;
 use super::small::Small;
-use super::tips::{Goal, State, Tip, deepen};
+use super::tips::{Goal, State, Tip};
 use super::whole::{Doubt, Outcome, Search, Start};
 use crate::effort::Effort;
 use crate::lp::cases::{Case, Cases, Leaf};
@@ -12,12 +13,29 @@ use crate::lp::row::Row;
 use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE};
 use rustc_hash::FxHashMap;
 
+/// A better tree lies soonest in a cheap leaf with few fractional values. Once all those have had their turn, the
+/// cheapest needs the whole map's cuts most.
+fn choose_rival(tips: &mut Case<Tip>, much: f64) -> &Tip {
+    let promise = |tip: &Tip| {
+        let fractional = tip.relaxation.values.iter().filter(|&value| (0.1..0.9).contains(value)).count();
+        let is_new = !tip.was_rival && tip.guess > much;
+        (is_new, tip.guess / if is_new { (100.0 + fractional as f64).sqrt() } else { 1.0 })
+    };
+    let leaves = tips.leaves_mut().into_iter().map(|tip| (promise(tip), tip));
+    let best = leaves
+        .max_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
+        .expect("a search has a leaf")
+        .1;
+    best.was_rival = true;
+    best
+}
+
 impl Small<'_> {
     pub fn visit(mut self, goal: Goal, effort: &mut Effort) -> Outcome {
         let (mut tips, place, before) = (self.tips(), self.place, effort.spent());
         let size = |tip: &Tip| 30 * tip.relaxation.size() + 100 * tip.relaxation.values.len();
         effort.spend(tips.leaves().into_iter().map(size).sum::<usize>() as u64);
-        let may_split = place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS;
+        let may_split = goal.budget > 0 && (place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS);
         deepen(&mut tips, Goal { budget: if may_split { goal.budget } else { 0 }, ..goal }, effort);
         let leaves = tips.leaves();
         let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
@@ -25,8 +43,7 @@ impl Small<'_> {
             let (rows, work) = (place.rows.len(), effort.spent() - before);
             tracing::trace!(rows, first = place.core.gap, last = gap, leaves = leaves.len(), work, "place");
         }
-        let cheapest = leaves.iter().max_by(|a, b| a.guess.total_cmp(&b.guess)).expect("a search has a leaf");
-        let rival = self.differences(&cheapest.relaxation);
+        let rival = self.differences(&choose_rival(&mut tips, goal.much).relaxation);
         let outcome = match &tips {
             Case::Leaf(tip) if may_split && gap > goal.little.max(place.core.gap / 2.0) => {
                 Outcome { stuck: rival.iter().map(|it| it.0 / 2).collect(), ..self.plain(tip) }
@@ -94,6 +111,7 @@ impl Small<'_> {
         let starts = tips.map(&mut vec![], &mut |tip, _| Start {
             values: names.pairs().map(|(_, own)| tip.relaxation.values[own] as f32).collect(),
             tried: tip.tried.iter().map(|&vertex| names.vertex(vertex)).collect(),
+            was_rival: tip.was_rival,
             settled_at: (tip.state == State::Settled).then_some(tip.gap),
         });
         let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));

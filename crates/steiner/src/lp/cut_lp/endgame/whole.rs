@@ -8,7 +8,10 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger, Set, tails};
 use crate::lp::row::{Row, reduced_costs};
-use crate::tuning::{CASES_IDLE_VISITS, ENDGAME_FLOW_CREEP, LP_SMALL_CREEP, PLACE_TOLERANCE};
+use crate::tuning::{
+    CASES_IDLE_VISITS, ENDGAME_FAR_SINKS, ENDGAME_FLOW_CREEP, LP_SMALL_CREEP, PLACE_TOLERANCE,
+    RIVAL_FURTHER_ARCS, RIVAL_RANGE,
+};
 
 pub(super) struct Whole {
     /// Its costs are what the searches leave.
@@ -54,6 +57,14 @@ pub(super) struct Start {
     pub tried: Vec<Vertex>,
     /// Its gap, if more rounds would not have closed it.
     pub settled_at: Option<f64>,
+    pub was_rival: bool,
+}
+
+/// LPs with no rows, whose values are those of a cheap case in places that are still open, and else the best tree's.
+pub struct Rivals {
+    pub all: CutLp,
+    /// Only the places with much to gain for their size, if the others would drown them.
+    pub likeliest: Option<CutLp>,
 }
 
 /// Of one visit.
@@ -67,6 +78,7 @@ pub(super) struct Outcome {
     pub search: Option<(Option<usize>, Search)>,
     /// If it is still open, the values of its cheapest case where they differ from the best tree.
     pub rival: Vec<(Arc, f64)>,
+    pub gap: f64,
     pub stuck: Vec<u32>,
     pub ties: Vec<Vertex>,
 }
@@ -143,13 +155,16 @@ impl Whole {
         self.relaxation.ledger().gap() + of_searches.sum::<f64>()
     }
 
-    /// Returns an LP with the rivals' values, if there are any.
-    pub fn take_in(&mut self, outcomes: impl Iterator<Item = Outcome>, effort: &mut Effort) -> Option<CutLp> {
+    pub fn take_in(
+        &mut self,
+        outcomes: impl Iterator<Item = Outcome>,
+        effort: &mut Effort,
+    ) -> Option<Rivals> {
         (self.stuck, self.sought, self.changed) =
             (vec![], self.ground().no_edges(), self.ground().no_edges());
         let (relaxation, searches, mut rivals) = (&mut self.relaxation, &mut self.searches, vec![]);
         let mut idle = vec![];
-        for Outcome { changes, new_rows, values, search, rival, stuck, ties } in outcomes {
+        for Outcome { changes, new_rows, values, search, rival, gap, stuck, ties } in outcomes {
             for (row, change) in changes {
                 let dual = &mut relaxation.rows[row as usize].dual;
                 *dual = (*dual + change).max(0.0);
@@ -166,7 +181,9 @@ impl Whole {
             ties.into_iter().for_each(|vertex| _ = self.ties.insert(vertex));
             self.stuck.push(stuck);
             rival.iter().for_each(|it| _ = self.sought.insert(it.0 / 2));
-            rivals.extend(rival);
+            rivals.extend(
+                (!rival.is_empty()).then(|| (gap / (rival.len() + RIVAL_FURTHER_ARCS) as f64, rival)),
+            );
         }
         self.merge(&idle);
         let Self { relaxation, searches, .. } = self;
@@ -177,7 +194,19 @@ impl Whole {
             .for_each(|(arc, charge)| paid[arc] += charge);
         relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
         relaxation.purge(effort);
-        (!rivals.is_empty()).then(|| self.cut_off(&rivals, effort))
+        let best = rivals.iter().map(|rival| rival.0).max_by(f64::total_cmp)?;
+        let from = |least: f64| {
+            Vec::from_iter(rivals.iter().filter(|it| it.0 >= least).flat_map(|it| it.1.iter().copied()))
+        };
+        let (all, likeliest) = (from(0.0), from(best / RIVAL_RANGE));
+        let likeliest = (2 * likeliest.len() < all.len()).then(|| self.with_values(&likeliest));
+        Some(Rivals { all: self.cut_off(&all, effort), likeliest })
+    }
+
+    fn with_values(&self, rivals: &[(Arc, f64)]) -> CutLp {
+        let mut values = self.relaxation.values_of_aim();
+        rivals.iter().for_each(|&(arc, value)| values[arc as usize] = value);
+        CutLp { values, creep: ENDGAME_FLOW_CREEP, ..self.relaxation.without_rows() }
     }
 
     /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced. So of
@@ -216,16 +245,36 @@ impl Whole {
         (large.idle_visits, *merges) = (0, *merges + 1);
     }
 
+    /// A sample of the sinks that have rows, and that the root does not reach by nearly whole arcs. A trunk may be cut
+    /// far from all of them.
+    fn beyond(&self, values: &[f64]) -> Vec<Vertex> {
+        let CutLp { digraph, rows, .. } = &self.relaxation;
+        let (mut reached, mut scanned, mut sample) = (Set::new(digraph.vertex_count()), 0, vec![]);
+        reached.insert(digraph.root);
+        for least in [0.9, 0.1] {
+            while let Some(&tail) = reached.list.get(scanned) {
+                let ways = digraph.outgoing(tail).filter(|way| values[way.1 as usize] > least);
+                ways.for_each(|way| _ = reached.insert(way.0));
+                scanned += 1;
+            }
+            let missed = Vec::from_iter(rows.iter().filter_map(Row::sink).filter(|&sink| !reached.has(sink)));
+            sample.extend(missed.iter().step_by(1 + missed.len() / ENDGAME_FAR_SINKS));
+            scanned = 0;
+        }
+        sample
+    }
+
     /// A place takes all that lies around it for the root. So only the whole map can show which cuts round districts
     /// its values violate.
     fn cut_off(&mut self, rivals: &[(Arc, f64)], effort: &mut Effort) -> CutLp {
         let (ground, all) = (self.ground(), &self.relaxation);
         let near = ground.around(rivals.iter().map(|rival| rival.0 / 2), 1);
-        let mut values = all.values_of_aim();
-        rivals.iter().for_each(|&(arc, value)| values[arc as usize] = value);
-        let mut own = CutLp { values, creep: ENDGAME_FLOW_CREEP, ..all.without_rows() };
-        let sinks =
-            std::mem::replace(&mut own.digraph.sinks, ground.sinks(&ground.vertices(&near.list).list));
+        let mut own = self.with_values(rivals);
+        let mut upset = ground.sinks(&ground.vertices(&near.list).list);
+        upset.extend(self.beyond(&own.values));
+        upset.sort_unstable();
+        upset.dedup();
+        let sinks = std::mem::replace(&mut own.digraph.sinks, upset);
         let known = all.rows.len();
         own.rows = std::mem::take(&mut self.relaxation.rows);
         if let Some(violated) = own.take_violated() {
