@@ -569,8 +569,6 @@ pub(crate) const POLISH_ITERATIONS: usize = 120;
 pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
-/// Two places with so many junctions each are not joined by their margins alone.
-pub(crate) const PLACE_APART_JUNCTIONS: u32 = 600;
 /// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
 pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
 /// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.

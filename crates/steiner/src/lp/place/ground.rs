@@ -6,7 +6,6 @@ use crate::graph::Vertex;
 use crate::lp::chains::Chains;
 use crate::lp::digraph::{Arc, Digraph};
 use crate::lp::rims::Chain;
-use crate::tuning::PLACE_APART_JUNCTIONS;
 use rustc_hash::FxHashMap;
 
 /// The whole map, from which places are cut.
@@ -91,21 +90,10 @@ impl Ground<'_> {
     }
 
     /// The connected parts of some edges. The root joins nothing, and each of the `ties` all its own edges.
-    /// Two large parts are joined only by an edge that `is_firm`.
-    pub fn parts(&self, edges: &[u32], is_firm: impl Fn(u32) -> bool, ties: &[Vec<u32>]) -> Vec<Vec<u32>> {
+    pub fn parts(&self, edges: &[u32], ties: &[Vec<u32>]) -> Vec<Vec<u32>> {
         let (root, mut sets) = (self.digraph.root, DisjointSets::new(self.digraph.vertex_count()));
-        let is_junction = |vertex| self.chains.is_none_or(|chains| chains.junction(vertex).is_some());
-        // Beyond the one vertex that stands for a set.
-        let mut junctions = vec![0; self.digraph.vertex_count()];
-        for &edge in edges.iter().filter(|&&edge| !self.ends(edge).contains(&root)) {
-            let [a, b] = self.ends(edge).map(|end| sets.find(end));
-            let [one, other] =
-                [a, b].map(|leader| junctions[leader as usize] + u32::from(is_junction(leader)));
-            if a != b && (one.min(other) < PLACE_APART_JUNCTIONS || is_firm(edge)) {
-                sets.join([a, b]);
-                let leader = sets.find(a);
-                junctions[leader as usize] = one + other - u32::from(is_junction(leader));
-            }
+        for ends in edges.iter().map(|&edge| self.ends(edge)).filter(|ends| !ends.contains(&root)) {
+            sets.join(ends);
         }
         let end = |edge: u32| self.ends(edge).into_iter().find(|&end| end != root).unwrap_or(root);
         for pair in ties.iter().flat_map(|tie| tie.windows(2)) {

@@ -64,7 +64,7 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
     let stuck = whole.stuck.iter().map(|edges| Vec::from_iter(edges.iter().copied().filter(differs)));
     let (stuck, mut all_stuck) = (Vec::from_iter(stuck), ground.no_edges());
     stuck.iter().flatten().for_each(|&edge| _ = all_stuck.insert(edge));
-    for edges in ground.parts(&near.list, |edge| ledger.net_deviation(edge) > PLACE_TOLERANCE, &stuck) {
+    for edges in ground.parts(&near.list, &stuck) {
         let within = edges.iter().filter(|edge| differs(edge)).map(|&edge| homes[edge as usize]).min();
         let is_small_beside =
             |search: &Search| edges.len() as f64 <= CASES_MOST_GROWTH * search.core.len() as f64;
