@@ -537,12 +537,15 @@ pub(crate) const PLACE_LEAST_PATCH: usize = 8;
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
 /// A region with a reach also waits for this shortfall. Until then one place has most of the map.
 pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
+/// Above this share of the cost, it begins only once whole rounds have stopped paying. Only they find the cuts round towns.
+pub(crate) const ENDGAME_NARROW_GAP: f64 = 0.0005;
 /// A pass leaves alone the smallest terms of the gap, up to this share.
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.
 pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
-/// It has stalled after so many passes that together leave this share of the gap.
-pub(crate) const ENDGAME_MOST_IDLE_PASSES: u32 = 4;
+/// It has stalled after so many passes that together leave this share of the gap. The second is for a wide gap,
+/// which whole rounds serve better.
+pub(crate) const ENDGAME_MOST_IDLE_PASSES: [u32; 2] = [4, 2];
 pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
 /// That count begins again after a merge of two searches, but only so often.
 pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
@@ -551,6 +554,10 @@ pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
 /// Of its flows over the whole map. They go to the sinks near each rival, and to twice so many that it may cut off.
 pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-5;
 pub(crate) const ENDGAME_FAR_SINKS: usize = 40;
+/// Among long chains, so many of those get a moat, of at most so many cuts and arcs.
+pub(crate) const MOATS_PER_PASS: usize = 8;
+pub(crate) const MOAT_LEVELS: usize = 200;
+pub(crate) const MOAT_MOST_ARCS: usize = 20_000;
 /// A gap of more than this share of the cost is mostly for want of cuts or of a tree. It is split only after an idle pass.
 pub(crate) const ENDGAME_WIDE_GAP: f64 = 0.004;
 /// A pass earns the search for a better tree so many times what a round of the same work would.
@@ -589,6 +596,8 @@ pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
 /// The checker takes no deeper cases, and each leaf holds an LP.
 pub(crate) const CASES_MOST_DEPTH: u32 = 16;
 pub(crate) const CASES_MOST_LEAVES: usize = 64;
+/// A search with so many is given up if its core then grows threefold in vain.
+pub(crate) const CASES_MANY_LEAVES: usize = 12;
 /// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
 pub(crate) const CASES_LEAST_GAIN: f64 = 0.1;
 /// A term of the gap counts this much less towards a split, with each junction between them.

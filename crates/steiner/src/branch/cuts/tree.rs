@@ -19,8 +19,8 @@ use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE,
-    LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_NARROW_GAP, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
+    LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -291,13 +291,16 @@ impl BranchAndCut {
             convergence.record(dual.estimate(), relaxation.saddle_value);
         }
         let gap = dearest as f64 - dual.estimate();
-        if self.path.is_empty()
+        let (is_stuck, is_settled) = (convergence.stuck(dearest), convergence.settled(dearest));
+        let awaits_endgame = self.path.is_empty()
             && self.code.is_empty()
-            && relaxation.is_ready_for_endgame()
             && graph.edges().len() >= ENDGAME_FEWEST_EDGES
             && gap < ENDGAME_AGAIN * node.gap_at_endgame
-            && [Technique::Cases, Technique::LpSupport].into_iter().all(|it| self.settings.uses(it))
-        {
+            && [Technique::Cases, Technique::LpSupport].into_iter().all(|it| self.settings.uses(it));
+        // With a reach, each node of a search would pass over all the rim points.
+        let must_not_split = awaits_endgame && relaxation.has_long_chains();
+        let is_due = is_settled || relaxation.share_of(gap, dearest) < ENDGAME_NARROW_GAP;
+        if awaits_endgame && is_due && relaxation.is_ready_for_endgame() || must_not_split && is_stuck {
             (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(relaxation)));
             return ControlFlow::Continue(());
         }
@@ -309,8 +312,7 @@ impl BranchAndCut {
             let most = LP_DECIDED_IDLE_SHARES[usize::from(convergence.is_tailing(dearest))];
             node.is_nearly_decided = idle_share(graph, &relaxation.digraph, &held.tree()) < most;
         }
-        let is_stuck = convergence.stuck(dearest);
-        if (is_stuck || relaxation.has_its_cuts() && convergence.settled(dearest))
+        if (is_stuck || relaxation.has_its_cuts() && is_settled && !must_not_split)
             && !self.rounding.is_diving()
             && let Some(first) = probing::first_candidate(relaxation)
             && (is_stuck || first.is_fractional())

@@ -4,6 +4,7 @@
 //! beside it, and no doubt multiplies another. See `journal/endgame.md`.
 
 mod deepen;
+mod districts;
 mod plan;
 mod polish;
 mod small;
@@ -40,6 +41,11 @@ pub struct Endgame {
 }
 
 impl CutLp {
+    /// The share that a `gap` has of a tree's `cost`, without its tolls.
+    pub fn share_of(&self, gap: f64, cost: Cost) -> f64 {
+        gap / (cost as f64 - self.digraph.tolls() - self.digraph.root_toll as f64).max(1.0)
+    }
+
     /// Whether the values have settled in most of the map. In a plain graph that cannot be focused, doubt is everywhere.
     pub fn is_ready_for_endgame(&self) -> bool {
         if self.has_long_chains()
@@ -76,10 +82,7 @@ impl Endgame {
         let budget =
             (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
-        let digraph = &whole.relaxation.digraph;
-        let is_wide =
-            gap > ENDGAME_WIDE_GAP * (self.cost as f64 - digraph.tolls() - digraph.root_toll as f64);
-        let goal = Goal { much, little, budget: budget * u64::from(u32::from(!is_wide) + idle) };
+        let goal = Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) };
         let (threads, weight) = (effort.threads(), plan.places.iter().map(Place::weight).sum::<usize>());
         let outcomes = effort.share(&plan.places, |place, effort| {
             // The others' threads soon fall idle.
@@ -143,9 +146,14 @@ impl Endgame {
         self.gaps.iter().fold((f64::INFINITY, 0), count).1
     }
 
+    fn is_wide(&self) -> bool {
+        self.whole.relaxation.share_of(self.gap(), self.cost) > ENDGAME_WIDE_GAP
+    }
+
     /// Whether it seems to have closed the root, or has stalled.
     pub fn is_over(&self, dearest: Cost) -> bool {
-        self.gap() < ENDGAME_CLOSED * self.allowed(dearest) || self.idle_passes() >= ENDGAME_MOST_IDLE_PASSES
+        self.gap() < ENDGAME_CLOSED * self.allowed(dearest)
+            || self.idle_passes() >= ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())]
     }
 
     /// As [`CutLp::evaluate`], for the LP that it was copied from, which has not changed since.

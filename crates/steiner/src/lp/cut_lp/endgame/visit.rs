@@ -128,6 +128,9 @@ impl Small<'_> {
             .filter(|&(at, dual)| dual > common[at])
             .map(|(at, dual)| given[at].clone().with_dual(dual - common[at]));
         let old = place.core.search.map(|index| &self.whole.searches[index]);
+        let count = tips.leaves().len();
+        let same = old.filter(|old| old.starts.leaves().len() == count);
+        let earned_size = same.map_or(count * place.core.edges.len(), |old| old.earned_size);
         let old = old.filter(|old| gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap)));
         let (idle_visits, mut core) = (old.map_or(0, |old| old.idle_visits + 1), place.core.edges.clone());
         core.sort();
@@ -140,6 +143,7 @@ impl Small<'_> {
             remains: remains.collect(),
             idle_visits,
             last_gap: gap,
+            earned_size,
         };
         // What the charges leave has terms too, which are the whole's from now on.
         search.bound = search.gap(&all.aim) - (gap - left.gap());

@@ -8,10 +8,7 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger, Set, tails};
 use crate::lp::row::{Row, reduced_costs};
-use crate::tuning::{
-    CASES_IDLE_VISITS, ENDGAME_FAR_SINKS, ENDGAME_FLOW_CREEP, LP_SMALL_CREEP, PLACE_TOLERANCE,
-    RIVAL_FURTHER_ARCS, RIVAL_RANGE,
-};
+use crate::tuning::{CASES_IDLE_VISITS, CASES_MANY_LEAVES, LP_SMALL_CREEP, RIVAL_FURTHER_ARCS, RIVAL_RANGE};
 
 pub(super) struct Whole {
     /// Its costs are what the searches leave.
@@ -42,6 +39,8 @@ pub(super) struct Search {
     /// How many of its last visits have each left it most of its gap, and that gap.
     pub idle_visits: u32,
     pub last_gap: f64,
+    /// The edges of its core when it last gained a leaf, times the leaves that it had.
+    pub earned_size: usize,
 }
 
 /// The edges whose use is in doubt, and others whose direction is. Those only pass the doubt on.
@@ -187,6 +186,14 @@ impl Whole {
         }
         self.merge(&idle);
         let Self { relaxation, searches, .. } = self;
+        // Splits that were cheap in a small place would now multiply the work on a large one.
+        let is_outgrown = |search: &mut Search| {
+            let leaves = search.starts.leaves().len();
+            search.idle_visits > 0
+                && leaves >= CASES_MANY_LEAVES
+                && leaves * search.core.len() > 3 * search.earned_size
+        };
+        relaxation.rows.extend(searches.extract_if(.., is_outgrown).flat_map(|search| search.remains));
         let mut paid = vec![0.0; relaxation.values.len()];
         searches
             .iter()
@@ -201,12 +208,6 @@ impl Whole {
         let (all, likeliest) = (from(0.0), from(best / RIVAL_RANGE));
         let likeliest = (2 * likeliest.len() < all.len()).then(|| self.with_values(&likeliest));
         Some(Rivals { all: self.cut_off(&all, effort), likeliest })
-    }
-
-    fn with_values(&self, rivals: &[(Arc, f64)]) -> CutLp {
-        let mut values = self.relaxation.values_of_aim();
-        rivals.iter().for_each(|&(arc, value)| values[arc as usize] = value);
-        CutLp { values, creep: ENDGAME_FLOW_CREEP, ..self.relaxation.without_rows() }
     }
 
     /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced. So of
@@ -243,49 +244,5 @@ impl Whole {
         large.core.dedup();
         relaxation.rows.extend(remains);
         (large.idle_visits, *merges) = (0, *merges + 1);
-    }
-
-    /// A sample of the sinks that have rows, and that the root does not reach by nearly whole arcs. A trunk may be cut
-    /// far from all of them.
-    fn beyond(&self, values: &[f64]) -> Vec<Vertex> {
-        let CutLp { digraph, rows, .. } = &self.relaxation;
-        let (mut reached, mut scanned, mut sample) = (Set::new(digraph.vertex_count()), 0, vec![]);
-        reached.insert(digraph.root);
-        for least in [0.9, 0.1] {
-            while let Some(&tail) = reached.list.get(scanned) {
-                let ways = digraph.outgoing(tail).filter(|way| values[way.1 as usize] > least);
-                ways.for_each(|way| _ = reached.insert(way.0));
-                scanned += 1;
-            }
-            let missed = Vec::from_iter(rows.iter().filter_map(Row::sink).filter(|&sink| !reached.has(sink)));
-            sample.extend(missed.iter().step_by(1 + missed.len() / ENDGAME_FAR_SINKS));
-            scanned = 0;
-        }
-        sample
-    }
-
-    /// A place takes all that lies around it for the root. So only the whole map can show which cuts round districts
-    /// its values violate.
-    fn cut_off(&mut self, rivals: &[(Arc, f64)], effort: &mut Effort) -> CutLp {
-        let (ground, all) = (self.ground(), &self.relaxation);
-        let near = ground.around(rivals.iter().map(|rival| rival.0 / 2), 1);
-        let mut own = self.with_values(rivals);
-        let mut upset = ground.sinks(&ground.vertices(&near.list).list);
-        upset.extend(self.beyond(&own.values));
-        upset.sort_unstable();
-        upset.dedup();
-        let sinks = std::mem::replace(&mut own.digraph.sinks, upset);
-        let known = all.rows.len();
-        own.rows = std::mem::take(&mut self.relaxation.rows);
-        if let Some(violated) = own.take_violated() {
-            let violated = own.seek(violated, effort);
-            own.add(violated);
-        }
-        let new =
-            own.rows.split_off(known).into_iter().filter(|row| row.slack(&own.values) < -PLACE_TOLERANCE);
-        own.rows.extend(new);
-        (self.relaxation.rows, self.relaxation.random) = (std::mem::take(&mut own.rows), own.random.clone());
-        own.digraph.sinks = sinks;
-        own
     }
 }
