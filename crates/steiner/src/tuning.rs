@@ -692,6 +692,8 @@ pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
 pub(crate) const SWEEP_LAST_CREEP: f64 = 2e-6;
 /// Sweeps give way to the endgame once the gap is this share of the usual cost of an arc.
 pub(crate) const SWEEP_ENDGAME_GAP: f64 = 0.15;
+/// Or once they have run out, if this share of the edges is left.
+pub(crate) const SWEEP_ENDGAME_EDGE_SHARE: f64 = 0.5;
 /// Below this, a round ends with a supple run, and the next begins with zero-half cuts.
 pub(crate) const SWEEP_LATE_CREEP: f64 = 1e-3;
 /// The sweeps of a run, and the runs of a round. The first round has twice as many, since it needs no flows.
@@ -782,8 +784,6 @@ pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.2;
 /// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
-/// Until then it rules out no arcs, unless they are so many for each edge.
-pub(crate) const SWEEP_FEWEST_RULED_OUT: f64 = 0.25;
 /// The support is searched after each late round, for this share of its work.
 pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;
 

@@ -10,7 +10,7 @@ use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::Row;
 use crate::lp::witness::{nest, witness, witnesses_of_leaves};
-use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP, SWEEP_FEWEST_RULED_OUT};
+use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
 use proof::format::{Dual, Inequality};
 use search::Cost;
 
@@ -154,9 +154,6 @@ impl CutLp {
         let mut dear = dual.room(dearest).map(|room| look(room, effort));
         let fewest =
             LP_FEWEST_RULED_OUT[usize::from(self.has_long_chains())] * self.digraph.edge_count() as f64;
-        // A mesh's witness and its check take a third as long as a round.
-        let goes_on = self.is_sweeping() && !self.is_swept_out();
-        let fewest = if goes_on { SWEEP_FEWEST_RULED_OUT * self.digraph.edge_count() as f64 } else { fewest };
         dear.iter_mut().filter(|dear| (dear.len() as f64) < fewest).for_each(Vec::clear);
         if dear.as_ref().is_none_or(|dear| !dear.is_empty()) {
             notes.dual(|| self.witness(graph, &dual, told, effort));

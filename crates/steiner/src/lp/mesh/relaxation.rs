@@ -91,7 +91,8 @@ impl MeshLp {
         let merit = |cut: &Cut| cut.dual.sqrt() * cut.slots.len() as f64;
         cuts.sort_by_cached_key(|cut| (random.random::<f64>() / merit(cut)).to_bits());
         let (queue, work) = (Mutex::new(cuts.iter()), AtomicU64::new(0));
-        let budget = MENDING_WORK_PER_EDGE * mesh.ways.len() as u64 / 2;
+        // Dead edges count too, since the last of the gap lies along these cuts.
+        let budget = MENDING_WORK_PER_EDGE * mesh.slots.len() as u64 / 2;
         effort.share(growths, |growth, effort| {
             let (mut mender, mut mended) = (Mender::new(mesh, widths, growth), vec![]);
             while work.fetch_add(mender.work, Relaxed) < budget

@@ -16,9 +16,9 @@ use crate::lp::mesh::MeshLp;
 use crate::lp::row::at_plain_junctions;
 use crate::share::{Background, lock};
 use crate::tuning::{
-    LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_ENDGAME_GAP, SWEEP_FIRST_CREEP,
-    SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP, SWEEP_MOST_RUNS_AHEAD,
-    SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_ZERO_HALF_RUN,
+    LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_ENDGAME_EDGE_SHARE, SWEEP_ENDGAME_GAP,
+    SWEEP_FIRST_CREEP, SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP,
+    SWEEP_MOST_RUNS_AHEAD, SWEEP_RUNS_PER_ROUND, SWEEP_SETTLED_CREEP, SWEEP_ZERO_HALF_RUN,
 };
 use clock::Clock;
 use rand::SeedableRng;
@@ -53,7 +53,11 @@ impl CutLp {
 
     /// Until then the gap lies along the cuts round districts, and a place would be most of the map.
     pub(super) fn has_swept_its_districts(&self) -> bool {
-        self.is_swept_out() || self.is_well_swept() && self.last_gap < SWEEP_ENDGAME_GAP * self.usual_size()
+        // If sweeps have failed at that on what is left, the reductions and a fresh start do better.
+        let is_much_left =
+            self.digraph.edge_count() as f64 > SWEEP_ENDGAME_EDGE_SHARE * self.digraph.costs.len() as f64;
+        self.is_swept_out() && is_much_left
+            || self.is_well_swept() && self.last_gap < SWEEP_ENDGAME_GAP * self.usual_size()
     }
 
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
