@@ -63,6 +63,42 @@ fn no_edges_that_it_accepts_have_lost_the_optimum() {
     assert!(2 * left < before, "it lets {left} of {before} edges stay");
 }
 
+/// Drops the first window's edges, many at a time while it can, for as long as the checker lets it.
+fn thinned(graph: &Graph, mut listing: Listing, random: &mut Random) -> Listing {
+    listing.windows[0].kept.shuffle(random);
+    let mut pending = vec![listing.windows[0].kept.clone()];
+    while let Some(mut dropped) = pending.pop() {
+        let mut bolder = listing.clone();
+        bolder.windows[0].kept.retain(|edge| !dropped.contains(edge));
+        if check_window(graph, &bolder, &bolder.windows[0], NEVER).is_ok() {
+            listing = bolder;
+        } else if dropped.len() > 1 {
+            pending.extend([dropped.split_off(dropped.len() / 2), dropped]);
+        }
+    }
+    listing
+}
+
+/// Its regions have more vertices than a trace has bits for. Its costs are so uneven that a search turns to its heap.
+fn heath(random: &mut Random) -> Graph {
+    let ends =
+        (0..600).flat_map(|at| [(at < 575).then_some([at, at + 25]), (at % 25 < 24).then_some([at, at + 1])]);
+    let edges = Vec::from_iter(ends.flatten().map(|ends| (ends, random.random_range(1..12u64).pow(4))));
+    Graph::simplified(600, edges.into_iter(), (0..4).map(|part| 150 * part + random.random_range(0..150)))
+}
+
+#[test]
+fn no_edges_that_it_accepts_have_lost_the_optimum_of_wide_regions() {
+    for seed in 0..20 {
+        let random = &mut Random::seed_from_u64(seed);
+        let graph = heath(random);
+        let listing = keeping(&graph, all_edges(&graph), *[0, 20].choose(random).unwrap());
+        let left = after(&graph, Step::Keep(thinned(&graph, listing, random))).unwrap();
+        assert_eq!(optimum(&left), optimum(&graph), "seed {seed}");
+        assert!(2 * left.edges().count() < graph.edges().count(), "seed {seed}");
+    }
+}
+
 /// Three streets side by side, so that one end knows nothing of the other.
 fn strip(random: &mut Random) -> Graph {
     let ends = (0..27).flat_map(|from| [Some([from, from + 3]), (from % 3 < 2).then_some([from, from + 1])]);
@@ -168,6 +204,47 @@ fn a_receipt_outlasts_new_prices_only_if_its_window_has_the_same_bottlenecks() {
         }
     }
     assert!((100..350).contains(&outlasted), "{outlasted}");
+}
+
+/// The attacker gets a receipt for as few edges as it can, and shows that for something slightly different.
+#[test]
+fn no_receipt_passes_what_a_listing_would_not() {
+    let (mut outlasted, mut needed) = (0, [0; 7]);
+    for seed in 0..300 {
+        let random = &mut Random::seed_from_u64(seed);
+        let graph = strip(random);
+        let terminals = Vec::from_iter(graph.terminals());
+        let mut listing = keeping(&graph, all_edges(&graph), *[0, 20].choose(random).unwrap());
+        listing.windows[0].shared = vec![3; 30];
+        listing.windows.push(Window { number: 1, ..listing.windows[0].clone() });
+        listing.homes = (0..30).map(|_| random.random_ratio(1, 4).into()).collect();
+        let added = |_| (terminals.choose_multiple_array(random).unwrap(), random.random_range(1..20));
+        listing.added = (0..4).map(added).collect();
+        let mut listing = thinned(&graph, listing, random);
+        let (receipt, _) = check_window(&graph, &listing, &listing.windows[0], NEVER).unwrap();
+        for change in (0..7).cycle().take(21) {
+            listing.added.shuffle(random);
+            let (mut other, mut terminals) = (listing.clone(), terminals.clone());
+            let mut edges = Vec::from_iter(graph.edges());
+            match change {
+                0 => other.added[0].1 += random.random_range(1..10),
+                1 => other.added[0].0 = terminals.choose_multiple_array(random).unwrap(),
+                2 => other.homes[*terminals.choose(random).unwrap() as usize] = 0,
+                3 => other.windows[0].shared[random.random_range(0..30)] = 0,
+                4 => _ = other.windows[0].kept.pop(),
+                5 => edges.choose_mut(random).unwrap().1 = 1,
+                _ => terminals.extend(Some(random.random_range(0..30)).filter(|&at| !graph.is_terminal(at))),
+            }
+            let graph = Graph::simplified(30, edges.into_iter(), terminals.into_iter());
+            let is_true = after(&graph, Step::Keep(other.clone())).is_ok();
+            (other.windows[0].receipt, other.windows[0].work) = (Some(receipt), 0);
+            let passes = after(&graph, Step::Keep(other)).is_ok();
+            assert!(is_true || !passes, "seed {seed}, change {change}");
+            outlasted += usize::from(passes && change < 2);
+            needed[change] += usize::from(!is_true);
+        }
+    }
+    assert!(outlasted > 100 && needed.iter().all(|&count| count > 20), "{outlasted} {needed:?}");
 }
 
 #[test]

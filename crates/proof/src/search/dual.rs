@@ -5,6 +5,9 @@
 //! the tree. What is left of an arc's cost is its reduced cost. Dual ascent, Lagrangian steps and the cut LP
 //! all give bounds of this form.
 
+#[cfg(test)]
+mod tests;
+
 use super::cases::{self, Reduced};
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};

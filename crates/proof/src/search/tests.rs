@@ -14,7 +14,7 @@ use rand_pcg::Pcg64Mcg as Random;
 use std::collections::BTreeSet;
 
 /// A street with a few shortcuts, which make rings, and up to two leaves beside it.
-fn problem(random: &mut Random) -> Problem {
+pub(super) fn problem(random: &mut Random) -> Problem {
     let places: Vertex = random.random_range(3..7);
     let mut street = Vec::from_iter(0..places);
     street.shuffle(random);
@@ -32,7 +32,7 @@ fn problem(random: &mut Random) -> Problem {
     Problem::new(leaves.end as usize, edges, terminals).with_leaves(leaves)
 }
 
-struct Tree {
+pub(super) struct Tree {
     edges: Vec<Ends>,
     vertices: Vec<Vertex>,
     cost: Cost,
@@ -50,7 +50,7 @@ fn directed(edges: &[Ends], root: Vertex) -> Vec<Ends> {
 }
 
 /// All that span the terminals, end only at terminals, and pass through no leaf.
-fn trees(problem: &Problem) -> Vec<Tree> {
+pub(super) fn trees(problem: &Problem) -> Vec<Tree> {
     let tree = |chosen: u32| {
         let edges = || (0..).zip(&problem.edges).filter(|(at, _)| chosen >> at & 1 == 1).map(|pair| pair.1);
         let mut vertices = Vec::new();
@@ -69,13 +69,18 @@ fn trees(problem: &Problem) -> Vec<Tree> {
     (0..1 << problem.edges.len()).filter_map(tree).collect()
 }
 
-struct Forger {
-    random: Random,
+pub(super) struct Forger {
+    pub random: Random,
     vertex_count: Vertex,
     arcs: Vec<Ends>,
 }
 
 impl Forger {
+    pub fn new(problem: &Problem, random: Random) -> Self {
+        let arcs = problem.edges.iter().flat_map(|&([a, b], _)| [[a, b], [b, a]]).collect();
+        Self { random, vertex_count: problem.is_terminal.len() as Vertex, arcs }
+    }
+
     /// Now and then it is none.
     fn vertex(&mut self) -> Vertex {
         let vertex = self.random.random_range(0..self.vertex_count);
@@ -119,7 +124,7 @@ impl Forger {
         Inequality::Cut { sink, arcs: enters.filter(|_| self.random.random_bool(0.9)).copied().collect() }
     }
 
-    fn cases(&mut self, root: Vertex, levels: u32) -> Inequality {
+    pub fn cases(&mut self, root: Vertex, levels: u32) -> Inequality {
         let vertex = self.vertex();
         Inequality::Cases { vertex, sides: [(); 2].map(|()| self.dual(root, vertex, levels)).into() }
     }
@@ -149,7 +154,7 @@ impl Forger {
 
 /// A blind dual seldom comes near the optimum, but a charge that is too low shows on any tree that it concerns.
 /// Returns whether knowing the streets lowered a charge.
-fn assert_prices_hold(search: &Search, dual: &Dual, trees: &[Tree], seed: u64) -> bool {
+pub(super) fn assert_prices_hold(search: &Search, dual: &Dual, trees: &[Tree], seed: u64) -> bool {
     let mut node = search.node();
     node.direct_from(dual.root);
     node.close_arcs_out_of(&search.is_leaf, dual.root);
@@ -178,8 +183,7 @@ fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
         let mut trees = trees(&problem);
         let target = trees.choose(&mut random).unwrap().cost + 1;
         trees.retain(|tree| tree.cost < target);
-        let arcs = problem.edges.iter().flat_map(|&([a, b], _)| [[a, b], [b, a]]).collect();
-        let mut forger = Forger { random, vertex_count: problem.is_terminal.len() as Vertex, arcs };
+        let mut forger = Forger::new(&problem, random);
         let mut search = crate::start_search(problem.into(), target);
         for _ in 0..20 {
             let vertex = forger.random.random_range(0..forger.vertex_count);
@@ -195,6 +199,9 @@ fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
             if search.make(&Move::Bound(dual.clone().into())).is_err() {
                 continue;
             }
+            let mut floor = before.clone();
+            floor.play_for_bound(&[Move::Bound(dual.clone().into())], NEVER).unwrap();
+            assert_eq!(floor.bound(), search.bound(), "seed {seed}: {dual:?}");
             with_streets += usize::from(assert_prices_hold(&before, &dual, &trees, seed));
             with_cases += usize::from(matches!(dual.inequalities.last(), Some(Inequality::Cases { .. })));
             let node = search.node();

@@ -57,6 +57,46 @@ fn bad_advice_costs_only_rounds() {
     assert!(guessed >= 2, "{guessed} began with guesses");
 }
 
+/// Each guess lacks a few edges, so its trial ends with a wrong optimum long before any check has run.
+#[test]
+fn no_last_turn_comes_before_the_checker_has_passed_every_window() {
+    let mut withdrawn = 0;
+    for seed in 0..40 {
+        let settings = Settings::default().with_assurance(Assurance::Verify);
+        let shelf = Arc::new(Shelf::new(streets(seed, 24).into(), settings));
+        let Some(graph) = shelf.atlas().map(Atlas::graph) else { continue };
+        let (mut tiling, context) = (Tiling::new(shelf.clone(), 4), &mut Unheeded(|| false));
+        let (truth, mut dearest) = (optimum(graph), 0);
+        let last = loop {
+            match (tiling.run(1, context).unwrap(), &tiling.stage, &tiling.round.kind) {
+                (Turn::Paused, Stage::Answered, Kind::Advise) => tiling
+                    .sheets
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|sheet| sheet.edges.retain(|edge| edge % 29 > 0)),
+                (Turn::Paused, Stage::Checking(held), _) => {
+                    if let Turn::Proved(.., tree) = &**held {
+                        dearest = tree.cost.max(dearest);
+                    }
+                }
+                (Turn::Paused | Turn::Bookmark(_), ..) => {}
+                (last, ..) => break last,
+            }
+        };
+        let (listing, cost) = match last {
+            Turn::Kept(listing, edges) => (listing, optimum(&graph.with_edges(edges))),
+            Turn::Proved(listing, _, tree) => (listing, tree.cost),
+            _ => continue,
+        };
+        assert!(
+            cost == truth && listing.windows.iter().all(|window| window.receipt.is_some()),
+            "seed {seed}"
+        );
+        withdrawn += usize::from(dearest > truth);
+    }
+    assert!(withdrawn >= 3, "only {withdrawn} wrong optima were held back");
+}
+
 #[test]
 fn each_part_of_a_home_gets_advice() {
     // A ladder whose rungs have a junction in the middle. Its first and last rungs are one home.

@@ -79,3 +79,36 @@ impl Regions {
         self.touched.drain(..).map(trace).collect()
     }
 }
+
+/// Each region has more vertices and terminals than bits, and more sets than one word of them.
+#[test]
+fn disjoint_sets_that_share_a_vertex_are_partners() {
+    use super::windows::View;
+    use crate::format::{Listing, Window};
+    use crate::{Graph, NEVER, argument::parallel::Account, meter::Meter};
+    use rand::{SeedableRng, seq::IteratorRandom};
+    let (random, mut met) = (&mut rand_pcg::Pcg64Mcg::seed_from_u64(0), 0);
+    let graph = Graph::simplified(600, (2..600).map(|vertex| ([vertex % 2, vertex], 1)), 0..2);
+    let (listing, window) =
+        (Listing::default(), Window { vertices: (0..600).collect(), ..Window::default() });
+    let (view, account) =
+        (View::new(&graph, &listing, &window).unwrap(), Account::new(Meter::new(u64::MAX, NEVER)));
+    let mut regions = Regions::new(&Ground::new(&view, &mut account.tally()).unwrap());
+    let sets = [(); 300].map(|()| [(0..80).choose_multiple(random, 3), (2..600).choose_multiple(random, 8)]);
+    let traces = sets.each_ref().map(|[ranks, vertices]| regions.traces(ranks, vertices.iter().copied()));
+    let mut by_region = [Vec::new(), Vec::new()];
+    for (number, own) in (0..).zip(&traces) {
+        own.iter().for_each(|&(region, trace)| by_region[region as usize].push((number, trace)));
+    }
+    for (set, own) in sets.iter().zip(&traces) {
+        let mut found = Vec::new();
+        own.iter().for_each(|&(region, trace)| trace.find_partners(&by_region[region as usize], &mut found));
+        for (number, other) in (0..).zip(&sets) {
+            if [0, 1].map(|part| set[part].iter().any(|it| other[part].contains(it))) == [false, true] {
+                assert!(found.contains(&number), "{set:?} and {other:?}");
+                met += 1;
+            }
+        }
+    }
+    assert!(met > 5000, "{met}");
+}
