@@ -60,8 +60,8 @@ pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
 pub(crate) const DRAFT_SHRINKING: usize = 16;
 /// Or else it saves a root's LP, after some five seconds. This grows as the square root of the threads, as speed does.
 pub(crate) const WORK_BETWEEN_SAVED_ROOTS: f64 = 2e9;
-/// A fleet's planner with one thread saves a large root so many times as often. Its death would cost a city 18 s.
-pub(crate) const LONE_PLANNER_SAVING_HASTE: u64 = 2;
+/// A planner with helpers saves a large root so many times as often, for its death to cost a region under 10 s.
+pub(crate) const FLEET_SAVING_HASTE: u64 = 2;
 /// An LP that has taken less is not saved.
 pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
 /// Each part costs every peer a ledger.

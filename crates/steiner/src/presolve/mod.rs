@@ -20,8 +20,8 @@ use crate::reduce::History;
 use crate::schedule::{Scheduled, saved_root};
 use crate::tiles::{Round, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, LONE_PLANNER_SAVING_HASTE,
-    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, NETWORK_BYTES_PER_ITEM,
+    SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
 };
 use crate::{Settings, Technique};
 use progress::Progress;
@@ -176,7 +176,7 @@ impl Presolver {
     }
 
     fn saving_work(&self, threads: usize) -> u64 {
-        let haste = if self.has_helpers && threads == 1 { LONE_PLANNER_SAVING_HASTE } else { 1 };
+        let haste = if self.has_helpers { FLEET_SAVING_HASTE } else { 1 };
         (self.work_for(self.last_draft.1) / haste)
             .max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
     }
