@@ -87,3 +87,5 @@ On one thread Utrecht has a tree within 1.7% after 1.5 s, and a gap of 1% after 
 - **The order of the sinks** (`Tour::stops`) takes 0.8 s in all, and making a reduction's changes 0.6.
 - **The check of what a root has ruled out** could run beside the next reductions, as probing's does. Its floor would have to be posted later.
 - **Numbering by place** was not tried again.
+
+[A later page](a-million-premises.md) goes to the LP sooner after all, on large maps full of sites.

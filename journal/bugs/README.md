@@ -222,7 +222,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forced route that was cut off named a vertex that the planner never made](a-forced-route-named-a-vertex-of-its-own.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
+| [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
+| [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
@@ -242,6 +244,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An easy job stayed queued for as long as two jobs with large files ran](easy-job-starves-behind-held-files.md) | Fixed |
+| [With long existing cable, probing took minutes on one thread, and then gave up](existing-cable-made-probing-quadratic.md) | Fixed |
 | [An operator waited the promised 15 s between two steps, and the fleet lost its quorum](fifteen-seconds-are-too-few.md) | Fixed |
 | [One step of the flow bound took a peer past its `--memory`](flow-tables-outgrew-the-memory.md) | Fixed |
 | [Each forgotten job kept 5 KB of every peer's memory](forgotten-jobs-fill-the-memory.md) | Fixed |

@@ -1,0 +1,13 @@
+# A region that fell into many pieces showed a bound of 0 for minutes
+
+Class 4. Fixed.
+
+**Seen.** A million premises with backhaul showed none at 148 s, though its largest pieces were nearly proved.
+
+**Cause.** Among sites the whole has no bound until every piece has had one checked. Each thread kept its own queue of pieces, and took its newest task first. So some pieces waited long, and a check beside one waited until the pieces ran out.
+
+**Fix.** One queue (`steiner/src/presolve/turns.rs`). A piece with no bound goes first, and then the one that has had the least work for each edge. A turn's checks and heuristics come before the next turn.
+
+**Test.** None of its own. It was seen to be mended on that map.
+
+**Cost.** On one thread, a small hard piece now waits for the large ones.
