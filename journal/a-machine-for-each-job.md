@@ -42,6 +42,10 @@ Mean seconds for 40 maps, and the worst of 12 seeds. Presolves scale perfectly h
 Moving first the one that loses least gained nothing. Going by claims alone, without the roster's word, changed the means by 0.5 s at most.
 Two that have shared a machine for over 3 s with no draft still stay together: a real LP gains too little from four more threads to repay a fresh start.
 
+**Two machines can still move a job each to one idle machine at the same moment,** since neither asks first. One then moves again, and both lose a draft's worth.
+With `GRIDWISE_TEST_DRAWS=6`, one of eight sets tried, `a_quarter_takes_little_longer_…` so takes 47.2 s on three machines, and its limit is 47.
+We first blamed the new rule, but holding it to a job's first 3 s changed nothing. A mover should go on until its place is confirmed.
+
 ## A small job among large ones
 
 `bands-moderate` takes 0.3 s. Sent with five large maps to one real peer, it took 0.43 s on four cores, but 5.4 and 5.6 s on one.
@@ -49,8 +53,24 @@ It began at once. But for 1.7 s the core went to reading the other files, and th
 
 A log of the mixed load showed the same without any debt. Jobs of 7 KB stood for a second before their first turn, behind presolves that had saved up two.
 
-Now a job in its first second takes every other turn of 0.2 s from any whose file is eight times its own. So a stream of them takes half at most.
+Now a job in its first second takes every other turn of 0.2 s from any whose file is eight times its own. So a stream of them takes half at most. On one core `bands-moderate` then took 2.6 to 3.1 s.
 Reading at the solver's niceness was not tried, since it would slow a quarter's upload.
+
+## The mixed load
+
+`scripts/bench mixed` with a limit of 30 s, on release builds. Nine peers, their links and all clients shared **four cores** of a busy machine. The solver and the uploads changed too between the two builds.
+
+| Median and 99th percentile, s | Seed | A read | A small job acknowledged | Proved | Proved of 400 |
+|---|---|---|---|---|---|
+| 58f3f422 | 1 | 0.00, 0.18 | 0.22, 0.58 | 0.40, 1.61 | 381 |
+| | 2 | 0.00, 0.27 | 0.26, 0.77 | 0.49, 2.03 | 375 |
+| 8949ffc7 | 1 | 0.01, 0.52 | 0.32, 1.12 | 0.56, 1.80 | 373 |
+| | 2 | 0.00, 0.24 | 0.26, 0.70 | 0.44, 1.48 | 380 |
+| | 3 | 0.00, 0.40 | 0.26, 0.94 | 0.42, 1.68 | 385 |
+| | 4 | 0.01, 0.28 | 0.28, 0.68 | 0.47, 1.28 | 376 |
+
+The runs differ by more than the builds do, so **no gain is shown**, and reads and acknowledgements may have become slower. The protocol's threads took a quarter of the four cores.
+Their profile is flat. Its largest part is looking jobs up in B-trees, as each event walks those that run.
 
 ## The tail of a search
 
@@ -66,3 +86,5 @@ With `every_node` the work ran out within a second and a half, and then nothing 
 | **The rest ends once a quarter of the holders are gone** | 2.2, and 2.3 on another seed | 1.62 |
 
 News saves only a fifth, so [it still does not pay](gossip.md#bloated-completion-records). Those three were rough trials, and were not committed. What is left of the tail is the second in which the work runs out, and a roll call for the last orphan.
+
+The whole scenario, with `every_node`, then had a tail of 2.2 s and 0.79 Mbit/s on its busiest link. Its ledger was 59 KB. Real peers had twice that traffic at 0.3, and have not been run since.

@@ -23,6 +23,7 @@ A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and t
 
 **Test.** `it_does_so_within_15_seconds` in `sim/src/tests/starved.rs`, which is expected to fail, on one of 20 draws at least. The one before it demands that the change does come.
 The one after it counts **rounds**, in each of which every peer has run once. Beyond the 15 s the change may take ten, one for each message in its chain. It takes none with stalls of up to 0.1 s, up to 2 with 0.6 s, and 2 to 8 with 2.6 s.
+On 30 other sets of draws, one scene of the 600 took 11, so the test fails with `GRIDWISE_TEST_DRAWS=7`. A guess is a round of probes that timed out and was repeated.
 
 **Tried.** A link that holds back the copies of a message until the first is acknowledged. The last client still waited over 15 s in 6 of 38 blackouts, and in 2 of 6 beside a build without it, which did in 3 of 7.
 That is too little for what it risks: a probe would wait behind a lost packet or a dead connection.
