@@ -10,6 +10,9 @@ pub fn threads_per_user() -> u32 {
     std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32).clamp(3, 32) + 1
 }
 
+/// Every keeper parses all of a batch. More threads would only crowd the protocol's, where peers share a machine.
+const LOADS_AT_ONCE: usize = 8;
+
 type Work = Box<dyn FnOnce() + Send>;
 
 /// An idle peer keeps one thread, and work that finds it busy gets another. Each new thread may get a new heap from the
@@ -25,14 +28,17 @@ pub struct Background {
 
 impl Background {
     pub fn new() -> Self {
-        Self::prepared(|| ())
+        Self::prepared(2 * threads_per_user() as usize, || ())
+    }
+
+    pub fn for_loads() -> Self {
+        Self::prepared(LOADS_AT_ONCE, crate::niceness::be_nice_to_load)
     }
 
     /// Each thread begins with `prepare`.
-    pub fn prepared(prepare: fn()) -> Self {
+    fn prepared(at_once: usize, prepare: fn()) -> Self {
         let standby = thread(prepare).unwrap_or_else(|| channel().0);
-        let [turns, standby_turn] =
-            [2 * threads_per_user() as usize, 1].map(|count| Arc::new(Semaphore::new(count)));
+        let [turns, standby_turn] = [at_once, 1].map(|count| Arc::new(Semaphore::new(count)));
         Self { turns, standby, standby_turn, prepare }
     }
 

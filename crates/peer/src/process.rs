@@ -191,7 +191,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
             worklog,
             desk,
             library,
-            background: Background::prepared(crate::niceness::be_nice_to_load),
+            background: Background::for_loads(),
             trace,
             events,
             endings,
