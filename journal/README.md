@@ -49,7 +49,8 @@ Read these five first:
 | [standby](standby.md) | What racers and challengers still bought, and the one second copy that replaced them |
 | [batches](batches.md) | Forty real files are bound by links and presolves, not by the search |
 | [packed-files](packed-files.md) | Files cross the links as predicted columns, at 40% of zstd, and what did not help a larger fleet |
-| [uploads](uploads.md) | Gateways and the solver get a new file first by larger windows, and why short cuts around the tree lose |
+| [uploads](uploads.md) | Gateways and the solver get a new file first by larger windows, why short cuts around the tree lose, and the seconds from `submit` to a solver |
+| [who-gets-drafts](who-gets-drafts.md) | Drafts were half of what crossed between sites, so most peers put them off |
 | [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
 

@@ -41,10 +41,55 @@ Seconds until the acknowledgement, on 60 simulated peers. All are in the commit 
 Every short cut gives one machine more copies to send. That pays for one file and loses for a batch. Only H is kept: a sender serves each receiver in proportion to its window, so this is a priority that needs no message.
 On 24 real peers that shared four cores, with files that need no parsing, it took 8.2 and 8.4 s to 7.4 and 8.2 s, which may be noise. Its cost is that a hop down the tree carries 64 KiB a round trip: 64 MB/s at 1 ms, but 13 at 5 ms.
 
+## The second pass: from the command to the solver
+
+On separate machines the quarter's last job began 4 s after the command, and a region's after 1 to 4.4 s. [Tapes of the presolves](who-gets-drafts.md#counting-by-kind) gave a timeline with real peers.
+The client, the peers and the links shared **four cores of an overloaded machine**, in builds without LTO. Nothing here has been run on separate machines.
+
+| Seconds from the command, on six peers | Before, three runs | After, four runs | After, on nine peers whose parsing is a sleep, but for the first |
+|---|---|---|---|
+| The first peer has checked all 40 | 9.4 to 12.3 | 4.0 to 6.4 | 4.9 |
+| Nine solvers in ten have begun | 12.3 to 14.4 | 8.1 to 10.0 | 6.0 |
+| All are acknowledged | 13.6 to 14.8 | **13.0 to 17.5** | 8.5 |
+| Nine answers in ten are printed | 18.6 to 20.2 | 15.1 to 20.3 | 11.8 |
+| From a proof to its line, the median | 1.4 to 2.1 | **2.2 to 4.5** | 0.17 |
+
+So on shared cores the acknowledgement gained nothing. The links stood idle for seconds while five keepers parsed and the gateways verified trees. Jobs now end sooner, and so more of them wait for their files to cross.
+Earlier runs of the last column's kind took 10.4 s on six peers and 11.6 on fifteen. Files of the same packed sizes that need no parsing are acknowledged in 6.0 s.
+
+| One file, on three peers, one run each | Its solver begins, s | Acknowledged, s | The client's peak, MB | A keeper's peak, and afterwards, MB |
+|---|---|---|---|---|
+| `utrecht-reach50`, 95 MB | 4.9 to 2.0 | 6.6 to 3.6 | 501 to 164 | 561 and 459, to 572 and 367 |
+| A million premises, 480 MB | 17.6 to 7.8 | 24.5 to 14.9 | 1,638 to 679 | 1,755 and 1,327, to 1,731 and 913 |
+
+That million was acknowledged after 16.4 s through curl and 17.1 s through Python, which both send plain text. On seven peers of one site the two that only ran its tasks peaked at **128 MB**, and the keepers at 1.75 GB.
+
+| Change | What it gained by itself |
+|---|---|
+| The first peer checks an upload on each core, and the client sends the largest first | The last check ended after 3.7 s for 9.1. The first ends 0.4 s later, since it is of the largest file |
+| A packed file has pieces of a MiB, for all cores | On four, `utrecht-reach50` packs in 0.19 s for 0.57, and unpacks in 0.25 for 0.48. The quarter has 0.15% more bytes |
+| A lone file of 16 MiB or more is checked only by the peer | One parse less in a row: 1 s for a region, and 4 s for a million |
+| A peer keeps the text packed until its checker needs it | The keepers' 410 MB above. The solver's peer unpacks once more |
+| Marks in place of binary searches, and lists that grow once | 10 to 15% of a parse. The rest of its profile is flat |
+| A running job's file stays parsed while the cache has room | 222 to 236 parses for 250 to 309, where once on each peer is 240 |
+| A chunk that completes nothing wakes no other layer | Not measured alone |
+| A site first fetches the files of the jobs that it solves | Not measured alone |
+| After a first gateway's death the second crosses before the rest do | Simulated on 111 peers: 2.6 and 3.6 copies for 3.0 and 3.9. Nothing on 42. Placement changed between those runs |
+| One cache for files, plans and trees | One order of eviction for three, and few lines. The library stays, since requests parse files that the protocol never holds |
+
+`submit` still checks a whole batch before it sends any, and prints its JSON in the files' order. Release 0.3 promised both.
+
+### Not kept, or not built
+
+- **Passing chunks on before a file is whole.** The simulator bounds its gain: 8 MB are acknowledged in 1.55, 1.6 and 1.75 s on 9, 42 and 111 machines with no limit, and in 1.55, 1.7 and 2.3 s at 1 Gbit/s.
+  On real machines a region was acknowledged 0.8 to 1.8 s after its job began, which is about its crossing alone. No solver waits for either.
+- **More in flight abroad.** The earlier trial could not have worked, as the transport's lane also holds only eleven chunks. With 20 asked for and 14 in the lane, files that need no parsing took 5.4 and 5.7 s for 6.0.
+  With 24 and 17 they took 6.0 and 6.1. That is not worth a longer queue in front of solutions.
+- **Resuming a broken upload in the middle.** Only the dead peer had the first half. The client sends all of it to the next.
+
 ## Next
 
-1. **Pass chunks on before a file is whole.** It is the one way to save hops that adds no copy. A file's digest is BLAKE3, whose subtrees are whole chunks. A feeder should offer a file once it has begun, or its children's windows fill with requests that it cannot answer.
-2. **Drafts still go to every peer, uncompressed.** They are likely most of the 700 MB that cross in a quarter with deaths. Leaves could decline them (`Plans::declined`), if one that takes a presolve over then waits for the last.
-3. **Parse once.** The client, the first peer, the solver and each peer that checks a tree still parse. The library keeps 256 MiB of parsed files, far less than a quarter's, so the first peer parses again for the edges. It checks only three uploads at once, whatever its cores.
-4. A gateway should fetch first the files of the jobs that its own site solves. Now a byte of the job's id picks the site that goes first.
-5. One cache in place of `cache`, `shelf`, `trees`, `spares` and the library.
+1. **Verify trees off the protocol's thread,** which also serves QUIC. A keeper spends about 1.5 s of a quarter there, and the links wait meanwhile.
+2. Every keeper parses every file, for 6 to 8 core-seconds a quarter. On a shared machine that is most of what is not solving. It needs only the graph, which is a quarter of an imported file.
+3. A first gateway's death in mid-batch costs 1.5 s, or 4.5 s and up to 1.6 more copies on 111 simulated peers.
+4. One file crosses each link whole. Half over each, and swapped, would halve a lone region's acknowledgement.

@@ -6,7 +6,7 @@ Class 4. Fixed.
 
 **Cause.** A boot read all plans together, only to learn their fingerprints. A plan that was fetched or served stayed for ten seconds, and a running job's for good. Only files had a share of the memory.
 
-**Fix.** Plans that no work needs, with the ledgers of stopped jobs, have a quarter of the memory for jobs (`truth/shelf.rs`).
+**Fix.** Plans that no work needs, with the ledgers of stopped jobs, have a quarter of the memory for jobs (`truth/cache.rs`).
 
 - Every plan is read through one queue, once its ledgers have said how large it is. A boot looks at 16 jobs at a time, and the peer is not ready until it has seen all. Nor does it answer a comparison while any wait, or a neighbour would be ready without them.
 - Beyond the share the longest unused are let go, but only once the disk has them. A running job keeps its ledgers in memory, and its plan is read back before it is opened, served or given new ledgers.

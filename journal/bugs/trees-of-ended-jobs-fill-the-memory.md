@@ -6,7 +6,7 @@ Class 4. Fixed.
 
 **Cause.** A verdict was always whole in memory, and nothing counted its tree. The page kept a second reference to each.
 
-**Fix.** The trees of ended jobs have a quarter of the memory for jobs (`truth/trees.rs`). Beyond it the oldest are replaced by **stubs**, which have only their costs, once their records are synced. Marks need no more.
+**Fix.** The trees of ended jobs have a quarter of the memory for jobs (`truth/cache.rs`). Beyond it the oldest are replaced by **stubs**, which have only their costs, once their records are synced. Marks need no more.
 
 - Until the record has been read back, the peer does not show the job, vote or poll for it, send its verdict or write its record. Nor does it for a job that resumes it and lacks that tree. No verdict takes a stub from another.
 - A record that has rotted meanwhile is noticed at that read. The peer fails `/readyz`, fetches a tree of the same cost from a neighbour, and writes the record again.
