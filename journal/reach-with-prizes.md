@@ -25,7 +25,7 @@ A nest ends at the hub. A whole tree from there hid the cuts round all of Aachen
 |---|---|
 | **The ascent is cut short.** It has 98% of its bound after a seventh of its work, and with a reach it rules out nothing else | Aachen at 100 m is rooted at 2 s, not 6.5. Its tree is worse, so 358 places are kept for 237 |
 | **The places that are kept lie in one district at the edge,** and not at the richest sites of the whole map. The LP starts a little of the tree at each, [as at a group's](chosen-root.md) | Twice the places. `aachen-all` 20 to 10 s, `lauf-all` 6.6 to 4.6, Lauf at 100 m from over 27 to 23 |
-| `import` tries several starts for the plan that spares it [the insides](reach-and-revenue.md) | Lauf at 100 m: 2.73 million edges to 135,000 |
+| `import` tries several starts for the plan that spares it [the insides](reach-and-revenue.md) | Lauf at 100 m: 2.73 million edges to 135,000. Why its first start gained nothing was not traced |
 
 ## Flows
 
@@ -48,5 +48,7 @@ None of these was committed. Each was a constant or a few lines.
 
 ## What is left
 
-Aachen at 100 m with no exchange is still open at 28 s. Its 787 places come from a gap of a third, most of which is the first tree's. Once the LP's gap is below one prize,
+The region is 0.02% open after 90 s on four threads. Its LP is done in 13 rounds, not 30, and the rest is hard places.
+
+Aachen at 100 m with no exchange is still 0.45% open at 45 s. Its 787 places come from a gap of a third, most of which is the first tree's. Once the LP's gap is below one prize,
 a single site would do as the root. That needs a rooting whose dual may have feeds, and an LP that stays warm across it.

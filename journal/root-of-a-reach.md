@@ -89,9 +89,28 @@ Trees have since become [patches](patches.md), and revenue has [a page of its ow
 | A smaller or faster falling creep, at 300 and 500 m | Fewer rounds early, and dearer ones |
 | Few steps while the LP's value still rises, or in strong branching | Level on eight cities, within a noise of a factor of two for each |
 
+These are single runs at a load of 70 to 90, with [the endgame](endgame.md) and all else that had changed by then. The first three cities swing by a factor of two with any change.
+
+| Seconds | Before, on a quieter machine | e40093ea | e8f61d56 | That, relabelled | Four threads, at the two |
+|---|---|---|---|---|---|
+| `aachen-reach200` | 23 | **30** | **Over 30** | Over 30 | 22, over 25 |
+| `aachen-reach100` | 34 | Over 30 | 25 | Over 30 | 16, 15 |
+| `aachen-full` | | 21 | 12 | 11 | 4.5 |
+| `aachen-all` | | 7 | 9 | 15 | 6.0 |
+| `lauf-reach100`, `-reach200` | | 10, 14 | 13, 15 | | |
+| The other twelve cities with a reach | | 1.6 to 6.3 | | | |
+| Aachen at 300 and 500 m | | 26, 30 | | | |
+| Lauf at 300 and 500 m | | 21, 12 | | | |
+| `leipzig-reach50` | 73 | 41, in 0.9 GB | | | 28 at the second |
+| `utrecht-reach50` | | 0.15% open at 75, in 1.7 GB | | | 0.019% open at 150, in 3.5 GB |
+
+`streets` had a mean of 6.4 s against 8.3, side by side. Aachen at 200 m is one place, and it took 13 s on four threads in one run before there was an endgame, and 22 in a later one without.
+Utrecht's LP is done after about 35 s on four threads. It is then 0.015% short, in a few places of 20,000 to 60,000 rows.
+
 ## What to try next
 
 - **The LP on only the groups that have rows.** A window of 34,000 edges has a round in 10 ms, and the city of 305,000 in 200. Utrecht has 26,000 junctions among 950,000 points.
   Exact duals, drafts and the checker all pass over every point, mostly on one thread. So four threads give a city only twice the speed, and Utrecht takes 1.6 GB.
 - **Deep nests for a few far groups.** At 500 m the LP has 2,000 rows, and takes 30 rounds to find them, two for each group in a round.
+- **Probing a small map whose sites list their insides** took 6.5 s of 7.1, for 500 sites. It should not be tried there.
 - A file still has an edge for each rim point.
