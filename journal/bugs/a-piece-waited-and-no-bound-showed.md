@@ -6,7 +6,7 @@ Class 4. Fixed.
 
 **Cause.** Among sites the whole has no bound until every piece has had one checked. Each thread kept its own queue of pieces, and took its newest task first. So some pieces waited long, and a check beside one waited until the pieces ran out.
 
-**Fix.** One queue (`steiner/src/presolve/turns.rs`). A piece with no bound goes first, and then the one that has had the least work for each edge. A turn's checks and heuristics come before the next turn.
+**Fix.** One queue (`steiner/src/presolve/turns.rs`). A piece with no bound goes first, and then the one that has had the least work for each edge. Only a few plain pieces race at once, since at one pace 60 of them took three times the memory. A turn's checks and heuristics come before the next turn.
 
 **Test.** None of its own. It was seen to be mended on that map.
 

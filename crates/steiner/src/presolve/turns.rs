@@ -1,14 +1,20 @@
-//! Which piece has the next turn: the one that has had the least work for each edge.
+//! Which piece has the next turn.
 //!
-//! The whole gap is the sum of theirs, so they should all come on at one pace (journal/a-million-premises.md).
+//! Those with no bound come first. The whole gap is the sum of theirs, so a region's pieces then come on at one pace
+//! (journal/a-million-premises.md). But if many plain ones have begun a race, the oldest is finished, or the memory of
+//! all would add up.
 
 use crate::schedule::Scheduled;
+use crate::tuning::MOST_WAITING_RACES;
 use std::collections::BTreeMap;
+
+/// The class of the plain pieces that have a race.
+const RACING: u8 = 1;
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// By their ages, and then in the order in which they came.
-    waiting: BTreeMap<(u64, u64), Box<Scheduled>>,
+    /// By their ranks, and then in the order in which they came.
+    waiting: BTreeMap<((u8, u64), u64), Box<Scheduled>>,
     arrivals: u64,
     is_called: bool,
 }
@@ -17,7 +23,7 @@ impl Turns {
     pub fn extend(&mut self, pieces: Vec<Scheduled>) {
         for scheduled in pieces {
             self.arrivals += 1;
-            self.waiting.insert((scheduled.age, self.arrivals), scheduled.into());
+            self.waiting.insert((rank(&scheduled), self.arrivals), scheduled.into());
         }
     }
 
@@ -29,6 +35,19 @@ impl Turns {
 
     pub fn next(&mut self) -> Option<Scheduled> {
         self.is_called = false;
-        self.waiting.pop_first().map(|(_, scheduled)| *scheduled)
+        let racing = || self.waiting.range(((RACING, 0), 0)..((RACING + 1, 0), 0));
+        let oldest = racing().nth(MOST_WAITING_RACES).and(racing().next_back());
+        let key = *oldest.or(self.waiting.first_key_value())?.0;
+        self.waiting.remove(&key).map(|scheduled| *scheduled)
+    }
+}
+
+fn rank(scheduled: &Scheduled) -> (u8, u64) {
+    let Scheduled { piece, age, .. } = scheduled;
+    let is_plain = !piece.network.terminals().any(|terminal| piece.network.is_leaf(terminal));
+    match age {
+        _ if is_plain && scheduled.race_work().is_some() => (RACING, *age),
+        0 => (0, 0),
+        _ => (RACING + 1, *age),
     }
 }
