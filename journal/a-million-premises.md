@@ -13,7 +13,7 @@ The maps are `region.py`'s, seed 7. Figures are single runs on four cores of a s
 |---|---|---|
 | 2,100,000, `unserved` | Proved in 65 s and 3 GB, on three threads | Not run again |
 | 1,000,000, `drops` | 0.093% at 238 s, in 8 GB | 0.061% at 164 s, in 6.6 GB |
-| 1,000,000, `subsidy` | Refused | Probed by 27 s. Its five largest pieces were together within 0.01% of the whole cost by 70 s |
+| 1,000,000, `subsidy` | Refused | With seed 8: 0.058% at 164 s, in 5.7 GB, while a build had half of the cores |
 | 300,000, `subsidy` | Proved in 48 s, with no bound at 35 | Proved in 47 s, with a bound by 22 |
 | `utrechtreg-drops`: the LP's start, and the proof | 15.9 s, 33 | 11.9 s, 40 |
 | `utrecht-drops`: the same | 5.6 s, 14.4 | 4.4 s, 10.6 |

@@ -48,10 +48,10 @@ fn total(costs: impl IntoIterator<Item = Cost>) -> Cost {
 
 /// Of each leaf, and of a hub that hangs. They are lean if ample ones would overflow.
 fn tolls(leaves: usize, has_root: bool, forest: Cost, dear: Cost) -> [Cost; 2] {
-    let (ample, lean) = if has_root { ([2, 0], [1, 0]) } else { ([10, 4], [2, 1]) };
-    let [leaf, hub] = ample.map(|times| MAX_COST.min(times * total([forest, dear])));
-    let fits = leaf.saturating_mul(leaves as Cost).saturating_add(hub) < MAX_COST;
-    if fits { [leaf, hub] } else { lean.map(|times| MAX_COST.min(times * dear)) }
+    let times = |count: Cost| MAX_COST.min(count * total([forest, dear]));
+    let (ample, lean, hub) = if has_root { (times(2), dear, 0) } else { (times(10), times(5), times(4)) };
+    let fits = ample.saturating_mul(leaves as Cost).saturating_add(hub) < MAX_COST;
+    [if fits { ample } else { lean }, hub]
 }
 
 impl Sites {

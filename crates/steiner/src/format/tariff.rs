@@ -14,10 +14,10 @@ pub(super) struct Tariff {
 impl Tariff {
     /// `forest` spans all the lines, and `dear` is more than the simplest plan costs.
     pub fn new(leaves: usize, has_root: bool, forest: Cost, dear: Cost) -> Self {
-        let (ample, lean) = if has_root { ([2, 0], [1, 0]) } else { ([10, 4], [2, 1]) };
-        let [leaf, hub] = ample.map(|times| TOO_DEAR.min(times * capped_sum([forest, dear])));
-        let is_lean = capped_sum([leaf.saturating_mul(leaves as Cost), hub]) == TOO_DEAR;
-        let [leaf, hub] = if is_lean { lean.map(|times| TOO_DEAR.min(times * dear)) } else { [leaf, hub] };
-        Self { leaf, hub, is_lean }
+        let times = |count: Cost| TOO_DEAR.min(count * capped_sum([forest, dear]));
+        // The hub's own must beat any way round it, or no witness shows that it hangs by one edge.
+        let (ample, lean, hub) = if has_root { (times(2), dear, 0) } else { (times(10), times(5), times(4)) };
+        let is_lean = capped_sum([ample.saturating_mul(leaves as Cost), hub]) == TOO_DEAR;
+        Self { leaf: if is_lean { lean } else { ample }, hub, is_lean }
     }
 }
