@@ -848,6 +848,8 @@ pub(crate) const HEURISTIC_MOST_SHARE: f64 = 0.3;
 pub(crate) const HEURISTIC_HEAD_START: f64 = 3.0;
 /// The LP waits for the heuristics beside it once a round has moved its value by less than this share of the gap.
 pub(crate) const ROUNDING_WAIT_SHARE: f64 = 0.05;
+/// It goes on without their tree after so long.
+pub(crate) const ROUNDING_LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
 pub(crate) const PROMISING_TREE_MARGIN: u64 = 300;
 /// The least value of an edge in the LP's support, and the least difference from the tree that counts.

@@ -15,7 +15,7 @@ use crate::graph::Graph;
 use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_WAIT_SHARE};
+use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -190,6 +190,9 @@ impl<H: Heuristic> Turns<H> {
     }
 
     fn wait(&mut self, stop: &dyn Fn() -> bool) {
+        // This thread may be in the middle of a piece of the heuristic's own solver, which nothing can tell.
+        let since = std::time::Instant::now();
+        let stop = &|| stop() || since.elapsed() > ROUNDING_LONGEST_WAIT;
         if let Some(heuristic) = self.running.as_ref().and_then(|running| running.wait(stop)) {
             (self.heuristic, self.running) = (heuristic, None);
         }
