@@ -537,6 +537,8 @@ pub(crate) const PLACE_LEAST_PATCH: usize = 8;
 
 /// In a smaller graph a round of the whole is hardly longer than one of a place.
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
+/// An LP with prizes that has not focused first has so many rounds. Until then a place would be most of its map.
+pub(crate) const ENDGAME_PRIZE_ROUNDS: u32 = if cfg!(test) { 1 } else { 20 };
 /// A region with a reach also waits for this shortfall. Until then one place has most of the map.
 pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
 /// Above this share of the cost, it begins only once whole rounds have stopped paying. Only they find the cuts round towns.

@@ -22,8 +22,8 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_MOST_MERGES, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS,
-    POLISH_MOST_RUNS, REACH_REGION_SIZE,
+    ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
+    ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
 };
 use plan::{Place, Plan};
 use search::Cost;
@@ -54,7 +54,13 @@ impl CutLp {
         {
             return false;
         }
-        self.has_focused() || self.has_its_cuts() && self.chains.is_some() || self.has_swept_its_districts()
+        // An ascent's cuts round prizes are so long that the creep is small from the start.
+        let is_early = self.digraph.with_prizes.is_some()
+            && !self.has_long_chains()
+            && self.rounds < ENDGAME_PRIZE_ROUNDS;
+        self.has_focused()
+            || self.has_its_cuts() && self.chains.is_some() && !is_early
+            || self.has_swept_its_districts()
     }
 }
 
