@@ -8,9 +8,9 @@ before the gap is under 300 in 11 million, since a needless edge costs only abou
 
 | | In place of | Why |
 |---|---|---|
-| **Sweeps.** Each row's dual in turn moves until the row holds, within a proximal step (`lp/sweep.rs`, `lp/projection.rs`) | Gradient steps | Those are sized for every arc of a cut, and nearly all are idle. A projection feels only the arcs in use, and needs no discount to keep the others quiet |
-| **Growths.** A set grows greedily round each site, and each cut on the way is looked at (`lp/growth.rs`) | Most flows | A flow visited 1,900 vertices for a cut round 36, since it first fetches a whole unit from afar |
-| **Mending.** A long cut that has a price is moved round each place where the values slip through (`lp/mending.rs`) | New minimum cuts | Those cross arcs that other cuts have used up, so they can take no price |
+| **Sweeps.** Each row's dual in turn moves until the row holds, within a proximal step (`lp/mesh/sweep.rs`, `lp/mesh/projection.rs`) | Gradient steps | Those are sized for every arc of a cut, and nearly all are idle. A projection feels only the arcs in use, and needs no discount to keep the others quiet |
+| **Growths.** A set grows greedily round each site, and each cut on the way is looked at (`lp/mesh/growth.rs`) | Most flows | A flow visited 1,900 vertices for a cut round 36, since it first fetches a whole unit from afar |
+| **Mending.** A long cut that has a price is moved round each place where the values slip through (`lp/mesh/mending.rs`) | New minimum cuts | Those cross arcs that other cuts have used up, so they can take no price |
 
 Flows run once a round, only to seed the cuts round districts. A round ends with a *supple* run, of a fourteenth of the stiffness, because the noise in the duals goes with that.
 
@@ -43,7 +43,9 @@ On the whole of `drops-demanding`:
 **The ascent's cuts had been cut short.** They may hold 16 Mi arcs, and on seed 7 of `optional` the last sites got none. Each prize needs rows of its own round its district, and flows add those only slowly.
 The nests of long cuts are now thinned instead, to a third of the arcs. That and flows for all prizes came together, and took that map from a gap of 2,400 at 90 s to a proof at about 70.
 
-## Where it stands
+## Where it stood
+
+[A later page](mesh-lp.md) has today's figures, and takes up most of what was next.
 
 Processor seconds on one thread, verified. *Before* is from before all of 0.4's later work on the solver, so a little of the gain is that of other changes. Seed 11 played no part in the tuning,
 and only its two builds ran side by side. **The target of 30 s is missed.**

@@ -273,10 +273,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
 | [One user's many requests outgrew the memory, and kept others waiting](requests-at-once-outgrow-memory.md) | Fixed |
+| [A fine mesh whose root was restored did not get back to its bound](restored-mesh-never-got-back.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
+| [A thread waited for a task that it was in the middle of](thread-waited-for-its-own-task.md) | Fixed |
 | [Every ended job's tree stayed in every peer's memory](trees-of-ended-jobs-fill-the-memory.md) | Fixed |
 | [Two keepers that had moved were heard in turn, and never taken in](two-moved-keepers-were-heard-in-turn.md) | Fixed |
 | [A peer with no memory for two rounds of tiles spun](two-rounds-without-room-spin.md) | Fixed |
