@@ -75,7 +75,7 @@ That million was acknowledged after 16.4 s through curl and 17.1 s through Pytho
 | A chunk that completes nothing wakes no other layer | Not measured alone |
 | A site first fetches the files of the jobs that it solves | Not measured alone |
 | After a first gateway's death the second crosses before the rest do | Simulated on 111 peers: 2.6 and 3.6 copies for 3.0 and 3.9. Nothing on 42. Placement changed between those runs |
-| One cache for files, plans and trees | One order of eviction for three, and few lines. The library stays, since requests parse files that the protocol never holds |
+| One cache for files, plans and trees | One order of eviction for three, and 108 lines fewer. The library stays, since requests parse files that the protocol never holds |
 
 `submit` still checks a whole batch before it sends any, and prints its JSON in the files' order. Release 0.3 promised both.
 
