@@ -138,3 +138,19 @@ fn a_file_that_only_lean_tolls_fit_is_read_exactly_but_auto_rounds_it_as_ever() 
     assert!(exact.model.has_lean_tolls && exact.costs.scale.places == 2);
     assert_eq!(super::parse(file.as_bytes(), Some(Rounding::Auto)).unwrap().costs.scale.places, 0);
 }
+
+#[test]
+fn lean_tolls_leave_a_plan_with_no_root_its_witness_for_rooting() {
+    let has_witness = |stray: Cost| {
+        let file = format!(
+            "SECTION Graph\nNodes 5\nEdges 2\nE 1 2 3\nE 4 5 {stray}\nEND\n\
+             SECTION Terminals\nTerminals 3\nTP 1 9\nTP 2 9\nTP 3 9\nEND"
+        );
+        let model = parse(file.as_bytes()).unwrap().model;
+        assert_eq!(model.has_lean_tolls, stray > 1);
+        let (graph, hub) = (&model.graph, model.root.unwrap());
+        let places = graph.neighbours(hub).iter().filter(|link| !graph.is_leaf(link.vertex));
+        disguise::at_most_one_of(graph, hub, &Vec::from_iter(places.copied())).is_some()
+    };
+    assert!(has_witness(1) && has_witness(1 << 55));
+}
