@@ -113,6 +113,7 @@ Read these five first:
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |
 | [attacking-probing](attacking-probing.md) | A reading and a search for false witnesses of probing, and what each test of them catches |
+| [attacking-the-faster-checker](attacking-the-faster-checker.md) | The same for cases in a journal, traces, receipts of windows and lean tolls |
 | [proving-programs](proving-programs.md) | The checker runs dynamic programs again, and one kind of argument serves sides, regions and restarts |
 | [blind-duals](blind-duals.md) | Why a dual's newer rules are sound, and random duals held against every tree |
 | [rejected-steps](rejected-steps.md) | A step that the checker rejects is done again without its technique |

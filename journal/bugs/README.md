@@ -390,6 +390,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A scenario passed though its fault had found no victim](lab-fault-hits-nobody.md) | Fixed |
 | [A fleet of 54 refused reads for up to a minute after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
+| [A map with no exchange was not rooted once its tolls were lean, and its proof stalled](lean-tolls-lose-the-rooting.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
