@@ -1,5 +1,7 @@
 # Hard places are searched one by one, and their gains add
 
+*The [endgame](endgame.md) has since replaced this design. It keeps the searches, and uses the same rule.*
+
 **Problem.** A region's LP comes within 10^-5 of the best tree, and then crawls. On `leipzig-drops` the gap was 52,000 after round 9, at 61 s of 96. Nearly all of it lay in one place
 of 1,500 edges, of 200,000. Zero-half cuts needed two more whole rounds to halve it. The root then gave way to the reductions with 70,000 edges left, and began again from cold, twice.
 To branch instead would repeat the whole map's rounds in every node, and multiply the places' trees.
