@@ -10,4 +10,4 @@ Class 4. Fixed.
 
 **Test.** None of its own. It was seen to be mended on that map.
 
-**Cost.** On one thread, a small hard piece now waits for the large ones.
+**Cost.** On one thread, a small hard piece now waits for the large ones. Pieces with sites still all race at once, so 60 small ones with a few prizes each take 826 MiB where they took 427. Counting small ones as plain should mend that, and was not tried.
