@@ -88,7 +88,7 @@ impl Line for ThreadLine {
     }
 
     fn report(&self, mut report: Report) {
-        if matches!(report, Report::Progress(_)) {
+        if matches!(report, Report::Progress(_) | Report::Draft(..)) {
             self.sickness.strike();
         }
         if let Some(meter) = &self.meter {
