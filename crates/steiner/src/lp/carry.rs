@@ -217,8 +217,7 @@ impl<'a> Flow<'a> {
                 self.parted.push((slot, link));
                 self.links[slot] = Link { arc: None, residual: 0, ..link };
             }
-            let arc = inlet.arc.filter(|&arc| digraph.alive[arc as usize]);
-            self.inlets.push(Inlet { vertex: inlet.junction, arc, capacity: room });
+            self.inlets.push(Inlet { vertex: inlet.junction, arc: inlet.live_arc(digraph), capacity: room });
             self.states[inlet.junction as usize].room += i64::from(room);
         }
         self.work += 30 * self.inlets.len() as u64;

@@ -23,6 +23,14 @@ pub(super) struct Inlet {
     pub chain: Option<Chain>,
 }
 
+impl Inlet {
+    /// Inlets are listed once, and outlive their arcs. A row may have only this one.
+    #[inline]
+    pub fn live_arc(&self, digraph: &Digraph) -> Option<Arc> {
+        self.arc.filter(|&arc| digraph.alive[arc as usize])
+    }
+}
+
 pub(super) struct Rims<'a> {
     junctions: &'a Digraph,
     /// How many chains each junction is from the root.

@@ -134,6 +134,7 @@ impl Saved {
                     Row::balance(digraph, vertex)
                 }
                 SavedRow::Single(vertex) if is_inner(vertex) => Row::single(digraph, vertex),
+                SavedRow::Feed(rank) if !digraph.alive[arcs[rank as usize] as usize] => continue,
                 SavedRow::Feed(rank) => match (arcs[rank as usize], ends_of(graph, arcs[rank as usize])) {
                     (arc, [tail, head]) if is_inner(tail) && is_inner(head) => Row::feed(digraph, tail, arc),
                     _ => continue,

@@ -134,11 +134,8 @@ impl Tour<'_> {
                 true => found.missed.extend(flow.test(sink, self.enough_for_spare, reach)),
                 false if is_first && digraph.is_leaf(sink) => {
                     let inlets = chains.inlets(digraph, sink);
-                    found.cuts.push(Row::new(
-                        Kind::Cut(sink),
-                        inlets.iter().filter_map(|inlet| inlet.arc),
-                        [],
-                    ));
+                    let arcs = inlets.iter().filter_map(|inlet| inlet.live_arc(digraph));
+                    found.cuts.push(Row::new(Kind::Cut(sink), arcs, []));
                 }
                 false => found.cuts.extend(flow.serve(sink, 1.0 - creep.max(1e-5), surplus)),
             }
