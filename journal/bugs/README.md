@@ -218,6 +218,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |
+| [A site's first cut had a dead arc, and a build with assertions panicked](a-first-cut-had-a-dead-arc.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A forced route that was cut off named a vertex that the planner never made](a-forced-route-named-a-vertex-of-its-own.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
