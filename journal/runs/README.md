@@ -16,6 +16,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [beside-release-0.3-again](beside-release-0.3-again.md) | The same, later: regions gain more, small files draw level, and one job of the quarter fails |
 | [eight-core-machines](eight-core-machines.md) | The quarter on 42 machines of eight cores, and the regions on nine |
 | [a-machine-for-each-job](a-machine-for-each-job.md) | The quarter, a curve and unseen regions on 42 machines |
+| [waits-beside-release-0.3](waits-beside-release-0.3.md) | The mixed load, and 900 peers on 32 cores |
 | [nine-hundred-machines](nine-hundred-machines.md) | 0.3 on 900 separate machines: the search scales, and real jobs never reach it |
 | [quarter-912](quarter-912.md) | 40 real maps on 912 cores with power cuts and a partition, a search on the same machines, and a million seeds |
 | [twenty-billion](twenty-billion.md) | One search for two hours on a small fleet, with faults, and what stayed flat |
