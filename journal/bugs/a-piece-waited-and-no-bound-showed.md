@@ -10,4 +10,5 @@ Class 4. Fixed.
 
 **Test.** None of its own. It was seen to be mended on that map.
 
-**Cost.** On one thread, a small hard piece now waits for the large ones. Pieces with sites still all race at once, so 60 small ones with a few prizes each take 826 MiB where they took 427. Counting small ones as plain should mend that, and was not tried.
+**Cost.** On one thread, a small hard piece now waits for the large ones. Large pieces with sites all race at once. While small ones did too, 60 with a few prizes each took 826 MiB, and they now take 334.
+`few_small_pieces_race_at_once_and_one_that_never_ends_starves_no_large_one` holds the order of the turns.

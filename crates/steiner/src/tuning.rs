@@ -52,8 +52,10 @@ pub(crate) const WINDOW_BYTES_PER_EDGE: usize = 75;
 
 /// A piece keeps its thread for steps of so much work in all, which end most small ones.
 pub(crate) const PIECE_TURN_WORK: u64 = 50_000_000;
-/// With more plain pieces in the middle of their races, no other begins.
+/// With more small or plain pieces in the middle of their races, no other begins.
 pub(crate) const MOST_WAITING_RACES: usize = 8;
+/// A smaller piece with sites takes a second or two, so no bound waits long for it to be finished.
+pub(crate) const REGION_FEWEST_EDGES: usize = 20_000;
 /// The work behind a draft for each of its bytes, since every peer gets a copy.
 pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 /// A guess at the size of the first.
