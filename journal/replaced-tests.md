@@ -377,14 +377,14 @@ By a reviewer who wrote none of these changes.
 
 Several expected failures became plain assertions with the same limits. `forgotten_jobs_take_no_memory` was one of them for a while, and is back as it was. One expected failure is new: [an easy job that meets a shortage](bugs/an-easy-job-meets-a-shortage.md).
 
-Two tests that were allowed to fail now and then were replaced later. The table is their author's, and [the review](#from-58f3f422-to-4a47b430) follows.
+Two tests that were allowed to fail now and then were replaced later. The table is their author's, and [the review](#from-58f3f422-to-b17eabd2) follows.
 
 | Replaced | Was it wrong? | As strict? |
 |---|---|---|
 | `forgotten_jobs_take_no_memory` allows 2,048 KiB for 1,400 jobs, and not 1,024 to 2,048 for 700 | Yes. [Over half of the growth does not depend on the jobs](bugs/a-busy-peer-grows-by-a-mebibyte.md) | Its rate is the old one's tightest. Beside 600 KiB of such growth it always fails at 1.03 KiB a job. The old one always failed at 2.07, and now and then from 0.61 |
 | `it_does_so_within_15_seconds` is expected to fail every time, over 20 draws | Yes. [No system that keeps the grace of 12 s can always pass it](bugs/starved-peers-refuse-for-too-long.md) | The scene, the limit and the first draw are the same. A new test that must pass limits the rounds beyond those 15 s |
 
-## From 58f3f422 to 4a47b430
+## From 58f3f422 to b17eabd2
 
 By a reviewer who wrote none of these changes, and who read each test that lost a line. No flaws were planted to try them. **One is looser.**
 
@@ -394,8 +394,9 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `it_does_so_within_15_seconds` (94ebcc74) | Stricter. The scene, the limit and the first draw are the same. Neither form fails if the fleet gets slower, but the new test of rounds does: it allows ten where eight are seen, and none with stalls of 0.1 s. Before, the only limit was 150 s. The 15 s are still missed |
 | `so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short` | Stricter. An expected failure became an assertion, with the same limit |
 | `every_grown_or_mended_cut_parts_its_sink_from_the_root_and_is_violated`, now `every_cut_parts_its_sink_from_the_root_while_arcs_die_and_vertices_are_decided` (67d9f64e) | **Looser.** A cut must still part its sink from the root, and now also after vertices are decided. But no cut need be violated, and mending need yield none, where each of three generations had to yield over 50. It reads every third row of 12 seeds, and not every cut of 40. What is no longer demanded guards speed, and no answer. To restore it: hold each new cut against the values that it was sought for, and count the mended ones |
-| `the_gains_of_places_add_up_to_a_bound_that_the_checker_passes` (b1c1c2bf) | Stricter in its result: a twentieth of the gap may be left, and not half. It has as many passes as it likes for that |
+| `the_gains_of_places_add_up_to_a_bound_that_the_checker_passes` (b1c1c2bf) | Stricter in its result: a twentieth of the gap may be left, and not half. It has as many passes as it likes for that. A second kind of map was added later, and the LP's rounds before it fell from 20 to 12, so the gap that it starts from may be wider |
 | `bad_advice_costs_only_rounds` | Its 40 seeds are the same, and 60 larger ones follow. The counts of widened and repriced rounds keep their limits over all 100, so they are easier to meet. Every check of a result stays |
 | `a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refused` (02879adc) | The assertions are the same, at the new and higher limit. The test steps over a band of requests that are refused though dearer ones fit. It no longer solves one at the limit of the ample tolls, if lean ones go further |
 | `a_quarter_is_acknowledged_at_the_pace_of_the_slow_links` | The limits, files and fleets are the same |
+| `cases_within_cases_and_side_by_side` (6e063650) | Yes. The checker's limit on depth rose from 8 to 16, and the test follows it, within the same memory |
 | The tests against circles of imports | Stricter. No folder is excused |

@@ -3,6 +3,53 @@
 Each check holds what clients saw against [the promises](../../docs/reference/promises.md), while peers fail under load.
 [The index of tests](../../docs/internals/promise-tests.md#checking-them-all) says how to repeat one.
 
+## The checks at 4a47b430 and b17eabd2
+
+Release builds, by a reviewer who wrote none of the code. Large drafts now go only to some peers, one cache holds files, plans and trees, and jobs are placed in a new way.
+
+**No cost, tree or bound was wrong, no job was called proved too soon, and nothing was lost or taken back.** One job failed for want of memory, which was mended. Several promises of time or service broke.
+
+| Check | Commit, seed | Result |
+|---|---|---|
+| The 40 kinds of run, on 14 cores: 109,172 calls, 993 faults and 734,466 cases | b17eabd2, 415531429 | 36 held, and three broke. `ill-equipped` drew small memories, and so could not be played |
+| All but the two `pace-graph` runs, on four cores: 104,063 calls, 987 faults and 699,201 cases | 4a47b430, 988833670 | 33 held, four broke, and one raised a false alarm |
+| 14 runs on real maps | Both, with those seeds | All held at 4a47b430. `small-caches` broke at b17eabd2 |
+| All 222 reproducers of known bugs | 117 at 2b95cb2e, and 105 at 4a47b430 | 215 held, two showed, and two could not set their scenes. [The same three](#the-check-at-e6daff12) are stale, and their amended copies held |
+| The 114 of them on wrong answers, losses and security, for five and a half minutes | b17eabd2 | 61 held, one is stale, and 52 were not reached |
+| The 30 city requests, against the bounds that 0.3 proves | 2b95cb2e and b17eabd2 | All were proved, and agree |
+| `solve` against oracles and against itself: 655 files and 3,896 runs | b17eabd2, 415531429 | Nothing was found |
+| 30 imports, and Python's files for 3,000 odd graphs, against 58f3f422 | 2b95cb2e | The same bytes |
+| Eight bad files, most of them over 16 MiB, each submitted alone | b17eabd2 | Each is refused as before, with its line and exit code 2. If the peer refuses it, the message names the job and not the path |
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P9 and P12. **New, and mended in part** | `certified-plan-too-large`, at 4a47b430 | A file of 500 hard pieces was set aside as `failed` by a peer of 5 GiB | [All its pieces raced at once](../bugs/a-piece-waited-and-no-bound-showed.md), since 3cfadff6. Sixty pieces took 1,677 MiB, and 342 with only the order of turns changed. After ae4b6ad7 they take 436, and the script held. With three prizes in each piece they still take 871 in 70 s, and 570 at 58f3f422 |
+| P9's deadline. **Open** | `small-caches`, at b17eabd2 | 16 of 40 city maps still ran after 240 s. All were proved a minute later. The run took 630 s of CPU, where the larger map alone takes 3 s and 77 MiB | Peers of 160 MiB ran short of memory "because of requests or other jobs" 199 times, and started their workers again. Which of the two it was has not been traced. It is not new: 58f3f422 left 19 unfinished, and 4a47b430 held with only 15 s to spare |
+| P20 and P37. **Open** | `two-foundings-at-once`, at 2b95cb2e | Thirty new peers founded a fleet with 12 keepers. Two keepers of each site died, and all 23 jobs were refused for the 45 s that the script waits | [Starved peers](../bugs/starved-peers-refuse-for-too-long.md), as far as can be told, since the script keeps no record. With a core to themselves, nine of nine such fleets had 15 keepers. Beside ten busy loops, some founding had fewer in 10 of 30 fleets of 0.3, 14 of 27 of 58f3f422, and 19 of 27 of these builds. The machine's load varied, so that rise may be chance |
+| P20. Seen before | `everyone-moves` at both, `thin-links` at 4a47b430, and `sites-wiped-in-turn` at b17eabd2 | Fleets of 54 refused for over 15 s. No operator was needed | Other work shared their cores. To find that out, each seed was played again on cores with less of it, and all four held. That mends nothing |
+| P21. A known cost | `return-into-a-loss` at both, and `absences` at 4a47b430 | Five of nine were left, of which one or two had restarted 0.1 s before the others died. They refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+**The false alarm** was P16, in `chaos`. The judge dates a solution by the peers' traces, and dated this one 3 s after a client was shown it. All peers had been killed 0.2 s after the solution before it, so its line was evidently never written.
+From their restart until the reply, all twelve were up, connected and storing.
+
+**The two scenes.** In `peers-pass-a-presolve-to-and-fro` the planted fault no longer struck a presolve that runs its own tasks. b17eabd2 mends that, and the script held there.
+In `easy-job-waits-after-a-shortage` the hard jobs had probably all been proved too soon. A copy that prints them held, with two of six proved.
+
+Seven runs on real maps are new. The others are [those below](#on-real-maps).
+
+| Run | What it plays | Seen |
+|---|---|---|
+| `draft-holders-wiped` | The planner's site is wiped as it offers a draft of 2.4 MB. For a second job, which is certified, all die and the copies abroad are deleted too | Both begin again, after 3 and 6 s. The bound that was shown stays, and the certificate passes |
+| `leaf-survivor` | All of 24 peers are lost but the last of a site of 20, which has no draft | It begins again after 24 s. At 58f3f422 it waited as long, but had the draft, which saved about 8 s |
+| `region-blackout` | All lose power 2.5 s after a draft. The second time the planner's site stays dark | Both go on from the draft |
+| `stopped-region` | A region is cancelled, and each site is wiped as soon as all are ready. It is resumed, and then forgotten | Its successor goes on from the draft |
+| `forget-a-twin` | Of four jobs with one file, two are forgotten, amid a wipe and a blackout | The others are proved, and every peer serves the file |
+| `small-caches` | Forty city maps on six peers of 160 MiB. A third are stopped and resumed, a site is wiped, and all restart | No peer took over 124 MiB, and each file and tree that was served was right. While the peers were short of memory, many such requests got a 503 |
+| `region-upgrade` | 0.3 has proved a city and is in mid-region, when all restart with this build | Both answers and both files are right |
+
+In a first draft of `small-caches` the client gave up a `resume` after 20 refusals, in under 3 s. It now goes on trying, and the 14 take 7 to 9 s.
+Gigabytes of files, and a root that outlasts the 30 s between a leaf's drafts, are still unchecked. The simulator's seeds and `scripts/check-promises` were not run.
+
 ## The check at d4e0439e
 
 Commit d4e0439e, as a release build, by a reviewer who wrote none of the code. It has the fair queue, no racers or challengers, one way to ask a quorum, and the new order of fetching files.
