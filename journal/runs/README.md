@@ -14,6 +14,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [soak-of-jobs](soak-of-jobs.md) | 20,000 jobs come and go on three small peers, and what stays |
 | [beside-release-0.3](beside-release-0.3.md) | 0.4 and 0.3 in turn: regions and the quarter gain, and small files lose |
 | [beside-release-0.3-again](beside-release-0.3-again.md) | The same, later: regions gain more, small files draw level, and one job of the quarter fails |
+| [beside-release-0.3-with-the-endgame](beside-release-0.3-with-the-endgame.md) | A third time: the whole quarter and eight of nine regional requests are proved, and two older suites are slower |
 | [eight-core-machines](eight-core-machines.md) | The quarter on 42 machines of eight cores, and the regions on nine |
 | [a-machine-for-each-job](a-machine-for-each-job.md) | The quarter, a curve and unseen regions on 42 machines |
 | [waits-beside-release-0.3](waits-beside-release-0.3.md) | The mixed load, and 900 peers on 32 cores |
