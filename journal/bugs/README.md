@@ -293,6 +293,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [A fleet that is founded while peers stall has too few keepers at first](a-founding-leaves-out-stalled-peers.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |

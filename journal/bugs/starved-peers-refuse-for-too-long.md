@@ -10,7 +10,7 @@ With assertions on, `thin-links` with seed 522992089 refused for 22 s after its 
 [900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.
 
 In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
-Starved peers may also [found a fleet with too few keepers](../runs/promise-checks.md#the-checks-at-4a47b430-and-b17eabd2), so that six deaths among 30, just afterwards, cost it.
+Starved peers may also [found a fleet with too few keepers](a-founding-leaves-out-stalled-peers.md), so that six deaths among 30, just afterwards, cost it.
 
 **Cause.** Five causes made this far worse, and are mended: [a grace that began again](a-stall-began-the-grace-again.md), [the threads of a hung disk](a-hung-disk-took-every-thread.md), [retries that made more jobs](retries-without-a-ticket-fed-the-load.md),
 [questions that were repeated too soon](repeated-questions-kept-a-fleet-behind.md), and [keepers that were changed twice](a-returning-site-changed-its-keepers-twice.md).

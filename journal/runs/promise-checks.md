@@ -25,7 +25,7 @@ Release builds, by a reviewer who wrote none of the code. Large drafts now go on
 |---|---|---|---|
 | P9 and P12. **New, and mended in part** | `certified-plan-too-large`, at 4a47b430 | A file of 500 hard pieces was set aside as `failed` by a peer of 5 GiB | [All its pieces raced at once](../bugs/a-piece-waited-and-no-bound-showed.md), since 3cfadff6. Sixty pieces took 1,677 MiB, and 342 with only the order of turns changed. After ae4b6ad7 they take 436, and the script held. With three prizes in each piece they still take 871 in 70 s, and 570 at 58f3f422 |
 | P9's deadline. **Open** | `small-caches`, at b17eabd2 | 16 of 40 city maps still ran after 240 s. All were proved a minute later. The run took 630 s of CPU, where the larger map alone takes 3 s and 77 MiB | Peers of 160 MiB ran short of memory "because of requests or other jobs" 199 times, and started their workers again. Which of the two it was has not been traced. It is not new: 58f3f422 left 19 unfinished, and 4a47b430 held with only 15 s to spare |
-| P20 and P37. **Open** | `two-foundings-at-once`, at 2b95cb2e | Thirty new peers founded a fleet with 12 keepers. Two keepers of each site died, and all 23 jobs were refused for the 45 s that the script waits | [Starved peers](../bugs/starved-peers-refuse-for-too-long.md), as far as can be told, since the script keeps no record. With a core to themselves, nine of nine such fleets had 15 keepers. Beside ten busy loops, some founding had fewer in 10 of 30 fleets of 0.3, 14 of 27 of 58f3f422, and 19 of 27 of these builds. The machine's load varied, so that rise may be chance |
+| P20 and P37. **Open** | `two-foundings-at-once`, at 2b95cb2e | Thirty new peers founded a fleet with 12 keepers. Two keepers of each site died, and all 23 jobs were refused for the 45 s that the script waits | [A founding without stalled peers](../bugs/a-founding-leaves-out-stalled-peers.md), as far as can be told, since the script keeps no record. With a core to themselves, nine of nine such fleets had 15 keepers. Beside ten busy loops, some founding had fewer in 10 of 30 fleets of 0.3, 14 of 27 of 58f3f422, and 19 of 27 of these builds. The machine's load varied, so that rise may be chance |
 | P20. Seen before | `everyone-moves` at both, `thin-links` at 4a47b430, and `sites-wiped-in-turn` at b17eabd2 | Fleets of 54 refused for over 15 s. No operator was needed | Other work shared their cores. To find that out, each seed was played again on cores with less of it, and all four held. That mends nothing |
 | P21. A known cost | `return-into-a-loss` at both, and `absences` at 4a47b430 | Five of nine were left, of which one or two had restarted 0.1 s before the others died. They refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
 

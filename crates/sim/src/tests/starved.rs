@@ -3,7 +3,7 @@
 use super::keepers::{Trial, fleet};
 use super::stage::Stage;
 use crate::dice::Dice;
-use crate::world::{Partition, Sighting};
+use crate::world::{Damage, Partition, Sighting};
 use protocol::{Reply, Request, inspect};
 use std::time::Duration;
 
@@ -182,4 +182,42 @@ fn a_large_site_that_looks_small_for_a_while_changes_its_keepers_once() {
 fn so_it_does_whenever_they_are_lost() {
     let runs = [0.1, 0.3, 0.5, 0.7, 0.9, 1.5].map(keepers_around_a_return);
     assert!(runs.iter().all(|[chosen, later]| chosen == later), "they change again");
+}
+
+/// A new fleet of 30 takes its first job while so many candidates of each site stand still. They run again, and
+/// `delay` seconds later two keepers of each site die.
+fn deaths_after_a_founding(stalling: usize, delay: f64) {
+    let mut fleet = fleet(10);
+    let sites = Vec::from_iter(fleet.ranked.chunks(10).map(<[usize]>::to_vec));
+    let stalled = Vec::from_iter(sites.iter().flat_map(|site| &site[5 - stalling..5]).copied());
+    stalled.iter().for_each(|&machine| fleet.world.pause(machine));
+    let asked = sites[0][9];
+    let ticket = (0..5).find_map(|_| match fleet.ask(asked, Request::Ticket) {
+        Reply::Ticket(ticket) => Some(ticket),
+        _ => None,
+    });
+    let job = fleet.submit_with(ticket.expect("no fleet was founded"), asked, 0..1)[0];
+    let began = fleet.world.now();
+    while !fleet.log.iter().any(|(.., seen)| matches!(seen, Sighting::Replied(0, Reply::Job(_)))) {
+        assert!(fleet.world.now() < began + Duration::from_secs(15), "the job was not taken");
+        fleet.step();
+    }
+    let keepers = fleet.world.keepers();
+    stalled.iter().for_each(|&machine| fleet.world.resume(machine));
+    fleet.wait(delay);
+    for &machine in sites.iter().flat_map(|site| site.iter().filter(|one| keepers.contains(one)).take(2)) {
+        fleet.world.crash(machine, Damage::None);
+    }
+    let until = fleet.world.now() + Duration::from_secs(45);
+    while !matches!(fleet.ask(asked, Request::Status { job, seen: None }), Reply::Job(_)) {
+        assert!(fleet.world.now() < until, "still refused, after a founding with {} keepers", keepers.len());
+    }
+}
+
+#[test]
+fn a_fleet_that_was_founded_while_candidates_stalled_outlives_two_deaths_in_each_site() {
+    deaths_after_a_founding(0, 0.1);
+    known::fails("a-founding-leaves-out-stalled-peers", "still refused, after a founding with 12", || {
+        deaths_after_a_founding(1, 0.1)
+    });
 }
