@@ -78,3 +78,17 @@ A million edges took 12.7 s with whole weights and 11.4 with floats, and beside 
 - Over HTTP, on four cores and before the start was mended faster, a GeoPackage took 17 s, a variant 28, a comparison 46 and the import 27. The command took 8, 16, 14 and 20.
   A child unpacks the file and mends the job's start for each request. A comparison draws both plans as GeoJSON, one after the other, and reads them again.
 - The bill alone still draws every row.
+
+## On 32 cores
+
+One run each of a release build of a2b56a41, on a machine that was nearly idle. The map has 354,000 premises.
+
+| | Seconds | Processor seconds | Over HTTP | Target |
+|---|---|---|---|---|
+| `import` of a million premises | 16.6, and 15.0 from Python | 95 | Not timed | 15 |
+| A plan as GeoPackage, GeoJSON and CSV | 5.9, 4.3, 3.9 | 27, 24, 22 | 9.1 for the first | 5 |
+| A tariff's `what-if`, and with a start | 6.2, 10.1 | 33, 68 | 14.7 for the second | 5 |
+| `compare` | 6.8 | 56 | 24.1 | 5 |
+| Python hands over a million edges, whole and floats | 2.4, 2.7 | | | 2 |
+
+Most miss by a tenth to a third. The work is up to twice that on four cores.

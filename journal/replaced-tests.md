@@ -400,3 +400,5 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `a_quarter_is_acknowledged_at_the_pace_of_the_slow_links` | The limits, files and fleets are the same |
 | `cases_within_cases_and_side_by_side` (6e063650) | Yes. The checker's limit on depth rose from 8 to 16, and the test follows it, within the same memory |
 | The tests against circles of imports | Stricter. No folder is excused |
+
+What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.rs`, with the same seeds and counts. Only its author has read it.

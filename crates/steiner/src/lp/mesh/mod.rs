@@ -13,5 +13,7 @@ mod mending;
 mod projection;
 mod relaxation;
 mod sweep;
+#[cfg(test)]
+pub(super) mod tests;
 
 pub(super) use relaxation::MeshLp;

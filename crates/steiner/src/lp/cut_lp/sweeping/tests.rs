@@ -4,37 +4,16 @@ use crate::aside::Aside;
 use crate::bound::Direction;
 use crate::branch::Engine;
 use crate::effort::Effort;
-use crate::graph::{Edge, Graph, Role};
+use crate::graph::Graph;
 use crate::heuristic::quick_tree;
 use crate::lp::CutLp;
 use crate::lp::digraph::Digraph;
-use crate::lp::tests::grid;
+use crate::lp::mesh::tests::{TOLL, mesh};
 use crate::part::{Part, Size};
 use crate::{Assurance, Instance, Settings, Technique, bare_search};
 use local::{Options, Outcome};
-use oracle::Case;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-
-const TOLL: u64 = 1 << 24;
-
-/// A grid with a root in its corner, and sites that have three drops. On odd seeds they have prizes too.
-fn mesh(side: u32, sites: u32, seed: u64) -> (Case, Graph) {
-    let random = &mut Pcg64Mcg::seed_from_u64(seed);
-    let (mut edges, sites) = (grid(side, random).edges().to_vec(), side * side..side * side + sites);
-    for site in sites.clone() {
-        let corner = random.random_range(1..side * side - side - 2);
-        let drops = [0, 2, side + 1].map(|step| (corner + step, random.random_range(0..400)));
-        let ways = drops.into_iter().chain((seed % 2 == 1).then(|| (0, random.random_range(500..6000))));
-        edges.extend(ways.map(|(place, cost)| Edge { ends: [place, site], cost: TOLL + cost }));
-    }
-    let [root, site] = [[Role::Terminal, Role::Group], [Role::Hub, Role::Prize]][seed as usize % 2];
-    let (vertices, terminals) = (sites.end as usize, Vec::from_iter(sites.clone().chain([0])));
-    let triples = edges.iter().map(|edge| (edge.ends[0], edge.ends[1], edge.cost)).collect();
-    let roles = sites.map(|vertex| (vertex, site)).chain([(0, root)]);
-    let graph = Graph::new(vertices, edges, terminals.clone()).with_roles(roles);
-    (Case { vertices, edges: triples, terminals, decimals: 0 }, graph)
-}
 
 fn digraph(graph: &Graph) -> Digraph {
     let mut digraph = Digraph::new(graph, 0).with_leaves(graph);
