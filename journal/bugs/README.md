@@ -299,6 +299,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
+| [Small peers with a large batch start their presolves again and again](small-peers-restart-their-presolves.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |

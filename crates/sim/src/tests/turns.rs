@@ -4,7 +4,7 @@ use super::stage::{Stage, job};
 use crate::setup::options;
 use crate::workload::Subject;
 use crate::world::{AMPLE_MEMORY, Damage, Sighting};
-use protocol::{JobId, JobOptions, JobView, Needs, Note, Reply, Request, Status};
+use protocol::{Event, JobId, JobOptions, JobView, Needs, Note, Reply, Request, Status};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(50);
@@ -455,6 +455,30 @@ fn presolves_that_do_not_fit_together_all_end_and_let_others_pass() {
         fleet.assert_proved_within(60.0, &[medium]);
         fleet.assert_proved_within(500.0, &hard);
     }
+}
+
+#[test]
+fn presolves_that_fit_alone_end_though_idle_files_are_freed_at_each_shortage() {
+    // The test plays the host, which has room for one worker, and has just let go of so many MiB of parsed files.
+    let [plain, crowded] = [0, 41].map(|requests| {
+        let mut fleet = lone_peer(2, (0..40).map(|_| presolving(40, 0)).collect());
+        fleet.world.crash(0, Damage::None);
+        fleet.world.machines[0].memory = 160;
+        fleet.world.boot(0);
+        let jobs = Vec::from_iter((0..40).map(|it| fleet.add(it, Needs { to_read: 6, to_work: 15 })));
+        // They are 80 s of work.
+        for _ in 0..400 {
+            fleet.wait(1.0);
+            if fleet.world.machines[0].process.as_ref().unwrap().workers() > 1 {
+                fleet.world.tell(0, Event::ShortOfMemory { requests, cursors: false });
+            }
+        }
+        jobs.into_iter().filter(|&job| fleet.answer_for(job).status == Status::Optimal).count()
+    });
+    assert_eq!(plain, 40);
+    known::fails("small-peers-restart-their-presolves", "they start again", || {
+        assert_eq!(crowded, 40, "they start again")
+    });
 }
 
 #[test]
