@@ -1,0 +1,90 @@
+//! The cut LP: its endgame. See `journal/endgame.md`.
+
+/// In a smaller graph a round of the whole is hardly longer than one of a place.
+pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
+/// An LP with prizes that has not focused first has so many rounds. Until then a place would be most of its map.
+pub(crate) const ENDGAME_PRIZE_ROUNDS: u32 = if cfg!(test) { 1 } else { 20 };
+/// A region with a reach also waits for this shortfall. Until then one place has most of the map.
+pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
+/// Above this share of the cost, it begins only once whole rounds have stopped paying. Only they find the cuts round towns.
+pub(crate) const ENDGAME_NARROW_GAP: f64 = 0.0005;
+/// A pass leaves alone the smallest terms of the gap, up to this share.
+pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
+/// Of the gap that closes a root. The rest is for rounding.
+pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
+/// It has stalled after so many passes that together leave this share of the gap. The second is for a wide gap,
+/// which whole rounds serve better.
+pub(crate) const ENDGAME_MOST_IDLE_PASSES: [u32; 2] = [4, 2];
+pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
+/// That count begins again after a merge of two searches, but only so often.
+pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
+/// One that has stalled is tried again once the LP's own gap has fallen to this share.
+pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
+/// Of its flows over the whole map. They go to the sinks near each rival, and to twice so many that it may cut off.
+pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-5;
+pub(crate) const ENDGAME_FAR_SINKS: usize = 40;
+/// Among long chains, so many of those get a moat, of at most so many cuts and arcs.
+pub(crate) const MOATS_PER_PASS: usize = 8;
+pub(crate) const MOAT_LEVELS: usize = 200;
+pub(crate) const MOAT_MOST_ARCS: usize = 20_000;
+/// A gap of more than this share of the cost is mostly for want of cuts or of a tree. It is split only after an idle pass.
+pub(crate) const ENDGAME_WIDE_GAP: f64 = 0.004;
+/// A pass earns the search for a better tree so many times what a round of the same work would.
+pub(crate) const ENDGAME_TREE_FACTOR: u64 = 2;
+/// It begins with the places whose gap, for each arc in dispute and so many more, is within this factor of the best.
+pub(crate) const RIVAL_FURTHER_ARCS: usize = 200;
+pub(crate) const RIVAL_RANGE: f64 = 4.0;
+/// With several threads the next pass waits for that search only if the last gained this share of the gap.
+pub(crate) const ENDGAME_AWAITED_GAIN: f64 = 0.3;
+/// Among long chains the support is searched as a whole only if patches gain less than this share of the gap.
+pub(crate) const ENDGAME_PATCHED_SHARE: f64 = 0.25;
+/// A pass takes at most so many runs at the spots where only the duals lag, of so many iterations.
+pub(crate) const POLISH_MOST_RUNS: u32 = 3;
+pub(crate) const POLISH_ITERATIONS: usize = 120;
+/// A place lies around values that differ from the best tree by this. At 0.05 the endgame takes twice as long.
+pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
+/// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
+pub(crate) const PLACE_HOPS: u32 = 2;
+/// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
+pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
+/// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.
+pub(crate) const PLACE_WELL_SERVED: f64 = 0.3;
+/// The duals' share of a place's steps at first, and at least. Values cross a near tie only if that is tiny.
+pub(crate) const PLACE_DUAL_SHARE: f64 = 0.2;
+pub(crate) const PLACE_LEAST_DUAL_SHARE: f64 = 1e-7;
+/// It may fall this far below its most.
+pub(crate) const PLACE_DUAL_SHARE_RANGE: f64 = 100.0;
+/// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
+pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
+pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
+/// A larger place is split only once a better tree has been sought there in vain.
+pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
+/// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
+pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
+pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
+/// The checker takes no deeper cases, and each leaf holds an LP.
+pub(crate) const CASES_MOST_DEPTH: u32 = 16;
+pub(crate) const CASES_MOST_LEAVES: usize = 64;
+/// A search with so many is given up if its core then grows threefold in vain.
+pub(crate) const CASES_MANY_LEAVES: usize = 12;
+/// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
+pub(crate) const CASES_LEAST_GAIN: f64 = 0.1;
+/// A term of the gap counts this much less towards a split, with each junction between them.
+pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
+/// A search takes in other doubt that reaches its core, if that has at most this share of its edges.
+pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
+/// After so many visits that gain little, a search is merged with one that stands in its way.
+pub(crate) const CASES_IDLE_VISITS: u32 = 2;
+/// With more threads than their sides, each LP gets several.
+pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
+/// A visit ends after so many that are not kept.
+pub(crate) const CASES_MOST_FAILURES: u32 = 3;
+/// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.
+pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [2, 3, 4];
+pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
+/// Between those, they stop after one that leaves this share of the LP's own gap.
+pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+/// They begin again if a new row of the whole is violated by this.
+pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
+/// A search's core grows where a leaf differs from the best tree by this.
+pub(crate) const CASES_TOLERANCE: f64 = 0.05;

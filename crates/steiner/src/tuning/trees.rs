@@ -1,0 +1,92 @@
+//! Finding trees.
+
+use super::work::CHECK_BESIDE_EDGES;
+use std::time::Duration;
+
+// ---- finding trees: local search
+
+/// A forest on one in so many vertices, or more, is read from the graph's own sorted edges.
+pub(crate) const FOREST_DENSE_SPACING: usize = 3;
+/// Local search ends with the round in which it has read so many edges in all, which takes about a second.
+pub(crate) const LOCAL_SEARCH_MOST_EDGES: usize = 300_000;
+/// Each round of local search costs as much as the last, and gains about half as much.
+pub(crate) const FIRST_TREE_MOST_ROUNDS: usize = 3;
+/// On a smaller graph the checker has read the file before a thread for that would pay.
+pub(crate) const FIRST_TREE_BESIDE_EDGES: usize = CHECK_BESIDE_EDGES;
+/// With more, a draft or a tree of the pieces ends its rounds.
+pub(crate) const FIRST_TREE_MOST_AWAITED_SITES: usize = 50_000;
+/// Where terminals lie close together, the reductions finish in about the time of a few rounds.
+pub(crate) const FIRST_TREE_EDGES_PER_TERMINAL: usize = 12;
+/// On cities, anything from 4 to 8 ends 2 to 8% above the optimum, and 1 up to 27%.
+pub(crate) const FIRST_TREE_DROP_WEIGHT: u64 = 6;
+/// The work of removing a key vertex grows with the square of the pieces, and a hub of more is hardly ever needless.
+pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
+
+// ---- finding trees: beside a search
+
+/// After a find, a heuristic goes on until it has done this many times the work that the find took.
+pub(crate) const HEURISTIC_PATIENCE: f64 = 1.5;
+/// The most that it does beside a proof, as a share of the proof's work.
+pub(crate) const HEURISTIC_MOST_SHARE: f64 = 0.3;
+/// Before the proof has begun, its finds earn it at most this many times its first work again.
+pub(crate) const HEURISTIC_HEAD_START: f64 = 3.0;
+/// The LP waits for the heuristics beside it once a round has moved its value by less than this share of the gap.
+pub(crate) const ROUNDING_WAIT_SHARE: f64 = 0.05;
+/// It goes on without their tree after so long.
+pub(crate) const ROUNDING_LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A tree within one part in this many of the cutoff is worth a local search on the whole graph.
+pub(crate) const PROMISING_TREE_MARGIN: u64 = 300;
+/// The least value of an edge in the LP's support, and the least difference from the tree that counts.
+pub(crate) const SUPPORT_LEAST_VALUE: f64 = 0.1;
+/// The support is searched after this much other work for each terminal in dispute. Each failure doubles the pause.
+pub(crate) const SUPPORT_FIRST_PAUSE: u64 = 300_000;
+/// So many more are counted, if there are as many, since the passes over the whole graph do not shrink.
+pub(crate) const SUPPORT_FURTHER_TERMINALS: u64 = 1000;
+/// A longer search offers its tree after this much work, and then whenever that has doubled.
+pub(crate) const SUPPORT_FIRST_OFFER_WORK: u64 = if cfg!(test) { 100_000 } else { 1_000_000_000 };
+/// A search of it that the LP must wait for gets this share of that work.
+pub(crate) const SUPPORT_SHARE: f64 = 0.3;
+/// Among long chains the tree is first patched once the cuts fall short by less than the first, and then by the second.
+pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
+/// The least difference from the tree that puts a street in a window, before the cuts are in and after.
+pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
+/// All streets that differ by this much are one more window, wherever they lie.
+pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
+/// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
+pub(crate) const PATCH_MOST_STREETS: usize = 600;
+/// For each edge of its graph. That pays for a root and a few dives.
+pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
+/// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.
+pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;
+/// A dive begins once the cuts fall short by less than this.
+pub(crate) const DIVE_SHORTFALL: f64 = 0.1;
+pub(crate) const DIVE_MOST_STEPS: usize = 30;
+/// Once the cuts are in, it keeps to the edges with this value.
+pub(crate) const DIVE_LEAST_VALUE: f64 = 0.01;
+/// A fork is in doubt if so much of a tree enters it. It is taken from this much on, or if none has far more.
+pub(crate) const DIVE_DOUBTS: std::ops::Range<f64> = 0.1..0.97;
+pub(crate) const DIVE_LEAST_INFLOW: f64 = 0.45;
+/// In one step no other is taken among the nearest forks: this many, times what it lacks of being whole.
+pub(crate) const DIVE_FORKS_PER_PLACE: f64 = 200.0;
+/// Shortest paths follow the LP once it has done this many times their work.
+pub(crate) const LP_WORK_PER_ROUNDING: u64 = 8;
+pub(crate) const LOCAL_SEARCH_WORK_PER_EDGE: u64 = 600;
+
+// ---- finding trees: the weighting search
+
+/// How much a step raises a fee, as a share of the cost of a fork.
+pub(crate) const WEIGHTING_FEE_RISE: f64 = 0.008;
+/// When fees fall, each keeps this share of what it is above its terminal's cheapest edge.
+pub(crate) const WEIGHTING_FEE_FALL: f64 = 0.97;
+/// A vertex stays in or out for up to this many steps.
+pub(crate) const WEIGHTING_TENURE: u64 = 3;
+/// The most ways to join a stray tree that are compared.
+pub(crate) const WEIGHTING_CANDIDATES: usize = 16;
+/// The work that it gets before it has found anything, for each of the geometric mean of vertices and terminals.
+pub(crate) const WEIGHTING_TRIAL_WORK: f64 = 12_000.0;
+/// It must have every place right at once, which it never has on a map of more terminals than this.
+pub(crate) const WEIGHTING_MOST_TERMINALS: usize = 2_500;
+/// A graph counts as a map up to so many edges for each vertex.
+pub(crate) const WEIGHTING_MAP_DENSITY: usize = 3;
+/// A shorter turn would do little but fill the cache.
+pub(crate) const WEIGHTING_SHORTEST_TURN: u64 = 200_000;
