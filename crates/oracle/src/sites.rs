@@ -44,6 +44,31 @@ impl Request {
         Self { prizes: all.filter_map(prize).collect(), case, roots, groups }
     }
 
+    /// Up to 8 corners on one island or several, and 60 groups. As on a large map, a plan costs far more than any way round.
+    pub fn crowded(seed: u64) -> Self {
+        let random = &mut Pcg64::seed_from_u64(seed);
+        let corners = random.random_range(2..=8);
+        let [joined, rooted, required, strays] =
+            [[1.0, 1.0, 0.8], [0.0, 0.0, 0.3], [0.0, 0.0, 0.5], [0.03, 0.2, 1.0]]
+                .map(|odds| *odds.choose(random).unwrap_or(&0.0));
+        let (groups, mut edges) = (Vec::from_iter(corners..corners + 60), Vec::new());
+        for to in (1..corners).chain([corners - 1]) {
+            let street = (random.random_range(0..to), to, random.random_range(1..60));
+            edges.extend(random.random_bool(joined).then_some(street));
+        }
+        for &group in &groups {
+            let reach = if random.random_bool(strays) { corners } else { corners / 2 };
+            for _ in 0..random.random_range(1..=3) {
+                edges.push((group, random.random_range(0..reach), random.random_range(0..12)));
+            }
+        }
+        let terminals = groups.iter().copied().filter(|_| random.random_bool(required)).collect();
+        let roots = (0..corners).filter(|_| random.random_bool(rooted)).collect();
+        let prizes = groups.iter().map(|&site| (site, random.random_range(0..20))).collect();
+        let case = Case { vertices: corners as usize + groups.len(), edges, terminals, decimals: 0 };
+        Self { case, roots, prizes, groups }
+    }
+
     pub fn stp(&self) -> String {
         let prize =
             |&(site, prize): &(u32, u64)| format!("TP {} {}\n", site + 1, self.case.format_cost(prize));

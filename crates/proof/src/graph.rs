@@ -3,6 +3,8 @@
 use crate::rejection::{ensure, rejection};
 use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 /// So many are read as quickly as it can be seen whether another vertex has fewer.
 const FEW_LINKS: usize = 8;
@@ -117,6 +119,23 @@ impl Graph {
 
     pub fn cost(&self, edge: Ends) -> Option<Cost> {
         self.find(edge).map(|(end, slot)| self.links(end)[slot as usize].1)
+    }
+
+    /// The farthest that any vertex lies from the lowest that it is joined to, and at most [`MAX_COST`].
+    pub(crate) fn radius(&self) -> Cost {
+        let (mut is_reached, mut queue, mut radius) =
+            (vec![false; self.vertex_count()], BinaryHeap::new(), 0);
+        for start in 0..self.vertex_count() as Vertex {
+            queue.push(Reverse((0, start)));
+            while let Some(Reverse((distance, vertex))) = queue.pop() {
+                if !std::mem::replace(&mut is_reached[vertex as usize], true) {
+                    radius = radius.max(distance);
+                    let onward = self.links(vertex).iter().filter(|link| !is_reached[link.0 as usize]);
+                    queue.extend(onward.map(|&(next, cost)| Reverse((MAX_COST.min(distance + cost), next))));
+                }
+            }
+        }
+        radius
     }
 
     pub(crate) fn existing(&self, edge: Ends) -> Checked<Cost> {

@@ -1,13 +1,13 @@
 //! Roots, prizes and groups, and the plain graph whose optimum bounds theirs.
 //!
 //! Every plan makes a tree of that graph, which costs `offset` more. So a bound on the trees is a bound on the plans.
-//! A second edge at a site costs a toll, which is more than the simplest plan, so the sites are leaves of every optimum.
+//! A second edge at a site costs a toll, which is more than any way round, so the sites are leaves of every optimum.
 //! A plan itself is priced without the graph.
 
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::units::Ends;
-use crate::{Checked, Cost, MAX_COST, Vertex};
+use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A file as it is written. Edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
@@ -46,12 +46,16 @@ fn total(costs: impl IntoIterator<Item = Cost>) -> Cost {
     costs.into_iter().fold(0, |sum, cost| MAX_COST.min(sum + cost))
 }
 
-/// Of each leaf, and of a hub that hangs. They are lean if ample ones would overflow.
-fn tolls(leaves: usize, has_root: bool, forest: Cost, dear: Cost) -> [Cost; 2] {
-    let times = |count: Cost| MAX_COST.min(count * total([forest, dear]));
-    let (ample, lean, hub) = if has_root { (times(2), dear, 0) } else { (times(10), times(5), times(4)) };
-    let fits = ample.saturating_mul(leaves as Cost).saturating_add(hub) < MAX_COST;
-    [if fits { ample } else { lean }, hub]
+/// Of each leaf, of a hub that hangs, and of a line to nowhere. They are lean if ample ones would overflow.
+fn tolls(leaves: Cost, has_root: bool, forest: Cost, dear: Cost, detour: impl Fn() -> Cost) -> [Cost; 3] {
+    let whole = total([forest, dear]);
+    let [ample, hub] = if has_root { [2, 0] } else { [10, 4] }.map(|count| MAX_COST.min(count * whole));
+    if ample.saturating_mul(leaves).saturating_add(hub) < MAX_COST {
+        return [ample, hub, dear];
+    }
+    let (counts, enough) = if has_root { ([1, 0, 0], dear) } else { ([9, 8, 1], whole) };
+    let unit = enough.min(detour()).max(MAX_COST / 2 / (counts[0] * leaves + counts[1]));
+    counts.map(|count| MAX_COST.min(count * unit))
 }
 
 impl Sites {
@@ -137,7 +141,23 @@ impl Sites {
             total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
         let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
         let leaves = needed.len() + prizes().count() + usize::from(root.is_none() && needed.is_empty());
-        let [toll, hub_toll] = tolls(leaves, root.is_some(), forest, dear);
+        let detour = || {
+            if homes.as_ref().is_some_and(|homes| homes.len() > 1) {
+                return MAX_COST;
+            }
+            let mut stakes = BTreeMap::new();
+            for (&site, &prize) in prizes() {
+                for home in BTreeSet::from_iter(ways(site).iter().map(|way| sets.root(way.0))) {
+                    stakes.entry(home).and_modify(|sum| *sum = total([*sum, prize])).or_insert(prize);
+                }
+            }
+            let mut stakes = Vec::from_iter(stakes.into_values());
+            stakes.sort_unstable();
+            let radius =
+                Graph::simplified(self.vertex_count, lines.iter().copied(), std::iter::empty()).radius();
+            total(stakes.into_iter().rev().skip(1).chain([1, radius, radius]))
+        };
+        let [toll, hub_toll, to_nowhere] = tolls(leaves as Cost, root.is_some(), forest, dear, detour);
 
         let terminals = self.required.iter().copied().collect();
         let mut plain = Plain {
@@ -157,7 +177,7 @@ impl Sites {
             let (hub, nowhere) = (plain.add_vertex(), plain.add_vertex());
             let lowest =
                 BTreeMap::from_iter(places.iter().rev().map(|&(place, _)| (sets.root(place), place)));
-            plain.edges.extend(lowest.into_values().map(|place| ([place, nowhere], dear)));
+            plain.edges.extend(lowest.into_values().map(|place| ([place, nowhere], to_nowhere)));
             if needed.is_empty() {
                 places.insert((nowhere, 0));
                 plain.add_leaf(None, toll, places.iter().copied());

@@ -43,11 +43,21 @@ fn with_dear_spur(mut request: Request, cost: Cost) -> Request {
     request
 }
 
+/// Two islands with a hub that hangs, where a second toll would win the poorer one's prizes.
+fn islands(seed: u64) -> Request {
+    let random = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+    let edges = [0, 2].map(|from| (from, from + 1, random.random_range(0..3))).into();
+    let prizes = (0..4).map(|site| (site, random.random_range(1..200))).collect();
+    let case = Case { vertices: 4, edges, terminals: vec![], decimals: 0 };
+    Request { case, roots: vec![], prizes, groups: vec![] }
+}
+
 #[test]
 fn the_graph_has_the_optimum_of_the_plans_and_no_optimum_passes_a_leaf() {
     let (mut lean, mut refused) = (0, 0);
-    for seed in 0..600 {
-        let mut small = [Request::small, bridged][seed as usize / 2 % 2](seed);
+    for seed in 0..640 {
+        let kind = if seed < 600 { seed as usize / 2 % 2 } else { 2 };
+        let mut small = [Request::small, bridged, islands][kind](seed);
         small.case.decimals = 0;
         small.prizes.truncate(6);
         if small.case.vertices > 12 || small.optimum().is_none() {

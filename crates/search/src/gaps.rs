@@ -91,6 +91,10 @@ impl Plan for GapsPlan {
         self.original.assemble(parts)
     }
 
+    fn is_relaxed(&self) -> bool {
+        self.original.is_relaxed()
+    }
+
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
         self.original.confirm(roots, solution)
     }

@@ -175,7 +175,9 @@ pub fn assemble<'a>(
     let promised = ledgers.iter().fold(plan.fixed_cost(), |sum, ledger| sum.saturating_add(ledger.best.cost));
     let proved = ledgers.iter().all(|ledger| ledger.is_proved());
     let solution = match instance.cost_of(&bytes) {
-        Some(cost) if cost == promised || (cost < promised && !proved) => Solution { cost, bytes },
+        Some(cost) if cost == promised || !proved && (cost < promised || plan.is_relaxed()) => {
+            Solution { cost, bytes }
+        }
         cost => {
             return Err(Failure(format!(
                 "the parts add up to {promised}, but their solution costs {cost:?}"

@@ -72,6 +72,11 @@ pub trait Plan: Send + Sync {
     /// Makes a whole solution from one solution for each part. It costs no more than they and the fixed cost.
     fn assemble(&self, parts: &[&[u8]]) -> Vec<u8>;
 
+    /// Whether a part's poor solutions may stand for none of the instance. The whole may then cost more, until they are optimal.
+    fn is_relaxed(&self) -> bool {
+        false
+    }
+
     /// The way back: for each part, the solution that is nearest to a whole one, which may come from another plan.
     fn project(&self, _whole: &[u8]) -> Vec<Option<Solution>> {
         Vec::new()

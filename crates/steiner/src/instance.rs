@@ -262,7 +262,7 @@ impl Instance {
     }
 
     fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
-        self.model.tree_of(solution).filter(|tree| self.model.admits(tree.cost))
+        self.model.tree_of(solution).filter(|tree| self.model.admits(tree))
     }
 
     fn in_numbers<T>(&self, edges: &[EdgeId], cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
@@ -364,11 +364,9 @@ impl Instance {
     fn source(&self) -> Source {
         let start = self.start.as_ref().and_then(|start| start.solution.clone());
         let file = self.file.clone();
-        let (graph, leaves) = (self.model.graph.clone(), self.model.witnesses.clone());
         Source {
-            graph,
-            leaves,
-            ceiling: self.model.ceiling.clone(),
+            graph: self.model.graph.clone(),
+            model: self.model.clone(),
             settings: self.settings,
             start,
             slice: self.slice,

@@ -38,6 +38,7 @@ mod partition;
 mod plan;
 mod presolve;
 mod probing;
+mod radius;
 mod reduce;
 mod schedule;
 mod separator;

@@ -108,14 +108,16 @@ impl search::Plan for Plan {
             edges.extend(tree.edges.into_iter().flat_map(|edge| origins.of(edge)));
         }
         // The parts' first trees may be too dear to be a solution. The tree that the file was accepted for is not.
-        let quick = (!self.model.admits(cost)).then(|| self.model.fallback()).flatten();
+        let quick = (!self.model.affords(cost)).then(|| self.model.fallback()).flatten();
         let graph = &self.model.graph;
-        bitmap::pack(
-            &quick.map_or_else(
-                || lift::vertices_within(graph, edges, &self.folds, cost),
-                |it| it.vertices(graph),
-            ),
-        )
+        let lifted = || lift::vertices_within(graph, edges, &self.folds, cost);
+        let bytes = bitmap::pack(&quick.map_or_else(lifted, |it| it.vertices(graph)));
+        let simplest = self.model.ceiling.as_ref().filter(|_| self.model.is_shortcut(&bytes));
+        simplest.map_or(bytes, |it| bitmap::pack(&it.vertices(graph)))
+    }
+
+    fn is_relaxed(&self) -> bool {
+        self.model.has_lean_tolls
     }
 
     fn project(&self, whole: &[u8]) -> Vec<Option<Solution>> {

@@ -74,11 +74,11 @@ impl Start {
             Some(root) => shortest_paths::construct(graph, root, |_, next| length(next))?,
             None => Tree::default(),
         };
-        let is_plan = |tree: &Tree| model.offset == 0 || model.admits(tree.cost);
+        let is_plan = |tree: &Tree| model.offset == 0 || model.admits(tree);
         let mut trees: Vec<_> = as_given.into_iter().chain([mended]).filter(is_plan).collect();
         trees.extend(trees.is_empty().then(|| model.fallback()).flatten());
         let solutions = trees.iter().filter_map(|tree| Tree::spanning(graph, &tree.vertices(graph)));
-        let best = solutions.filter(|tree| model.admits(tree.cost)).min_by_key(|tree| tree.cost);
+        let best = solutions.filter(|tree| model.admits(tree)).min_by_key(|tree| tree.cost);
         // The model has lost the sites whose prizes were rounded to 0, so the given edges themselves may be cheaper.
         let plans = trees.into_iter().map(|tree| tree.edges.into_iter().filter(|&edge| edge < own).collect());
         let priced = |edges: Vec<EdgeId>| Some((price(&edges)?, edges));

@@ -39,7 +39,9 @@ pub(crate) fn kernel(graph: &Graph, probing: &Probing) -> Checked<Graph> {
 fn check_toll(vertex_count: usize, Probing { streets, sites, toll, .. }: &Probing) -> Checked {
     let mut sets = Sets::new(vertex_count);
     let forest = streets.iter().filter(|&&([a, b], _)| sets.join(a, b, 0));
-    ensure!(forest.map(|edge| u128::from(edge.1)).sum::<u128>() < (*toll).into(), "the toll is too low");
+    let forest = forest.map(|edge| u128::from(edge.1)).sum::<u128>();
+    let radius = || Graph::simplified(vertex_count, streets.iter().copied(), std::iter::empty()).radius();
+    ensure!(forest < (*toll).into() || 2 * radius() < MAX_COST.min(*toll), "the toll is too low");
     let is_whole =
         |links: &Vec<(Vertex, Cost)>| links.iter().all(|it| sets.root(it.0) == sets.root(links[0].0));
     ensure!(sites.iter().all(is_whole), "no streets join the neighbours of a site");

@@ -155,6 +155,18 @@ fn a_kernel_may_cost_no_more_than_its_model() {
     }
 }
 
+/// Three streets of 5 from the root, and a site between the ends of two.
+#[test]
+fn a_toll_below_the_streets_must_beat_the_longest_way_round() {
+    let streets = Vec::from_iter((1..4).map(|end| ([0, end], 5)));
+    let edges = streets.iter().copied().chain([([1, 4], TOLL), ([2, 4], TOLL)]);
+    let graph = Graph::simplified(5, edges, [0, 4].into_iter()).with_leaves([4]);
+    let probing =
+        Probing { streets, terminals: vec![0], sites: vec![vec![(1, 0), (2, 0)]], ..Probing::default() };
+    let passes = |toll| super::kernel(&graph, &Probing { toll, ..probing.clone() }).is_ok();
+    assert_eq!([10, 11].map(passes), [false, true]);
+}
+
 /// A refuted probe rules out anything, so lists that repeat a vertex would take the product of their lengths.
 #[test]
 fn a_shortening_names_no_vertex_twice() {

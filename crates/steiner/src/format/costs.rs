@@ -13,6 +13,8 @@ use std::sync::Arc;
 /// What [`Rounding::Auto`] lets a tree cost: all the digits that a float holds. The next quick tree may be
 /// twice as dear, and must still fit.
 const AUTO_LIMIT: Cost = 10u64.pow(17);
+/// No release that had only ample tolls read a larger file.
+const MOST_VERTICES_BEFORE_LEAN_TOLLS: usize = 5_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rounding {
@@ -115,8 +117,9 @@ impl StatedGraph<'_> {
         let must_round = may_overflow
             && (counted.model.fallback().is_some_and(overflows)
                 || rounding == Some(Rounding::Auto)
+                    && self.vertices <= MOST_VERTICES_BEFORE_LEAN_TOLLS
                     && counted.ample_tree().is_some_and(overflows)
-                    && self.coarser_than(places).is_ok());
+                    && !self.counted_in(0).ample_tree().is_some_and(overflows));
         if must_round {
             drop(counted);
             let fitting;
@@ -165,6 +168,8 @@ impl StatedGraph<'_> {
                 };
                 let coarser = (1..places).rev().map(|places| (places, self.counted_in(places))).find(fits);
                 return Ok(coarser.unwrap_or_else(|| (0, self.counted_in(0))));
+            } else if cost == TOO_DEAR && counted.model.fallback().is_some_and(|lean| lean.cost < TOO_DEAR) {
+                return Ok((0, counted));
             } else if cost == TOO_DEAR {
                 let own = edges.iter().filter_map(|&edge| self.edges.get(edge as usize));
                 let dearest = |&(_, number): &(usize, Decimal)| units(number, places);

@@ -12,6 +12,7 @@ use crate::bitmap;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{Tree, quick_tree};
+use crate::radius::radius;
 use crate::share::lock;
 use proof::format::Leaf;
 use search::Cost;
@@ -27,8 +28,11 @@ pub struct Model {
     pub root: Option<Vertex>,
     /// What every tree pays beyond the cost of its plan.
     pub offset: Cost,
+    /// Then a tree that is far from optimal may stand for no plan, though it is below the ceiling.
     pub has_lean_tolls: bool,
-    /// A tree that stands for a plan, as all do that cost no more. `None` if every tree does.
+    /// Where a hub that hangs holds the empty plan.
+    nowhere: Option<Vertex>,
+    /// The simplest plan's tree. No dearer one is a solution. `None` if every tree is.
     pub ceiling: Option<Arc<Tree>>,
     last_read: Arc<Mutex<Option<Reading>>>,
 }
@@ -51,13 +55,14 @@ impl Model {
                 offset: 0,
                 ceiling: None,
                 has_lean_tolls: false,
+                nowhere: None,
                 last_read: Arc::default(),
             };
         }
         let mut builder = Builder::new(file, sites);
         let hub = builder.add_hub();
         builder.add_prizes(hub);
-        let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, .. } = builder;
+        let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, root, .. } = builder;
         drop(homes);
         edges.shrink_to_fit();
         let graph = Graph::new(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
@@ -76,6 +81,7 @@ impl Model {
             witnesses: witness.into_iter().collect(),
             root: Some(hub),
             has_lean_tolls: tolls.is_lean,
+            nowhere: root.is_none().then_some(hub + 1),
             offset,
         }
     }
@@ -90,9 +96,28 @@ impl Model {
         Some(tree)
     }
 
-    /// Whether a tree of this cost is a solution.
-    pub fn admits(&self, cost: Cost) -> bool {
+    /// Whether a solution can cost so much.
+    pub fn affords(&self, cost: Cost) -> bool {
         cost < TOO_DEAR && self.ceiling.as_ref().is_none_or(|ceiling| cost <= ceiling.cost)
+    }
+
+    /// Whether the tree is a solution.
+    pub fn admits(&self, tree: &Tree) -> bool {
+        self.affords(tree.cost) && (!self.has_lean_tolls || self.pays_each_toll_once(tree))
+    }
+
+    /// Whether these bytes are a tree that is cheap enough, and yet no solution.
+    pub fn is_shortcut(&self, bytes: &[u8]) -> bool {
+        self.has_lean_tolls && self.tree_of(bytes).is_some_and(|tree| !self.pays_each_toll_once(&tree))
+    }
+
+    fn pays_each_toll_once(&self, tree: &Tree) -> bool {
+        let is_site = |&at: &Vertex| self.graph.is_leaf(at) && Some(at) != self.root;
+        let is_added = |&at: &Vertex| self.nowhere.is_some() && [self.root, self.nowhere].contains(&Some(at));
+        let edges = || tree.edges.iter().map(|&edge| self.graph.edges()[edge as usize].ends);
+        let hangings = edges().filter(|ends| ends.iter().any(is_added) && !ends.iter().any(is_site));
+        edges().flatten().filter(is_site).count() == self.graph.leaves().filter(is_site).count()
+            && hangings.count() <= 1
     }
 
     /// A solution, unless the costs overflow. `None` if there is no tree.
@@ -108,8 +133,6 @@ struct Builder<'a> {
     homes: Vec<Option<Vertex>>,
     /// A terminal that is no group, and a root if there is any.
     root: Option<Vertex>,
-    /// More than the simplest plan costs.
-    dear: Cost,
     tolls: Tariff,
     /// The vertices of the simplest plan.
     simplest: Vec<bool>,
@@ -160,8 +183,7 @@ impl<'a> Builder<'a> {
             file,
             sites,
             root,
-            dear,
-            tolls: Tariff::new(leaves, root.is_some(), forest, dear),
+            tolls: Tariff::new(leaves, root.is_some(), forest, dear, || detour(file, sites, &homes, lines)),
             simplest,
             vertices: file.vertex_count(),
             edges: Vec::new(),
@@ -207,11 +229,8 @@ impl<'a> Builder<'a> {
         self.edges.extend(edges.into_iter().map(edge));
     }
 
-    /// Where a plan can serve the site from.
     fn places(&self, site: Vertex) -> Vec<Vertex> {
-        let drops = self.file.neighbours(site).iter().map(|next| next.vertex);
-        let places = if self.sites.is_group(site) { drops.collect() } else { vec![site] };
-        places.into_iter().filter(|&place| self.homes[place as usize].is_some()).collect()
+        places(self.file, self.sites, &self.homes, site)
     }
 
     /// With no root, a hub hangs from the plan, at one of the places that every plan has one of. An *anchor* does the
@@ -235,7 +254,7 @@ impl<'a> Builder<'a> {
             if self.homes[place as usize]
                 .is_some_and(|home| !std::mem::replace(&mut seen[home as usize], true))
             {
-                self.edges.push(Edge { ends: [nowhere, place], cost: self.dear });
+                self.edges.push(Edge { ends: [nowhere, place], cost: self.tolls.ferry });
             }
         }
         if self.file.terminals().is_empty() {
@@ -259,6 +278,32 @@ impl<'a> Builder<'a> {
             self.hang(leaf, Role::Prize, own.map(|site| (site, 0)).into_iter().chain([(hub, prize.cost)]));
         }
     }
+}
+
+/// Where a plan can serve the site from.
+fn places(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], site: Vertex) -> Vec<Vertex> {
+    let drops = file.neighbours(site).iter().map(|next| next.vertex);
+    let places = if sites.is_group(site) { drops.collect() } else { vec![site] };
+    places.into_iter().filter(|&place| homes[place as usize].is_some()).collect()
+}
+
+/// More than a tree gains by one more toll: a way across its home, and the prizes of all homes but the richest.
+fn detour(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], mut lines: Vec<Edge>) -> Cost {
+    let mut names = homes.iter().flatten();
+    if !file.terminals().is_empty() && names.next().is_some_and(|first| names.any(|name| name != first)) {
+        return TOO_DEAR;
+    }
+    let mut stakes = vec![0; homes.len()];
+    for prize in &sites.prizes {
+        let places = places(file, sites, homes, prize.site);
+        let mut own = Vec::from_iter(places.into_iter().filter_map(|place| homes[place as usize]));
+        own.sort_unstable();
+        own.dedup();
+        own.iter().for_each(|&home| stakes[home as usize] = capped_sum([stakes[home as usize], prize.cost]));
+    }
+    stakes.iter_mut().max().into_iter().for_each(|richest| *richest = 0);
+    lines.retain(|line| homes[line.ends[0] as usize].is_some());
+    capped_sum(stakes.into_iter().chain([1, 2 * radius(homes.len(), lines)]))
 }
 
 /// Names the sets of vertices that can serve every terminal. Groups are in none.

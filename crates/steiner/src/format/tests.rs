@@ -142,8 +142,9 @@ fn a_file_that_only_lean_tolls_fit_is_read_exactly_but_auto_rounds_it_as_ever() 
 #[test]
 fn lean_tolls_leave_a_plan_with_no_root_its_witness_for_rooting() {
     let has_witness = |stray: Cost| {
+        let star: String = (5..=20).map(|end| format!("E 4 {end} {stray}\n")).collect();
         let file = format!(
-            "SECTION Graph\nNodes 5\nEdges 2\nE 1 2 3\nE 4 5 {stray}\nEND\n\
+            "SECTION Graph\nNodes 20\nEdges 17\nE 1 2 3\n{star}END\n\
              SECTION Terminals\nTerminals 3\nTP 1 9\nTP 2 9\nTP 3 9\nEND"
         );
         let model = parse(file.as_bytes()).unwrap().model;
@@ -152,5 +153,34 @@ fn lean_tolls_leave_a_plan_with_no_root_its_witness_for_rooting() {
         let places = graph.neighbours(hub).iter().filter(|link| !graph.is_leaf(link.vertex));
         disguise::at_most_one_of(graph, hub, &Vec::from_iter(places.copied())).is_some()
     };
-    assert!(has_witness(1) && has_witness(1 << 55));
+    assert!(has_witness(1) && has_witness(1 << 51));
+}
+
+#[test]
+fn with_lean_tolls_just_those_trees_are_solutions_that_stand_for_plans() {
+    use rand::{Rng, SeedableRng};
+    use search::Instance as _;
+    let (mut shortcuts, mut plans) = (0, 0);
+    for (seed, power) in (0..200).flat_map(|seed| (42..48).map(move |power| (seed, power))) {
+        let mut request = oracle::Request::crowded(seed);
+        let prizes = request.prizes.iter_mut().map(|prize| &mut prize.1);
+        request.case.edges.iter_mut().map(|edge| &mut edge.2).chain(prizes).for_each(|cost| *cost <<= power);
+        let Ok(instance) = crate::Instance::parse(request.stp().as_bytes(), Default::default()) else {
+            continue;
+        };
+        let (model, random) =
+            (parse(request.stp().as_bytes()).unwrap().model, &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        for _ in 0..20 {
+            let vertices = 0..model.graph.vertex_count() as u32;
+            let chosen = Vec::from_iter(vertices.map(|at| model.graph.is_terminal(at) || random.random()));
+            let bytes = crate::bitmap::pack(&chosen);
+            if let Some((cost, plan)) = instance.cost_of(&bytes).zip(instance.edges_of(&bytes)) {
+                assert_eq!(request.check_plan(&plan), Ok(cost - instance.offset()), "seed {seed}");
+                plans += 1;
+            } else {
+                shortcuts += u32::from(model.tree_of(&bytes).is_some_and(|tree| model.affords(tree.cost)));
+            }
+        }
+    }
+    assert!(shortcuts > 20 && plans > 1000, "{shortcuts} {plans}");
 }

@@ -13,9 +13,9 @@ use crate::{Settings, Technique};
 
 /// In about the time of reading the file. `None` if the terminals cannot be joined.
 pub(super) fn grow(source: &Source) -> Option<Tree> {
-    // A tree that is dearer than the ceiling would not be shown.
-    let ceiling = source.ceiling.as_deref().cloned();
-    construct(&source.graph).into_iter().chain(ceiling).min_by_key(|tree| tree.cost)
+    let (tree, model) = (construct(&source.graph), &source.model);
+    tree.filter(|tree| model.ceiling.is_none() || model.admits(tree))
+        .or_else(|| model.ceiling.as_deref().cloned())
 }
 
 /// Offers each tree as it comes, and returns the best.

@@ -119,6 +119,7 @@ impl Presolver {
         let until_saving = self.saving_work(threads).saturating_sub(self.unsaved);
         let workers = Workers {
             graph: self.graph(),
+            model: &self.source.model,
             settings: self.settings(),
             grow: &|| first_tree::grow(&self.source),
             trees: &self.trees,

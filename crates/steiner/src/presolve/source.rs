@@ -2,8 +2,8 @@
 
 use super::subproblem::Subproblem;
 use crate::evidence::{Derivation, Reading, Trail};
+use crate::format::Model;
 use crate::graph::Graph;
-use crate::heuristic::Tree;
 use crate::reduce::{History, Network, Piece};
 use crate::schedule::Scheduled;
 use crate::tiles::Shelf;
@@ -16,10 +16,8 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub(crate) struct Source {
     pub graph: Arc<Graph>,
-    /// What shows the checker those of the graph's leaves that the file does not state.
-    pub leaves: Arc<[proof::format::Leaf]>,
-    /// No dearer tree is a solution.
-    pub ceiling: Option<Arc<Tree>>,
+    /// Of that graph.
+    pub model: Model,
     pub settings: Settings,
     pub start: Option<Solution>,
     pub slice: Option<u64>,
@@ -53,7 +51,7 @@ impl Source {
             return derivation.map_or(Ok(()), |derivation| derivation.confirm_infeasible()).map(|()| None);
         }
         let ((mut network, free), leaves) =
-            (Network::without_trail(&self.graph, history), self.leaves.clone());
+            (Network::without_trail(&self.graph, history), self.model.witnesses.clone());
         let first_steps = move |mut trail: Trail| {
             trail.mark_leaves(&leaves);
             trail.contract_free(free);
@@ -64,7 +62,7 @@ impl Source {
             Some(own) => first_steps(own.first_trail()?),
             None => Trail::default(),
         };
-        network.is_the_instance = true;
+        (network.is_the_instance, network.has_lean_tolls) = (true, self.model.has_lean_tolls);
         if let Some(held) = held.and_then(|best| bitmap::tree_of(&self.graph, &best.bytes)) {
             network.remember_first_tree(&held.vertices(&self.graph));
         }

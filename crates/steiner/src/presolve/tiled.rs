@@ -32,6 +32,8 @@ pub(super) struct Tiled {
 pub(super) fn homes(source: &Source, workers: usize) -> Option<u8> {
     let needed = [Technique::Presolve, Technique::Components, Technique::Tiles];
     (workers > 1 && needed.iter().all(|&technique| source.settings.uses(technique))).then_some(())?;
+    // Tiles offer whatever tree they find.
+    (!source.model.has_lean_tolls).then_some(())?;
     let (size, (terminals, edges)) =
         (Size::of(&source.graph), source.slice.map_or(TILE_LEAST_SIZE, |_| (8, 0)));
     let homes = workers.min(MOST_WINDOWS).min(size.terminals / terminals).min(size.edges / edges.max(1));

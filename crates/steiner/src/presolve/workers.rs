@@ -4,6 +4,7 @@ use super::first_tree;
 use super::progress::{News, Progress};
 use super::source::Source;
 use super::turns::Turns;
+use crate::format::Model;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::schedule::{Conditions, Scheduled, Sharing, new_solver};
@@ -59,6 +60,7 @@ impl Trees {
 
 pub(super) struct Workers<'a> {
     pub graph: &'a Graph,
+    pub model: &'a Model,
     pub settings: Settings,
     /// The first tree, if it has yet to be grown.
     pub grow: &'a (dyn Fn() -> Option<Tree> + Sync),
@@ -143,6 +145,7 @@ impl Workers<'_> {
             });
             loop {
                 match news.recv_timeout(POOL_POLL_INTERVAL) {
+                    Ok(News::Solution(solution)) if self.model.is_shortcut(&solution.bytes) => {}
                     Ok(News::Solution(solution)) => {
                         self.trees.known.fetch_min(solution.cost, Relaxed);
                         context.offer(solution);

@@ -4,7 +4,8 @@ use super::edits::Books;
 use super::model::Model;
 use super::sites::{self, Map};
 use crate::disjoint_sets::DisjointSets;
-use crate::graph::{Role, TOO_DEAR, Vertex};
+use crate::graph::{Edge, Role, TOO_DEAR, Vertex};
+use crate::radius::radius;
 use crate::tuning::PROBE_MOST_PRIZES_PER_TERMINAL;
 use proof::format::{Edit, Probing};
 use rayon::slice::ParallelSliceMut;
@@ -32,6 +33,8 @@ pub(crate) struct Notes {
     /// What it costs to lay every street of the map. A tree that passes through a site of the kernel pays a toll of more,
     /// so a tree of all the map's vertices can stand for it.
     forest: Cost,
+    /// Then it pays what the map's own tolls leave room for, if that is less.
+    has_lean_tolls: bool,
 }
 
 impl Notes {
@@ -40,6 +43,7 @@ impl Notes {
         Self {
             first_joined: map.edge_limit(),
             forest,
+            has_lean_tolls: map.has_lean_tolls(),
             joins: Vec::new(),
             folds: Vec::new(),
             has_prizes: roles.clone().any(|role| matches!(role, Role::Prize | Role::Relay)),
@@ -68,7 +72,7 @@ impl Kernel {
     /// `None` if its tolls would not fit.
     pub(super) fn of(model: Model, edits: Vec<Edit>, notes: Notes) -> Option<Self> {
         let streets = streets_of(&model);
-        let toll = 1 + notes.forest.max(forest(&model, &streets));
+        let (ample, vertices) = (1 + notes.forest.max(forest(&model, &streets)), model.vertices().len());
         let terminals = Vec::from_iter(model.vertices().filter(|&vertex| model[vertex].is_terminal));
         let role_of = |terminal: Vertex| notes.roles[terminal as usize];
 
@@ -93,8 +97,10 @@ impl Kernel {
             _ => Role::Group,
         };
         let roles = terminals.iter().map(role).chain(sites.iter().map(role_of_site)).collect();
-        let tolls = toll.checked_mul(sites.len() as Cost)?;
-        let fixed = offset.checked_sub(tolls).filter(|&fixed| fixed < TOO_DEAR)?;
+        let toll = offset.checked_div(sites.len() as Cost).map_or(ample, |most| most.min(ample));
+        let lines = || streets.iter().map(|&(cost, ends, _)| Edge { ends, cost }).collect();
+        (toll == ample || notes.has_lean_tolls && toll > 2 * radius(vertices, lines())).then_some(())?;
+        let fixed = Some(offset - toll * sites.len() as Cost).filter(|&fixed| fixed < TOO_DEAR)?;
         let (names, streets) = streets.into_iter().map(|(cost, ends, name)| (name, (ends, cost))).unzip();
         Some(Self {
             step: Probing { edits, fixed, streets, terminals, sites, toll },

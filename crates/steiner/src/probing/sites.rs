@@ -14,6 +14,8 @@ pub(crate) trait Map: Sync {
     fn edge_limit(&self) -> EdgeId;
     fn role(&self, vertex: Vertex) -> Role;
     fn links(&self, vertex: Vertex) -> &[Neighbour];
+    /// Whether a poor tree need not stand for one that costs no more.
+    fn has_lean_tolls(&self) -> bool;
 }
 
 /// Each way is named by its edge. Also returns what it costs to lay every street. `None` unless the streets hang together,

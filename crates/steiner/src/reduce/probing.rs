@@ -24,7 +24,7 @@ pub(crate) fn probe(piece: &mut Piece, run: Run) {
     let is_wide = |&site: &_| network.is_leaf(site) && 2 * network.links(site).len() > PROBE_MOST_MEMBERS;
     if 2 * network.terminals().filter(is_wide).count() > leaves
         || is_dense(network)
-        || !may_pay_tolls(network)
+        || !(network.has_lean_tolls || may_pay_tolls(network))
     {
         return;
     }

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 const TOLL: u64 = 100_000;
+const SPUR: u64 = TOLL / 4;
 
 /// Streets with a few loops, and sites whose drops lie near each other. Vertex 0 is the root, if there is any.
 fn town(random: &mut Pcg64Mcg, streets: Vertex) -> Graph {
@@ -64,6 +65,7 @@ fn has_only_leaves(graph: &Graph, tree: &Tree) -> bool {
 fn probed(graph: &Graph, random: &mut Pcg64Mcg) -> Option<Network> {
     let (_, trail) = Derivation::of_part(graph, Assurance::Verify).unwrap();
     let mut network = Network::new(graph, History::new(graph.edges().len()).into(), trail);
+    network.has_lean_tolls = graph.edges().iter().any(|edge| edge.cost == SPUR);
     let [window, reach, far_spacing] =
         [[4, 9, 1000], [2, 4, 64], [1, 3, 200]].map(|it| *it.choose(random).unwrap());
     let (stop, work) = (&false.into(), &0.into());
@@ -107,6 +109,26 @@ fn a_kernel_keeps_the_optimum_and_each_of_its_trees_maps_back_for_no_more() {
         (open, folded) = (open + usize::from(all.len() > 1), folded + network.folds.len());
     }
     assert!(open > 300 && folded > 100, "{open} {folded}");
+}
+
+/// With its spurs, the streets of a town cost more than all its tolls.
+#[test]
+fn a_kernel_whose_toll_only_beats_the_ways_round_keeps_the_optimum() {
+    let mut open = 0;
+    for seed in seeds(2000) {
+        let random = &mut Pcg64Mcg::seed_from_u64(seed);
+        let town = town(random, 12);
+        let ends = town.vertex_count()..town.vertex_count() + 100;
+        let spurs = ends.clone().map(|end| Edge { ends: [1, end as Vertex], cost: SPUR });
+        let edges = town.edges().iter().copied().chain(spurs).collect();
+        let graph = Graph::new(ends.end, edges, town.terminals().to_vec()).with_roles(town.roles());
+        let Some(mut network) = probed(&graph, random).filter(|it| it.terminal_count() > 1) else { continue };
+        let (kernel, least) =
+            (network.snapshot(), |graph: &Graph| trees(graph).map(|tree| tree.cost).min().unwrap());
+        assert_eq!(network.fixed_cost + least(&kernel), least(&town), "seed {seed}");
+        open += kernel.leaves().count().min(1);
+    }
+    assert!(open > 20, "{open}");
 }
 
 /// Too large for brute force, but the checker passes every edit.

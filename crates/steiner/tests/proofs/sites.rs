@@ -62,13 +62,13 @@ fn every_request_is_solved_and_certified() {
     assert!(empty > 40 && infeasible > 8 && probed > 100, "{empty} {infeasible} {probed}");
 }
 
-/// The tolls add up to the number of sites times all the costs. Dear edges bring a few sites to where millions would.
+/// The tolls add up to the number of sites times a way across the map. Dear edges bring a few sites to where millions would.
 #[test]
 fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refused() {
-    let mut at_the_limit = 0;
-    for seed in 0..400 {
+    let (mut at_the_limit, mut below_the_plan) = (0, 0);
+    for seed in 0..600 {
         let times = |factor: u64| {
-            let mut request = Request::small(seed);
+            let mut request = if seed < 400 { Request::small(seed) } else { Request::crowded(seed) };
             request.case.decimals = 0;
             let prizes = request.prizes.iter_mut().map(|prize| &mut prize.1);
             for (odd, cost) in (0..).zip(request.case.edges.iter_mut().map(|edge| &mut edge.2).chain(prizes))
@@ -98,6 +98,7 @@ fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refus
             at_the_limit += 1;
             let (optimum, plan) = (request.optimum().unwrap(), solve(&request, Settings::default(), 1));
             assert_eq!(request.check_plan(&plan.unwrap()), Ok(optimum), "seed {seed}");
+            below_the_plan += usize::from(seed >= 400 && offset / 50 < optimum);
             let file = proof::Instance::parse(text.as_bytes()).unwrap();
             let proved = proof::check(&file, &mut &certify_file(&text, random_settings(seed), 1)[..], 1);
             assert_eq!(proved, Ok(Proved::Optimum(optimum + offset)), "seed {seed}");
@@ -109,7 +110,7 @@ fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refus
             }
         }
     }
-    assert!(at_the_limit > 250, "{at_the_limit}");
+    assert!(at_the_limit > 400 && below_the_plan > 20, "{at_the_limit} {below_the_plan}");
 }
 
 /// Most sets of edges are no plan, and all three readers must see that.

@@ -27,6 +27,10 @@ impl Map for Network {
     fn links(&self, vertex: Vertex) -> &[Neighbour] {
         self.links(vertex)
     }
+
+    fn has_lean_tolls(&self) -> bool {
+        self.has_lean_tolls
+    }
 }
 
 impl Network {

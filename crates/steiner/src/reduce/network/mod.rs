@@ -55,6 +55,8 @@ pub(crate) struct Network {
     pub history: Arc<History>,
     /// No reduction has touched it yet.
     pub is_the_instance: bool,
+    /// As its model says, for as long as it is the instance.
+    pub has_lean_tolls: bool,
     /// Contracted edges, which every solution gets that reaches them.
     pub fixed: Vec<Origin>,
     pub folds: Arc<[Fold]>,
@@ -109,6 +111,7 @@ impl Network {
             touched: VecDeque::new(),
             history,
             is_the_instance: false,
+            has_lean_tolls: false,
             fixed: Vec::new(),
             folds: [].into(),
             fixed_cost: 0,
