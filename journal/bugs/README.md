@@ -260,6 +260,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A small job ended `failed` because other jobs' plans filled the peers](innocent-job-set-aside.md) | Fixed |
 | [A fleet never formed if the names in `--join` resolved only after the start](join-names-that-resolve-late.md) | Fixed |
 | [Some hundreds of hard jobs made a well fleet refuse for want of a quorum](large-batch-stalls-the-fleet.md) | Fixed |
+| [A large place with a reach never converged](large-places-never-converged.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [Many threads that began together, or one long step, took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |

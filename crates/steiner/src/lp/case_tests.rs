@@ -1,6 +1,9 @@
 //! Cases in several hard places at once, against brute force and the checker.
 
+use super::chains::Chains;
 use super::digraph::Digraph;
+use super::gradient::Steps;
+use super::row::{Kind, Row};
 use super::tests::covering;
 use super::{CutLp, Endgame};
 use crate::effort::Effort;
@@ -103,4 +106,31 @@ fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
         let open = gaps.fold([0, 0], |sums, gaps| [sums[0] + gaps[0], sums[1] + gaps[1]]);
         assert!(20 * open[1] < open[0], "gaps of {open:?}");
     }
+}
+
+/// Streets from the root, none of which is needed. A search has charged the first arc of each, and only the last is in a row.
+#[test]
+fn steps_on_several_shards_move_the_arcs_that_are_only_charged() {
+    let (mut edges, sites) = (vec![], (1..=6000).map(|street| 3 * street));
+    for site in sites.clone() {
+        edges.extend([[0, site - 2], [site - 2, site - 1]].map(|ends| Edge { ends, cost: 100 }));
+        edges.extend([0, site - 2, site - 1].map(|at| Edge { ends: [at, site], cost: 1 << 30 }));
+    }
+    let graph = Graph::new(18_001, edges, sites.clone().chain([0]).collect())
+        .with_roles(sites.clone().map(|site| (site, Role::Group)));
+    let digraph = Digraph::new(&graph, 0).with_leaves(&graph);
+    let arc = |tail, head| digraph.incoming(head).find(|link| link.0 == tail).unwrap().1;
+    let cut = |site| Row::new(Kind::Cut(site), [arc(0, site), arc(site - 2, site - 1)], []);
+    let (mut rows, chains) = (Vec::from_iter(sites.clone().map(cut)), Chains::new(&digraph, true));
+    let mut values = Vec::from_iter(digraph.alive.iter().copied().map(f64::from));
+    let mut paid = vec![0.0; values.len()];
+    sites.clone().for_each(|site| paid[arc(0, site - 2) as usize] = 10.0);
+    let (mut steps, map) = (Steps::new(&[]).beside(paid, Some(&chains)), (&digraph, Some(&chains)));
+    crate::share::pool(2).unwrap().install(|| {
+        let effort = &mut Effort::new(u64::MAX, &|| false);
+        let mut run = steps.begin(map, (&rows, None), &values, 1e-6, 0, effort).unwrap();
+        run.go_on(u64::MAX, effort);
+        steps.end(run, map, &mut rows, &mut values);
+    });
+    assert_eq!(sites.filter(|site| values[arc(0, site - 2) as usize] > 0.01).count(), 0);
 }

@@ -280,7 +280,6 @@ impl Steps {
             (0..).zip(for_each(lots, lots, effort, |_, lot| sum_up(&lot.rows))?)
         {
             add_up(&mut columns, &arcs, &own);
-            arcs.iter().for_each(|&arc| owners[arc as usize] = index);
             regions.push((index, region, arcs));
         }
         let sums = effort.share(asleep.chunks(SHARD_SIZES[0]), |some, _| {
@@ -337,7 +336,12 @@ impl Steps {
             }
             shard
         };
-        Some(Built { shards: for_each(lots, regions, effort, build)?, owners, costs, asleep_size })
+        let shards = for_each(lots, regions, effort, build)?;
+        // A shard also holds those variables of its chains that are in none of its rows.
+        for (index, shard) in (0..).zip(&shards) {
+            shard.arcs().for_each(|(_, arc)| owners[arc] = index);
+        }
+        Some(Built { shards, owners, costs, asleep_size })
     }
 }
 
