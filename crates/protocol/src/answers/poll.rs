@@ -20,6 +20,8 @@ pub struct Poll {
     value: Verdict,
     is_reading: bool,
     chain: Vec<Epoch>,
+    /// The chain has changed since the round began, so a voter may be an earlier boot than the keeper at its address.
+    has_moved_on: bool,
     /// The most that each voter has said it stores.
     votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
     /// Those of them that store it without the file.
@@ -32,8 +34,8 @@ impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        let (votes, small, early) = Default::default();
-        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, votes, small, early }
+        let (has_moved_on, votes, small, early) = Default::default();
+        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, has_moved_on, votes, small, early }
     }
 
     pub fn round(&self) -> u64 {
@@ -95,7 +97,7 @@ impl Poll {
                 *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
             } else {
                 // A second read would find a later value, and wait for every disk to store that too.
-                self.chain = chain.iter().copied().cloned().collect();
+                (self.chain, self.has_moved_on) = (chain.iter().copied().cloned().collect(), true);
             }
         }
         self.is_reading &= !self.has_quorums(|_| true);
@@ -127,18 +129,19 @@ impl Poll {
 
     /// Whether the keeper at this address has no more to say: it stores the value, or a later boot has answered.
     pub fn is_done_with(&self, peer: PeerId) -> bool {
-        let is_keeper = |boot| self.chain.iter().flat_map(Epoch::keepers).any(|it| it.incarnation == boot);
-        let mut votes = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).peekable();
-        votes.peek().is_some()
-            && votes.all(|(&(_, boot), stored)| {
-                !is_keeper(boot) || stored.is_some_and(|stored| stored.covers(self.value.mark()))
-            })
+        let has_voted = self.votes.keys().any(|&(voter, _)| voter == peer);
+        let mut keepers = self.chain.iter().flat_map(Epoch::keepers).filter(|keeper| keeper.peer == peer);
+        keepers.all(|keeper| match self.votes.get(&(peer, keeper.incarnation)) {
+            Some(stored) => stored.is_some_and(|stored| stored.covers(self.value.mark())),
+            None => has_voted && !self.has_moved_on,
+        })
     }
 
-    /// Whether it need not be sent the value. A bound travels in the mark.
+    /// Whether it need not be sent the value. A bound travels in the mark. One boot does not speak for another's disk.
     pub fn is_stored_at(&self, peer: PeerId) -> bool {
-        let mut stored = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).filter_map(|(_, &mark)| mark);
-        stored.any(|stored| stored.covers(self.value.mark().without_bound()))
+        let mut boots = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).peekable();
+        let tree = self.value.mark().without_bound();
+        boots.peek().is_some() && boots.all(|(_, stored)| stored.is_some_and(|stored| stored.covers(tree)))
     }
 
     fn has_quorums(&self, counts: impl Fn(Option<Mark>) -> bool) -> bool {
@@ -161,4 +164,21 @@ fn a_read_that_is_over_outlasts_any_change_of_keepers_but_a_recovery() {
     let mut poll = Poll { is_reading: false, ..Poll::new(Verdict::default(), &[&old], 0) };
     assert!(!poll.advance(&[&old, &new]) && !poll.is_reading() && poll.keepers().len() == 6);
     assert!(!poll.advance(&[&new.clone().recovered()]) && poll.is_reading());
+}
+
+#[test]
+fn a_keeper_that_restarts_after_its_vote_is_asked_again_once_it_is_taken_back() {
+    let old = Epoch::first(Epoch::keepers_for_test([1, 1, 1]));
+    let mut keepers = Epoch::keepers_for_test([1, 1, 1]);
+    let Process { peer, incarnation, .. } = keepers[0];
+    keepers[0].incarnation += 100;
+    let new = old.next(old.foundings().clone(), keepers);
+    for chain in [&[&old, &new][..], &[&new]] {
+        let mut poll = Poll { is_reading: false, ..Poll::new(Verdict::default(), &[&old], 0) };
+        poll.votes.insert((peer, incarnation), Some(Verdict::default().mark()));
+        assert!(poll.is_done_with(peer));
+        assert!(!poll.advance(chain) && !poll.is_done_with(peer));
+        poll.votes.insert((peer, incarnation + 100), None);
+        assert!(!poll.is_stored_at(peer));
+    }
 }
