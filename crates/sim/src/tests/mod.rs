@@ -1,10 +1,12 @@
 //! What the seeds would not miss, such as what the protocol does to save time and traffic.
 
+mod batches;
 mod bounds;
 mod catching_up;
 mod checksums;
 mod detours;
 mod drafting;
+mod easy_jobs;
 mod ending;
 mod flaws;
 mod founding;
@@ -29,6 +31,8 @@ mod refilling;
 mod replanning;
 mod resuming;
 mod rolling;
+mod rooms;
+mod shares;
 mod sick;
 mod stage;
 mod starting;

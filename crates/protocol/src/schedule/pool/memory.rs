@@ -10,6 +10,7 @@ use crate::base::outbox::Outbox;
 use crate::base::tuning::HELD_FRACTION;
 use crate::truth::Jobs;
 use crate::{Digest, JobId, Mib, Note, Time};
+use std::collections::BTreeSet;
 
 /// A job, and its plan if it has one.
 type Stage = (JobId, Option<Digest>);
@@ -19,6 +20,10 @@ type Stage = (JobId, Option<Digest>);
 pub struct Throttle {
     /// With the jobs and plans that were running then. It is lifted once any of them is over.
     limit: Option<(usize, Vec<Stage>)>,
+    /// But not before this if a presolve was dropped twice, or each job of a batch would cost a shortage.
+    held_until: Time,
+    /// The presolves that a shortage has dropped, and that have yet to end.
+    dropped: BTreeSet<JobId>,
     /// None may start before this, nor before the stopped ones have ended.
     pause: Option<Time>,
 }
@@ -48,14 +53,21 @@ impl Throttle {
     ) -> Option<JobId> {
         let job = workers.iter().next()?.job;
         let is_alone = workers.len() == 1 && paused.is_empty() && out.threads() == 1 && !had_more;
+        let paused = paused.into_iter().map(|job| (job, None));
+        let stopped = Vec::from_iter(workers.iter().map(|slot| (slot.job, slot.plan)).chain(paused));
+        let presolves = BTreeSet::from_iter(stopped.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        // What was loose has filled up again, as a batch's files do.
+        let has_recurred = !self.dropped.is_disjoint(&presolves);
+        self.dropped.extend(presolves);
         if is_alone {
-        } else if loose > out.config().memory / HELD_FRACTION {
+        } else if !has_recurred && loose > out.config().memory / HELD_FRACTION {
             out.note(Note::trouble(job, CROWDED));
         } else {
             let most = (workers.len() / 2).clamp(1, out.config().threads.max(1));
-            let paused = paused.into_iter().map(|job| (job, None));
-            self.limit =
-                Some((most, workers.iter().map(|slot| (slot.job, slot.plan)).chain(paused).collect()));
+            self.limit = Some((most, stopped));
+            if has_recurred {
+                self.held_until = out.now() + out.timing.room_turn();
+            }
             out.note(Note::trouble(
                 job,
                 format!("short of memory, so only {most} of the threads work for now"),
@@ -75,7 +87,10 @@ impl Throttle {
             jobs.get(job)
                 .is_some_and(|job| job.is_running() && job.plan() == plan && job.fit.suits_this_peer())
         };
-        self.limit.take_if(|(_, running)| !running.iter().all(goes_on));
+        self.dropped.retain(|&job| goes_on(&(job, None)));
+        let is_held =
+            || out.now() < self.held_until && jobs.running().filter(|job| job.plan().is_none()).count() > 1;
+        self.limit.take_if(|(_, running)| !running.iter().all(goes_on) && !is_held());
         out.set_threads(match self {
             Self { pause: Some(_), .. } => 0,
             Self { limit: Some((workers, _)), .. } => *workers,
