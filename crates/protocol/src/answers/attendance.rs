@@ -36,16 +36,15 @@ impl Attendance {
 
     /// Those that were waited for in vain the last time get only one more chance.
     pub fn is_over(&self, overlay: &Overlay, out: &mut Outbox) -> bool {
-        let last_asked = self.asked.iter().filter_map(|&peer| {
-            overlay
-                .probes
-                .answer_since(peer, self.started)
-                .is_none()
-                .then(|| overlay.probes.unanswered_since(peer))?
-        });
+        let last_asked = self.asked.iter().filter_map(|&peer| self.awaited_since(peer, overlay));
         last_asked.max().is_none_or(|since| {
             out.is_due((since + out.timing.probe()).max(self.started + out.timing.retry()))
         })
+    }
+
+    pub fn awaited_since(&self, peer: PeerId, overlay: &Overlay) -> Option<Time> {
+        let probes = &overlay.probes;
+        probes.unanswered_since(peer).filter(|_| probes.answer_since(peer, self.started).is_none())
     }
 
     /// Those that answered, and could be keepers.

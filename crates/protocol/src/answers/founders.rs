@@ -4,6 +4,9 @@
 //! until the founders can be taken for the fleet: none of them awaits a seed, they are most of the machines that this
 //! peer has met, and no more are coming.
 //!
+//! Each seat that is left empty is a death fewer that the keepers outlive. So a spare takes that of a silent candidate,
+//! and a site with no spare waits for those that may only be standing still.
+//!
 //! The roster alone will not do. It names a peer before its identity is on its disk, and a founder that lost its
 //! identity in a restart would be missed for good, though no disk was lost.
 
@@ -12,9 +15,9 @@ use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::Pong;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::KEEPERS_PER_SITE;
+use crate::base::tuning::{KEEPERS_PER_SITE, SURVIVORS_PER_SITE};
 use crate::overlay::Overlay;
-use crate::{PeerId, Process, Time};
+use crate::{PeerId, Time};
 use std::collections::BTreeMap;
 
 const IF_NEW: &str = "If the fleet is new and has no more machines, run `gridwise recover`";
@@ -40,6 +43,7 @@ pub enum Hindrance {
 #[derive(Default)]
 pub struct Founders {
     round: Option<Attendance>,
+    last_asked: Time,
     /// What each peer of this round has said that it waits for.
     awaited_seeds: BTreeMap<PeerId, String>,
     /// The most candidates that a round has had, and since when. Peers that join a full site change nothing.
@@ -65,13 +69,14 @@ impl Founders {
     ) -> Result<Epoch, Hindrance> {
         // Left over from a client that has given up.
         let longest = out.timing.probe() + out.timing.retry();
-        if self.round.as_ref().is_some_and(|round| out.since(round.started()) > longest) {
+        if out.since(self.last_asked) > longest {
             *self = Self { most: self.most, ..Self::default() };
         }
+        self.last_asked = out.now();
         let round = self.round.take();
-        let round =
+        let mut round =
             round.unwrap_or_else(|| Attendance::new(KEEPERS_PER_SITE, &Epochs::default(), overlay, out));
-        if round.is_over(overlay, out) {
+        if has_heard_enough(&mut round, is_new, overlay, out) {
             match self.judge(&round, is_new, overlay, out) {
                 Ok(first) => {
                     *self = Self::default();
@@ -101,8 +106,7 @@ impl Founders {
         out: &mut Outbox,
     ) -> Result<Epoch, Hindrance> {
         let wanted = candidates(KEEPERS_PER_SITE, overlay, out);
-        let is_wanted = |one: &Process| wanted.contains(&one.peer);
-        let first = Epoch::first(round.present(overlay).into_iter().filter(is_wanted).collect());
+        let first = seat(round, overlay, out);
         self.most.take_if(|(most, _)| *most < wanted.len());
         let (_, grew) = *self.most.get_or_insert((wanted.len(), out.now()));
         let is_whole = first.keepers().len() == wanted.len()
@@ -125,6 +129,30 @@ impl Founders {
             Ok(first)
         }
     }
+}
+
+/// The best candidates of each site that have answered.
+fn seat(round: &Attendance, overlay: &Overlay, out: &Outbox) -> Epoch {
+    let (present, wanted) = (round.present(overlay), candidates(SURVIVORS_PER_SITE, overlay, out));
+    let able = Vec::from_iter(wanted.iter().filter_map(|&peer| present.iter().find(|one| one.peer == peer)));
+    let sites = able.chunk_by(|one, next| one.peer.site == next.peer.site);
+    Epoch::first(sites.flat_map(|site| site.iter().take(KEEPERS_PER_SITE)).map(|&&one| one).collect())
+}
+
+/// Also asks the spares, once a candidate is late.
+fn has_heard_enough(round: &mut Attendance, is_new: bool, overlay: &mut Overlay, out: &mut Outbox) -> bool {
+    if !round.is_over(overlay, out) && !out.is_due(round.started() + out.timing.retry()) {
+        return false;
+    }
+    let first = seat(round, overlay, out);
+    let has_a_seat = |peer: &PeerId| first.count_at(peer.site) < KEEPERS_PER_SITE;
+    round.ask_too(candidates(SURVIVORS_PER_SITE, overlay, out).into_iter().filter(has_a_seat), overlay, out);
+    let detector = overlay.detector(out);
+    let needed = overlay.roster.all().filter(|one| has_a_seat(&one.peer) && detector.is_alive(one));
+    // One that only this peer cannot reach stays alive for ever.
+    let patience = if is_new { out.timing.probe() } else { out.timing.fresh() };
+    let last_asked = needed.filter_map(|one| round.awaited_since(one.peer, overlay)).max();
+    last_asked.is_none_or(|since| out.is_due(since + patience))
 }
 
 /// Whether those that are there would be a quorum, had all that were ever met been keepers.

@@ -5,7 +5,7 @@ use super::stage::{Stage, job};
 use super::steady;
 use crate::dice::Dice;
 use crate::workload::Library;
-use crate::world::{Damage, Sighting, World};
+use crate::world::{Damage, Partition, Sighting, World};
 use protocol::{Event, Key, Reply, Request, Site};
 use std::time::Duration;
 
@@ -152,6 +152,43 @@ fn a_leaf_chooses_leaves_for_the_first_keepers() {
         fleet.ranked.chunks(20).flat_map(|site| &site[..6]).map(|&one| fleet.world.machines[one].id);
     let keepers = fleet.world.peer(leaf).unwrap().keepers().unwrap().keepers;
     assert!(backbone.into_iter().all(|peer| keepers.iter().all(|keeper| keeper.peer != peer)));
+}
+
+#[test]
+fn spares_take_the_seats_of_candidates_that_are_dead_or_cannot_store_at_once() {
+    for (per_site, is_dead) in [(8, true), (8, false), (24, true), (24, false)] {
+        let mut fleet = fleet(per_site);
+        let first = if per_site > 16 { per_site / 2 } else { 2 };
+        for machine in
+            Vec::from_iter(fleet.ranked.chunks(per_site).flat_map(|site| &site[first..][..3]).copied())
+        {
+            match is_dead {
+                true => fleet.world.crash(machine, Damage::None),
+                false => fleet.world.machines[machine].disk.is_hung = true,
+            }
+        }
+        let (began, asked) = (fleet.world.now(), fleet.ranked[0]);
+        assert_eq!(founders(&mut fleet, asked), 15);
+        assert!(fleet.world.now() < began + Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_site_with_no_spare_does_not_wait_long_for_one_that_is_dead_or_out_of_the_founders_reach() {
+    for is_dead in [true, false] {
+        let mut fleet = fleet(3);
+        let (asked, absent) = (fleet.ranked[2], fleet.ranked[8]);
+        let sides = (0..9).map(|one| [asked, absent].contains(&one).then_some(one as u8)).collect();
+        let cut = Partition { sides, one_way: false, flapping: None, revolving: None };
+        match is_dead {
+            true => fleet.world.crash(absent, Damage::None),
+            false => fleet.world.network.partition(cut, Duration::MAX),
+        }
+        let began = fleet.world.now();
+        refusal(&mut fleet, asked);
+        assert_eq!(founders(&mut fleet, asked), 8);
+        assert!(fleet.world.now() < began + Duration::from_secs(8));
+    }
 }
 
 #[test]

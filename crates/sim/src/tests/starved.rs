@@ -184,17 +184,20 @@ fn so_it_does_whenever_they_are_lost() {
     assert!(runs.iter().all(|[chosen, later]| chosen == later), "they change again");
 }
 
-/// A new fleet of 30 takes its first job while so many candidates of each site stand still. They run again, and
-/// `delay` seconds later two keepers of each site die.
-fn deaths_after_a_founding(stalling: usize, delay: f64) {
-    let mut fleet = fleet(10);
-    let sites = Vec::from_iter(fleet.ranked.chunks(10).map(<[usize]>::to_vec));
+/// A new fleet is asked for its first ticket while so many candidates of each site stand still. They run again once
+/// the job is taken or a ticket refused. Just after the job, two keepers of each site die.
+fn deaths_after_a_founding(per_site: usize, stalling: usize) {
+    let mut fleet = fleet(per_site);
+    let sites = Vec::from_iter(fleet.ranked.chunks(per_site).map(<[usize]>::to_vec));
     let stalled = Vec::from_iter(sites.iter().flat_map(|site| &site[5 - stalling..5]).copied());
     stalled.iter().for_each(|&machine| fleet.world.pause(machine));
-    let asked = sites[0][9];
+    let asked = sites[0][if per_site > 5 { per_site - 1 } else { 0 }];
     let ticket = (0..5).find_map(|_| match fleet.ask(asked, Request::Ticket) {
         Reply::Ticket(ticket) => Some(ticket),
-        _ => None,
+        _ => {
+            stalled.iter().for_each(|&machine| fleet.world.resume(machine));
+            None
+        }
     });
     let job = fleet.submit_with(ticket.expect("no fleet was founded"), asked, 0..1)[0];
     let began = fleet.world.now();
@@ -204,7 +207,7 @@ fn deaths_after_a_founding(stalling: usize, delay: f64) {
     }
     let keepers = fleet.world.keepers();
     stalled.iter().for_each(|&machine| fleet.world.resume(machine));
-    fleet.wait(delay);
+    fleet.wait(0.1);
     for &machine in sites.iter().flat_map(|site| site.iter().filter(|one| keepers.contains(one)).take(2)) {
         fleet.world.crash(machine, Damage::None);
     }
@@ -216,8 +219,7 @@ fn deaths_after_a_founding(stalling: usize, delay: f64) {
 
 #[test]
 fn a_fleet_that_was_founded_while_candidates_stalled_outlives_two_deaths_in_each_site() {
-    deaths_after_a_founding(0, 0.1);
-    known::fails("a-founding-leaves-out-stalled-peers", "still refused, after a founding with 12", || {
-        deaths_after_a_founding(1, 0.1)
-    });
+    for per_site in [5, 6, 10] {
+        (0..=2).for_each(|stalling| deaths_after_a_founding(per_site, stalling));
+    }
 }
