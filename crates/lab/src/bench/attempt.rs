@@ -6,11 +6,16 @@ use super::crowd::{Crowd, Waits};
 use super::expense::{Expense, Meter};
 use super::killer::Killer;
 use crate::fleet::Fleet;
-use anyhow::Result;
+use crate::process;
+use anyhow::{Result, bail};
 use scenario::{Layout, Shape};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
+
+/// Of the threads, for a fleet to count as busy.
+const BUSY_SHARE: f64 = 0.9;
+const MOST_SECONDS_TO_OCCUPY: u32 = 120;
 
 pub struct Attempt {
     /// One for each file, in their order.
@@ -28,11 +33,29 @@ pub fn alone(bench: &Bench, file: &Path, dir: &Path) -> Result<Attempt> {
     Ok(Attempt { replies: vec![reply], kills: 0, expense: meter.expense(), waits: None })
 }
 
+/// Returns once the job's search has taken the whole fleet.
+fn occupy(bench: &Bench, fleet: &Fleet, file: &Path) -> Result<()> {
+    let mut submit = bench.binary.command("submit");
+    process::succeed(submit.arg(file).args(["--peer", &fleet.apis(), "--client"]).arg(fleet.client_file()))?;
+    let mut busy_for = 0;
+    for _ in 0..MOST_SECONDS_TO_OCCUPY {
+        let meter = Meter::of(fleet);
+        thread::sleep(Duration::from_secs(1));
+        busy_for = if meter.expense_of(fleet).busy_share >= Some(BUSY_SHARE) { busy_for + 1 } else { 0 };
+        // A batch of its presolve's tasks may do so for a moment.
+        if busy_for == 3 {
+            return Ok(());
+        }
+    }
+    bail!("{} did not keep the fleet busy within {MOST_SECONDS_TO_OCCUPY} s", file.display())
+}
+
 pub fn on_fleet(bench: &Bench, layout: Layout, files: &[PathBuf], dir: &Path) -> Result<Attempt> {
     let mut fleet = Fleet::new(layout, bench.shaped.then(Shape::default), &bench.binary, dir)?;
     fleet.traces = Some(dir.join(crate::evidence::TRACES));
     let crowd = bench.users.map(|users| Crowd::gather(bench, &fleet, users.get(), dir)).transpose()?;
     fleet.boot()?;
+    bench.beside.iter().try_for_each(|file| occupy(bench, &fleet, file))?;
     let play = || match &crowd {
         Some(crowd) => crowd.play(files).map(|(replies, waits)| (replies, Some(waits))),
         None => {

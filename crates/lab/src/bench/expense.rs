@@ -17,6 +17,8 @@ pub struct Expense {
     work_seconds: f64,
     /// Workers that had a task, on average.
     busy_threads: Option<f64>,
+    /// Of the time of the live peers' threads.
+    pub busy_share: Option<f64>,
     /// By the peers' own count of their messages.
     bytes_sent: Option<u64>,
     /// Whole frames, counted at the shaped links.
@@ -74,6 +76,7 @@ impl Meter {
             seconds: self.began.elapsed().as_secs_f64(),
             work_seconds: self.worked.values().map(|[first, last]| last - first).sum(),
             busy_threads: None,
+            busy_share: None,
             bytes_sent: None,
             bytes_between_sites: None,
             peak_mib: self.peak_mib,
@@ -84,6 +87,10 @@ impl Meter {
         let (expense, counted, before) = (self.expense(), Counters::of(fleet), self.counted_before);
         Expense {
             busy_threads: Some((counted.busy_micros - before.busy_micros) as f64 / 1e6 / expense.seconds),
+            busy_share: gauges::ratio(
+                (counted.used_micros - before.used_micros) as f64,
+                (counted.live_micros - before.live_micros) as f64,
+            ),
             bytes_sent: Some(counted.bytes_sent - before.bytes_sent),
             bytes_between_sites: fleet.network.is_shaped().then(|| crossed(fleet) - self.crossed_before),
             ..expense
@@ -95,10 +102,21 @@ fn crossed(fleet: &Fleet) -> u64 {
     fleet.network.links().iter().map(|link| link.traffic().bytes).sum()
 }
 
-/// Of a trace's `stats` lines.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+/// One of a trace's `stats` lines.
+#[derive(Default, Deserialize)]
+struct Line {
+    t: u64,
+    threads: u64,
+    busy_micros: u64,
+    bytes_sent: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Counters {
     busy_micros: u64,
+    /// The same, without the workers that linger beyond a peer's threads.
+    used_micros: u64,
+    live_micros: u64,
     bytes_sent: u64,
 }
 
@@ -111,14 +129,18 @@ impl Counters {
 
     /// Counters start again with each boot, whose first line has no counters.
     fn with(mut self, trace: &str) -> Self {
-        let mut last = Self::default();
+        let mut last = Line::default();
         for line in trace.lines() {
-            if let Ok(now) = serde_json::from_str::<Self>(line) {
-                self.busy_micros += now.busy_micros.saturating_sub(last.busy_micros);
+            if let Ok(now) = serde_json::from_str::<Line>(line) {
+                let busy = now.busy_micros.saturating_sub(last.busy_micros);
+                let live = now.t.saturating_sub(last.t) * last.threads;
+                self.busy_micros += busy;
+                self.used_micros += busy.min(live);
+                self.live_micros += live;
                 self.bytes_sent += now.bytes_sent.saturating_sub(last.bytes_sent);
                 last = now;
             } else if let Ok(gauges::Note::Boot { .. }) = serde_json::from_str(line) {
-                last = Self::default();
+                last = Line::default();
             }
         }
         self
@@ -132,9 +154,10 @@ impl fmt::Display for Expense {
         let Self { seconds, work_seconds, peak_mib, .. } = self;
         write!(
             out,
-            "{seconds:.1} s, {work_seconds:.1} core-s of work, {:.1} busy threads, {} MB sent, {} MB between sites, \
-             {peak_mib:.0} MiB at the largest peer",
+            "{seconds:.1} s, {work_seconds:.1} core-s of work, {:.1} busy threads ({:.0}% of the live ones), \
+             {} MB sent, {} MB between sites, {peak_mib:.0} MiB at the largest peer",
             self.busy_threads.unwrap_or(0.0),
+            100.0 * self.busy_share.unwrap_or(0.0),
             megabytes(self.bytes_sent),
             megabytes(self.bytes_between_sites)
         )
@@ -148,11 +171,15 @@ mod tests {
     #[test]
     fn the_counters_of_each_life_add_up() {
         let trace = r#"{"t":1,"note":"boot","boot":1,"threads":1}
-{"t":2,"note":"stats","busy_micros":5,"bytes_sent":10}
-{"t":3,"note":"stats","busy_micros":7,"bytes_sent":30}
+{"t":2,"note":"stats","threads":1,"busy_micros":5,"bytes_sent":10}
+{"t":3,"note":"stats","threads":1,"busy_micros":7,"bytes_sent":30}
 {"t":4,"note":"boot","boot":2,"threads":1}
-{"t":5,"note":"stats","busy_micros":9,"bytes_sent":4}
-{"t":6,"note":"sta"#;
-        assert_eq!(Counters::default().with(trace), Counters { busy_micros: 16, bytes_sent: 34 });
+{"t":5,"note":"stats","threads":2,"busy_micros":9,"bytes_sent":4}
+{"t":7,"note":"stats","threads":2,"busy_micros":9,"bytes_sent":4}
+{"t":8,"note":"sta"#;
+        assert_eq!(
+            Counters::default().with(trace),
+            Counters { busy_micros: 16, used_micros: 1, live_micros: 5, bytes_sent: 34 }
+        );
     }
 }

@@ -49,6 +49,9 @@ pub struct Bench {
     /// Clients that each read one of the users' jobs twice a second
     #[arg(long, default_value_t = 0, value_name = "N", requires = "users")]
     pollers: usize,
+    /// A job that cannot finish. It is submitted first, and the run begins once it keeps the fleet busy
+    #[arg(long, value_name = "FILE", requires = "size")]
+    beside: Option<PathBuf>,
     /// For the users' moments, and the victims
     #[arg(long, default_value_t = 1)]
     seed: u64,
