@@ -465,7 +465,8 @@ impl Peer {
                 let (job, generation) = (placed.summary.job, placed.generation);
                 let file_at = placed.summary.has_file.then_some(from).or(placed.file_at);
                 spread.on_summary(from, placed.summary, jobs, overlay, out);
-                if let Some(job) = jobs.wake(job) {
+                let is_wanted = !placed.is_running || !self.schedule.has_presolve(jobs, out);
+                if let Some(job) = jobs.wake(job).filter(|_| is_wanted) {
                     job.hints.file_at = file_at;
                     placed
                         .file_at

@@ -61,6 +61,10 @@ impl Schedule {
         self.placement.on_placed(from, job, generation, &mut self.pool, overlay, out);
     }
 
+    pub fn has_presolve(&self, jobs: &Jobs, out: &Outbox) -> bool {
+        self.pool.has_presolve(jobs, out)
+    }
+
     pub fn queued(&self) -> usize {
         self.pool.queue.len()
     }
@@ -129,7 +133,7 @@ impl Schedule {
             Body::Steal(steal) => victim.on_steal(from, steal, pool, jobs, out),
             Body::CancelSteal => victim.forget(from),
             Body::Gift(gift) => thief.on_gift(from, gift, pool, jobs, out),
-            Body::Taken(taken) => placement.on_taken(taken, jobs, out),
+            Body::Taken(taken) => placement.on_taken(taken, pool, jobs, out),
             Body::NothingToGive => thief.on_refusal(from, out),
             Body::RollCall(about) => roll_call.on_call(from, &about, pool, jobs, overlay, out),
             Body::Tasks(job, message) => pool.on_tasks(from, job, message, jobs, overlay, out),

@@ -5,6 +5,7 @@
 //! it, and one that is silent costs a `retry` and not a lease. Stealing evens out whatever this gets wrong.
 //!
 //! A running presolve that shares its machine moves in the same way, if it loses little, but only to a machine that is idle.
+//! Others may have chosen the same, so it goes on here until it has been taken.
 
 use super::Pool;
 use super::queue::End;
@@ -35,6 +36,7 @@ pub struct Placement {
 struct Sent {
     to: PeerId,
     generation: u32,
+    is_running: bool,
     due: Time,
 }
 
@@ -90,13 +92,20 @@ impl Placement {
     }
 
     /// The taker's own claim may reach a gateway before the job does, and be dropped. A roll call then finds it here.
-    pub fn on_taken(&mut self, Taken { job, by, generation }: Taken, jobs: &mut Jobs, out: &Outbox) {
+    pub fn on_taken(
+        &mut self,
+        Taken { job, by, generation }: Taken,
+        pool: &mut Pool,
+        jobs: &mut Jobs,
+        out: &mut Outbox,
+    ) {
         if self
             .unanswered
             .get(&job)
             .is_some_and(|sent| sent.generation == generation && sent.to.site == by.site)
         {
             self.unanswered.remove(&job);
+            pool.release(job, generation, out);
             if let Some(claims) = jobs.wake(job).and_then(|job| job.hints.claims_mut(None)) {
                 claims.claim_for(by, &[], generation, out);
             }
@@ -114,7 +123,7 @@ impl Placement {
     ) {
         for (id, sent) in Vec::from_iter(self.unanswered.extract_if(.., |_, sent| out.is_due(sent.due))) {
             self.shunned.insert(sent.to, out.now() + out.timing.fresh());
-            if let Some(job) = jobs.wake(id) {
+            if let Some(job) = jobs.wake(id).filter(|_| !sent.is_running) {
                 self.on_arrival(job, sent.generation.saturating_add(1), pool, out);
             }
         }
@@ -125,9 +134,11 @@ impl Placement {
         }
         let each_has_a_machine = !due.is_empty() && jobs.running().count() <= overlay.roster.len();
         let is_reading = out.now() < self.reads_until;
+        let is_here =
+            |job: &Job| is_unplanned(job) && !self.unanswered.get(&job.id).is_some_and(|it| it.is_running);
         let is_free_to_go = |job: &&Job| {
             let waits = pool.queue.len_of(job.id) > 0 && pool.workers_on(job.id) == 0;
-            is_unplanned(job)
+            is_here(job)
                 && if waits {
                     !pool.is_kept_from_thieves(job, out)
                 } else {
@@ -139,7 +150,7 @@ impl Placement {
         if due.is_empty() || pool.is_leaving() {
             return;
         }
-        let mut held = jobs.running().filter(|job| is_unplanned(job) && pool.holds(job.id)).count();
+        let mut held = jobs.running().filter(|job| is_here(job) && pool.holds(job.id)).count();
         // The largest files get the nearest machines, and the nearest is this one unless it has a presolve already.
         due.sort_by_key(|job| Reverse(job.spec.file.length));
         if held == due.len() {
@@ -200,16 +211,23 @@ impl Placement {
 
     /// With its summary, so that it need not wait for the job's own news, and can fetch the file from here.
     fn send(&mut self, job: &mut Job, to: PeerId, pool: &mut Pool, out: &mut Outbox) -> bool {
-        pool.release(job, out);
-        let Some(presolve) = pool.queue.pop(job, End::Shallowest, out) else { return false };
-        let generation = presolve.1.saturating_add(1);
-        pool.note_gift(job, &[presolve], out);
+        let running = pool.generation_of_presolve(job.id);
+        let queued = running.is_none().then(|| pool.queue.pop(job, End::Shallowest, out)).flatten();
+        pool.note_gift(job, queued.as_slice(), out);
+        let Some(own) = running.or(queued.map(|(_, generation)| generation)) else { return false };
+        let (generation, is_running) = (own.saturating_add(1), running.is_some());
         let file_at = job.hints.file_at.filter(|_| !job.file.is_held());
         out.send(
             to,
-            Body::Placed(Box::new(Placed { summary: summary(job, true, out), file_at, generation })),
+            Body::Placed(Box::new(Placed {
+                summary: summary(job, true, out),
+                file_at,
+                generation,
+                is_running,
+            })),
         );
-        self.unanswered.insert(job.id, Sent { to, generation, due: out.timer(out.timing.retry()) });
+        self.unanswered
+            .insert(job.id, Sent { to, generation, is_running, due: out.timer(out.timing.retry()) });
         true
     }
 }

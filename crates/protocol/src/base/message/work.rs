@@ -40,6 +40,8 @@ pub struct Placed {
     /// Who has the file, if the sender passes the presolve on before it has that itself.
     pub file_at: Option<PeerId>,
     pub generation: u32,
+    /// It goes on at the sender, unless the receiver is still idle and takes it.
+    pub is_running: bool,
 }
 
 /// The answer to that.

@@ -173,14 +173,24 @@ impl Pool {
         !shares::is_tried(job, out) && self.holds(job.id)
     }
 
-    /// Ends the job's presolve here, and queues it.
-    pub fn release(&mut self, job: &mut Job, out: &mut Outbox) {
-        let id = job.id;
-        for slot in self.workers.iter_mut().filter(|slot| slot.job == id && slot.is_active()) {
-            if let Some((subtree, generation)) = slot.task.claim() {
-                slot.stop(Order::Abort, State::Dismissed, out);
-                self.queue.push(job, subtree, generation, out);
+    /// The worker that runs the job's presolve, with the generation of its claim.
+    fn presolver(&mut self, job: JobId) -> Option<(&mut Slot, u32)> {
+        self.workers.iter_mut().find_map(|slot| match slot.task {
+            Task::Presolve { generation, .. } if slot.job == job && slot.is_active() => {
+                Some((slot, generation))
             }
+            _ => None,
+        })
+    }
+
+    pub fn generation_of_presolve(&mut self, job: JobId) -> Option<u32> {
+        self.presolver(job).map(|(_, generation)| generation)
+    }
+
+    /// Ends the job's presolve here, since another peer has `taken` it with that generation.
+    pub fn release(&mut self, job: JobId, taken: u32, out: &mut Outbox) {
+        if let Some((slot, _)) = self.presolver(job).filter(|&(_, own)| own < taken) {
+            slot.stop(Order::Abort, State::Dismissed, out);
         }
     }
 
