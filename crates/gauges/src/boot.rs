@@ -32,6 +32,7 @@ pub struct Stats {
     pub nodes: u64,
     /// Peers of 0.2 do not count it.
     pub work: Option<u64>,
+    pub tasks: u64,
     pub ledger_bytes: u64,
     pub ledger_bytes_max: u64,
     pub steal_requests: u64,
@@ -44,6 +45,7 @@ impl Stats {
             busy_micros: self.busy_micros.saturating_sub(earlier.busy_micros),
             nodes: self.nodes.saturating_sub(earlier.nodes),
             work: self.work.map(|work| work.saturating_sub(earlier.work.unwrap_or(0))),
+            tasks: self.tasks.saturating_sub(earlier.tasks),
             steal_requests: self.steal_requests.saturating_sub(earlier.steal_requests),
             bytes_sent_across_sites: self
                 .bytes_sent_across_sites

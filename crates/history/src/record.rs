@@ -83,6 +83,9 @@ pub enum Event {
         /// What the solver counts for those nodes, without its efforts on the side.
         #[serde(default)]
         work: Option<u64>,
+        /// Those of its own presolves that have got their outputs, whoever ran them.
+        #[serde(default)]
+        tasks: u64,
         workers: usize,
     },
     /// Anything else worth reading, such as packet loss. It excuses nothing.

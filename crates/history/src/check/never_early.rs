@@ -29,13 +29,13 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
 pub fn earliest_proof(evidence: &Evidence, story: &Story) -> Seconds {
     let began = evidence.predecessor(story).unwrap_or(story).first_submitted();
     match story.file {
-        Ok(File::Synthetic { nodes: Some(nodes) }) => evidence.work.earliest_time_for(nodes, began),
+        Ok(File::Synthetic { nodes: Some(nodes), .. }) => evidence.work.earliest_time_for(nodes, began),
         _ => began,
     }
 }
 
 fn is_complete(story: &Story, told: &Told, earliest: Seconds) -> Result<(), String> {
-    let Ok(File::Synthetic { nodes: Some(nodes) }) = story.file else { return Ok(()) };
+    let Ok(File::Synthetic { nodes: Some(nodes), .. }) = story.file else { return Ok(()) };
     let counted = told.answer.nodes.unwrap_or(0);
     require!(counted == nodes, "it counts {counted} of the tree's {nodes} nodes");
     require!(earliest <= told.returned, "the fleet had not yet expanded {nodes} nodes");

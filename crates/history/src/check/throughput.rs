@@ -2,9 +2,10 @@
 //!
 //! Throughput is the work that the solver counts for the nodes, since one node of a graph may cost ten times another.
 //! But a crash must not make nodes dearer, so each counts for no more than nodes cost a control at that stage.
+//! In a paced presolve it is the tasks that their planner gets done. A graph's tasks are too few and too unlike to judge.
 
 use super::Evidence;
-use super::evidence::{Effort, File, SPREAD, Story, Timeline};
+use super::evidence::{Effort, File, SPREAD, Story, Timeline, Work};
 use super::findings::{Findings, quantile, require};
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
@@ -37,44 +38,60 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
     if !evidence.work.was_sampled() {
         return;
     }
-    let (timeline, all) = (&evidence.timeline, windows(evidence));
+    let [of_nodes, of_tasks] =
+        [&evidence.work, &evidence.tasks].map(|work| windows(work, &evidence.timeline));
     for story in evidence.jobs.values().filter(|story| !story.job.load) {
-        let Some((began, ended)) = busy_span(evidence, story) else { continue };
-        let (upsets, windows) = (crashes_and_restarts(timeline, began, ended), within(&all, began, ended));
+        let Some((mut began, ended)) = busy_span(evidence, story) else { continue };
+        if let (Ok(File::Synthetic { is_tiled: true, .. }), Some(planned)) =
+            (&story.file, evidence.tasks.end())
+        {
+            judge(story, &of_tasks, (began, ended.min(planned - SPREAD)), None, &evidence.timeline, findings);
+            began = planned;
+        }
         let in_control = evidence.control.as_deref().and_then(|control| busy_windows(control, story));
-        let median = in_control.as_ref().and_then(|windows| rate_at_quantile(windows, 0.5));
-        let standard = upsets.first().and_then(|&first| usual_rate(windows, first, median));
-        let Some((usual, holds_from)) = standard else { continue };
-        let control = in_control.as_deref().filter(|_| matches!(story.file, Ok(File::Graph(_))));
-        let windows =
-            &Vec::from_iter(windows.iter().map(|window| window.at_prices_of(control.unwrap_or(&[]))));
-        let has_its_time = |&start: &Seconds| {
-            start + LIMIT <= ended
-                && within(windows, start, start + LIMIT).iter().all(|window| window.rate.is_some())
-                && timeline.throughout(start, start + LIMIT, |fleet| fleet.cuts.is_empty())
-        };
-        for &upset in &upsets {
-            if let Some(seconds) = wait_after(upset, &upsets, windows, usual) {
-                let longest = &mut findings.verdict.throughput_recovery_seconds_max;
-                *longest = Some(longest.unwrap_or(0.0).max(seconds));
-            }
-            // A cut link only delays the deadline.
-            let heals = timeline.changes.iter().filter(|change| matches!(change.event, Event::Healed { .. }));
-            let first = upset.max(holds_from);
-            let mut starts =
-                [first].into_iter().chain(heals.map(|heal| heal.at).filter(|&heal| heal > first));
-            if let Some(start) = starts.find(has_its_time) {
-                findings.judge(
-                    &story.job.name,
-                    upset,
-                    has_recovered(windows, judged_span(timeline, start), usual),
-                );
-            } else if within(windows, first, first + LIMIT).iter().any(|window| window.is_good(usual)) {
-                findings.judge(&story.job.name, upset, Ok(()));
-            } else {
-                // The search was over before the deadline, or nobody was left, and then the restart is judged.
-                findings.excuse();
-            }
+        judge(story, &of_nodes, (began, ended), in_control, &evidence.timeline, findings);
+    }
+}
+
+fn judge(
+    story: &Story,
+    all: &[Window],
+    (began, ended): Span,
+    in_control: Option<Vec<Window>>,
+    timeline: &Timeline,
+    findings: &mut Findings,
+) {
+    let (upsets, windows) = (crashes_and_restarts(timeline, began, ended), within(all, began, ended));
+    let median = in_control.as_ref().and_then(|windows| rate_at_quantile(windows, 0.5));
+    let standard = upsets.first().and_then(|&first| usual_rate(windows, first, median));
+    let Some((usual, holds_from)) = standard else { return };
+    let control = in_control.as_deref().filter(|_| matches!(story.file, Ok(File::Graph(_))));
+    let windows = &Vec::from_iter(windows.iter().map(|window| window.at_prices_of(control.unwrap_or(&[]))));
+    let has_its_time = |&start: &Seconds| {
+        start + LIMIT <= ended
+            && within(windows, start, start + LIMIT).iter().all(|window| window.rate.is_some())
+            && timeline.throughout(start, start + LIMIT, |fleet| fleet.cuts.is_empty())
+    };
+    for &upset in &upsets {
+        if let Some(seconds) = wait_after(upset, &upsets, windows, usual) {
+            let longest = &mut findings.verdict.throughput_recovery_seconds_max;
+            *longest = Some(longest.unwrap_or(0.0).max(seconds));
+        }
+        // A cut link only delays the deadline.
+        let heals = timeline.changes.iter().filter(|change| matches!(change.event, Event::Healed { .. }));
+        let first = upset.max(holds_from);
+        let mut starts = [first].into_iter().chain(heals.map(|heal| heal.at).filter(|&heal| heal > first));
+        if let Some(start) = starts.find(has_its_time) {
+            findings.judge(
+                &story.job.name,
+                upset,
+                has_recovered(windows, judged_span(timeline, start), usual),
+            );
+        } else if within(windows, first, first + LIMIT).iter().any(|window| window.is_good(usual)) {
+            findings.judge(&story.job.name, upset, Ok(()));
+        } else {
+            // The search was over before the deadline, or nobody was left, and then the restart is judged.
+            findings.excuse();
         }
     }
 }
@@ -121,8 +138,8 @@ impl Window {
     }
 }
 
-fn windows(evidence: &Evidence) -> Vec<Window> {
-    let seconds = evidence.work.by_second(&evidence.timeline);
+fn windows(work: &Work, timeline: &Timeline) -> Vec<Window> {
+    let seconds = work.by_second(timeline);
     let mut nodes_so_far = 0.0;
     let window = |(start, seconds): (usize, &[Effort])| {
         let sum = |of: fn(&Effort) -> f64| seconds.iter().map(of).sum::<f64>();
@@ -180,7 +197,7 @@ fn usual_rate(windows: &[Window], first_upset: Seconds, in_control: Option<f64>)
 /// Of the same job in that run.
 fn busy_windows(run: &Evidence, story: &Story) -> Option<Vec<Window>> {
     let (from, to) = busy_span(run, run.jobs.get(story.job.name.as_str())?)?;
-    Some(within(&windows(run), from, to).to_vec())
+    Some(within(&windows(&run.work, &run.timeline), from, to).to_vec())
 }
 
 fn rate_at_quantile(windows: &[Window], share: f64) -> Option<f64> {

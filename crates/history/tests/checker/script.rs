@@ -169,11 +169,22 @@ impl Script {
                     _ => None,
                 });
                 let (nodes, work) = so_far.map(|(nodes, work)| (nodes + rates.0, work + rates.1)).unwrap();
-                let event = Event::Work { peer, nodes, work: Some(work), workers: 1 };
+                let event = Event::Work { peer, nodes, work: Some(work), tasks: 0, workers: 1 };
                 self.records.push(Record { at: self.now, event });
             }
         }
         self
+    }
+
+    /// All the nodes so far were tasks of a presolve.
+    pub fn as_tasks(&self) -> Self {
+        let mut script = self.clone();
+        for record in &mut script.records {
+            if let Event::Work { nodes, work, tasks, .. } = &mut record.event {
+                (*tasks, *work) = (std::mem::take(nodes), Some(0));
+            }
+        }
+        script
     }
 
     pub fn against(self, control: Self) -> Self {

@@ -99,6 +99,12 @@ pub fn work(boot: &Boot) -> impl Iterator<Item = Record> {
     let seconds = boot.stats.chunk_by(|one, other| one.0.floor() == other.0.floor());
     seconds.map(|second| second[0]).filter(|&(at, _)| at >= 0.0).map(|(at, stats)| Record {
         at,
-        event: Event::Work { peer: boot.peer, nodes: stats.nodes, work: stats.work, workers: stats.threads },
+        event: Event::Work {
+            peer: boot.peer,
+            nodes: stats.nodes,
+            work: stats.work,
+            tasks: stats.tasks,
+            workers: stats.threads,
+        },
     })
 }

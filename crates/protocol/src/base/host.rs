@@ -141,6 +141,9 @@ pub struct Stats {
     pub nodes: u64,
     /// Theirs, as the solver counts it.
     pub work: u64,
+    /// Those of this peer's presolves that have got their outputs, whoever ran them.
+    #[serde(default)]
+    pub tasks: u64,
     pub queued: usize,
     pub running_jobs: usize,
     /// The encoded size of the largest job's ledgers: now, and at its largest.

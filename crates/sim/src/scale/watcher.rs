@@ -161,6 +161,7 @@ impl<'a> Watcher<'a> {
             busy: read.busy,
             busy_micros: read.busy_micros,
             nodes: read.nodes,
+            tasks: read.tasks,
             ledger_bytes: read.ledger_bytes as u64,
             ledger_bytes_max: read.ledger_bytes_max as u64,
             steal_requests: read.steal_requests,

@@ -19,6 +19,8 @@ pub enum File {
     /// A tree that prunes has no known size.
     Synthetic {
         nodes: Option<u64>,
+        /// Its presolve is rounds of tasks.
+        is_tiled: bool,
     },
     Graph(Graph),
 }
@@ -40,7 +42,8 @@ impl File {
             let is_pruned =
                 value("prunes=").is_some_and(|percent| percent != "0") && has_planted_optimum(text);
             let nodes = number(value("nodes=").unwrap_or_default())?;
-            return Ok(Self::Synthetic { nodes: (!is_pruned).then_some(nodes) });
+            let is_tiled = value("tiles=").is_some_and(|tiles| tiles != "0");
+            return Ok(Self::Synthetic { nodes: (!is_pruned).then_some(nodes), is_tiled });
         }
         Graph::parse(text).map(Self::Graph)
     }

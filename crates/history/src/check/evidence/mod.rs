@@ -21,6 +21,7 @@ pub struct Evidence<'a> {
     pub jobs: BTreeMap<&'a str, Story<'a>>,
     pub timeline: Timeline<'a>,
     pub work: Work,
+    pub tasks: Work,
     /// When the closing reads began.
     pub last_reads: Option<Seconds>,
     /// When the history was closed, if it was.
@@ -75,9 +76,10 @@ impl<'a> Evidence<'a> {
         }
         let time_of = |event| records.iter().find(|record| record.event == event).map(|record| record.at);
         let (last_reads, end) = (time_of(Event::LastReads), time_of(Event::End));
-        let (timeline, work) = (Timeline::of(records), Work::of(records));
+        let (timeline, work, tasks) =
+            (Timeline::of(records), Work::of_nodes(records), Work::of_tasks(records));
         let control = control.map(|control| Box::new(Self::gather(control, None)));
-        Self { records, jobs, timeline, work, last_reads, end, control }
+        Self { records, jobs, timeline, work, tasks, last_reads, end, control }
     }
 
     /// The job that this one resumes.

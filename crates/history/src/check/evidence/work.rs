@@ -41,7 +41,16 @@ struct Sample {
 }
 
 impl Work {
-    pub fn of(records: &[Record]) -> Self {
+    pub fn of_nodes(records: &[Record]) -> Self {
+        Self::of(records, false)
+    }
+
+    /// Each task counts as a node.
+    pub fn of_tasks(records: &[Record]) -> Self {
+        Self::of(records, true)
+    }
+
+    fn of(records: &[Record], counts_tasks: bool) -> Self {
         // Peers of 0.2 count only nodes, and the two measures do not mix.
         let counts_work =
             !records.iter().any(|record| matches!(record.event, Event::Work { work: None, .. }));
@@ -65,8 +74,9 @@ impl Work {
                         peers.iter().filter_map(|&peer| Some(since(latest.remove(&peer)?, peer, at))),
                     );
                 }
-                Event::Work { peer, nodes, work, workers } => {
-                    let work = work.filter(|_| counts_work).unwrap_or(nodes);
+                Event::Work { peer, nodes, work, tasks, workers } => {
+                    let nodes = if counts_tasks { tasks } else { nodes };
+                    let work = work.filter(|_| counts_work && !counts_tasks).unwrap_or(nodes);
                     let Some(last) = latest.get_mut(&peer) else { continue };
                     let new_nodes = Some(nodes.saturating_sub(last.nodes));
                     stretches.push(Stretch {
@@ -87,6 +97,15 @@ impl Work {
 
     pub fn was_sampled(&self) -> bool {
         self.stretches.iter().any(|stretch| stretch.nodes.is_some())
+    }
+
+    /// When the last sample with any nodes was taken.
+    pub fn end(&self) -> Option<Seconds> {
+        self.stretches
+            .iter()
+            .filter(|stretch| stretch.nodes > Some(0))
+            .map(|stretch| stretch.to)
+            .reduce(f64::max)
     }
 
     /// A time before which the fleet cannot have expanded so many nodes since `start`: infinite if it never did.

@@ -113,6 +113,7 @@ impl Dispatch {
     pub fn close(&mut self, name: Name, author: Option<PeerId>, out: &mut Outbox) -> bool {
         let Some(open) = self.open.remove(&name) else { return false };
         self.waiting.remove(&open.serial);
+        out.stats.tasks += u64::from(author.is_some());
         for holder in open.holders {
             let Some(helper) = self.helpers.get_mut(&holder) else { continue };
             match helper.held.remove(&name) {
