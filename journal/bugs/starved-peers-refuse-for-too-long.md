@@ -10,7 +10,6 @@ With assertions on, `thin-links` with seed 522992089 refused for 22 s after its 
 [900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.
 
 In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
-Starved peers may also [found a fleet with too few keepers](a-founding-leaves-out-stalled-peers.md), so that six deaths among 30, just afterwards, cost it.
 
 **Cause.** Five causes made this far worse, and are mended: [a grace that began again](a-stall-began-the-grace-again.md), [the threads of a hung disk](a-hung-disk-took-every-thread.md), [retries that made more jobs](retries-without-a-ticket-fed-the-load.md),
 [questions that were repeated too soon](repeated-questions-kept-a-fleet-behind.md), and [keepers that were changed twice](a-returning-site-changed-its-keepers-twice.md).
@@ -24,7 +23,8 @@ A change of keepers takes [12 s of grace](majority-returns-into-a-loss.md) and t
 
 **Test.** `it_does_so_within_15_seconds` in `sim/src/tests/starved.rs`, which is expected to fail, on one of 20 draws at least. The one before it demands that the change does come.
 The one after it counts **rounds**, in each of which every peer has run once. Beyond the 15 s the change may take ten, one for each message in its chain. It takes none with stalls of up to 0.1 s, up to 2 with 0.6 s, and 2 to 8 with 2.6 s.
-On 30 other sets of draws, one scene of the 600 took 11, so the test fails with `GRIDWISE_TEST_DRAWS=7`. A guess is a round of probes that timed out and was repeated.
+On 30 other sets of draws, one scene of the 600 took 11, with `GRIDWISE_TEST_DRAWS=7`. We guessed at a repeated round of probes. But its log was full of detours: gateways that stood still were taken for a dead link, so each message waited for a third peer to run.
+Probes and handovers now also go straight. Handovers alone did not help. And plain copies ended the detour round a link that was down one way, so they go as parcels, which do not count as hearing a site.
 
 **Tried.** A link that holds back the copies of a message until the first is acknowledged. The last client still waited over 15 s in 6 of 38 blackouts, and in 2 of 6 beside a build without it, which did in 3 of 7.
 That is too little for what it risks: a probe would wait behind a lost packet or a dead connection.

@@ -404,7 +404,10 @@ impl Peer {
     fn receive_envelope(&mut self, envelope: Option<Envelope>) {
         match envelope {
             Some(Envelope { from, body }) if from.site < self.out.config().sites && from != self.out.me() => {
-                self.overlay.detours.on_message(from.site, &self.out);
+                // A site that does not hear this one still sends some parcels straight.
+                if !matches!(body, Body::Forward(_)) {
+                    self.overlay.detours.on_message(from.site, &self.out);
+                }
                 // These pass between peers that have no link, and would keep alive one that an end has given up.
                 if !matches!(body, Body::Change(_)) {
                     self.overlay.heard_from(from, &self.out);

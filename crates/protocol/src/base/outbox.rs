@@ -247,7 +247,12 @@ impl Outbox {
         }
         let parcel =
             Body::Forward(Parcel { to: vec![to], lane: body.lane(), message: message.to_vec().into() });
-        self.post_straight(via, &parcel, &self.encode(&parcel));
+        let message = self.encode(&parcel);
+        self.post_straight(via, &parcel, &message);
+        // A gateway that stands still looks like a dead link. A change of keepers must not wait for a third site's too.
+        if matches!(body, Body::Change(_) | Body::Canvass(_) | Body::Canvassed(_)) && !body.is_occasional() {
+            self.post_straight(to, &parcel, &message);
+        }
     }
 
     fn post_straight(&mut self, to: PeerId, body: &Body, message: &Bytes) {
