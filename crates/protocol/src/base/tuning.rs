@@ -153,6 +153,7 @@ in_beats! {
     /// The least wait before a handover asks again: a round trip and a sync.
     handover_retry = 1 / 5;
     /// A seal that rests on restarted disks waits this long for the other keepers, which may boot a little later.
+    /// So does a founding for candidates that nobody can replace. A request and `slow_quorum` outlast it.
     stragglers = 5;
     /// A handover that has come no further for this long begins again.
     stalled_handover = 15 / 2;
@@ -297,7 +298,8 @@ pub const LOST_KEPT_PER_SITE: usize = 8;
 pub const MEMBERS_PER_TURN: usize = 64;
 /// But of no member more often than once in this many beats.
 pub const FEWEST_TURNS: usize = 10;
-/// An arrival or a death is told in this many beats running, since one may be lost.
+/// An arrival or a death is told in this many beats running, since one may be lost. So a site with more members than a
+/// turn lists them for the other sites only once in so many.
 pub const ROSTER_NEWS_REPEATS: u8 = 3;
 /// One answer is enough, and each probe costs a handshake, so a peer begins with few.
 pub const FIRST_PROBES: usize = 2;
@@ -360,6 +362,8 @@ pub const PASS_WINDOW: usize = 3 * PASS_PAGE;
 pub const GOSSIP_TO_PARENTS: (usize, u32) = (40_000, 1);
 /// The same between sites: a third of a Mbit/s.
 pub const GOSSIP_ABROAD: (usize, u32) = (40_000, 2);
+/// Between large sites one in so many is whole. That repairs a loss before the next site's turn to rescue has come.
+pub const WHOLE_LEDGER_EVERY: u32 = 4;
 /// That rest ends once a search has only this share of the holders that it had. One site of three that runs dry is enough.
 pub const SHRUNKEN_SEARCH: f64 = 0.75;
 /// A gateway has many children, so each gets less. The rest stays within half a lease.

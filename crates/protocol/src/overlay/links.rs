@@ -13,7 +13,8 @@ use super::{Detector, Roster, Seeds};
 use crate::base::message::{Attachment, Beat, Body, Digests, Pong};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    FLAT_SITE, FRONT_ABROAD, GATEWAYS, MOST_ATTACHED, MOST_UNFIT_PROBED, SMALL_FLEET, WHOLE_ROSTER_EVERY,
+    FLAT_SITE, FRONT_ABROAD, GATEWAYS, MEMBERS_PER_TURN, MOST_ATTACHED, MOST_UNFIT_PROBED,
+    ROSTER_NEWS_REPEATS, SMALL_FLEET, WHOLE_ROSTER_EVERY,
 };
 use crate::{PeerId, Site, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -442,6 +443,7 @@ impl Overlay {
         let theirs = self.attached.get(&peer).map_or(Attachment::None, |link| link.attachment);
         let is_primary = self.attachment_to(peer).max(theirs) == Attachment::Primary;
         let (is_child, is_parent) = (theirs == Attachment::Primary, self.is_parent(peer, out));
+        let is_long = self.usable(out.me().site).len() > MEMBERS_PER_TURN;
         match (out.is_abroad(peer), self.is_below_gateways(out)) {
             (true, _) if !is_primary => Extent::Me,
             // It takes this peer for a gateway, and need only learn better.
@@ -450,6 +452,9 @@ impl Overlay {
             (false, true) if is_parent => Extent::Family,
             (false, true) => Extent::Me,
             (_, false) if is_primary && whole => Extent::Fleet,
+            (true, false) if is_long && !self.beats.is_multiple_of(ROSTER_NEWS_REPEATS.into()) => {
+                Extent::Fronts
+            }
             (true, false) => Extent::Site,
             (false, false) if is_child => Extent::SiteAndFronts,
             (false, false) if is_parent && !self.attached.is_empty() => Extent::Site,

@@ -3,7 +3,8 @@
 //! News goes up: a peer sends its parents what it and its children have added, merged into one trie. The first
 //! gateways exchange whole ledgers, and whole ledgers come back down as far as the relays. A collapsed ledger is
 //! little more than its workers' current paths, so sending it whole costs about as much as a difference would, and
-//! repairs every loss. Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
+//! repairs every loss. Large sites mostly send each other only their own news, since each hears the rest at first hand.
+//! Leaves get [excerpts](super::excerpts). Solutions wait for none of this: they are flooded.
 
 use super::excerpts;
 use crate::base::holder::WireLease;
@@ -11,6 +12,7 @@ use crate::base::message::{Body, JobGossip, PartGossip, PartId, Scope, Totals};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     GOSSIP_ABROAD, GOSSIP_TO_CHILDREN, GOSSIP_TO_LEAVES, GOSSIP_TO_PARENTS, SHRUNKEN_SEARCH,
+    WHOLE_LEDGER_EVERY,
 };
 use crate::overlay::{Audience, Overlay};
 use crate::truth::{Job, Jobs, Search};
@@ -34,6 +36,8 @@ struct Cadence {
     /// How many peers held work when it was last sent abroad, and when they are next counted.
     holders: usize,
     next_count: Time,
+    /// Counts what goes abroad, and begins again with each whole ledger.
+    crossings: u32,
 }
 
 impl Cadence {
@@ -92,6 +96,7 @@ impl Gossip {
         out: &mut Outbox,
     ) {
         let (running, mut batch, mut peers) = (jobs.running().count(), Vec::new(), None);
+        let is_first = overlay.place() == 0;
         jobs.for_each_running(|job| {
             let cadence = self.0.entry(job.id).or_default();
             if audience == Audience::Abroad {
@@ -105,19 +110,29 @@ impl Gossip {
             }
             let hurry = std::mem::take(hurry);
             if peers.get_or_insert_with(|| overlay.audience(audience, out)).is_empty() {
-                // With no parents, news would pile up for ever.
-                job.plans.search_mut().filter(|_| audience == Audience::Parents).map(Search::take_news);
+                // With nobody to tell, news would pile up for ever.
+                if audience == Audience::Abroad {
+                    job.plans.search_mut().filter(|_| is_first).map(Search::take_news);
+                    cadence.crossings = 0;
+                }
                 return;
             }
-            let gossip = JobGossip { hurry, ..compose(job, audience, overlay, out) };
+            let news =
+                (is_first && audience == Audience::Abroad).then(|| take_news(job, Scope::Excerpt, out));
+            let news =
+                news.filter(|_| cadence.crossings > 0 && overlay.has_relays(out) && job.search().is_some());
+            // It rests as long as the whole would, or it would only go more often.
+            let shares = if news.is_some() { out.config().sites_in_use().count() } else { 1 };
+            let gossip = JobGossip { hurry, ..news.unwrap_or_else(|| compose(job, audience, overlay, out)) };
             let (per_beat, longest) = budget(audience);
-            let beats = (gossip.size() * running) as f64 / per_beat as f64;
+            let beats = (gossip.size() * running * shares) as f64 / per_beat as f64;
             if gossip.size() > 0 {
                 *rested =
                     out.now() + out.timing.beat.mul_f64(beats.min(longest.into())).max(out.timing.moment());
                 batch.push(gossip);
             }
             if audience == Audience::Abroad {
+                cadence.crossings = (cadence.crossings + 1) % WHOLE_LEDGER_EVERY;
                 (cadence.holders, cadence.next_count) =
                     (job.holders(out), out.now() + out.timing.gossip_slack());
             }

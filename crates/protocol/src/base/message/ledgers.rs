@@ -40,7 +40,7 @@ pub enum Scope {
     Whole,
     /// From a leaf: its few paths, and its claims.
     Paths,
-    /// The answer to that.
+    /// The answer to that, or one site's news for the others.
     Excerpt,
     /// To leaves: the parts' roots, and a sample of the claims.
     Sample(Totals),
