@@ -115,12 +115,12 @@ impl Requests {
                 }
                 Handled::Unheard(job) => {
                     let refusal = unheard.advance(job, &mut at);
-                    if !at.out.is_due(*deadline + at.answers.keepers.pace.grace(at.out)) {
+                    if !at.out.is_due(*deadline + at.answers.grace(at.out)) {
                         return true;
                     }
                     refusal
                 }
-                _ if !at.out.is_due(*deadline + at.answers.keepers.pace.grace(at.out)) => return true,
+                _ if !at.out.is_due(*deadline + at.answers.grace(at.out)) => return true,
                 Handled::NotYet(refusal) => refusal,
                 Handled::NoQuorum(founding) => at.answers.no_quorum(founding, at.overlay, at.out),
             };

@@ -60,6 +60,13 @@ impl Founders {
         };
     }
 
+    /// Whether a round is waiting for those that have missed a probe.
+    pub fn await_stragglers(&self, out: &Outbox) -> bool {
+        self.round.as_ref().is_some_and(|round| {
+            (out.timing.probe()..=out.timing.stragglers()).contains(&out.since(round.started()))
+        })
+    }
+
     /// The first epoch. If an operator has said that the fleet `is_new`, nobody who is silent is waited for.
     pub fn choose(
         &mut self,
@@ -133,10 +140,10 @@ impl Founders {
 
 /// The best candidates of each site that have answered.
 fn seat(round: &Attendance, overlay: &Overlay, out: &Outbox) -> Epoch {
-    let (present, wanted) = (round.present(overlay), candidates(SURVIVORS_PER_SITE, overlay, out));
-    let able = Vec::from_iter(wanted.iter().filter_map(|&peer| present.iter().find(|one| one.peer == peer)));
+    let (mut able, wanted) = (round.present(overlay), candidates(SURVIVORS_PER_SITE, overlay, out));
+    able.sort_by_key(|one| (one.peer.site, wanted.iter().take_while(|&&peer| peer != one.peer).count()));
     let sites = able.chunk_by(|one, next| one.peer.site == next.peer.site);
-    Epoch::first(sites.flat_map(|site| site.iter().take(KEEPERS_PER_SITE)).map(|&&one| one).collect())
+    Epoch::first(sites.flat_map(|site| site.iter().take(KEEPERS_PER_SITE)).copied().collect())
 }
 
 /// Also asks the spares, once a candidate is late.
@@ -149,8 +156,7 @@ fn has_heard_enough(round: &mut Attendance, is_new: bool, overlay: &mut Overlay,
     round.ask_too(candidates(SURVIVORS_PER_SITE, overlay, out).into_iter().filter(has_a_seat), overlay, out);
     let detector = overlay.detector(out);
     let needed = overlay.roster.all().filter(|one| has_a_seat(&one.peer) && detector.is_alive(one));
-    // One that only this peer cannot reach stays alive for ever.
-    let patience = if is_new { out.timing.probe() } else { out.timing.fresh() };
+    let patience = if is_new { out.timing.probe() } else { out.timing.stragglers() };
     let last_asked = needed.filter_map(|one| round.awaited_since(one.peer, overlay)).max();
     last_asked.is_none_or(|since| out.is_due(since + patience))
 }

@@ -182,6 +182,15 @@ impl Answers {
         self.keepers.epochs().installed().next().is_some()
     }
 
+    /// How long a request may wait beyond its deadline.
+    pub fn grace(&self, out: &Outbox) -> std::time::Duration {
+        if self.founders.await_stragglers(out) {
+            out.timing.slow_quorum()
+        } else {
+            self.keepers.pace.grace(out)
+        }
+    }
+
     /// For a request that has waited in vain for the keepers of this founding, or of all.
     pub fn no_quorum(&self, founding: Option<Founding>, overlay: &Overlay, out: &Outbox) -> Reply {
         let epochs = self.keepers.epochs();

@@ -185,9 +185,9 @@ fn a_site_with_no_spare_does_not_wait_long_for_one_that_is_dead_or_out_of_the_fo
             false => fleet.world.network.partition(cut, Duration::MAX),
         }
         let began = fleet.world.now();
-        refusal(&mut fleet, asked);
+        assert_eq!(refusal(&mut fleet, asked), None);
         assert_eq!(founders(&mut fleet, asked), 8);
-        assert!(fleet.world.now() < began + Duration::from_secs(8));
+        assert!(fleet.world.now() < began + Duration::from_secs(6));
     }
 }
 

@@ -193,13 +193,16 @@ fn presolves_that_fit_alone_end_though_idle_files_are_freed_at_each_shortage() {
         fleet.world.boot(0);
         let jobs = Vec::from_iter((0..count).map(|it| fleet.add(it, Needs { to_read: 6, to_work: 15 })));
         // They are 80 s of work.
-        for _ in 0..130 {
+        let mut shortages = 0;
+        for _ in 0..150 {
             fleet.wait(1.0);
             if fleet.world.machines[0].process.as_ref().unwrap().workers() > 1 {
                 fleet.world.tell(0, Event::ShortOfMemory { requests, cursors: false });
+                shortages += 1;
             }
         }
-        println!("{:?}", jobs.iter().map(|&job| fleet.answer_for(job).elapsed).max());
         fleet.assert_proved_within(0.0, &jobs);
+        // Two in each 30 s.
+        assert!(shortages <= 12, "{shortages} shortages");
     }
 }

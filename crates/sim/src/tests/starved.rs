@@ -185,19 +185,21 @@ fn so_it_does_whenever_they_are_lost() {
 }
 
 /// A new fleet is asked for its first ticket while so many candidates of each site stand still. They run again once
-/// the job is taken or a ticket refused. Just after the job, two keepers of each site die.
+/// the job is taken, or after 3.5 s if spares are short. Just after the job, two keepers of each site die.
 fn deaths_after_a_founding(per_site: usize, stalling: usize) {
     let mut fleet = fleet(per_site);
     let sites = Vec::from_iter(fleet.ranked.chunks(per_site).map(<[usize]>::to_vec));
     let stalled = Vec::from_iter(sites.iter().flat_map(|site| &site[5 - stalling..5]).copied());
     stalled.iter().for_each(|&machine| fleet.world.pause(machine));
-    let asked = sites[0][if per_site > 5 { per_site - 1 } else { 0 }];
+    let asked = sites[0][if per_site > 5 { per_site - 1 } else { 2 }];
+    if per_site - stalling < 5 {
+        fleet.world.tell(asked, protocol::Event::Request(1, Request::Ticket));
+        fleet.wait(3.5);
+        stalled.iter().for_each(|&machine| fleet.world.resume(machine));
+    }
     let ticket = (0..5).find_map(|_| match fleet.ask(asked, Request::Ticket) {
         Reply::Ticket(ticket) => Some(ticket),
-        _ => {
-            stalled.iter().for_each(|&machine| fleet.world.resume(machine));
-            None
-        }
+        _ => None,
     });
     let job = fleet.submit_with(ticket.expect("no fleet was founded"), asked, 0..1)[0];
     let began = fleet.world.now();
