@@ -42,9 +42,9 @@ Mean seconds for 40 maps, and the worst of 12 seeds. Presolves scale perfectly h
 Moving first the one that loses least gained nothing. Going by claims alone, without the roster's word, changed the means by 0.5 s at most.
 Two that have shared a machine for over 3 s with no draft still stay together: a real LP gains too little from four more threads to repay a fresh start.
 
-**Two machines can still move a job each to one idle machine at the same moment,** since neither asks first. One then moves again, and both lose a draft's worth.
-With `GRIDWISE_TEST_DRAWS=6`, one of eight sets tried, `a_quarter_takes_little_longer_…` so takes 47.2 s on three machines, and its limit is 47.
-We first blamed the new rule, but holding it to a job's first 3 s changed nothing. A mover should go on until its place is confirmed.
+**Two machines could move a job each to one idle machine at the same moment,** since neither asked first. One then moved again, and both lost a draft's worth.
+With `GRIDWISE_TEST_DRAWS=6`, one of eight sets tried, `a_quarter_takes_little_longer_…` so took 47.2 s on three machines, and its limit is 47.
+We first blamed the new rule, but holding it to a job's first 3 s changed nothing. A mover now goes on until it is taken, and a machine that has a presolve by then does not take it. The three seeds then took 43.6, 45.2 and 44.1 s.
 
 ## A small job among large ones
 

@@ -13,7 +13,7 @@ Class 5. Fixed.
 **Fix.** One rule decides every turn. A line owes the time that it has had, pays it off at the rate of its weight, and the line that would be clear first goes next (`schedule/pool/turns.rs`).
 Each priority has its own lines (`lines.rs`). A job that keeps threads stands in line for one more, with the weight that it has left. The job above now has about 90% on one, two or four threads.
 
-**Test.** In `crates/sim/src/tests/turns.rs`: `a_light_batch_shuts_no_heavy_job_out_of_a_small_peer`, `jobs_that_are_not_new_share_any_number_of_threads_by_weight`,
+**Test.** In `crates/sim/src/tests/shares.rs`: `a_light_batch_shuts_no_heavy_job_out_of_a_small_peer`, `jobs_that_are_not_new_share_any_number_of_threads_by_weight`,
 `a_light_batch_leaves_most_of_the_peer_to_a_heavy_job` and `a_heavy_job_has_its_share_from_the_middle_of_a_batch_of_smaller_files`.
 
 **Cost.** Priority counts at most 64 to 1, so that all jobs get on, and 8 to 1 against a job that has only just come, which may be easy. So a stream of light jobs can take about half of a thread.

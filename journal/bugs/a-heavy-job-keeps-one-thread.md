@@ -8,6 +8,6 @@ Class 5. Fixed.
 
 **Fix.** A job keeps the whole threads that its weight is due, and only the rest go by turns (`schedule/pool/turns.rs`). Their time counts for no line, or new jobs would shut the light ones out.
 
-**Test.** `a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads`, in `crates/sim/src/tests/turns.rs`.
+**Test.** `a_heavy_job_has_its_share_of_a_peer_with_more_jobs_than_threads`, in `crates/sim/src/tests/shares.rs`.
 
 **Cost.** None. What is left of its share [goes by turns](a-heavy-job-gets-half-of-a-small-peer.md).

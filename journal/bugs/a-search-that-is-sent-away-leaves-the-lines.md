@@ -10,7 +10,7 @@ So it could never be a guest again. It waited behind all the others for a room, 
 **Fix.** A search that is closed within its first slice keeps its places in the lines, and so is invited again in its turn. Once it is open its work is queued at once (`welcome_back` in `schedule/pool/rooms.rs`).
 The job above now takes under a second. Thirty jobs of 1 s with such plans took 54 s, and now take 34, as they do with memory to spare.
 
-**Test.** `an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms`, in `crates/sim/src/tests/turns.rs`.
+**Test.** `an_easy_search_that_is_sent_away_does_not_wait_for_a_round_of_rooms`, in `crates/sim/src/tests/rooms.rs`.
 
 **Cost.** A hard job may be parsed and opened a few more times in its first second. If another peer has rescued its work meanwhile, both search it until their claims meet.
 A search that has had more than a slice still waits for a room, as does one that is resumed. Rooms go in the order of waiting, so whatever its priority it may wait for a turn of each job before it.

@@ -13,7 +13,7 @@ With 1G, 75 of 199 were unfinished when the stream ended. In the simulator a lik
 **Fix.** The line of the least served serves all new jobs alike, so it now has the weight of all those of its head's priority, up to its full share (`schedule/pool/turns.rs`). And a job that makes its plan within its first turn keeps its place there (`lines.rs`).
 On the real peer, nine in ten now take 0.3 s, where that was 9 to 45 s, and 192 to 197 of 199 are done when the stream ends.
 
-**Test.** `a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows`, in `crates/sim/src/tests/turns.rs`.
+**Test.** `a_stream_that_outruns_its_share_finishes_as_many_jobs_as_that_allows`, in `crates/sim/src/tests/shares.rs`.
 
 **Cost.** A heavy job gives up more to a backlog of light new ones: one of priority 3 has about half of a thread beside eight at 0, which is its share by weight, and a third beside any number.
 A stream that needs more than that still piles up. A job that outlasts its first turn then waits for the stream to slacken, or for the older new jobs to have had their head starts: the slowest of the 199 took 11 to 39 s.

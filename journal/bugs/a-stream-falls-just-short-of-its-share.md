@@ -8,6 +8,6 @@ Class 5. Fixed.
 
 **Fix.** The lines are gone, for [one fair queue](../fair-queue.md). The cause in them was never traced.
 
-**Test.** `so_does_every_such_stream`, in `sim/src/tests/turns.rs`. Its stream has an owner of its own, and so now has a user's share.
+**Test.** `so_does_every_such_stream`, in `sim/src/tests/shares.rs`. Its stream has an owner of its own, and so now has a user's share.
 
 **Cost.** None.

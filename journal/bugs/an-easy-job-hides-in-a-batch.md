@@ -10,7 +10,7 @@ Even its first step waits for n / t steps of others. A guess by size or by age o
 
 **Fix.** None. The jobs that no guess favours have over half of the time, so the wait is within a few times the least that can be promised, where memory allows. A higher priority takes the job out of the batch, and another user's job is never in it.
 
-**Test.** `an_easy_job_that_hides_in_a_batch_does_not_wait_for_its_head_starts`, in `crates/sim/src/tests/turns.rs`, holds it to that bound. Its demand for 3 s is expected to fail.
+**Test.** `an_easy_job_that_hides_in_a_batch_does_not_wait_for_its_head_starts`, in `crates/sim/src/tests/easy_jobs.rs`, holds it to that bound. Its demand for 3 s is expected to fail.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ On one draw in eight the room's tenant was the batch's last job, which has the l
 
 **Fix.** A job on trial has as large a share of the threads as any (`pool/scheduler.rs`).
 
-**Test.** `so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short`, in `sim/src/tests/turns.rs`, with its limit unchanged.
+**Test.** `so_it_does_on_any_draws_if_it_comes_as_memory_first_runs_short`, in `sim/src/tests/rooms.rs`, with its limit unchanged.
 
 **Cost.** While jobs are being tried, a tenant of a high priority may get only half of the threads.
 

@@ -8,6 +8,6 @@ Class 5. Fixed.
 
 **Fix.** Where a heavier job waits, such a turn is shorter by the ratio of their weights (`pool/rooms.rs`). It still grows without end, so its challenger does finish.
 
-**Test.** `a_heavy_job_does_not_wait_out_the_grown_turns_of_light_ones`, in `crates/sim/src/tests/turns.rs`.
+**Test.** `a_heavy_job_does_not_wait_out_the_grown_turns_of_light_ones`, in `crates/sim/src/tests/rooms.rs`.
 
 **Cost.** The light job's challenger begins again. A job of the same priority still waits as before.

@@ -9,7 +9,7 @@ Class 4. Fixed.
 **Fix.** Those walks are now one **sweep**, which is followed by a rest in proportion to the jobs (`base/sweeps.rs`). Messages, votes and writes are dealt with at once, and only for the job that they concern.
 Three peers with a core each take 990 jobs in 3 s, and their protocol threads then use a tenth of a core.
 
-**Test.** `a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch`, in `crates/sim/src/tests/turns.rs`, counts the jobs that are walked.
+**Test.** `a_peers_own_work_on_a_batch_grows_no_faster_than_the_batch`, in `crates/sim/src/tests/batches.rs`, counts the jobs that are walked.
 `a_batch_of_hundreds_is_not_refused_for_want_of_a_quorum`, in `crates/cli/tests/end_to_end/limits.rs`, has real peers.
 
 **Cost.** Nothing below 64 running jobs. With 1,000, a thief or a timer may wait 40 ms, and a free thread 5 ms.

@@ -8,7 +8,7 @@ Class 4. Fixed.
 
 **Fix.** A user who has fewer than 40 unfinished jobs, which is a quarter's files, is let in all the same (`has_room_to_run` in `protocol/src/changes.rs`).
 
-**Test.** `one_users_batch_keeps_no_other_user_out` in `sim/src/tests/turns.rs`.
+**Test.** `one_users_batch_keeps_no_other_user_out` in `sim/src/tests/batches.rs`.
 
 **Cost.** A fleet may run 40 more jobs for each of its users.
 

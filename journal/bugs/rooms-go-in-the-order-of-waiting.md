@@ -20,6 +20,6 @@ Priority makes a job's turn longer, but does not bring it sooner. The waits in t
 
 **Fix.** Rooms go by [the same shares and queue](../fair-queue.md#memory) as threads, so an urgent job has the next that comes free.
 
-**Test.** `an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms` and `users_share_a_peer_equally_and_their_jobs_by_priority_whether_or_not_all_fit`, in `crates/sim/src/tests/turns.rs`. The table's runs were not repeated.
+**Test.** `an_urgent_job_that_is_resumed_does_not_wait_for_a_round_of_rooms` and `users_share_a_peer_equally_and_their_jobs_by_priority_whether_or_not_all_fit`, in `crates/sim/src/tests/rooms.rs` and `shares.rs`. The table's runs were not repeated.
 
 **Cost.** It still waits for the end of one turn of 30 s.

@@ -8,7 +8,7 @@ Class 5. Fixed.
 
 **Fix.** In [the fair queue](../fair-queue.md) a debt is a job's own, so none pays for another.
 
-**Test.** `the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch`, in `sim/src/tests/turns.rs`.
+**Test.** `the_smallest_job_does_not_pay_for_the_first_turn_of_its_batch`, in `sim/src/tests/easy_jobs.rs`.
 
 **Cost.** None.
 

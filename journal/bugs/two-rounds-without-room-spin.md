@@ -8,7 +8,7 @@ Class 4. Fixed.
 
 **Fix.** A round that waits for room stays chosen (`pool/scheduler.rs`).
 
-**Test.** `a_peer_with_no_room_for_either_of_two_rounds_does_not_spin`, in `crates/sim/src/tests/turns.rs`.
+**Test.** `a_peer_with_no_room_for_either_of_two_rounds_does_not_spin`, in `crates/sim/src/tests/rooms.rs`.
 
 **Cost.** The peer helps with no other round meanwhile.
 
