@@ -139,16 +139,16 @@ fn mark(Mark { cost, end, .. }: Mark) -> String {
     end.map_or(format!("({cost})"), |end| format!("({cost}, {end:?})"))
 }
 
-fn summary(summary: &Summary) -> String {
-    let draft = summary.plan.map(|offer| offer.is_draft());
+fn summary(Summary { state, .. }: &Summary) -> String {
+    let draft = state.plan.map(|offer| offer.is_draft());
     let has = [
-        (summary.has_file, "file"),
+        (state.has_file, "file"),
         (draft == Some(true), "draft"),
         (draft == Some(false), "plan"),
-        (summary.settled, "settled"),
+        (state.settled, "settled"),
     ];
     let has = has.into_iter().filter(|&(has, _)| has).map(|(_, what)| what.to_string());
-    has.chain(summary.ended.map(mark)).collect::<Vec<_>>().join(", ")
+    has.chain(state.ended.map(mark)).collect::<Vec<_>>().join(", ")
 }
 
 fn gossip(gossip: &JobGossip) -> String {

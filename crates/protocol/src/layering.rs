@@ -47,7 +47,10 @@ fn imports_go_only_downward() {
 #[test]
 fn every_timer_and_constant_is_in_the_table() {
     let faults: Vec<_> = protocol().sources.iter().flat_map(stray_constants).collect();
-    assert!(faults.is_empty(), "move these to base/tuning.rs, each with its reason: {faults:#?}");
+    assert!(
+        faults.is_empty(),
+        "move these to base/timing.rs or tuning.rs, each with its reason: {faults:#?}"
+    );
 }
 
 #[test]

@@ -51,8 +51,9 @@ pub use base::outcome::Outcome;
 pub use base::record::{Key, OtherFormat, check_format, is_intact};
 pub use base::spec::{BlobId, JobOptions, Lineage, Needs, Spec, Ticket};
 pub use base::task::{Ending, Line, Means, Order, Progress, ProofPiece, Report, Task, Warm};
+pub use base::timing::Timing;
 pub use base::tuning::{
-    MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MAX_PACKED_BYTES, MOST_TEXT_BYTES, MOST_WAITING_REQUESTS, Timing,
+    MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MAX_PACKED_BYTES, MOST_TEXT_BYTES, MOST_WAITING_REQUESTS,
 };
 pub use base::units::{Bytes, Mib, RequestId, Time, WorkerId, WriteId};
 pub use base::verdict::{Status, Verified};

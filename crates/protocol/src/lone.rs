@@ -8,8 +8,8 @@ use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Verdict;
 use crate::truth::{Alone, Job, Search, job_view};
 use crate::{
-    Acknowledged, BlobId, Bytes, Config, Digest, Effect, Event, Founding, JobId, JobOptions, JobView, Key,
-    Loader, Needs, Note, Peer, PeerId, Report, Spec, Ticket, Time, Timing,
+    Acknowledged, BlobId, Bytes, Config, Digest, Effect, Event, JobId, JobOptions, JobView, Key, Loader,
+    Needs, Note, Peer, Report, Spec, Time,
 };
 use search::{Cost, Failure, Instance, Ledger, Plan, Solution, Trie};
 use std::sync::Arc;
@@ -107,24 +107,8 @@ impl Lone {
     ) -> Result<Self, Failure> {
         let decode = |bytes| disk_format::decode(bytes).ok_or(Failure("the checkpoint is damaged".into()));
         let (verdict, progress): Checkpoint = checkpoint.map(decode).transpose()?.unwrap_or_default();
-        let config = Config {
-            me: PeerId { site: 0, address: ([127, 0, 0, 1], 0).into() },
-            incarnation: seed,
-            sites: 1,
-            retired: Vec::new(),
-            threads,
-            memory: u16::MAX.into(),
-            api_port: None,
-            join: Vec::new(),
-            timing: Timing::default(),
-            owner_of: |_| None,
-            run_task: instance.runner(),
-        };
-        let spec = Spec {
-            ticket: Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() },
-            options: JobOptions { gap_ppm, ..JobOptions::default() },
-            file: BlobId::of(&[]),
-        };
+        let config = Config { threads, run_task: instance.runner(), ..Config::alone(seed) };
+        let spec = Spec { options: JobOptions { gap_ppm, ..JobOptions::default() }, ..Spec::blank(0) };
         let (mut peer, id) = (Peer::boot(config, Time::ZERO, Vec::new()), spec.id());
         let Peer { jobs, out, requests, .. } = &mut peer;
         let job = jobs.learn(spec, out).expect("its spec is valid");

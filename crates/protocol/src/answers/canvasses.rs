@@ -138,7 +138,7 @@ impl Entry {
                     |keeper: &Process| keeper.peer.site != site && detector.health_of(keeper) == Health::Well;
                 canvass.epochs().all().all(|epoch| epoch.spare(is_asked) > Some(0))
             };
-            let far = peers.iter().filter(|&&peer| out.is_behind_gateways(peer)).map(|peer| peer.site);
+            let far = peers.iter().filter(|&&peer| out.router.is_behind_gateways(peer)).map(|peer| peer.site);
             let spare = Vec::from_iter(BTreeSet::from_iter(far).into_iter().filter(is_spare));
             let left_out = spare.choose(&mut out.rng);
             peers.retain(|peer| Some(&peer.site) != left_out);

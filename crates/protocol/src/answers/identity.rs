@@ -78,7 +78,7 @@ impl Identities {
     /// `is_in_use` says that the record of the keepers has the present identity.
     pub fn advance(&mut self, is_in_use: bool, jobs: &Jobs, out: &mut Outbox) {
         match self.write_at {
-            Some(time) if !out.is_writing(Key::Identities) && out.is_due(time) => {
+            Some(time) if !out.writes.is_pending(Key::Identities) && out.is_due(time) => {
                 out.write(Key::Identities, seal(&(out.identity(), &self.formers)))
             }
             // A job that is known again is written again.

@@ -200,8 +200,8 @@ impl Keepers {
     /// Whether it should be a keeper from now on. `None` until a restart would leave it its identity, and it has tried
     /// its disk since it booted or stood still.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
-        let is_unable = out.disk_trouble().is_some();
-        let has_tried = out.last_write() > self.woke && !self.has_stood_still(out);
+        let is_unable = out.writes.trouble().is_some();
+        let has_tried = out.writes.last_ended() > self.woke && !self.has_stood_still(out);
         (is_unable || (self.stored.is_some() && has_tried)).then_some(!is_unable)
     }
 

@@ -112,5 +112,5 @@ pub fn advice_on_missing_job(keepers: &Keepers, out: &Outbox) -> &'static str {
 }
 
 pub fn own_disk(out: &Outbox) -> String {
-    out.disk_trouble().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
+    out.writes.trouble().map_or(String::new(), |error| format!(". This peer's disk says: {error}"))
 }

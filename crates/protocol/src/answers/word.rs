@@ -79,8 +79,8 @@ impl Watch {
             newcomers.iter().partition(|&&peer| probes.answer_since(peer, lately).is_some());
         unheard.retain(|&peer| probes.unanswered_since(peer).is_none());
         overlay.probes.ask(unheard, out);
-        let unable_for = Age::new(out.disk_trouble_since().map_or(Duration::ZERO, |at| out.since(at)), out);
-        let (lacks_only_room, is_stranded) = (out.disk_lacks_only_room(), keepers.arrears.is_stranded(out));
+        let unable_for = Age::new(out.writes.trouble_since().map_or(Duration::ZERO, |at| out.since(at)), out);
+        let (lacks_only_room, is_stranded) = (out.writes.lacks_only_room(), keepers.arrears.is_stranded(out));
         Word { unable_for, lacks_only_room, is_stranded, is_behind: out.is_behind, missed, heard }
     }
 }

@@ -30,6 +30,23 @@ pub struct Config {
 }
 
 impl Config {
+    /// Of a peer with one thread, which is all of its fleet.
+    pub(crate) fn alone(incarnation: Incarnation) -> Self {
+        Self {
+            me: PeerId { site: 0, address: ([127, 0, 0, 1], 0).into() },
+            incarnation,
+            sites: 1,
+            retired: Vec::new(),
+            threads: 1,
+            memory: u16::MAX.into(),
+            api_port: None,
+            join: Vec::new(),
+            timing: Timing::default(),
+            owner_of: |_| None,
+            run_task: search::tasks::no_tasks,
+        }
+    }
+
     /// What other peers' notes call this life of the peer.
     pub fn boot(&self) -> u32 {
         Holder::new(self.me.site, self.incarnation).boot()

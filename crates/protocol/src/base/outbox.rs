@@ -1,19 +1,16 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
-use super::clock::Clock;
 use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
 use crate::base::message::{Age, Body, Envelope, Parcel};
 use crate::base::tuning::{LINGERING_WORKERS, LONGEST_TREE_IN_VOTES, MOST_SEEDS};
 use crate::base::wire;
-use crate::{
-    Bytes, Config, Effect, Identity, Key, Note, PeerId, Process, Site, Stats, Time, Timing, WriteId,
-};
+use crate::{Bytes, Config, Effect, Identity, Key, Note, PeerId, Process, Stats, Time, Timing, WriteId};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_pcg::Pcg64Mcg;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,14 +25,17 @@ pub struct Outbox {
     pub is_site_large: bool,
     /// Its disk may lack something that the fleet has held for a while. The others do not count on it meanwhile.
     pub is_behind: bool,
+    /// When it last went on after a pause.
+    pub woke: Time,
+    pub router: Router,
+    pub reads: Reads,
+    pub writes: Writes,
     config: Config,
     /// A new one, until the boot finds one on the disk.
     identity: Identity,
     threads: usize,
-    clock: Clock,
-    router: Router,
-    reads: Reads,
-    writes: Writes,
+    now: Time,
+    next_tick: Time,
     effects: Vec<Effect>,
     /// A peer can be its own keeper. Such messages take the same path as any other, minus the network.
     to_self: VecDeque<Body>,
@@ -53,7 +53,9 @@ impl Outbox {
             is_behind: true,
             identity: Identity(search::mix(config.incarnation)),
             threads: config.threads,
-            clock: Clock::new(now),
+            now,
+            next_tick: now,
+            woke: Time::ZERO,
             router: Router::new(config.me, config.sites),
             reads: Reads::default(),
             writes: Writes::default(),
@@ -107,22 +109,24 @@ impl Outbox {
     }
 }
 
-/// The time.
+/// The time. No timer is stored or cancelled. Whoever waits for a moment asks whether it is due at every tick, and the
+/// earliest that was not is the next tick.
 impl Outbox {
     pub fn now(&self) -> Time {
-        self.clock.now()
+        self.now
     }
 
+    /// It never goes back, whatever the host's does.
     pub fn set_time(&mut self, now: Time) {
         if now > self.now() + self.timing.pause() {
-            self.clock.woke = now;
+            self.woke = now;
         }
-        self.clock.set(now);
+        self.now = self.now.max(now);
     }
 
     /// Whether what it reads now may have been sent at any time in a pause.
     pub fn has_just_woken(&self) -> bool {
-        self.since(self.clock.woke) < self.timing.backlog()
+        self.since(self.woke) < self.timing.backlog()
     }
 
     pub fn since(&self, moment: Time) -> Duration {
@@ -131,7 +135,10 @@ impl Outbox {
 
     /// Whether `moment` has come. If not, the peer is woken then.
     pub fn is_due(&mut self, moment: Time) -> bool {
-        self.clock.is_due(moment)
+        if moment > self.now {
+            self.next_tick = self.next_tick.min(moment);
+        }
+        moment <= self.now
     }
 
     /// The moment `wait` from now, at which the peer is woken.
@@ -142,11 +149,11 @@ impl Outbox {
 
     /// Forgets the timers. Whoever still waits asks again during the tick.
     pub fn begin_tick(&mut self) {
-        self.clock.begin_tick();
+        self.next_tick = Time::MAX;
     }
 
     pub fn next_tick(&self) -> Time {
-        self.clock.next_tick()
+        self.next_tick
     }
 }
 
@@ -196,19 +203,6 @@ impl Outbox {
     /// For a seed, whose site is not known yet.
     pub fn send_to_address(&mut self, to: SocketAddr, body: &Body) {
         self.post_to_address(to, body, &self.encode(body));
-    }
-
-    pub fn set_gateways(&mut self, gateways: Vec<Vec<PeerId>>) {
-        self.router.set_gateways(gateways);
-    }
-
-    pub fn set_detours(&mut self, detours: BTreeMap<Site, Vec<PeerId>>) {
-        self.router.set_detours(detours);
-    }
-
-    /// Whether answers to it share the gateways' few connections with those of a large site.
-    pub fn is_behind_gateways(&self, peer: PeerId) -> bool {
-        self.router.is_behind_gateways(peer)
     }
 
     /// Passes a parcel on. Returns its message if it is for this peer too.
@@ -289,24 +283,20 @@ impl Outbox {
         self.reads.take_due(self.now()).into_iter().for_each(|key| self.read(key));
     }
 
-    pub fn is_reading(&self) -> bool {
-        self.reads.are_under_way()
-    }
-
     /// Why this peer cannot store, or cannot read something that it has stored.
     pub fn any_disk_trouble(&self) -> Option<&str> {
-        self.disk_trouble().or(self.reads.error())
+        self.writes.trouble().or(self.reads.error())
     }
 
     pub fn write(&mut self, key: Key, bytes: Bytes) {
-        debug_assert!(!self.is_writing(key), "{key} is written one version at a time");
+        debug_assert!(!self.writes.is_pending(key), "{key} is written one version at a time");
         let id = self.writes.begin(key, self.now());
         self.emit(Effect::Write(id, key, bytes));
     }
 
     /// Returns what was written, if this boot asked for it.
     pub fn on_written(&mut self, id: WriteId, result: Result<(), String>) -> Option<Key> {
-        let was_well = self.disk_trouble().is_none();
+        let was_well = self.writes.trouble().is_none();
         let key = self.writes.end(id, result, self.now());
         self.judge_disk(was_well);
         key
@@ -314,49 +304,14 @@ impl Outbox {
 
     /// Looks for writes that are overdue.
     pub fn watch_disk(&mut self) {
-        self.judge_disk(self.disk_trouble().is_none());
+        self.judge_disk(self.writes.trouble().is_none());
     }
 
     fn judge_disk(&mut self, was_well: bool) {
         self.writes.watch(self.now(), &self.timing);
-        if let Some(message) = self.disk_trouble().filter(|_| was_well).map(String::from) {
+        if let Some(message) = self.writes.trouble().filter(|_| was_well).map(String::from) {
             self.note(Note::Trouble { job: None, message });
         }
-    }
-
-    /// When one last ended, well or not.
-    pub fn last_write(&self) -> Time {
-        self.writes.last_ended()
-    }
-
-    /// How long a few bytes have lately taken, at worst.
-    pub fn write_time(&self) -> Duration {
-        self.writes.own_time()
-    }
-
-    /// Why this peer cannot store: an error, or writes that hang.
-    pub fn disk_trouble(&self) -> Option<&str> {
-        self.writes.trouble()
-    }
-
-    pub fn disk_trouble_since(&self) -> Option<Time> {
-        self.writes.trouble_since()
-    }
-
-    pub fn is_disk_stuck(&self) -> bool {
-        self.writes.is_stuck()
-    }
-
-    pub fn disk_lacks_only_room(&self) -> bool {
-        self.writes.lacks_only_room()
-    }
-
-    pub fn is_writing(&self, key: Key) -> bool {
-        self.writes.pending().any(|pending| pending == key)
-    }
-
-    pub fn is_synced(&self) -> bool {
-        self.writes.pending().next().is_none()
     }
 
     pub fn note(&mut self, note: Note) {
@@ -375,38 +330,23 @@ impl Outbox {
 #[cfg(test)]
 impl Outbox {
     /// For the peer with this number in a fleet of three sites.
-    pub fn for_test(site: Site, number: u16) -> Self {
-        let (me, timing) = (PeerId::for_test(site, number), Timing::default());
-        let incarnation = me.rank();
-        Self::new(
-            Config {
-                me,
-                incarnation,
-                sites: 3,
-                retired: Vec::new(),
-                threads: 1,
-                memory: 4096,
-                api_port: None,
-                join: Vec::new(),
-                timing,
-                owner_of: |_| None,
-                run_task: search::tasks::no_tasks,
-            },
-            crate::base::tuning::CLOCK_OFFSET,
-        )
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
+        let me = PeerId::for_test(site, number);
+        let config = Config { me, sites: 3, memory: 4096, ..Config::alone(me.rank()) };
+        Self::new(config, crate::base::tuning::CLOCK_OFFSET)
     }
 }
 
 #[cfg(test)]
 impl Process {
-    pub fn for_test(site: Site, number: u16) -> Self {
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
         Outbox::for_test(site, number).process()
     }
 }
 
 #[cfg(test)]
 impl PeerId {
-    pub fn for_test(site: Site, number: u16) -> Self {
+    pub fn for_test(site: crate::Site, number: u16) -> Self {
         Self { site, address: ([127, 0, 0, site], number).into() }
     }
 }

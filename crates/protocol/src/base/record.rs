@@ -89,22 +89,11 @@ impl FromStr for Key {
     type Err = ();
 
     fn from_str(name: &str) -> Result<Self, ()> {
-        let Some((job, kind)) = name.split_once('.') else {
-            return [Self::Roster, Self::Filled, Self::Keepers, Self::Identities, Self::Copied, Self::Pulse]
-                .into_iter()
-                .find(|key| key.to_string() == name)
-                .ok_or(());
-        };
-        let job = job.parse().map_err(drop)?;
-        match kind {
-            "job" => Ok(Self::Job(job)),
-            "file" => Ok(Self::File(job)),
-            "plan" => Ok(Self::Plan(job)),
-            "ledgers" => Ok(Self::Ledgers(job)),
-            "age" => Ok(Self::Age(job)),
-            "next-plan" => Ok(Self::NextPlan(job)),
-            _ => Err(()),
-        }
+        let own = [Self::Roster, Self::Filled, Self::Keepers, Self::Identities, Self::Copied, Self::Pulse];
+        let of_a_job = [Self::Job, Self::File, Self::Plan, Self::Ledgers, Self::Age, Self::NextPlan];
+        let job = name.split_once('.').and_then(|(job, _)| job.parse().ok());
+        let keys = job.map_or(own, |job| of_a_job.map(|key| key(job)));
+        keys.into_iter().find(|key| key.to_string() == name).ok_or(())
     }
 }
 

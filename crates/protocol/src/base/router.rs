@@ -18,9 +18,9 @@ pub struct Router {
     me: PeerId,
     sites: Site,
     /// Of each site. Empty if this peer's site is small enough to keep connections to everyone.
-    gateways: Vec<Vec<PeerId>>,
+    pub gateways: Vec<Vec<PeerId>>,
     /// For each site that cannot be reached straight, the gateways of one that can reach it.
-    detours: BTreeMap<Site, Vec<PeerId>>,
+    pub detours: BTreeMap<Site, Vec<PeerId>>,
     /// The one that brought the last message from abroad.
     last_gateway: Option<PeerId>,
 }
@@ -28,14 +28,6 @@ pub struct Router {
 impl Router {
     pub fn new(me: PeerId, sites: Site) -> Self {
         Self { me, sites, gateways: Vec::new(), detours: BTreeMap::new(), last_gateway: None }
-    }
-
-    pub fn set_gateways(&mut self, gateways: Vec<Vec<PeerId>>) {
-        self.gateways = gateways;
-    }
-
-    pub fn set_detours(&mut self, detours: BTreeMap<Site, Vec<PeerId>>) {
-        self.detours = detours;
     }
 
     pub fn detour(&self, to: PeerId, rng: &mut impl Rng) -> Option<PeerId> {
@@ -105,9 +97,8 @@ mod tests {
     /// Peers 0 and 1 of each site are its gateways.
     fn outbox(peer: PeerId) -> Outbox {
         let mut out = Outbox::for_test(peer.site, peer.address.port());
-        out.set_gateways(
-            (0..3).map(|site| vec![PeerId::for_test(site, 0), PeerId::for_test(site, 1)]).collect(),
-        );
+        out.router.gateways =
+            (0..3).map(|site| vec![PeerId::for_test(site, 0), PeerId::for_test(site, 1)]).collect();
         out
     }
 

@@ -92,6 +92,12 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// Of a job with an empty file, and no keepers.
+    pub(crate) fn blank(nonce: u128) -> Self {
+        let ticket = Ticket { nonce, founding: Founding(0), founders: Vec::new() };
+        Self { ticket, options: JobOptions::default(), file: BlobId::of(&[]) }
+    }
+
     /// A resumed job's leaves its limits out, so that two who resume at once make one job. If their limits differ,
     /// each peer applies those that it heard of first, and at worst the job stops at the tighter.
     pub fn id(&self) -> JobId {

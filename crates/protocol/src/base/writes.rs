@@ -73,7 +73,15 @@ impl Writes {
         }
     }
 
-    pub fn pending(&self) -> impl Iterator<Item = Key> {
+    pub fn is_pending(&self, key: Key) -> bool {
+        self.pending().any(|pending| pending == key)
+    }
+
+    pub fn have_ended(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    fn pending(&self) -> impl Iterator<Item = Key> {
         self.pending.values().map(|&(key, _)| key)
     }
 
@@ -81,14 +89,17 @@ impl Writes {
         self.is_stuck
     }
 
+    /// How long a few bytes have lately taken, at worst.
     pub fn own_time(&self) -> Duration {
         self.own_times[0].max(self.own_times[1])
     }
 
+    /// Well or not.
     pub fn last_ended(&self) -> Time {
         self.last_ended
     }
 
+    /// Why this peer cannot store: an error, or writes that hang.
     pub fn trouble(&self) -> Option<&str> {
         self.trouble.as_ref().map(|(what, _)| what.as_str())
     }

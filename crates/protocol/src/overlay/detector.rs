@@ -68,7 +68,7 @@ impl<'a> Detector<'a> {
 
     fn ailment(&self, member: &Member) -> Option<Ailment> {
         match member.peer == self.out.me() {
-            true => self.out.disk_trouble().map(|_| Ailment::CannotStore),
+            true => self.out.writes.trouble().map(|_| Ailment::CannotStore),
             false => self.probes.ailment(member.peer, self.out).or(member.reported_ailment()),
         }
     }

@@ -226,7 +226,8 @@ impl Overlay {
             Attachment::None => {
                 self.attached.remove(&from);
                 let is_fit = self.roster.get(out.me()).is_some_and(|me| !me.is_unfit());
-                if is_fit && beat.members.iter().any(|entry| entry.peer == out.me() && entry.is_unfit) {
+                if is_fit && beat.members.iter().any(|entry| entry.peer == out.me() && entry.profile.is_unfit)
+                {
                     self.refresh_me(out);
                     self.send_beat([from], self.attachment_to(from), Extent::Me, digests, out);
                 }
@@ -270,7 +271,7 @@ impl Overlay {
         let gateways = |site| self.usable(site).iter().copied().take(GATEWAYS).collect();
         let detours = self.detours.ways.detours.iter();
         let abroad = detours.filter(|&&(to, via)| to != out.me().site && via != out.me().site);
-        out.set_detours(abroad.map(|&(to, via)| (to, gateways(via))).collect());
+        out.router.detours = abroad.map(|&(to, via)| (to, gateways(via))).collect();
     }
 
     fn merge_members(&mut self, from: PeerId, beat: &Beat, out: &Outbox) {
@@ -342,7 +343,7 @@ impl Overlay {
         let addresses = self.addresses_to_try(self.beats, out);
         if !addresses.is_empty() {
             let mut call = self.new_beat(Attachment::Probe, Extent::Me, digests, out);
-            call.members.iter_mut().for_each(|me| me.is_unfit |= self.is_cut_off(out));
+            call.members.iter_mut().for_each(|me| me.profile.is_unfit |= self.is_cut_off(out));
             let call = Body::Beat(call);
             addresses.into_iter().for_each(|address| out.send_to_address(address, &call));
         }
@@ -402,7 +403,7 @@ impl Overlay {
 
         out.is_site_large = self.roster.site(me.site).len() > FLAT_SITE;
         let routed = self.usable.iter().filter(|_| self.has_relays(out));
-        out.set_gateways(routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect());
+        out.router.gateways = routed.map(|site| site.iter().copied().take(GATEWAYS).collect()).collect();
         self.gateway_since.into_iter().for_each(|since| self.detours.judge(since, out));
         self.take_detours(out);
 

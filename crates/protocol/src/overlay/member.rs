@@ -1,9 +1,9 @@
 //! What a peer knows of one other, and how it weighs what it is told of it.
 
-use crate::base::message::{Ailment, Capacity, RosterEntry};
+use crate::base::message::{Ailment, Capacity, Profile, RosterEntry};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CLOCK_OFFSET, ROSTER_NEWS_REPEATS};
-use crate::{Health, Identity, Incarnation, MemberView, Mib, PeerId, Process, Site, Time};
+use crate::{Health, Identity, Incarnation, MemberView, PeerId, Process, Site, Time};
 use std::time::Duration;
 
 /// What a peer passes on of a member.
@@ -20,12 +20,7 @@ pub struct Member {
     pub incarnation: Incarnation,
     rank: u64,
     heard: Time,
-    threads: u16,
-    busy: u16,
-    is_unfit: bool,
-    is_behind: bool,
-    memory: Mib,
-    api_port: Option<u16>,
+    profile: Profile,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
     /// Its own site has called it dead, and knew of it up to about then.
@@ -60,25 +55,19 @@ impl Sender {
 /// parse it to pass its ledgers on (rule 2). An unfit peer comes last.
 pub fn in_order_of_roles<'a>(members: impl Iterator<Item = &'a Member>) -> std::vec::IntoIter<&'a Member> {
     let mut members: Vec<&Member> = members.collect();
-    members.sort_by_key(|member| (member.is_unfit, std::cmp::Reverse(member.memory)));
+    members.sort_by_key(|member| (member.is_unfit(), std::cmp::Reverse(member.profile.memory)));
     members.into_iter()
 }
 
 impl Member {
-    fn new(entry: RosterEntry, heard: Time) -> Self {
-        let RosterEntry { peer, identity, incarnation, threads, busy, is_unfit, memory, .. } = entry;
+    fn new(Process { peer, identity, incarnation }: Process, profile: Profile, heard: Time) -> Self {
         Self {
             peer,
             identity,
             incarnation,
             rank: peer.rank(),
             heard,
-            threads,
-            busy,
-            is_unfit,
-            memory,
-            is_behind: entry.is_behind,
-            api_port: entry.api_port,
+            profile,
             is_vouched_for: false,
             reported_dead: Time::ZERO,
             reported_ailment: None,
@@ -89,49 +78,31 @@ impl Member {
 
     /// An address from the disk, as long silent.
     pub(super) fn remembered(peer: PeerId, identity: Identity) -> Self {
-        let entry = RosterEntry {
-            peer,
-            identity,
-            incarnation: 0,
-            age: 0,
-            is_alive: false,
-            threads: 0,
-            busy: 0,
-            is_unfit: false,
-            is_behind: true,
-            memory: 0,
-            api_port: None,
-            ailment: None,
-        };
-        Self::new(entry, Time::ZERO)
+        let profile = Profile { is_behind: true, ..Profile::default() };
+        Self::new(Process { peer, identity, incarnation: 0 }, profile, Time::ZERO)
     }
 
     pub(super) fn me(is_unfit: bool, out: &Outbox) -> Self {
         let count = |number: usize| u16::try_from(number).unwrap_or(u16::MAX);
-        let entry = RosterEntry {
-            peer: out.me(),
-            identity: out.identity(),
-            incarnation: out.config().incarnation,
-            age: 0,
-            is_alive: true,
+        let profile = Profile {
             threads: count(out.threads()),
             busy: count(out.threads_in_use),
             is_unfit,
             is_behind: out.is_behind,
             memory: out.config().memory,
             api_port: out.config().api_port,
-            ailment: None,
         };
-        Self::new(entry, out.now())
+        Self::new(out.process(), profile, out.now())
     }
 
     pub(super) fn told(entry: RosterEntry, sender: Sender, out: &Outbox) -> Self {
+        let RosterEntry { peer, identity, incarnation, profile, .. } = entry;
         let heard = out.now() - (out.timing.age_step() * (u32::from(entry.age) + 1)).min(CLOCK_OFFSET);
         Self {
             is_vouched_for: entry.is_alive && sender == Sender::Relay,
             reported_dead: if entry.is_alive { Time::ZERO } else { heard + out.timing.beat },
             reported_ailment: entry.ailment.filter(|_| sender.speaks_for(entry.peer)),
-            ..Self::new(entry, heard)
+            ..Self::new(Process { peer, identity, incarnation }, profile, heard)
         }
     }
 
@@ -153,15 +124,15 @@ impl Member {
 
     /// A hint, some seconds old.
     pub fn is_idle(&self) -> bool {
-        self.busy < self.threads
+        self.profile.busy < self.profile.threads
     }
 
     pub fn threads(&self) -> usize {
-        self.threads.into()
+        self.profile.threads.into()
     }
 
     pub fn capacity(&self) -> Capacity {
-        (self.memory, self.incarnation)
+        (self.profile.memory, self.incarnation)
     }
 
     pub fn place(&self) -> (Site, u64) {
@@ -187,13 +158,11 @@ impl Member {
         }
         let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
         let has_arrived = is_back || self.incarnation != told.incarnation;
-        if std::mem::replace(&mut self.is_unfit, told.is_unfit) != told.is_unfit || has_arrived {
+        if self.is_unfit() != told.is_unfit() || has_arrived {
             self.repeats_left = ROSTER_NEWS_REPEATS;
         }
-        (self.identity, self.is_behind) = (told.identity, told.is_behind);
-        (self.incarnation, self.heard, self.threads, self.busy) =
-            (told.incarnation, told.heard, told.threads, told.busy);
-        (self.memory, self.api_port) = (told.memory, told.api_port);
+        (self.identity, self.incarnation) = (told.identity, told.incarnation);
+        (self.heard, self.profile) = (told.heard, told.profile);
         has_arrived
     }
 
@@ -214,11 +183,11 @@ impl Member {
     }
 
     pub fn is_unfit(&self) -> bool {
-        self.is_unfit
+        self.profile.is_unfit
     }
 
     pub(super) fn is_behind(&self) -> bool {
-        self.is_behind
+        self.profile.is_behind
     }
 
     pub(super) fn is_fresh(&self, out: &Outbox) -> bool {
@@ -254,16 +223,16 @@ impl Member {
     }
 
     pub(super) fn view(&self, health: Health, out: &Outbox) -> MemberView {
-        let Self { peer, identity, incarnation, threads, busy, memory, .. } = *self;
-        let (silent_for, api_port) = (self.age(out), self.api_port);
+        let Self { peer, identity, incarnation, .. } = *self;
+        let Profile { threads, busy, is_behind, memory, api_port, .. } = self.profile;
         MemberView {
             peer,
             identity,
             incarnation,
-            silent_for,
+            silent_for: self.age(out),
             health,
             alive: health != Health::Dead,
-            is_behind: self.is_behind,
+            is_behind,
             threads,
             busy,
             memory,
@@ -272,21 +241,8 @@ impl Member {
     }
 
     pub(super) fn entry(&self, Word { is_alive, ailment }: Word, out: &Outbox) -> RosterEntry {
-        let Self { peer, identity, incarnation, threads, busy, is_unfit, memory, api_port, .. } = *self;
+        let Self { peer, identity, incarnation, profile, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
-        RosterEntry {
-            peer,
-            identity,
-            incarnation,
-            age,
-            is_alive,
-            threads,
-            busy,
-            is_unfit,
-            is_behind: self.is_behind,
-            memory,
-            api_port,
-            ailment,
-        }
+        RosterEntry { peer, identity, incarnation, age, is_alive, profile, ailment }
     }
 }

@@ -17,6 +17,7 @@ pub struct Probes {
     repeat_at: Option<Time>,
 }
 
+#[derive(Default)]
 struct Contact {
     asked: Time,
     /// When the first ping went out that no answer has followed.
@@ -66,15 +67,7 @@ impl Probes {
     }
 
     fn contact(&mut self, peer: PeerId, heard: Time) -> &mut Contact {
-        let new = Contact {
-            asked: heard,
-            unanswered_since: None,
-            answer: None,
-            unable_since: None,
-            heard,
-            has_left: false,
-        };
-        self.contacts.entry(peer).or_insert(new)
+        self.contacts.entry(peer).or_insert(Contact { asked: heard, heard, ..Contact::default() })
     }
 
     pub(super) fn on_pong(&mut self, from: PeerId, pong: &Pong, out: &Outbox) {

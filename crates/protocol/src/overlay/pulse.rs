@@ -16,18 +16,19 @@ impl Pulse {
     pub fn beat(&mut self, beats: u64, out: &mut Outbox) {
         out.watch_disk();
         let is_wanted = out.since(self.asked) < out.timing.silence()
-            || out.disk_trouble().is_some()
-            || !out.is_synced()
+            || out.writes.trouble().is_some()
+            || !out.writes.have_ended()
             || beats == 0
             || beats.wrapping_add(out.me().rank()).is_multiple_of(IDLE_PULSE_EVERY);
-        let is_in_doubt = out.since(out.last_write()) > out.timing.retry() || out.disk_trouble().is_some();
-        if is_wanted && is_in_doubt && !out.is_writing(Key::Pulse) {
+        let is_in_doubt =
+            out.since(out.writes.last_ended()) > out.timing.retry() || out.writes.trouble().is_some();
+        if is_wanted && is_in_doubt && !out.writes.is_pending(Key::Pulse) {
             out.write(Key::Pulse, seal(&()));
         }
     }
 
     /// Roles do not move for a passing trouble, since a disk that many peers share would set them all moving.
     pub fn has_long_failed(&self, out: &Outbox) -> bool {
-        out.disk_trouble_since().is_some_and(|since| out.since(since) > out.timing.lasting_trouble())
+        out.writes.trouble_since().is_some_and(|since| out.since(since) > out.timing.lasting_trouble())
     }
 }

@@ -30,7 +30,7 @@ impl Roster {
 
     /// Writes the addresses, if they have changed.
     pub fn save(&mut self, out: &mut Outbox) {
-        if !out.is_writing(Key::Roster) && std::mem::take(&mut self.unsaved) {
+        if !out.writes.is_pending(Key::Roster) && std::mem::take(&mut self.unsaved) {
             let addresses: Vec<_> = self.all().map(|member| (member.peer, member.identity())).collect();
             out.write(Key::Roster, seal(&addresses));
         }
@@ -152,12 +152,7 @@ mod tests {
             incarnation: 1,
             age,
             is_alive: age < 70,
-            threads: 1,
-            busy: 0,
-            is_unfit: false,
-            is_behind: false,
-            memory: 1,
-            api_port: None,
+            profile: Default::default(),
             ailment: Default::default(),
         };
         roster.merge(&[entry], sender, out);

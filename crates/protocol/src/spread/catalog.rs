@@ -57,16 +57,16 @@ impl Catalog {
     }
 
     /// At a boot. They are no news to anyone who is not comparing.
-    pub fn notice_buried(&mut self, jobs: &Jobs, out: &Outbox) {
+    pub fn notice_buried(&mut self, jobs: &Jobs) {
         for (id, _) in jobs.buried() {
-            self.digests.set(id, jobs.look_at(id, |job| fingerprint(id, summary(job, false, out).state())));
+            self.digests.set(id, jobs.look_at(id, |job| fingerprint(id, state(job))));
         }
     }
 
     /// After anything that may have changed the job.
-    pub fn notice(&mut self, job: &Job, out: &Outbox) {
+    pub fn notice(&mut self, job: &Job) {
         let entry = self.entries.entry(job.id).or_default();
-        let mut state = summary(job, false, out).state();
+        let mut state = state(job);
         // A peer that does without the plan counts as having it, or its neighbours would repair that for ever.
         state.plan = job.plans.declined().or(state.plan);
         let was_old_news = entry.old_news.is_some();
@@ -179,7 +179,7 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
         |theirs: Mark| has_file || job.file.is_held() || job.was_stored_twice() || !needs_file(theirs);
     !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
-            || (plan.is_some() && plan != my_plan && job.plans.missing().is_some())
+            || (plan.is_some_and(|plan| Some(plan.id) != my_plan) && job.plans.missing().is_some())
             || kept.is_some_and(|theirs| !job.is_running() && job.kept.could_gain_from(theirs))
             || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
 }
@@ -189,15 +189,16 @@ fn is_complete(job: &Job) -> bool {
 }
 
 fn fingerprint(job: JobId, state: JobState) -> Fingerprint {
-    Fingerprint::of(&codec::encode(&(job, state)))
+    Fingerprint::of(&codec::encode(&(
+        job,
+        state.plan.map(|offer| offer.id),
+        JobState { plan: None, ..state },
+    )))
 }
 
-pub fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
+fn state(job: &Job) -> JobState {
     let mark = job.verdict().mark();
-    Summary {
-        job: job.id,
-        spec: with_spec.then(|| job.spec.clone()),
-        elapsed: job.elapsed(out),
+    JobState {
         has_file: job.file.is_held(),
         plan: job.offer(),
         kept: job.kept.offer(),
@@ -206,6 +207,15 @@ pub fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         settled: job.is_settled(),
         priority: job.priority_change(),
         has_crossed: job.has_crossed(),
+    }
+}
+
+pub fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
+    Summary {
+        job: job.id,
+        spec: with_spec.then(|| job.spec.clone()),
+        elapsed: job.elapsed(out),
+        state: state(job),
         is_stored: job.stored().is_some(),
         was_stored_twice: job.was_stored_twice(),
     }
@@ -223,13 +233,12 @@ mod tests {
     use super::*;
     use crate::base::message::KeptOffer;
     use crate::base::snapshot::PlanOffer;
-    use crate::{BlobId, Founding, Spec, Ticket};
+    use crate::{BlobId, Spec};
 
     #[test]
     fn a_stopped_jobs_progress_is_not_owed_if_its_end_can_never_be_verified() {
         let (mut jobs, mut out, blob) = (Jobs::default(), Outbox::for_test(0, 0), BlobId::of(&[]));
-        let ticket = Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() };
-        let job = jobs.learn(Spec { ticket, options: Default::default(), file: blob }, &mut out).unwrap();
+        let job = jobs.learn(Spec::blank(0), &mut out).unwrap();
         let kept = Some(KeptOffer {
             plan: PlanOffer { work: 0, id: blob, serial: Default::default() },
             fingerprint: 1,
@@ -244,9 +253,8 @@ mod tests {
 
     #[test]
     fn nor_is_the_word_that_it_is_infeasible() {
-        let (mut jobs, mut out, file) = (Jobs::default(), Outbox::for_test(0, 0), BlobId::of(&[]));
-        let ticket = Ticket { nonce: 0, founding: Founding(0), founders: Vec::new() };
-        let job = jobs.learn(Spec { ticket, options: Default::default(), file }, &mut out).unwrap();
+        let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
+        let job = jobs.learn(Spec::blank(0), &mut out).unwrap();
         let ended = |end| JobState {
             ended: Some(Mark { end: Some(end), ..Mark::of_cost(search::Cost::MAX) }),
             ..JobState::default()

@@ -16,7 +16,7 @@ pub fn totals(job: &Job, out: &Outbox) -> Totals {
     Totals { lower_bound, nodes, holders: job.holders(out) as u32 }
 }
 
-/// Each part of the plan or the round, with its ledger and its claims.
+/// Each part of the plan, with its ledger and its claims.
 pub fn parts(job: &Job) -> impl Iterator<Item = (u32, &Ledger, &Claims)> {
     let ledgers = (0..).zip(job.plans.search().into_iter().flat_map(Search::ledgers));
     ledgers.filter_map(|(part, ledger)| Some((part, ledger, job.hints.claims(Some(part))?)))

@@ -1,7 +1,7 @@
 //! How what one peer holds of a job reaches the others. A message that is lost here is made up for by a later one.
 
 use crate::PeerId;
-use crate::base::message::Summary;
+use crate::base::message::{JobState, Summary};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
@@ -47,22 +47,8 @@ impl Spread {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let state = summary.state();
-        let Summary {
-            job,
-            spec,
-            elapsed,
-            has_file,
-            plan,
-            kept,
-            outgrown,
-            ended,
-            settled,
-            priority,
-            has_crossed,
-            is_stored,
-            was_stored_twice,
-        } = summary;
+        let Summary { job, spec, elapsed, state, is_stored, was_stored_twice } = summary;
+        let JobState { has_file, plan, kept, outgrown, ended, settled, priority, has_crossed } = state;
         if let Some(spec) = spec {
             jobs.learn(spec, out);
         }
@@ -112,8 +98,8 @@ impl Spread {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let (id, state) = (summary.job, summary.state());
-        let is_old_news = summary.ended.is_some() && !jobs.knows(id);
+        let (id, state) = (summary.job, summary.state);
+        let is_old_news = state.ended.is_some() && !jobs.knows(id);
         self.on_summary(from, summary, jobs, overlay, out);
         if is_old_news && jobs.get(id).is_some() {
             self.catalog.on_old_news(id, state);

@@ -7,7 +7,7 @@ use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Key, Reply, RequestId, Tim
 use search::Instance;
 use std::sync::Arc;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum OnDisk {
     /// The job's record was there at boot, but the file has not been looked at.
     Perhaps,
@@ -16,10 +16,12 @@ enum OnDisk {
     Checking,
     /// The read is being repeated. Meanwhile another peer's copy will do, since that is the same.
     Unreadable,
+    #[default]
     No,
     Yes,
 }
 
+#[derive(Default)]
 pub struct File {
     bytes: Option<Bytes>,
     instance: Option<Arc<dyn Instance>>,
@@ -41,26 +43,14 @@ pub struct File {
 }
 
 impl File {
-    pub(super) fn new(was_on_disk: bool) -> Self {
-        Self {
-            bytes: None,
-            instance: None,
-            on_disk: if was_on_disk { OnDisk::Perhaps } else { OnDisk::No },
-            is_torn: false,
-            loading: false,
-            unverified: None,
-            no_memory_until: None,
-            looked_for: was_on_disk,
-            bytes_needed_until: Time::ZERO,
-            instance_needed_until: Time::ZERO,
-            parsed_until: Time::ZERO,
-            requests: Vec::new(),
-        }
+    /// Of a job whose record is on the disk.
+    pub(super) fn unchecked() -> Self {
+        Self { on_disk: OnDisk::Perhaps, looked_for: true, ..Self::default() }
     }
 
     /// One that this boot has written, or read back intact.
     pub(super) fn checked() -> Self {
-        Self { on_disk: OnDisk::Yes, ..Self::new(true) }
+        Self { on_disk: OnDisk::Yes, ..Self::unchecked() }
     }
 
     /// Whether it is on the disk, as far as is known, and nowhere else.
@@ -237,7 +227,7 @@ impl File {
     }
 
     pub(super) fn forget(&mut self) {
-        *self = Self { requests: std::mem::take(&mut self.requests), looked_for: true, ..Self::new(false) };
+        *self = Self { requests: std::mem::take(&mut self.requests), looked_for: true, ..Self::default() };
     }
 
     /// Returns whether anything is still in memory or on its way.

@@ -8,15 +8,17 @@ use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
 use crate::{BlobId, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Admission {
     /// There is nothing to do for it here.
+    #[default]
     Unwanted,
     /// There is, but other jobs fill the memory.
     Waiting,
     Admitted,
 }
 
+#[derive(Default)]
 pub struct Fit {
     needs: Needs,
     me: Capacity,
@@ -30,14 +32,7 @@ pub struct Fit {
 
 impl Fit {
     pub fn new(needs: Needs, me: Capacity) -> Self {
-        Self {
-            needs,
-            me,
-            outgrown: Outgrown::default(),
-            admission: Admission::Unwanted,
-            keeps_a_spare: false,
-            needs_the_whole_peer: false,
-        }
+        Self { needs, me, ..Self::default() }
     }
 
     pub(super) fn capacity(&self) -> Capacity {

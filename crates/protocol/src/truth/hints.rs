@@ -12,6 +12,7 @@ use search::outlook::{Forecast, Share};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+#[derive(Default)]
 pub struct Hints {
     /// For each part of the plan, or for `None`, the presolve, while there is no plan.
     claims: BTreeMap<Option<u32>, Claims>,
@@ -98,30 +99,8 @@ pub struct Restrictions {
 
 impl Hints {
     pub(super) fn new(now: Time) -> Self {
-        Self {
-            claims: [(None, Claims::default())].into(),
-            watched_since: now,
-            forecast: None,
-            share: Share::default(),
-            is_plan_new: false,
-            is_urgent: false,
-            is_disturbed: false,
-            service: Service::default(),
-            was_held: false,
-            file_at: None,
-            took_plan: Time::ZERO,
-            owner: None,
-            weight: 1.0,
-            second_copies: BTreeMap::new(),
-            leaves_at_work: BTreeMap::new(),
-            has_rivals: false,
-            restrictions: Restrictions::default(),
-            is_left_to_others: false,
-            invited: None,
-            is_history: false,
-            ended_at: None,
-            has_order: false,
-        }
+        let claims = [(None, Claims::default())].into();
+        Self { claims, watched_since: now, weight: 1.0, ..Self::default() }
     }
 
     /// New work on it would likely be a waste.
@@ -182,7 +161,7 @@ impl Hints {
         self.claims.values_mut().for_each(|claims| claims.drop_expired_before(moment));
     }
 
-    /// When this peer first could have seen claims on the present plan or round, or on the presolve.
+    /// When this peer first could have seen claims on the present plan, or on the presolve.
     pub fn watched_since(&self) -> Time {
         self.watched_since
     }

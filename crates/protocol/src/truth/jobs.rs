@@ -303,20 +303,14 @@ fn note_file(large_files: &mut BTreeMap<(u32, JobId), BlobId>, job: &Job) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Ticket;
     use crate::base::record::seal;
-    use crate::base::tuning::MOST_JOBS;
     use crate::base::verdict::{EndKind, Verdict};
     use crate::truth::{JobRecord, Upload};
 
     #[test]
     fn forgetting_a_job_frees_its_place() {
         let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
-        let spec = |nonce| Spec {
-            ticket: Ticket { nonce, founding: crate::Founding(0), founders: Vec::new() },
-            options: Default::default(),
-            file: BlobId::of(&[]),
-        };
+        let spec = Spec::blank;
         (0..MOST_JOBS as u128).for_each(|nonce| _ = jobs.learn(spec(nonce), &mut out).unwrap());
         assert!(jobs.is_full());
         jobs.wake(spec(0).id()).unwrap().end(EndKind::Forgotten, None, &mut out);
@@ -327,8 +321,7 @@ mod tests {
     #[test]
     fn nothing_waits_for_the_end_of_a_job_whose_file_turns_out_to_be_lost() {
         let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
-        let ticket = Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
-        let spec = Spec { ticket, options: Default::default(), file: BlobId::of(&[]) };
+        let spec = Spec::blank(0);
         let (id, version) = (spec.id(), (Verdict::default().mark(), false, None, Upload::Stored));
         jobs.restore(Key::Job(id), &seal(&JobRecord::of(&spec, &Default::default(), version)), &mut out);
         let job = jobs.wake(id).unwrap();

@@ -35,7 +35,7 @@ pub struct Plans {
     /// From the boot until the disk has said what it holds.
     pub(super) awaits_disk: bool,
     /// The plan that others are searching, if this peer has no memory for it.
-    declined: Option<BlobId>,
+    declined: Option<PlanOffer>,
     /// Until when a neighbour is likely to ask for more of the plan.
     served_until: Time,
     has_ended: bool,
@@ -174,7 +174,7 @@ impl Plans {
         self.missing().is_some() || self.unopened().is_some_and(|offer| !offer.is_draft()) || self.awaits_disk
     }
 
-    pub fn declined(&self) -> Option<BlobId> {
+    pub fn declined(&self) -> Option<PlanOffer> {
         self.declined
     }
 
@@ -201,7 +201,7 @@ impl Plans {
         if !self.is_news(offer) {
             return false;
         }
-        self.declined = (!self.has_room_for(offer, fit)).then_some(offer.id);
+        self.declined = (!self.has_room_for(offer, fit)).then_some(offer);
         let wanted = self.wanted.map(|(wanted, _)| wanted);
         let is_beaten = wanted.is_some_and(|wanted| wanted > offer && wanted.id != offer.id);
         if self.declined.is_some() || is_beaten || offer.id.length as usize > MAX_PACKED_BYTES {

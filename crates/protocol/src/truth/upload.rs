@@ -46,9 +46,8 @@ impl Upload {
 #[test]
 fn a_record_that_ends_before_it_is_read() {
     use crate::base::record::{seal, unseal};
-    let ticket = crate::Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
-    let spec = crate::Spec { ticket, options: Default::default(), file: crate::BlobId::of(&[]) };
-    let fields = (spec, crate::base::verdict::Verdict::default(), false, None::<()>, None::<()>);
+    let fields =
+        (crate::Spec::blank(0), crate::base::verdict::Verdict::default(), false, None::<()>, None::<()>);
     let upload = |record: crate::Bytes| unseal::<super::JobRecord>(&record).unwrap().upload;
     assert_eq!(upload(seal(&fields)), None);
     assert_eq!(upload(seal(&(fields, Some(Upload::Stored)))), Some(Upload::Stored));

@@ -3,7 +3,7 @@
 use crate::base::priority::PriorityChange;
 use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Mark;
-use crate::{BlobId, Incarnation, JobId, Mib, Spec};
+use crate::{Incarnation, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,16 @@ pub struct Summary {
     /// Left out once the receiver should have it.
     pub spec: Option<Spec>,
     pub elapsed: Duration,
+    pub state: JobState,
+    /// Whether the sender's disk has the job with its file.
+    pub is_stored: bool,
+    /// Whether the disks of two sites are known to have had that.
+    pub was_stored_twice: bool,
+}
+
+/// What two peers with the same copy of a job agree on, but for the rank of its plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobState {
     pub has_file: bool,
     pub plan: Option<PlanOffer>,
     /// Its progress, if it has stopped unproved.
@@ -26,39 +36,6 @@ pub struct Summary {
     pub priority: Option<PriorityChange>,
     /// Whether two sites are known to have had the file.
     pub has_crossed: bool,
-    /// Whether the sender's disk has the job with its file.
-    pub is_stored: bool,
-    /// Whether the disks of two sites are known to have had that.
-    pub was_stored_twice: bool,
-}
-
-/// What two peers with the same copy of a job agree on. The fields are those of its [`Summary`].
-#[derive(Clone, Copy, Default, PartialEq, Serialize)]
-pub struct JobState {
-    pub has_file: bool,
-    pub plan: Option<BlobId>,
-    pub kept: Option<KeptOffer>,
-    pub outgrown: Outgrown,
-    pub ended: Option<Mark>,
-    pub settled: bool,
-    pub priority: Option<PriorityChange>,
-    pub has_crossed: bool,
-}
-
-impl Summary {
-    pub fn state(&self) -> JobState {
-        let Self { has_file, plan, kept, outgrown, ended, settled, priority, has_crossed, .. } = *self;
-        JobState {
-            has_file,
-            plan: plan.map(|offer| offer.id),
-            kept,
-            outgrown,
-            ended,
-            settled,
-            priority,
-            has_crossed,
-        }
-    }
 }
 
 /// Names what a peer keeps.

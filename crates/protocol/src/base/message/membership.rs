@@ -58,14 +58,20 @@ pub struct RosterEntry {
     pub age: u16,
     /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
     pub is_alive: bool,
+    pub profile: Profile,
+    pub ailment: Option<Ailment>,
+}
+
+/// What a peer says of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Profile {
     pub threads: u16,
     pub busy: u16,
     pub is_unfit: bool,
-    /// By its own word, as in a pong.
+    /// As in a pong.
     pub is_behind: bool,
     pub memory: Mib,
     pub api_port: Option<u16>,
-    pub ailment: Option<Ailment>,
 }
 
 /// What a probe has found wrong with a live peer.

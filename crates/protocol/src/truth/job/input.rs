@@ -68,7 +68,7 @@ impl Job {
     pub(super) fn awaits_second_site(&self, out: &mut Outbox) -> bool {
         self.upload == Upload::AtOneSite
             && !self.disk.has_begun_record()
-            && out.write_time() > out.timing.retry()
+            && out.writes.own_time() > out.timing.retry()
             && !out.is_due(self.submitted + out.timing.retry())
     }
 

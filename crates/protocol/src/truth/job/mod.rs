@@ -73,7 +73,7 @@ impl Job {
     fn blank(spec: Spec, me: Capacity, now: Time) -> Self {
         Self {
             id: spec.id(),
-            file: File::new(false),
+            file: File::default(),
             fit: Fit::new(spec.options.needs, me),
             plans: Plans::default(),
             kept: Kept::default(),

@@ -51,7 +51,7 @@ impl Job {
         let (disk, JobRecord { spec, verdict, settled, priority, unread, upload }) =
             (Disk::with_record(&record), record);
         let verdict = HeldVerdict::new(verdict, unread.is_some());
-        let mut job = Self { file: File::new(true), verdict, disk, ..Self::blank(spec, me, now) };
+        let mut job = Self { file: File::unchecked(), verdict, disk, ..Self::blank(spec, me, now) };
         (job.priority_change, job.upload) = (priority, upload.unwrap_or_default());
         if settled {
             job.acknowledged.raise(job.verdict.mark());
@@ -186,7 +186,7 @@ impl Job {
     /// Has the record, the file and the progress read back. Returns about how many bytes that is.
     pub(in crate::truth) fn check_disk(&mut self, out: &mut Outbox) -> u64 {
         self.check_file(out);
-        if !out.is_writing(Key::Job(self.id)) {
+        if !out.writes.is_pending(Key::Job(self.id)) {
             out.read(Key::Job(self.id));
         }
         let plan = self.disk.progress.stored().map(|plan| plan.id).filter(|&plan| self.fit.can_fetch(plan));

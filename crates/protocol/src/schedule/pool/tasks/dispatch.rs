@@ -20,6 +20,7 @@ use search::tasks::{Block, Name, Task};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+#[derive(Default)]
 pub struct Dispatch {
     job: JobId,
     open: BTreeMap<Name, Open>,
@@ -61,18 +62,7 @@ struct Lease {
 
 impl Dispatch {
     pub fn new(job: JobId) -> Self {
-        let (open, waiting, helpers, receivers) = Default::default();
-        Self {
-            job,
-            open,
-            waiting,
-            serial: 0,
-            helpers,
-            receivers,
-            began: Time::ZERO,
-            usual: None,
-            offered: None,
-        }
+        Self { job, ..Self::default() }
     }
 
     pub fn has_waiting(&self) -> bool {
