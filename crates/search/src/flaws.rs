@@ -37,6 +37,8 @@ pub enum Flaw {
     BatchesEndEarly,
     /// Rule 3: a block is used once its last chunk has come, whatever its hash.
     BlocksEndEarly,
+    /// Rule 11: the outputs of a job's tasks stay when it is forgotten.
+    OutputsOutliveForget,
     /// Rule 3: a window of a map is listed without the cells from which its neighbours' subtrees come.
     WindowsStayNarrow,
     /// Rule 3: edges that only virtual ones have made needless are deleted from the map itself.

@@ -83,6 +83,10 @@ pub const MOST_JOBS: usize = 100_000;
 pub const MOST_KEPT_OUTPUTS: usize = 32 << 20;
 /// A checkpoint holds this many of them. It is written whole every few beats.
 pub const MOST_SAVED_OUTPUTS: usize = 8 << 20;
+/// Outputs that are kept for later jobs take this fraction of a share of the cache, too little to cause a shortage.
+pub const REUSABLE_FRACTION: u64 = 8;
+/// But no more than this, which is those of a few dozen cities.
+pub const MOST_REUSABLE_BYTES: u64 = 256 << 20;
 /// An output travels in one message. A task that gives more is left to its planner's own machine.
 pub const LARGEST_OUTPUT: usize = MAX_MESSAGE_BYTES / 2;
 /// A block that only one task uses travels with it, up to this size, which saves a round trip.

@@ -26,6 +26,7 @@ mod trees;
 pub use catalog::{summary, takes_ends_on_trust};
 pub use files::Files;
 pub use gossip::tell_all;
+pub use outputs::send_reused;
 pub use solutions::{flood_solution, send_solution};
 pub use trees::send_verdict;
 

@@ -2,15 +2,22 @@
 //!
 //! The planner copies all to the gateway that would rescue it, so that its death loses none of its own. Nothing is sent
 //! twice to one peer: a task whose output is lost is run again.
+//!
+//! So a site's first gateway sees the outputs of every job that is planned there, and a variant's planner asks it for them.
 
 use crate::base::holder::Holder;
 use crate::base::message::{Body, Tasks};
 use crate::base::outbox::Outbox;
+use crate::base::snapshot::NamedOutput;
 use crate::base::tuning::BLOCK_CHUNK_BYTES;
 use crate::overlay::Overlay;
-use crate::truth::Job;
+use crate::truth::{Job, Jobs};
+use crate::{JobId, PeerId};
+use search::tasks::Name;
 
 pub fn send_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
+    // No other peer is asked for them.
+    job.hints.reusable.retain(|_| overlay.gateway_since().is_some());
     let Some(outputs) = job.plans.outputs_mut().filter(|outputs| !outputs.is_empty()) else { return };
     let Some(holder) = job.hints.presolver(out) else { return };
     let receiver = if holder == Holder::me(out) {
@@ -24,13 +31,23 @@ pub fn send_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
         None
     };
     let Some((to, boot)) = receiver else { return };
-    let mut unsent = outputs.take_news_for(boot).peekable();
+    send(to, job.id, holder.boot(), outputs.take_news_for(boot), out);
+}
+
+/// Those of these tasks' outputs that earlier jobs have left here, for the planner of that boot.
+pub fn send_reused(to: PeerId, job: JobId, boot: u32, tasks: &[Name], jobs: &mut Jobs, out: &mut Outbox) {
+    let reused = |&task: &Name| Some((task, jobs.cache.reuse(task, job, out)?.to_vec().into()));
+    send(to, job, boot, Vec::from_iter(tasks.iter().filter_map(reused)).into_iter(), out);
+}
+
+fn send(to: PeerId, job: JobId, boot: u32, outputs: impl Iterator<Item = NamedOutput>, out: &mut Outbox) {
+    let mut unsent = outputs.peekable();
     while unsent.peek().is_some() {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while let Some(output) = unsent.next_if(|_| bytes < BLOCK_CHUNK_BYTES) {
             bytes += size_of_val(&output.0) + output.1.len();
             batch.push(output);
         }
-        out.send(to, Body::Tasks(job.id, Tasks::Outputs(holder.boot(), batch)));
+        out.send(to, Body::Tasks(job, Tasks::Outputs(boot, batch)));
     }
 }

@@ -4,13 +4,20 @@
 //! may meet a fleet's whole history at once, at a boot or as it catches up. So each kind has a share of the memory. Beyond
 //! it the longest unused are left on the disk, and while that is not enough no more are fetched. One share for all would
 //! let the kind that waits for another keep it out.
+//!
+//! The outputs of reusable tasks outlast their job, for its variants. They have a small share, and are on no disk.
 
 use super::graves::Graves;
 use super::job::Job;
 use super::tree::{Need, Stored};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{HELD_FRACTION, MOST_FILES_CHECKED, MOST_JOBS};
+use crate::base::tuning::{
+    HELD_FRACTION, MOST_FILES_CHECKED, MOST_JOBS, MOST_KEPT_OUTPUTS, MOST_REUSABLE_BYTES, REUSABLE_FRACTION,
+};
+use crate::base::verdict::EndKind;
 use crate::{JobId, Key, Time};
+use search::flaws::{Flaw, is_planted};
+use search::tasks::{Name, Output};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +37,9 @@ pub enum Held {
 #[derive(Default)]
 pub struct Cache {
     shares: [Share; 5],
+    /// Each with the first job that had it.
+    outputs: BTreeMap<Name, (JobId, Output)>,
+    outputs_share: Share,
     /// The jobs whose plans are to be read.
     queue: VecDeque<JobId>,
     /// Those whose trees are being read.
@@ -49,6 +59,10 @@ struct Share {
 }
 
 impl Share {
+    fn of(&self, job: JobId) -> u64 {
+        self.each.get(&job).map_or(0, |&(bytes, _)| bytes)
+    }
+
     fn set(&mut self, job: JobId, (bytes, used): Weight) {
         let before = if bytes > 0 { self.each.insert(job, (bytes, used)) } else { self.each.remove(&job) };
         let (bytes_before, used_before) = before.unwrap_or_default();
@@ -78,8 +92,36 @@ impl Cache {
         }
     }
 
+    /// The output that a job other than this one has left.
+    pub fn reuse(&mut self, task: Name, job: JobId, out: &Outbox) -> Option<&Output> {
+        let (first, output) = self.outputs.get(&task).filter(|(first, _)| *first != job)?;
+        self.outputs_share.set(*first, (self.outputs_share.of(*first), Some(out.now())));
+        Some(output)
+    }
+
+    fn keep_outputs(&mut self, job: &mut Job, out: &Outbox) {
+        for (task, output) in std::mem::take(&mut job.hints.reusable) {
+            let bytes = self.outputs_share.of(job.id) + super::outputs::weight(&output) as u64;
+            if bytes <= MOST_KEPT_OUTPUTS as u64 && !self.outputs.contains_key(&task) {
+                self.outputs.insert(task, (job.id, output));
+                self.outputs_share.set(job.id, (bytes, Some(out.now())));
+            }
+        }
+        // They may be why it failed.
+        let must_go = matches!(job.verdict().mark().end, Some(EndKind::Forgotten | EndKind::Failed));
+        if must_go && self.outputs_share.of(job.id) > 0 && !is_planted(Flaw::OutputsOutliveForget) {
+            self.drop_outputs(job.id);
+        }
+    }
+
+    fn drop_outputs(&mut self, job: JobId) {
+        self.outputs.retain(|_, (first, _)| *first != job);
+        self.outputs_share.set(job, (0, None));
+    }
+
     /// After each of the job's turns. Returns whether it waits for its tree.
     pub(super) fn tend(&mut self, job: &mut Job, out: &mut Outbox) -> bool {
+        self.keep_outputs(job, out);
         if job.disk.progress.awaits_room().is_some() && !self.queue.contains(&job.id) {
             self.queue.push_back(job.id);
         }
@@ -133,6 +175,12 @@ impl Cache {
         graves: &mut Graves,
         out: &mut Outbox,
     ) {
+        let room = if all { 0 } else { (share(out) / REUSABLE_FRACTION).min(MOST_REUSABLE_BYTES) };
+        while self.outputs_share.bytes > room
+            && let Some(&(_, job)) = self.outputs_share.idle.first()
+        {
+            self.drop_outputs(job);
+        }
         let is_over = |cache: &Self, kind, out: &Outbox| {
             all || cache.is_full(kind, out) || (kind == Held::Plans && cache.cleared_for.is_some())
         };

@@ -9,6 +9,7 @@ use crate::base::tuning::TURN_PER_LOSS;
 use crate::base::verdict::Mark;
 use crate::{PeerId, Time};
 use search::outlook::{Forecast, Share};
+use search::tasks::{Name, Output};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub struct Hints {
     pub is_left_to_others: bool,
     /// When its planner last had tasks for this peer.
     pub invited: Option<Time>,
+    /// Outputs that the cache takes at the end of the job's turn.
+    pub reusable: Vec<(Name, Output)>,
     /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
     pub is_history: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.

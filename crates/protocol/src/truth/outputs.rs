@@ -65,7 +65,7 @@ impl Outputs {
     }
 }
 
-fn weight(output: &Output) -> usize {
+pub(super) fn weight(output: &Output) -> usize {
     size_of::<(Name, Output, Name)>() + output.len()
 }
 

@@ -28,7 +28,7 @@ impl Tiled {
             // From a half to one and a half times as long, since places differ.
             let micros = tree.tile_us / 2 + mix(tree.seed ^ tile) % tree.tile_us.max(1);
             let own = Block::new([micros, tile, tree.seed].map(u64::to_le_bytes).concat());
-            Task::new(Synthetic::TASK, vec![shared.clone(), own])
+            Task::new(Synthetic::TASK, vec![shared.clone(), own]).reusable(self.round == 0)
         };
         (0..tree.tiles).map(task).collect()
     }

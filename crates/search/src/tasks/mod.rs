@@ -13,13 +13,18 @@ use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
-/// Of a block or a task: the first 128 bits of a BLAKE3 hash.
+/// Of a block or a task: the first 128 bits of a BLAKE3 hash. A task's has a flag in place of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name([u8; 16]);
 
 impl Name {
     pub fn short(self) -> u64 {
         u128::from_le_bytes(self.0) as u64
+    }
+
+    /// Of a task: whether another job may have it too, so that its output is worth keeping.
+    pub fn is_reusable(self) -> bool {
+        self.0[15] & 1 == 1
     }
 
     fn of(hasher: &blake3::Hasher) -> Self {
@@ -87,7 +92,13 @@ impl Task {
         for input in inputs.iter().skip(is_planted(Flaw::NamesOmitAnInput).into()) {
             hasher.update(&input.name().0);
         }
-        Self { name: Name::of(&hasher), kind: kind.into(), inputs: inputs.into() }
+        Self { name: Name::of(&hasher), kind: kind.into(), inputs: inputs.into() }.reusable(false)
+    }
+
+    #[must_use]
+    pub fn reusable(mut self, is_reusable: bool) -> Self {
+        self.name.0[15] = self.name.0[15] & !1 | u8::from(is_reusable);
+        self
     }
 
     pub fn name(&self) -> Name {

@@ -30,6 +30,7 @@ mod receipts;
 mod refilling;
 mod replanning;
 mod resuming;
+mod reuse;
 mod rolling;
 mod rooms;
 mod shares;

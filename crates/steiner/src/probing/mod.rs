@@ -4,6 +4,7 @@
 //! makes it sure. That goes on [`window`] by window, and what is left becomes a graph again, the *kernel*.
 
 mod bridge;
+mod draw;
 mod edits;
 mod far;
 mod kernel;
@@ -14,6 +15,8 @@ mod paths;
 mod probe;
 mod reducer;
 mod sites;
+#[cfg(test)]
+mod tests;
 mod wastes;
 mod window;
 mod witness;
@@ -31,9 +34,6 @@ use crate::tuning::{
 use kernel::Notes;
 use model::Model;
 use proof::format::Edit;
-use rand::SeedableRng;
-use rand::seq::SliceRandom;
-use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 use reducer::{Reducer, WORK_PER_EDIT};
 use std::ops::Range;
@@ -48,8 +48,8 @@ struct Rounds<'a> {
     is_due: Vec<bool>,
     /// Some may have gone since.
     alive: Vec<Vertex>,
-    /// The kernel is the same for any seed of presolve, and any number of threads.
-    random: Pcg64Mcg,
+    /// Their count seeds the next, so the kernel is the same for any seed of presolve, and any number of threads.
+    draws: u64,
     work: u64,
     scale: Scale,
     settings: Settings,
@@ -89,7 +89,7 @@ pub(crate) fn kernel(
         edits: Vec::new(),
         notes: Notes::new(map, forest),
         is_due: vec![true; model.vertices().len()],
-        random: Pcg64Mcg::seed_from_u64(0),
+        draws: 0,
         alive: model.vertices().collect(),
         work: 0,
         scale,
@@ -109,8 +109,9 @@ impl Rounds<'_> {
         let count = self.alive.len().div_ceil(spacing);
         let preferred: Vec<_> =
             self.alive.par_iter().copied().filter(|&vertex| prefers(self, vertex)).collect();
-        let mut all = if preferred.len() >= count { preferred } else { self.alive.clone() };
-        all.partial_shuffle(&mut self.random, count).0.to_vec()
+        let among = if preferred.len() >= count { &preferred } else { &self.alive };
+        self.draws += 1;
+        draw::draw(&self.model, among, count, self.draws)
     }
 
     /// `None` if it is stopped, or if the first few windows gain little.

@@ -27,7 +27,7 @@ pub(super) struct Windows {
     members: Vec<Vec<Vertex>>,
 }
 
-/// All that its edits depend on, in numbers of its own.
+/// All that its edits depend on, in numbers of its own. Its ways have no names, which a change elsewhere would shift.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Window {
     model: Model,
@@ -128,7 +128,8 @@ impl Windows {
         let giants = Vec::from_iter(BTreeSet::from_iter(to_giants.iter().map(|(_, way)| way.to)));
         let junction = |&vertex: &Vertex| {
             let Junction { ref ways, prize, is_terminal, .. } = whole[vertex];
-            let ways = ways.iter().filter_map(|&way| Some(Way { to: number(way.to)?, ..way })).collect();
+            let ways =
+                ways.iter().filter_map(|&way| Some(Way { to: number(way.to)?, name: 0, ..way })).collect();
             Junction { ways, prize, is_terminal, ..Junction::default() }
         };
         let copies =
@@ -137,7 +138,11 @@ impl Windows {
         for (own, way) in to_giants {
             model.offer(
                 own,
-                Way { to: (members.len() + giants.partition_point(|&it| it < way.to)) as Vertex, ..way },
+                Way {
+                    to: (members.len() + giants.partition_point(|&it| it < way.to)) as Vertex,
+                    name: 0,
+                    ..way
+                },
             );
         }
         model.terminal_count += usize::from(model.terminal_count < whole.terminal_count);

@@ -6,7 +6,7 @@ mod posted;
 pub(crate) use portable::{block, decode, foreign, on_one_thread};
 pub use posted::{Posted, Reader, read};
 
-use crate::{Settings, share};
+use crate::{Assurance, Settings, share};
 use portable::timed;
 use posted::or_panic;
 use rayon::prelude::*;
@@ -20,7 +20,7 @@ use std::time::Instant;
 /// Work that holds all that it needs, such as a window with its own copy of the graph. Its type must be listed in `kinds.rs`.
 ///
 /// It should take from 10 ms to a minute. Its bytes are its name, so they should hold no seed that differs from run to
-/// run: a planner that takes over from a dead one then finds the outputs that there are.
+/// run: a planner that takes over from a dead one then finds the outputs that there are, and so does a variant's.
 pub trait Portable: Serialize + DeserializeOwned + Send {
     const KIND: &'static str;
     /// With the checker's receipt, if it is to count in a proof.
@@ -61,7 +61,9 @@ fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBoo
         return (!stopped()).then(|| outputs.into_iter().map(|(_, output)| output).collect());
     };
     let options = block(&settings);
-    let task = |task: T| Task::new(T::KIND, vec![options.clone(), block(&task)]);
+    // Whoever made an earlier job's output may have been revoked since.
+    let is_checked = settings.assurance != Assurance::Plain;
+    let task = |task: T| Task::new(T::KIND, vec![options.clone(), block(&task)]).reusable(is_checked);
     let mut batch = fleet.board.post(tasks.into_par_iter().map(task).collect());
     while !stopped() {
         if let Some(outputs) = or_panic(batch.advance(run::<T>, &stopped)) {

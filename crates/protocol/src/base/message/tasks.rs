@@ -29,6 +29,8 @@ pub enum Tasks {
     Withdraw(Name),
     /// The planner of this boot has them, or is being sent them.
     Outputs(u32, Vec<NamedOutput>),
+    /// The planner of this boot asks for those that earlier jobs have left.
+    WantOutputs(u32, Vec<Name>),
     WantChunk(Name, u32),
     Chunk(Name, u32, ByteBuf),
 }
@@ -47,8 +49,8 @@ pub enum Input {
 impl Tasks {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Offer { .. } | Self::Ask { .. } | Self::Withdraw(_) | Self::WantChunk(..) => Lane::Urgent,
             Self::Give { .. } | Self::Outputs(..) | Self::Chunk(..) => Lane::Bulk,
+            _ => Lane::Urgent,
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::base::outbox::Outbox;
 use crate::base::task::Work;
 use crate::base::tuning::LARGEST_OUTPUT;
 use crate::overlay::Overlay;
+use crate::spread::send_reused;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order, PeerId};
 use search::mix;
@@ -54,13 +55,21 @@ impl Pool {
                     self.on_output(job, name, output.into_vec().into(), (from, boot), out);
                 }
             }
+            Tasks::WantOutputs(boot, tasks) => send_reused(from, id, boot, &tasks, jobs, out),
             Tasks::WantChunk(name, index) => blocks.on_wanted(from, (id, name), index, out),
             Tasks::Chunk(name, index, chunk) => blocks.on_chunk((id, name), index, chunk, out),
         }
     }
 
     /// From the planner in `slot`.
-    pub(super) fn on_notice(&mut self, slot: &mut Slot, notice: Notice, job: &mut Job, out: &mut Outbox) {
+    pub(super) fn on_notice(
+        &mut self,
+        slot: &mut Slot,
+        notice: Notice,
+        job: &mut Job,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) {
         let dispatch = self.exchange.dispatches.entry(job.id).or_insert_with(|| Dispatch::new(job.id));
         match notice {
             Notice::Posted(mut tasks) => {
@@ -75,7 +84,7 @@ impl Pool {
                         .inspect(|&output| slot.order(Order::Output(task.name(), output.clone()), out))
                         .is_none()
                 });
-                dispatch.post(tasks, out);
+                dispatch.post(tasks, overlay, out);
             }
             Notice::Began(name) => dispatch.on_began(name, out),
             Notice::Finished(name, output) => {
@@ -133,6 +142,7 @@ impl Pool {
             self.abort_errand(job.id, name, out.me(), out);
         }
         if output.len() <= LARGEST_OUTPUT {
+            job.hints.reusable.extend(name.is_reusable().then(|| (name, output.clone())));
             job.plans.add_output(name, output, Some(boot));
         }
     }

@@ -94,7 +94,7 @@ impl Pool {
                 job.hints.service.on_draft();
                 self.to_place.insert(job.id);
             }
-            (Report::Notice(notice), _) => self.on_notice(slot, notice, job, out),
+            (Report::Notice(notice), _) => self.on_notice(slot, notice, job, overlay, out),
             (Report::Ended(ending), _) if slot.task.errand().is_some() => {
                 let output =
                     if let Ok(Ending::Ran(_, output)) = &ending { Some(output.clone()) } else { None };

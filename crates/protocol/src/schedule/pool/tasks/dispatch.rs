@@ -35,6 +35,8 @@ pub struct Dispatch {
     began: Time,
     usual: Option<Duration>,
     offered: Option<Time>,
+    /// When to ask the other sites what earlier jobs have left. A site with threads for all tasks is quicker without.
+    asks_abroad: Option<Time>,
 }
 
 struct Open {
@@ -69,7 +71,17 @@ impl Dispatch {
         !self.waiting.is_empty()
     }
 
-    pub fn post(&mut self, tasks: Vec<Task>, out: &Outbox) {
+    fn ask_for_outputs(&self, peers: &[PeerId], tasks: impl Iterator<Item = Name>, out: &mut Outbox) {
+        let tasks = Vec::from_iter(tasks.filter(|task| task.is_reusable()));
+        if !tasks.is_empty() {
+            out.send_to_all(peers, Body::Tasks(self.job, Tasks::WantOutputs(out.config().boot(), tasks)));
+        }
+    }
+
+    pub fn post(&mut self, tasks: Vec<Task>, overlay: &Overlay, out: &mut Outbox) {
+        let gateway = overlay.usable(out.me().site).first().copied().unwrap_or(out.me());
+        self.ask_for_outputs(&[gateway], tasks.iter().map(Task::name), out);
+        self.asks_abroad = Some(out.now() + out.timing.steal());
         if self.open.is_empty() {
             (self.began, self.usual, self.offered) = (out.now(), None, None);
         }
@@ -200,6 +212,11 @@ impl Dispatch {
         let mut slow = self.slow(out);
         if self.waiting.is_empty() && slow.is_empty() {
             return;
+        }
+        if self.asks_abroad.take_if(|at| out.is_due(*at)).is_some() {
+            let abroad = out.config().sites_in_use().filter(|&site| site != out.me().site);
+            let gateways = Vec::from_iter(abroad.filter_map(|site| overlay.usable(site).first().copied()));
+            self.ask_for_outputs(&gateways, self.waiting.values().copied(), out);
         }
         let is_able = |&(&peer, helper): &(&PeerId, &Helper)| {
             peer != out.me() && helper.threads > 0 && out.since(helper.heard) <= out.timing.silence()

@@ -100,7 +100,7 @@ impl Errands {
     /// The first task, with its name and its planner's boot. One that another build would name otherwise goes back.
     pub fn take(&mut self, out: &Outbox) -> Option<(Task, Name, u32)> {
         let Errand { boot, name, kind, inputs } = self.queue.pop_front()?;
-        let task = Task::new(&kind, inputs.into_iter().flatten().collect());
+        let task = Task::new(&kind, inputs.into_iter().flatten().collect()).reusable(name.is_reusable());
         if task.name() != name && !is_planted(Flaw::BlocksEndEarly) {
             self.give_up(name, out);
             return None;
