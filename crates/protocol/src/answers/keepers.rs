@@ -44,9 +44,6 @@ pub struct Keepers {
     is_keeper: bool,
     identities: Identities,
     pub disks: Disks,
-    last_awake: Time,
-    /// When it last went on after standing still.
-    woke: Time,
 }
 
 struct Saved {
@@ -66,9 +63,9 @@ impl Keepers {
         };
         let arrears = Arrears::new(floors, out);
         let identities = Identities::boot(last, &epochs, records, jobs, out);
-        let (digest, last_awake, disks) = (epochs.digest(), out.now(), Disks::new(&out.config().retired));
+        let (digest, disks) = (epochs.digest(), Disks::new(&out.config().retired));
         let mut keepers =
-            Self { epochs, digest, identities, disks, arrears, last_awake, is_news: true, ..Self::default() };
+            Self { epochs, digest, identities, disks, arrears, is_news: true, ..Self::default() };
         keepers.stored = (last == Some(out.identity())).then(|| keepers.saved());
         keepers
     }
@@ -201,7 +198,7 @@ impl Keepers {
     /// its disk since it booted or stood still.
     pub fn is_able(&self, out: &Outbox) -> Option<bool> {
         let is_unable = out.writes.trouble().is_some();
-        let has_tried = out.writes.last_ended() > self.woke && !self.has_stood_still(out);
+        let has_tried = out.writes.last_ended() > out.woke;
         (is_unable || (self.stored.is_some() && has_tried)).then_some(!is_unable)
     }
 
@@ -221,20 +218,16 @@ impl Keepers {
 
     /// A peer that has stood still listens first. What it then reads is old, and an operator may have given up on it.
     pub fn is_awake(&self, out: &mut Outbox) -> bool {
-        !self.has_stood_still(out) && out.is_due(self.woke + out.timing.silence())
+        out.is_due(out.woke + out.timing.silence())
     }
 
     /// Whether it has run for long enough to know who is silent. After a boot or a pause all look so.
     pub fn has_listened(&self, overlay: &Overlay, out: &Outbox) -> bool {
-        !self.has_stood_still(out) && out.since(self.woke.max(overlay.roster.booted)) >= out.timing.silence()
+        out.since(out.woke.max(overlay.roster.booted)) >= out.timing.silence()
     }
 
     pub(super) fn has_stored(&self, founding: Founding) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.foundings.contains(&founding))
-    }
-
-    fn has_stood_still(&self, out: &Outbox) -> bool {
-        out.since(self.last_awake) > out.timing.pause()
     }
 
     pub fn on_written(&mut self, key: Key, synced: bool, out: &Outbox) {
@@ -252,10 +245,6 @@ impl Keepers {
     pub fn advance(&mut self, owes_pages: bool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) -> bool {
         self.identities.advance(self.stored.is_some(), jobs, out);
         self.learn_alleged(overlay, out);
-        if self.has_stood_still(out) {
-            self.woke = out.now();
-        }
-        self.last_awake = out.now();
         if self.is_news {
             let mut keepers = self.epochs.all().flat_map(Epoch::keepers);
             self.is_keeper = keepers.any(|keeper| keeper.identity == out.identity());

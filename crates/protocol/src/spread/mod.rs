@@ -53,10 +53,9 @@ impl Spread {
         if let Some(spec) = spec {
             jobs.learn(spec, out);
         }
-        jobs.wake(job).into_iter().for_each(|job| job.fit.merge(outgrown));
-        let needs_a_spare = plan.is_some_and(|offer| spares::is_wanted(job, offer.id, jobs, overlay, out));
         let Some(job) = jobs.wake(job) else { return };
-        job.fit.keeps_a_spare |= needs_a_spare;
+        job.fit.merge(outgrown);
+        job.fit.keeps_a_spare |= plan.is_some() && !job.fit.holds_plans() && spares::is_wanted(job, overlay);
         if overlay.is_parent(from, out) {
             self.catalog.on_parents_state(job.id, state);
         }
@@ -115,7 +114,7 @@ impl Spread {
         if let Some(search) = job.plans.search_mut().filter(|_| !overlay.is_leaf()) {
             search.forget_holders();
         }
-        if job.plans.declined().is_some() && !overlay.is_leaf() && !spares::two_suit(job, overlay) {
+        if job.plans.declined().is_some() && spares::is_wanted(job, overlay) {
             job.plans.reconsider();
         }
         send_second_copies(job, overlay, out);
