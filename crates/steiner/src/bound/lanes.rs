@@ -35,12 +35,14 @@ pub fn once<T, F: FnOnce() -> T>(closure: F) -> F {
 
 /// An instruction set.
 pub trait Simd: pulp::Simd {
-    /// The sum of each of sixteen rows.
+    /// The sum of each of sixteen rows. A row's halves are added, and then its neighbouring lanes, three times over.
+    /// All instruction sets keep to that order, so that a search takes the same way on any machine.
     #[inline(always)]
     fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
         let mut sums = Lanes::default();
-        for (lane, row) in rows.iter().enumerate() {
-            sums.0[lane] = row.get(self).sum();
+        for (lane, Lanes(row)) in rows.iter().enumerate() {
+            let pair = |at: usize| (row[at] + row[at + 8]) + (row[at + 1] + row[at + 9]);
+            sums.0[lane] = (pair(0) + pair(2)) + (pair(4) + pair(6));
         }
         sums.get(self)
     }
@@ -52,24 +54,50 @@ impl Simd for pulp::Scalar {}
 impl Simd for pulp::aarch64::Neon {}
 
 #[cfg(target_arch = "x86_64")]
-impl Simd for pulp::x86::V3 {}
+impl Simd for pulp::x86::V3 {
+    #[inline(always)]
+    fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
+        use std::arch::x86_64::__m256;
+        let (avx, halves) = (self.avx, cast_slice::<Lanes, __m256>(rows));
+        let mut partial = [__m256::zeroed(); 28];
+        for row in 0..LANES {
+            partial[row] = avx._mm256_add_ps(halves[2 * row], halves[2 * row + 1]);
+        }
+        for pair in 0..12 {
+            let (a, b) = (partial[2 * pair], partial[2 * pair + 1]);
+            partial[LANES + pair] =
+                avx._mm256_add_ps(avx._mm256_shuffle_ps::<0x88>(a, b), avx._mm256_shuffle_ps::<0xdd>(a, b));
+        }
+        // Those shuffles stay within each half of a register.
+        let mut sums = [__m256::zeroed(); 2];
+        for pair in 0..2 {
+            let (a, b) = (partial[24 + 2 * pair], partial[25 + 2 * pair]);
+            sums[pair] = avx._mm256_add_ps(
+                avx._mm256_permute2f128_ps::<0x20>(a, b),
+                avx._mm256_permute2f128_ps::<0x31>(a, b),
+            );
+        }
+        cast::<_, Lanes>(sums).get(self)
+    }
+}
 
 #[cfg(target_arch = "x86_64")]
 impl Simd for pulp::x86::V4 {
-    /// Adds neighbouring lanes of two rows at a time, four times over.
     #[inline(always)]
     fn sums(self, rows: &[Lanes; LANES]) -> Wide<Self> {
+        let low = cast([0, 1, 2, 3, 4, 5, 6, 7, 16, 17, 18, 19, 20, 21, 22, 23]);
+        let high = cast([8, 9, 10, 11, 12, 13, 14, 15, 24, 25, 26, 27, 28, 29, 30, 31]);
         let even = cast([0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30]);
         let odd = cast([1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31]);
         let mut partial = [Lanes::default(); 2 * LANES - 1];
         partial[..LANES].copy_from_slice(rows);
         for pair in 0..LANES - 1 {
             let (a, b) = (cast(partial[2 * pair]), cast(partial[2 * pair + 1]));
-            let (even, odd) = (
-                self.avx512f._mm512_permutex2var_ps(a, even, b),
-                self.avx512f._mm512_permutex2var_ps(a, odd, b),
-            );
-            partial[LANES + pair] = cast(self.avx512f._mm512_add_ps(even, odd));
+            let (first, second) = if pair < LANES / 2 { (low, high) } else { (even, odd) };
+            partial[LANES + pair] = cast(self.avx512f._mm512_add_ps(
+                self.avx512f._mm512_permutex2var_ps(a, first, b),
+                self.avx512f._mm512_permutex2var_ps(a, second, b),
+            ));
         }
         partial[2 * LANES - 2].get(self)
     }
@@ -118,7 +146,11 @@ impl WholeLanes {
 
     #[inline(always)]
     pub fn sum(&self) -> i32 {
-        self.0.iter().sum()
+        let mut sum = 0;
+        for lane in 0..LANES {
+            sum += self.0[lane];
+        }
+        sum
     }
 }
 
@@ -253,6 +285,8 @@ mod tests {
         let rows: [Lanes; LANES] =
             std::array::from_fn(|row| Lanes(std::array::from_fn(|lane| (row * lane) as f32)));
         assert_eq!(simd.sums(&rows).lanes().0, std::array::from_fn(|row| 120.0 * row as f32));
+        let uneven = rows.map(|row| Lanes(row.0.map(|value| (value + 0.1).sin().powi(9))));
+        assert_eq!(simd.sums(&uneven).lanes().0, pulp::Scalar::new().sums(&uneven).lanes().0);
         let (counting, one) = (rows[1].get(simd), Wide::splat(simd, 1.0));
         assert_eq!(
             one.add_where_above(counting, Wide::splat(simd, 13.0), counting).sum(),
