@@ -14,6 +14,8 @@ pub trait Relaxation: Send + 'static {
 
     /// What a unit of its work comes to in those of [`crate::effort::Effort`].
     const UNIT: u64;
+    /// Whether its search also dives at random. On covers the weighting search finds trees sooner.
+    const DIVES: bool = false;
 
     fn new(graph: &Graph, root: Vertex) -> Self;
 

@@ -12,6 +12,7 @@ mod cover;
 mod cursor;
 mod cuts;
 mod depth_first;
+mod dives;
 mod engine;
 mod hints;
 mod improver;

@@ -1,5 +1,6 @@
 //! Depth-first branch and bound on an LP relaxation. Each child starts from its parent's state.
 
+use super::dives::Dives;
 use super::hints::Hints;
 use super::relaxed::{Outcome, Relaxed, Warming};
 use super::rounding::Rounding;
@@ -10,7 +11,7 @@ use crate::bound::subgraph::Status;
 use crate::evidence::Notes;
 use crate::part::Part;
 use crate::settings::{Assurance, Technique};
-use crate::tuning::{RELAXED_WHOLE_SCORE, SHARP_LEVELS};
+use crate::tuning::{RANDOM_DIVE_RATIO, RANDOM_DIVE_WAIT, RELAXED_WHOLE_SCORE, SHARP_LEVELS};
 use search::{Context, Decision, Expansion};
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ pub struct RelaxedCursor<R: Relaxation> {
     other_work: u64,
     hints: Hints<R::State>,
     rounding: Rounding,
+    first_node_work: Option<u64>,
+    dives: Option<Box<Dives<R>>>,
 }
 
 impl<R: Relaxation> RelaxedCursor<R> {
@@ -44,6 +47,8 @@ impl<R: Relaxation> RelaxedCursor<R> {
             other_work: 0,
             hints: Hints::default(),
             rounding: Rounding::new(),
+            first_node_work: None,
+            dives: None,
             part,
         }
     }
@@ -80,6 +85,20 @@ impl<R: Relaxation> RelaxedCursor<R> {
             self.notes.cut_off(self.relaxed.node.root);
         }
         is_open
+    }
+
+    /// The first dives find most, so their share falls as the search goes on.
+    fn dive_if_due(&mut self, context: &mut dyn Context) {
+        let proving = self.relaxed.relaxation.work();
+        let first = *self.first_node_work.get_or_insert(proving);
+        let before = self.dives.as_ref().map_or(0, |dives| dives.work());
+        let earned = (proving.saturating_sub(RANDOM_DIVE_WAIT * first) / RANDOM_DIVE_RATIO)
+            .min(proving.isqrt() * first.isqrt());
+        if R::DIVES && before < earned {
+            let dives = self.dives.get_or_insert_with(|| Dives::new(&self.part, context).into());
+            dives.dive(&self.part, &mut self.rounding.random, context);
+            self.other_work += R::UNIT * (dives.work() - before);
+        }
     }
 
     fn note_dual(&self) {
@@ -165,6 +184,7 @@ impl<R: Relaxation> Searcher for RelaxedCursor<R> {
         }
         if [Technique::Heuristics, Technique::Rounding].into_iter().all(|one| self.part.settings.uses(one)) {
             self.rounding.visit(&self.part, &self.relaxed.relaxation, context);
+            self.dive_if_due(context);
         }
         Some(if self.eliminate(context) {
             self.split(outcome == Outcome::Stalled, context)

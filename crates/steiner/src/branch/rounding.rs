@@ -14,7 +14,7 @@ use search::{Context, Decision};
 use std::hash::BuildHasher;
 
 pub struct Rounding {
-    random: Pcg64Mcg,
+    pub random: Pcg64Mcg,
     /// In the units of [`Relaxation::work`].
     pub allowance: Allowance,
 }
@@ -40,7 +40,7 @@ impl Rounding {
 }
 
 /// Offers the tree if it is the best yet. It adds to `work`, in the units of [`Relaxation::work`].
-fn round(
+pub(super) fn round(
     part: &Part,
     relaxation: &impl Relaxation,
     random: &mut Pcg64Mcg,

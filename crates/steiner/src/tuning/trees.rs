@@ -72,6 +72,15 @@ pub(crate) const DIVE_FORKS_PER_PLACE: f64 = 200.0;
 pub(crate) const LP_WORK_PER_ROUNDING: u64 = 8;
 pub(crate) const LOCAL_SEARCH_WORK_PER_EDGE: u64 = 600;
 
+// ---- finding trees: random dives with the flow bound
+
+/// They wait for so many times the work of the search's first node, and then get at most one part in so many.
+pub(crate) const RANDOM_DIVE_WAIT: u64 = 4;
+pub(crate) const RANDOM_DIVE_RATIO: u64 = 5;
+/// The shares at which a vertex may be taken.
+pub(crate) const RANDOM_DIVE_DOUBTS: std::ops::Range<f32> = 0.05..0.9;
+pub(crate) const RANDOM_DIVE_MOST_STEPS: usize = 100;
+
 // ---- finding trees: the weighting search
 
 /// How much a step raises a fee, as a share of the cost of a fork.

@@ -186,6 +186,7 @@ impl Relaxation for Flow {
     type State = State;
 
     const UNIT: u64 = 4;
+    const DIVES: bool = true;
 
     fn new(graph: &Graph, root: Vertex) -> Self {
         let sinks = || graph.terminals().iter().copied().filter(|&terminal| terminal != root);
