@@ -8,8 +8,9 @@ use crate::Technique;
 use crate::graph::Role;
 use crate::probing::Scale;
 use crate::tuning::{
-    PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS, PROBE_MOST_SAMPLED_SITES, PROBE_MOST_SITES_PER_KEPT,
-    PROBE_MOST_TERMINALS_PER_LEAF, SITES_MOST_EDGES_EACH,
+    PROBE_FEWEST_FAR_SITES, PROBE_FREE_EDGES, PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS,
+    PROBE_MOST_SAMPLED_SITES, PROBE_MOST_SITES_PER_KEPT, PROBE_MOST_TERMINALS_PER_LEAF,
+    SITES_MOST_EDGES_EACH,
 };
 
 /// Changes only the whole instance, before any other reduction.
@@ -18,6 +19,11 @@ pub(crate) fn probe(piece: &mut Piece, run: Run) {
     let leaves = network.terminals().filter(|&terminal| network.is_leaf(terminal)).count();
     let has_sites = leaves * PROBE_MOST_TERMINALS_PER_LEAF >= network.terminal_count();
     if !(network.is_the_instance && has_sites && run.settings.uses(Technique::Clauses)) || piece.is_solved() {
+        return;
+    }
+    if leaves < PROBE_FEWEST_FAR_SITES
+        && network.edge_count() > SITES_MOST_EDGES_EACH * leaves + PROBE_FREE_EDGES
+    {
         return;
     }
     // A probe has no hold on sites with a long reach, and takes the longer the more of them share a vertex.

@@ -162,6 +162,10 @@ pub(crate) const PROBE_MOST_MEMBERS: usize = 32;
 pub(crate) const PROBE_MOST_MEMBERS_PER_EDGE: usize = 8;
 /// With fewer leaves than this share of the terminals, the classical tests have their hold.
 pub(crate) const PROBE_MOST_TERMINALS_PER_LEAF: usize = 4;
+/// Fewer sites that lie far apart leave a probe no contradiction, and the race ends in the time that it takes to see that.
+pub(crate) const PROBE_FEWEST_FAR_SITES: usize = 100;
+/// Probing so many edges costs too little to matter.
+pub(crate) const PROBE_FREE_EDGES: usize = 50;
 /// Streets have about three at a junction, and a grid four. With fifty, probing takes thirty times as long as a solve.
 pub(crate) const PROBE_MOST_MEAN_DEGREE: usize = 5;
 /// If one dual ascent leaves a smaller share of the edges, the next few finish the job. Real maps keep 0.4 and more.
