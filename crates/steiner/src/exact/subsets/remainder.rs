@@ -42,9 +42,8 @@ impl Remainder {
         let mut depths = vec![0; count * digraph.vertex_count()];
         let mut deepest = vec![];
         for (share, &sink) in digraph.sinks.iter().enumerate() {
-            let (mut lengths, mut price) = (vec![0; leftovers.len()], 0);
+            let mut lengths = vec![0; leftovers.len()];
             for cut in cuts.iter().filter(|cut| cut.kind == Kind::Cut(sink)) {
-                price += cut.dual as Cost;
                 for &arc in cut.arcs() {
                     let paid = (cut.dual as Cost).min(leftovers[arc as usize]);
                     leftovers[arc as usize] -= paid;
@@ -52,10 +51,8 @@ impl Remainder {
                 }
             }
             effort.spend(50 * graph.edges().len() as u64).then_some(())?;
-            // A search from the sink ends at its widest cut, where one from the root would cross the whole graph.
-            let distances = digraph.distances(&[sink], Direction::Against, &lengths, price.saturating_sub(1));
-            let price = price.min(distances[digraph.root as usize]);
-            let depth = |vertex: usize| price.saturating_sub(distances[vertex]);
+            let distances = digraph.distances(&[digraph.root], Direction::Along, &lengths, Cost::MAX);
+            let depth = |vertex: usize| distances[vertex].min(distances[sink as usize]);
             (0..distances.len()).for_each(|vertex| depths[vertex * count + share] = depth(vertex));
             let mut sinks: Vec<_> =
                 (0..).zip(&digraph.sinks).map(|(bit, &other)| (1 << bit, depth(other as usize))).collect();
