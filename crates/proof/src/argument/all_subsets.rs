@@ -1,11 +1,10 @@
 //! The recurrence of Dreyfus and Wagner (1971) over every set of terminals. It needs no witness.
 
+use super::nearest::Nearest;
 use crate::graph::Graph;
 use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 /// The optimum, or [`MAX_COST`] if that is less.
 pub(super) fn bound(graph: &Graph, meter: &mut Meter) -> Checked<Cost> {
@@ -40,19 +39,22 @@ pub(super) fn bound(graph: &Graph, meter: &mut Meter) -> Checked<Cost> {
 
 /// Dijkstra's algorithm from every vertex at once. `length` is given an arc's tail, head and cost.
 pub(super) fn shorten(graph: &Graph, distances: &mut [Cost], length: impl Fn(Vertex, Vertex, Cost) -> Cost) {
-    let mut queue = BinaryHeap::new();
+    let mut queue = Nearest::default();
     // Most vertices are never lowered, and need no place in the heap.
     let mut unvisited = 0..distances.len() as Vertex;
     loop {
-        let first_visit = unvisited.next().map(|vertex| Reverse((distances[vertex as usize], vertex)));
-        let Some(Reverse((reached, tail))) = first_visit.or_else(|| queue.pop()) else { return };
-        for &(head, cost) in graph.links(tail).iter().take_while(|_| reached < MAX_COST) {
+        let first_visit = unvisited.next().map(|vertex| (distances[vertex as usize], vertex));
+        let Some((reached, tail)) = first_visit.or_else(|| queue.pop()) else { return };
+        if reached >= MAX_COST || reached > distances[tail as usize] {
+            continue;
+        }
+        for &(head, cost) in graph.links(tail) {
             let through = reached + length(tail, head, cost);
-            if reached > distances[tail as usize] {
-                break;
-            } else if through < distances[head as usize] {
+            if through < distances[head as usize] {
                 distances[head as usize] = through;
-                queue.extend((head < unvisited.start).then_some(Reverse((through, head))));
+                if head < unvisited.start {
+                    queue.push(through, head);
+                }
             }
         }
     }

@@ -4,6 +4,7 @@ mod all_subsets;
 mod bits;
 pub(crate) mod components;
 mod crossing;
+mod nearest;
 mod parallel;
 mod region;
 mod representatives;

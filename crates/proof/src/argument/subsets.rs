@@ -7,6 +7,7 @@
 //! A union is larger than its parts, so the sets of one size do not depend on each other, and threads share them.
 
 use super::bits::ones;
+use super::nearest::Nearest;
 use super::parallel::{Account, Tally, lock, share};
 use super::rest::{Rest, Sinks};
 use crate::graph::Graph;
@@ -14,7 +15,6 @@ use crate::meter::Meter;
 use crate::rejection::ensure;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use rustc_hash::FxHashMap;
-use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Mutex;
 
@@ -62,6 +62,9 @@ struct Worker<'a, 'm> {
     rest: Rest<'a>,
     /// For the set at hand, the cost of the best tree so far at each vertex.
     costs: Vec<Cost>,
+    /// These only keep their memory from one set to the next.
+    touched: Vec<Vertex>,
+    labels: Vec<Label>,
     tally: Tally<'a, 'm>,
 }
 
@@ -78,7 +81,13 @@ pub(super) fn bound(
     ensure!(graph.is_terminal(root) && (1..=64).contains(&sinks.len()), "the root or the sinks do not fit");
     let rest = Rest::new(graph, root, &sinks, depths, meter)?;
     let account = Account::new(*meter);
-    let worker = |rest| Worker { rest, costs: vec![MAX_COST; graph.vertex_count()], tally: account.tally() };
+    let worker = |rest| Worker {
+        rest,
+        costs: vec![MAX_COST; graph.vertex_count()],
+        touched: Vec::new(),
+        labels: Vec::new(),
+        tally: account.tally(),
+    };
     let mut workers: Vec<_> = std::iter::repeat_n(rest, threads).map(worker).collect();
     let shelves = || (0..=SHELVES_PER_THREAD * (threads - 1)).map(|_| Mutex::default()).collect();
     let mut program = Program {
@@ -126,22 +135,22 @@ impl Program<'_> {
     }
 
     /// Extends the set's labels along edges, cheapest first.
-    fn spread(&self, set: &mut Set, Worker { rest, costs, tally }: &mut Worker) -> Checked {
+    fn spread(&self, set: &mut Set, Worker { rest, costs, touched, labels, tally }: &mut Worker) -> Checked {
         let costs = &mut costs[..];
         rest.leave_out(set.sinks);
         tally.release(size_of_val(&set.labels[..]));
         let mut work = 200 + 10 * set.labels.len();
-        let mut touched = Vec::new();
+        labels.clear();
         for (cost, vertex) in std::mem::take(&mut set.labels) {
             touched.extend((costs[vertex as usize] == MAX_COST).then_some(vertex));
             costs[vertex as usize] = costs[vertex as usize].min(cost);
         }
-        let mut queue: BinaryHeap<_> = touched.iter().map(|&at| Reverse((costs[at as usize], at))).collect();
-        while let Some(Reverse((cost, vertex))) = queue.pop().filter(|next| next.0.0 <= set.ceiling.cost) {
+        let mut queue = Nearest::of(touched.iter().map(|&at| (costs[at as usize], at)));
+        while let Some((cost, vertex)) = queue.pop().filter(|next| next.0 <= set.ceiling.cost) {
             if cost > costs[vertex as usize] {
                 continue;
             }
-            set.labels.push((cost, vertex));
+            labels.push((cost, vertex));
             let anchors = self.bits[vertex as usize] & !set.sinks;
             if anchors != 0 || vertex == self.root {
                 set.ceiling = set.ceiling.min(Ceiling { cost, anchors });
@@ -154,17 +163,16 @@ impl Program<'_> {
                     touched.extend((*known == MAX_COST).then_some(next));
                     *known = through;
                     if through <= set.ceiling.cost && through + rest.through(next) < self.target {
-                        queue.push(Reverse((through, next)));
+                        queue.push(through, next);
                     }
                 }
             }
         }
-        if SEPARATOR_SHARE * set.labels.len() > costs.len() {
+        if SEPARATOR_SHARE * labels.len() > costs.len() {
             set.ceiling = set.ceiling.min(self.separator(set.sinks, costs, &mut work));
         }
-        touched.into_iter().for_each(|vertex| costs[vertex as usize] = MAX_COST);
-        set.labels.retain(|label| label.0 <= set.ceiling.cost);
-        set.labels.shrink_to_fit();
+        touched.drain(..).for_each(|vertex| costs[vertex as usize] = MAX_COST);
+        set.labels = labels[..labels.partition_point(|label| label.0 <= set.ceiling.cost)].to_vec();
         tally.hold(2 * size_of_val(&set.labels[..]));
         tally.spend(work)
     }
@@ -208,7 +216,7 @@ impl Program<'_> {
     }
 
     /// Seeds the set's union with each disjoint one that was entered before it, wherever both have a label.
-    fn unite(&self, index: usize, Worker { rest, costs, tally }: &mut Worker) -> Checked {
+    fn unite(&self, index: usize, Worker { rest, costs, labels, tally, .. }: &mut Worker) -> Checked {
         let (set, last, costs) = (&self.done[index], index / 64, &mut costs[..]);
         let mut met = vec![0; last + 1];
         for &(cost, vertex) in &set.labels {
@@ -223,23 +231,25 @@ impl Program<'_> {
         }
         met[last] &= (1 << (index % 64)) - 1;
         tally.spend(met.len() * (1 + set.sinks.count_ones() as usize))?;
-        let mut labels = Vec::new();
         for (block, met) in met.into_iter().enumerate().filter(|&(_, met)| met != 0) {
             for index in ones(ones(set.sinks).fold(met, |left, sink| left & !self.holders[block][sink])) {
                 let other = &self.done[64 * block + index];
                 let (sinks, ceiling) = (set.sinks | other.sinks, set.joint_ceiling(other));
                 let limit = self.target.min(ceiling.cost + 1);
                 let cheap = other.labels.partition_point(|label| label.0 + set.labels[0].0 < limit);
-                let sums = other.labels[..cheap].iter().map(|&(cost, at)| (cost + costs[at as usize], at));
                 labels.clear();
-                labels.extend(sums.filter(|label| label.0 < limit));
+                for &(cost, at) in &other.labels[..cheap] {
+                    if cost + costs[at as usize] < limit {
+                        labels.push((cost + costs[at as usize], at));
+                    }
+                }
                 tally.spend(100 + 2 * cheap + 30 * labels.len())?;
                 if !labels.is_empty() {
                     rest.leave_out(sinks);
                     labels.retain(|&(cost, vertex)| cost + rest.through(vertex) < self.target);
                 }
                 if !labels.is_empty() {
-                    self.seed(sinks, ceiling, &labels, tally);
+                    self.seed(sinks, ceiling, labels, tally);
                 }
             }
         }

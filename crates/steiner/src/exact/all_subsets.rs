@@ -3,6 +3,7 @@
 //! Where ties defeat all pruning and the terminals are very few, its tight loops beat anything cleverer.
 
 use crate::evidence::argument;
+use crate::frontier::Frontier;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::method::{Gap, Method, Turn};
@@ -10,8 +11,6 @@ use crate::part::Part;
 use crate::part::Size;
 use crate::tuning::METHOD_MOST_BYTES;
 use search::{Context, Cost};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 /// Two of these add up without overflow.
@@ -63,7 +62,7 @@ impl Method for AllSubsets {
 fn solve(graph: &Graph, stop: &dyn Fn() -> bool) -> Option<Tree> {
     let (&root, sinks) = graph.terminals().split_first()?;
     // For each set of sinks and each vertex, the cost of the cheapest tree on them.
-    let mut table = vec![vec![]];
+    let (mut table, mut queue) = (vec![vec![]], Frontier::new([]));
     for set in 1..1usize << sinks.len() {
         let mut row = vec![FAR; graph.vertex_count()];
         if set.is_power_of_two() {
@@ -74,7 +73,7 @@ fn solve(graph: &Graph, stop: &dyn Fn() -> bool) -> Option<Tree> {
                 *best = Cost::min(*best, left + right);
             }
         }
-        spread(graph, &mut row);
+        spread(graph, &mut row, &mut queue);
         table.push(row);
         (set % 16 != 0 || !stop()).then_some(())?;
     }
@@ -103,17 +102,20 @@ fn parts(set: usize) -> impl Iterator<Item = usize> {
         .take_while(|&part| part != 0)
 }
 
-fn spread(graph: &Graph, row: &mut [Cost]) {
-    let mut queue: BinaryHeap<_> =
-        row.iter().copied().zip(0..).filter(|seed| seed.0 < FAR).map(Reverse).collect();
-    while let Some(Reverse((cost, vertex))) = queue.pop() {
-        if cost > row[vertex as usize] {
+/// Most vertices are never lowered, so each is first visited in its turn, and queued only if it falls after that.
+fn spread(graph: &Graph, row: &mut [Cost], queue: &mut Frontier) {
+    let mut unvisited = 0..row.len() as Vertex;
+    while let Some((cost, vertex)) = unvisited.next().map(|at| (row[at as usize], at)).or_else(|| queue.pop())
+    {
+        if cost > row[vertex as usize] || cost >= FAR {
             continue;
         }
         for next in graph.neighbours(vertex) {
             if cost + next.cost < row[next.vertex as usize] {
                 row[next.vertex as usize] = cost + next.cost;
-                queue.push(Reverse((cost + next.cost, next.vertex)));
+                if next.vertex < unvisited.start {
+                    queue.push(cost + next.cost, next.vertex);
+                }
             }
         }
     }

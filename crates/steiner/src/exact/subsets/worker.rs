@@ -16,6 +16,10 @@ pub struct Worker {
     labels: Vec<Label>,
     best: Vec<Label>,
     touched: Vec<Vertex>,
+    /// These only keep their memory from one set to the next.
+    queue: BinaryHeap<Reverse<u128>>,
+    joined: Vec<Label>,
+    stack: Vec<Vertex>,
     /// The size of the seeds that it has made.
     pub seeded: usize,
     pub work: u64,
@@ -25,7 +29,17 @@ impl Worker {
     pub fn new(table: &Table) -> Self {
         let none = |vertex| Label { cost: Cost::MAX, vertex, parts: [NO_LABEL; 2] };
         let best = table.digraph.vertices().map(none).collect();
-        Self { outlook: Outlook::default(), labels: vec![], best, touched: vec![], seeded: 0, work: 0 }
+        Self {
+            outlook: Outlook::default(),
+            labels: vec![],
+            best,
+            touched: vec![],
+            queue: BinaryHeap::new(),
+            joined: vec![],
+            stack: vec![],
+            seeded: 0,
+            work: 0,
+        }
     }
 
     /// What [`Table::enter`] needs, unless no label survives.
@@ -79,9 +93,11 @@ impl Worker {
             .into_iter()
             .filter(|label| label.cost <= ceiling.cost)
             .for_each(|label| _ = self.improves(label));
-        let mut queue: BinaryHeap<_> =
-            self.touched.iter().map(|&vertex| Reverse((self.best[vertex as usize].cost, vertex))).collect();
-        while let Some(Reverse((cost, vertex))) = queue.pop().filter(|next| next.0.0 <= ceiling.cost) {
+        self.queue.clear();
+        self.queue.extend(self.touched.iter().map(|&at| Reverse(pack(self.best[at as usize].cost, at))));
+        while let Some((cost, vertex)) = self.queue.pop().map(|next| unpack(next.0))
+            && cost <= ceiling.cost
+        {
             if cost > self.best[vertex as usize].cost {
                 continue;
             }
@@ -96,7 +112,7 @@ impl Worker {
                 let label = Label { cost: cost + graph.edges()[arc as usize / 2].cost, vertex: tail, parts };
                 self.work += 6;
                 if self.improves(label) && label.cost <= ceiling.cost && self.promising(table, &label) {
-                    queue.push(Reverse((label.cost, tail)));
+                    self.queue.push(Reverse(pack(label.cost, tail)));
                 }
             }
         }
@@ -110,18 +126,20 @@ impl Worker {
         let all: Set = Set::MAX >> (Set::BITS as usize - digraph.sinks.len());
         let (mut missing, mut ceiling) = (all & !sinks, Ceiling::NONE);
         let mut seen = vec![false; digraph.vertex_count()];
-        let mut blocked = BinaryHeap::from([(self.best[digraph.root as usize].cost, digraph.root)]);
-        while let Some((cost, start)) = blocked.pop().filter(|_| missing != 0) {
+        let mut blocked = BinaryHeap::from([pack(self.best[digraph.root as usize].cost, digraph.root)]);
+        while let Some((cost, start)) = blocked.pop().map(unpack).filter(|_| missing != 0) {
             ceiling = Ceiling { cost, anchors: missing & missing.wrapping_neg() };
-            let mut stack = vec![start];
-            while let Some(vertex) = stack.pop() {
+            let stack = &mut self.stack;
+            stack.clear();
+            stack.push(start);
+            while let Some(vertex) = stack.pop().filter(|_| missing != 0) {
                 missing &= !table.bits[vertex as usize];
                 for (head, _) in digraph
                     .outgoing(vertex)
                     .filter(|link| !std::mem::replace(&mut seen[link.0 as usize], true))
                 {
                     let there = self.best[head as usize].cost;
-                    if there >= cost { stack.push(head) } else { blocked.push((there, head)) }
+                    if there >= cost { stack.push(head) } else { blocked.push(pack(there, head)) }
                 }
             }
         }
@@ -137,16 +155,22 @@ impl Worker {
         }
         let (partners, work) = table.catalogue.partners(index);
         self.work += work;
-        let mut joined = vec![];
+        let mut joined = std::mem::take(&mut self.joined);
         for other in partners {
             let (union, ceiling) = (entry.sinks | other.sinks, entry.joint_ceiling(&other));
             let most = ceiling.cost.min(table.dearest);
-            joined.extend(other.labels.clone().filter_map(|index| {
-                let theirs = &table.labels[index as usize];
+            // Both sets' labels are sorted by cost.
+            let (theirs, room) =
+                (other.labels.start as usize..other.labels.end as usize, most.saturating_sub(mine[0].cost));
+            for (index, theirs) in other.labels.clone().zip(&table.labels[theirs]) {
                 let mine = &self.best[theirs.vertex as usize];
                 let cost = mine.cost.saturating_add(theirs.cost);
-                (cost <= most).then_some(Label { cost, vertex: theirs.vertex, parts: [mine.parts[0], index] })
-            }));
+                if cost <= most {
+                    joined.push(Label { cost, vertex: theirs.vertex, parts: [mine.parts[0], index] });
+                } else if theirs.cost > room {
+                    break;
+                }
+            }
             self.work += 20 + 2 * other.labels.len() as u64;
             if !joined.is_empty() {
                 self.work += (4 + joined.len() as u64) * (4 + u64::from(union.count_ones()));
@@ -158,8 +182,18 @@ impl Worker {
                 self.seeded += table.seed(union, ceiling, &mut joined);
             }
         }
+        self.joined = joined;
         for label in mine {
             self.best[label.vertex as usize].cost = Cost::MAX;
         }
     }
+}
+
+/// A heap sifts numbers without the branches that comparing pairs takes.
+fn pack(cost: Cost, vertex: Vertex) -> u128 {
+    u128::from(cost) << Cost::BITS | u128::from(vertex)
+}
+
+fn unpack(both: u128) -> (Cost, Vertex) {
+    ((both >> Cost::BITS) as Cost, both as Vertex)
 }
