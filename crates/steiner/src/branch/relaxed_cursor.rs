@@ -88,6 +88,7 @@ impl<R: Relaxation> RelaxedCursor<R> {
     }
 
     /// The first dives find most, so their share falls as the search goes on.
+    /// It is not counted in the work, since a node that looked dearer by a dive would lose a trial to a weaker bound.
     fn dive_if_due(&mut self, context: &mut dyn Context) {
         let proving = self.relaxed.relaxation.work();
         let first = *self.first_node_work.get_or_insert(proving);
@@ -97,7 +98,6 @@ impl<R: Relaxation> RelaxedCursor<R> {
         if R::DIVES && before < earned {
             let dives = self.dives.get_or_insert_with(|| Dives::new(&self.part, context).into());
             dives.dive(&self.part, &mut self.rounding.random, context);
-            self.other_work += R::UNIT * (dives.work() - before);
         }
     }
 
