@@ -71,6 +71,7 @@ Read these five first:
 | [slow-by-luck](slow-by-luck.md) | Probing that could not pay, prices from too small a sample, a home in two parts, and where plain maps still spend their time |
 | [virtual-edges](virtual-edges.md) | Edges at the LP's prices make it end, and make up the LP's gap place by place |
 | [plain-maps](plain-maps.md) | A faster listing, checks beside the trials, windows that are not listed again, and a call in a vector loop |
+| [older-suites](older-suites.md) | Random dives beside a flow search, one order of sums on every processor, and reductions after a hard LP |
 | [windows](windows.md) | A map is priced, listed and checked window by window, so that threads and peers can share its root |
 | [exact-methods](exact-methods.md) | What each dynamic program and the LP buy on `pace` |
 | [separators](separators.md) | Coupled districts cost the sum of their searches |
