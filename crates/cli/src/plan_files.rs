@@ -99,6 +99,11 @@ impl PlanFiles {
             return Ok(None);
         }
         let atlas = loaded.atlas(file)?.in_detail(detail);
+        self.prepare(&atlas).map(|()| Some(atlas))
+    }
+
+    /// Refuses what this map cannot give, and makes the folder.
+    pub fn prepare(&self, atlas: &Atlas) -> Result<()> {
         ensure!(
             self.optical_reach.is_none() || atlas.is_geographic(),
             "--optical-reach needs an instance that was imported"
@@ -112,7 +117,7 @@ impl PlanFiles {
         if let Some(folder) = folder {
             durable::create_folder(folder, 0o777).with_context(|| folder.display().to_string())?;
         }
-        Ok(Some(atlas))
+        Ok(())
     }
 
     /// Writes the files and prints the answer. A file that cannot be written does not cost the answer.

@@ -16,14 +16,15 @@ pub use target::Target;
 use crate::amounts::decimal;
 use crate::error::quote;
 use crate::model::draft::Draft;
+use crate::model::legend::Entry;
 use crate::plan::{Atlas, Joint, Skeleton};
-use crate::variant::{Change, pricing};
+use crate::variant::{Change, pricing, strip};
 use crate::{Budget, ImportError};
 use api::{Answer, Status};
 use bigdecimal::BigDecimal;
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use steiner::Instance;
 use steiner::format::{Amount, start};
 
@@ -42,6 +43,9 @@ pub enum Price {
 pub struct Curve<'a> {
     file: &'a [u8],
     instance: Arc<Instance>,
+    /// Both are read once, for all variants.
+    draft: Draft,
+    atlas: Atlas,
     name: &'a str,
     /// About how many are wanted.
     points: usize,
@@ -59,6 +63,8 @@ pub struct Trial {
     price: Price,
     answer: Answer,
     tree: Option<Skeleton>,
+    /// For each target, which joints its best part keeps.
+    parts: Vec<OnceLock<Option<Vec<bool>>>>,
 }
 
 /// A trial that has a tree.
@@ -75,11 +81,10 @@ fn exact(amount: impl ToString) -> BigDecimal {
 }
 
 /// For a variant that is only read, and not solved.
-fn atlas(file: &[u8]) -> Result<(Atlas, Arc<Instance>), ImportError> {
+fn parse(file: &[u8]) -> Result<Arc<Instance>, ImportError> {
     let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
     settings.rounding = Some(steiner::format::Rounding::Auto);
-    let instance = Arc::new(Instance::parse(file, settings).map_err(|error| ImportError(error.to_string()))?);
-    Ok((Atlas::new(start::split(file).1, instance.clone()), instance))
+    Instance::parse(file, settings).map(Arc::new).map_err(|error| ImportError(error.to_string()))
 }
 
 impl Trial {
@@ -112,11 +117,20 @@ impl<'a> Curve<'a> {
                 "a curve has 2 to {MOST_POINTS} points, and {MOST_TARGETS} targets at most"
             )));
         }
-        let options =
-            budget.for_now(|| Draft::of(file, &instance, budget).map(|draft| pricing::options(&draft)))?;
-        let options = options.into_keys().map(|vertex| vertex as u32 + 1).collect();
-        let premises = Atlas::new(file, instance.clone()).premises();
-        Ok(Self { file, instance, name, points, targets, premises, options, trials: Vec::new() })
+        let mut atlas = None;
+        let draft = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| atlas = Some(Atlas::new(file, instance.clone())));
+            Draft::of(file, &instance, budget)
+        });
+        let (mut draft, atlas) = (draft?, atlas.expect("the scope has waited for it"));
+        draft.legend.retain(|entry| !matches!(entry, Entry::Bends(..) | Entry::Finding(_)));
+        let options = pricing::options(&draft).into_keys().map(|vertex| vertex as u32 + 1).collect();
+        let premises = atlas.premises();
+        Ok(Self { file, instance, draft, atlas, name, points, targets, premises, options, trials: Vec::new() })
+    }
+
+    pub fn atlas(&self) -> &Atlas {
+        &self.atlas
     }
 
     pub fn targets(&self) -> &[Target] {
@@ -131,7 +145,7 @@ impl<'a> Curve<'a> {
         })
     }
 
-    /// The file to solve. It starts from the tree of the next price up, if there is one yet.
+    /// The file to solve, which has no map. It starts from the tree of the next price up, if there is one yet.
     pub fn variant(&self, price: &Price, budget: &Budget) -> Result<Vec<u8>, ImportError> {
         let above = self
             .trials
@@ -145,29 +159,32 @@ impl<'a> Curve<'a> {
     fn priced(&self, price: &Price, budget: &Budget) -> Result<Vec<u8>, ImportError> {
         let change = Change { per_premise: Some(price.to_string()), ..Change::default() };
         budget.for_now(|| {
-            Ok(change.apply(self.file, &self.instance, [self.name; 2], budget)?.imported.file.into())
+            budget.spend(8 * self.file.len())?;
+            let (mut draft, _) = change.apply_to(self.draft.clone(), self.file, &self.instance, self.name, budget)?;
+            strip(&mut draft);
+            Ok(draft.file(self.name).into())
         })
+    }
+
+    /// Of a variant that is called `name`, with its price.
+    fn atlas_of(&self, file: &[u8], instance: Arc<Instance>, name: &str) -> Result<(Atlas, Price), ImportError> {
+        let fault = || ImportError(format!("{} is not {} at a price for each premise", quote(name), quote(self.name)));
+        let (atlas, price) = self.atlas.priced(start::split(file).1, instance).ok_or_else(fault)?;
+        Ok((atlas, Amount::parse(&price).map_or(Price::All, Price::Each)))
     }
 
     /// Of an answer to a [variant](Self::variant), with the file of that.
     pub fn trial(&self, file: &[u8], answer: Answer) -> Result<Trial, ImportError> {
-        let (atlas, _) = atlas(file)?;
-        let fault = || {
-            ImportError(format!(
-                "{} is not {} at a price for each premise",
-                quote(&answer.name),
-                quote(self.name)
-            ))
-        };
-        let price = atlas.price_on(self.instance.hash()).ok_or_else(fault)?;
+        let (atlas, price) = self.atlas_of(file, parse(file)?, &answer.name)?;
         let tree = answer.edges.as_deref().map(|edges| atlas.skeleton(edges));
-        Ok(Trial { price: Amount::parse(price).map_or(Price::All, Price::Each), answer, tree })
+        Ok(Trial { price, answer, tree, parts: vec![OnceLock::new(); self.targets.len()] })
     }
 
     /// Of shortest paths to all sites, which is what a start with no edges is mended into.
     fn quick_tree(&self, budget: &Budget) -> Result<Skeleton, ImportError> {
-        let (atlas, instance) =
-            atlas(&[start::write([].into_iter()), self.priced(&Price::All, budget)?].concat())?;
+        let file = [start::write([].into_iter()), self.priced(&Price::All, budget)?].concat();
+        let instance = parse(&file)?;
+        let (atlas, _) = self.atlas_of(&file, instance.clone(), self.name)?;
         let edges = instance.stated_edges_of_start().unwrap_or_default().into_iter();
         let edges = edges.filter_map(|(from, to, cost)| Some((from, to, decimal(&cost)?)));
         Ok(atlas.skeleton(&Vec::from_iter(edges)))

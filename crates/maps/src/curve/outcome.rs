@@ -6,7 +6,7 @@
 use super::table::Point;
 use super::target::Target;
 use super::trim::{self, Goal};
-use super::{Curve, Price, Trial, atlas, exact};
+use super::{Corner, Curve, Price, Trial, exact, parse};
 use crate::amounts::{decimal, float};
 use crate::plan::{Detail, Plan, Skeleton};
 use crate::variant::is_of_pricing;
@@ -50,7 +50,7 @@ impl Curve<'_> {
         }
     }
 
-    fn choose(&self, target: &Target) -> Option<Choice<'_>> {
+    fn choose<'a>(&'a self, target: &Target) -> Option<Choice<'a>> {
         let goal = self.goal(target);
         let is_above = |tree: &Skeleton| match target {
             Target::Coverage(_) => matches!(goal, Goal::Premises(count) if tree.premises >= count),
@@ -63,9 +63,13 @@ impl Curve<'_> {
             joints += tree.joints.len();
             *place < TRIMMED_TREES || joints <= TRIMMED_JOINTS
         });
-        let choice = |(trial, tree): (_, &Skeleton), is_whole| {
+        let choice = |(trial, tree): Corner<'a>, is_whole| {
             let twigs = self.twigs(tree);
-            let mut is_kept = if is_whole { vec![true; twigs.len()] } else { trim::best(&twigs, goal)? };
+            let (_, part) = self.targets.iter().zip(&trial.parts).find(|(own, _)| *own == target)?;
+            let mut is_kept = match is_whole {
+                true => vec![true; twigs.len()],
+                false => part.get_or_init(|| trim::best(&twigs, goal)).clone()?,
+            };
             behead(tree, &mut is_kept);
             let kept = || twigs.iter().zip(&is_kept).filter(|(_, own)| **own).map(|(twig, _)| twig);
             let laid = kept().filter(|twig| twig.parent.is_none_or(|parent| is_kept[parent]));
@@ -125,9 +129,11 @@ impl Curve<'_> {
         ratio.is_none_or(|ratio| ratio.is_nan() || 1.0 - ratio <= ENOUGH_GAP)
     }
 
+    /// For one of its [targets](Self::targets).
     pub fn outcome(&self, target: &Target, detail: Detail, budget: &Budget) -> Result<Outcome, ImportError> {
         let draw = |Choice { trial, is_kept, .. }| {
-            let (atlas, _) = atlas(&self.priced(&trial.price, budget)?)?;
+            let file = self.priced(&trial.price, budget)?;
+let (atlas, _) = self.atlas_of(&file, parse(&file)?, self.name)?;
             Ok::<_, ImportError>(atlas.in_detail(detail).plan_of_part(&trial.answer, &is_kept))
         };
         let mut plan = self.choose(target).map(draw).transpose()?;

@@ -3,12 +3,14 @@
 //! The first are read off a quick tree to all sites. Later ones close in on each target, or are the slopes of chords of the
 //! curve, which find a point between two others if there is any (Eisner and Severance, 1976).
 
+use super::target::Target;
 use super::trim::{self, Goal};
 use super::{Corner, Curve, Price, exact};
 use crate::amounts::float;
 use crate::plan::Skeleton;
 use crate::{Budget, ImportError};
 use bigdecimal::RoundingMode;
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 use steiner::format::Amount;
 
@@ -83,7 +85,7 @@ impl Curve<'_> {
         if self.trials.len() >= 2 * self.points + MOST_TRIALS_A_TARGET * self.targets.len() {
             return prices;
         }
-        for target in &self.targets {
+        let around = |target: &Target| {
             let share = |pair: &[Corner]| {
                 let [from, to] = [pair[0].1, pair[1].1]
                     .map(|tree| (float(&tree.spend) * self.units(), tree.premises as f64));
@@ -93,10 +95,10 @@ impl Curve<'_> {
                 }
             };
             let chord = chords.iter().find(|(pair, _)| (0.0..1.0).contains(&share(pair)));
-            if let Some((pair, slope)) = chord.filter(|_| !self.is_settled(target)) {
-                prices.extend(self.between(pair, share(pair)).chain([slope.clone()]));
-            }
-        }
+            let (pair, slope) = chord.filter(|_| !self.is_settled(target))?;
+            Some(Vec::from_iter(self.between(pair, share(pair)).chain([slope.clone()])))
+        };
+        prices.par_extend(self.targets.par_iter().filter_map(around).flatten_iter());
         if 2 * hull.len() <= self.points {
             chords.sort_by_key(|(pair, _)| std::cmp::Reverse(pair[1].1.premises - pair[0].1.premises));
             prices.extend(chords.into_iter().map(|chord| chord.1).take(self.points - hull.len()));

@@ -5,7 +5,7 @@ use crate::error::quote;
 use crate::plan::amounts;
 use steiner::format::Amount;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Target {
     /// In per cent of the premises.
     Coverage(Amount),

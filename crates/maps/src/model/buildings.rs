@@ -6,7 +6,7 @@ use crate::read::place::{Outline, Place};
 use crate::read::site::Site;
 
 /// An instance's buildings, by their vertices in its own numbers. Such a vertex is in the middle, and its edges begin at the walls.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Buildings(HashMap<u32, Outline>);
 
 impl Buildings {

@@ -30,7 +30,7 @@ pub struct Edge {
     pub cost: Cost,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Draft {
     /// One for each vertex.
     pub positions: Vec<Option<Position>>,

@@ -1,6 +1,6 @@
 //! A set of vertices that is asked about once for every edge.
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Groups {
     is_one: Vec<bool>,
 }

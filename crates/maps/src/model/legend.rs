@@ -13,7 +13,7 @@ use std::fmt;
 
 const PREFIX: &str = "#map ";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
     /// The hashes of the instances that this one was made of, the nearest first. It is the first entry.
@@ -90,6 +90,15 @@ pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
 pub fn read_lazily(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
     let lines = text::lines(file).filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
     lines.map(|line| serde_json::from_slice(line).ok())
+}
+
+/// Only the entries whose lines begin so.
+pub fn read_those<'a>(file: &'a [u8], start: &'a str) -> impl Iterator<Item = Entry> {
+    text::lines_that_begin(file, start).filter_map(|rest| read_lazily(rest).next()?)
+}
+
+pub fn read_notes(file: &[u8]) -> impl Iterator<Item = String> {
+    read_those(file, "#map {\"note\"").filter_map(|entry| if let Entry::Note(note) = entry { Some(note) } else { None })
 }
 
 /// Whether it was imported from roads, without reading all of its legend.

@@ -1,7 +1,6 @@
 //! A legend's notes, as an answer and a job's settings carry them.
 
-use super::legend::{Entry, read_lazily};
-use super::text;
+use super::legend::read_notes;
 
 /// Brief notes travel with every read of a job, and a file may hold any number.
 const MOST_BRIEF_NOTES: usize = 8;
@@ -12,16 +11,13 @@ const MOST_NOTES_BYTES: usize = 1 << 16;
 
 /// The file's notes, with their counts and without their examples.
 fn without_examples(file: &[u8]) -> impl Iterator<Item = String> {
-    let brief = |entry| {
-        let Entry::Note(note) = entry else { return None };
+    let brief = |note: String| {
         let is_count =
             |(head, _): &(&str, _)| head.rsplit(": ").next().is_some_and(|n| n.parse::<u64>().is_ok());
         let head = note.split_once(" (").filter(is_count).map_or(&*note, |(head, _)| head);
-        Some(head.replace(char::is_control, " "))
+        head.replace(char::is_control, " ")
     };
-    text::lines_that_begin(file, "#map {\"note\"")
-        .filter_map(|rest| read_lazily(rest).next()?)
-        .filter_map(brief)
+    read_notes(file).map(brief)
 }
 
 /// For an answer (rule 12). Those of a file that no import would write end with a count of the rest.

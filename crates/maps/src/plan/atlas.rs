@@ -22,8 +22,11 @@ use steiner::format::Amount;
 const MOST_DRAWN_ROUTES: usize = 200_000;
 
 /// A file that was not imported has its terminals as towns, named by number.
+#[derive(Clone)]
 pub struct Atlas {
     pub(super) instance: Arc<Instance>,
+    /// The one that has the coordinates, which a curve's variant has not.
+    pub(super) places: Arc<Instance>,
     pub(super) lineage: Lineage,
     pub(super) detail: Detail,
     pub(super) is_geographic: bool,
@@ -81,12 +84,6 @@ impl Atlas {
         &self.notes
     }
 
-    /// Of a premise, if this is a variant of that instance at such a price.
-    pub(crate) fn price_on(&self, original: &str) -> Option<&str> {
-        let is_own = self.lineage.variant_of.first().is_some_and(|hash| hash == original);
-        self.price.as_deref().filter(|_| is_own)
-    }
-
     pub fn is_geographic(&self) -> bool {
         self.is_geographic
     }
@@ -96,7 +93,7 @@ impl Atlas {
     }
 
     pub fn has_coordinates(&self) -> bool {
-        self.is_of_roads() || self.towns.keys().any(|&vertex| self.instance.coordinates(vertex).is_some())
+        self.is_of_roads() || self.towns.keys().any(|&vertex| self.places.coordinates(vertex).is_some())
     }
 
     /// Each edge, and its ends in the file's own numbers.
@@ -154,7 +151,7 @@ impl Atlas {
 
     /// Empty if an end has no coordinates.
     pub(super) fn polyline(&self, edge: usize, ends: [u32; 2]) -> Vec<Position> {
-        let [Some(from), Some(to)] = ends.map(|end| self.instance.coordinates(end)) else {
+        let [Some(from), Some(to)] = ends.map(|end| self.places.coordinates(end)) else {
             return Vec::new();
         };
         let from = self.buildings.start(ends[0], [from, to]);
@@ -175,7 +172,7 @@ impl Atlas {
     pub(super) fn has_tip(&self, site: u32, tip: u32) -> bool {
         self.tips
             .get(&tip)
-            .is_some_and(|&own| self.instance.coordinates(own) == self.instance.coordinates(site))
+            .is_some_and(|&own| self.places.coordinates(own) == self.places.coordinates(site))
     }
 
     /// Every road, route and existing cable, as one MultiLineString to draw beneath a plan.

@@ -31,6 +31,7 @@ impl Atlas {
     pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
         let mut atlas = Self {
             lineage: Lineage::of(file, &instance),
+            places: instance.clone(),
             instance,
             detail: Detail::default(),
             is_geographic: false,
@@ -67,6 +68,17 @@ impl Atlas {
             atlas.learn_terms(&terms);
         }
         atlas
+    }
+
+    /// For a variant at a price for each premise, with that price. `None` if `file` is no such variant of this one's.
+    ///
+    /// It differs only in its terminals and its notes, and in free edges after the last. So it needs no map of its own.
+    pub(crate) fn priced(&self, file: &[u8], instance: Arc<Instance>) -> Option<(Self, String)> {
+        let lineage = Lineage::of(file, &instance);
+        let Entry::Priced(price) = legend::read_those(file, "#map {\"priced\"").next()? else { return None };
+        let notes = legend::read_notes(file).collect();
+        (lineage.variant_of.first() == self.lineage.instance.as_ref())
+            .then(|| (Self { instance, lineage, notes, price: Some(price.clone()), ..self.clone() }, price))
     }
 
     fn learn_demands(&mut self, Terms { held, revenues, premises, required, .. }: &Terms) {

@@ -58,7 +58,7 @@ impl Atlas {
                 .collect(),
             false => {
                 let row = |((&vertex, town), more): ((&u32, &Town), Fields)| Row {
-                    polyline: self.instance.coordinates(vertex).into_iter().collect(),
+                    polyline: self.places.coordinates(vertex).into_iter().collect(),
                     fields: with(town_fields(town, connected.contains(&vertex), status(Some(vertex))), &more)
                         .tight(),
                 };

@@ -186,7 +186,7 @@ impl Ends {
         let (nodes, mut is_drawn) = (&feed.nodes, vec![false; feed.nodes.len()]);
         drafts.iter().flat_map(|draft| &draft.nodes).for_each(|&node| is_drawn[node] = true);
         let (mut first, mut stop) = (Vec::from_iter(0..nodes.len()), vec![None; nodes.len()]);
-        let place = |node: usize| atlas.instance.coordinates(nodes[node].vertex);
+        let place = |node: usize| atlas.places.coordinates(nodes[node].vertex);
         for (number, node) in nodes.iter().enumerate() {
             let above = node.parent.filter(|_| !is_drawn[number]).map(|(parent, _)| parent);
             first[number] = above.map_or(number, |above| first[above]);

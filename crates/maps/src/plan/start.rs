@@ -100,7 +100,7 @@ impl Atlas {
     /// Where a duct lies along a road, a site's drops to both look the same. The one that meets the `trunk` is laid.
     fn without_stray_twins(&self, mut drops: Vec<[u32; 2]>, trunk: &[[u32; 2]]) -> Vec<[u32; 2]> {
         let trunk: HashSet<u32> = trunk.iter().flatten().copied().collect();
-        let look = |&[site, foot]: &[u32; 2]| (site, self.instance.coordinates(foot).map(point));
+        let look = |&[site, foot]: &[u32; 2]| (site, self.places.coordinates(foot).map(point));
         let laid: HashSet<_> = drops.iter().filter(|[_, foot]| trunk.contains(foot)).map(look).collect();
         drops.retain(|drop| trunk.contains(&drop[1]) || !laid.contains(&look(drop)));
         drops

@@ -12,7 +12,7 @@ mod routes;
 mod sites;
 mod trend;
 
-pub use notes::is_of_pricing;
+pub(crate) use notes::{is_of_pricing, strip};
 
 use crate::import::Imported;
 use crate::model::draft::Draft;
@@ -63,11 +63,26 @@ impl Change {
         [old_name, name]: [&str; 2],
         budget: &Budget,
     ) -> Result<Variant, ImportError> {
+        budget.spend(12 * file.len())?;
+        let draft = Draft::of(file, instance, budget)?;
+        let (draft, mut variant) = self.apply_to(draft, file, instance, old_name, budget)?;
+        variant.imported.file = draft.file(name);
+        drop_aside(draft);
+        Ok(variant)
+    }
+
+    /// `draft` is the file's. The variant has no file yet.
+    pub(crate) fn apply_to(
+        &self,
+        mut draft: Draft,
+        file: &[u8],
+        instance: &Instance,
+        old_name: &str,
+        budget: &Budget,
+    ) -> Result<(Draft, Variant), ImportError> {
         if instance.tolls().total() > 0 {
             return Err(origin::too_old());
         }
-        budget.spend(12 * file.len())?;
-        let mut draft = Draft::of(file, instance, budget)?;
         if draft.legend.iter().any(|entry| matches!(entry, Entry::Priced(_)))
             && (self.changes_terms() || self.per_premise.is_some())
         {
@@ -120,9 +135,7 @@ impl Change {
         let words = words.join("; ");
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
         notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words, loss);
-        imported.file = draft.file(name);
-        drop_aside(draft);
-        Ok(Variant { imported, origin, words, keeps_numbers: !is_imported_again })
+        Ok((draft, Variant { imported, origin, words, keeps_numbers: !is_imported_again }))
     }
 
     fn changes_terms(&self) -> bool {

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 const VARIANT: &str = "Variant of `";
 const PRICED: &str =
     "The cost includes a price for each premise left unserved. The bill has the real revenues.";
+const BARE: &str = "A solve for a curve, without its map. The cost includes a price for each premise left unserved.";
 const CUT_OFF: &str = "This cuts off ";
 
 /// Takes the notes out. Returns the name of the first instance, and the changes since in words.
@@ -33,7 +34,17 @@ pub fn cut_off(draft: &Draft, sites: &BTreeSet<usize>) -> Option<String> {
 
 /// Whether it is about a variant at a price for each premise, and not about the map.
 pub fn is_of_pricing(note: &str) -> bool {
-    note == PRICED || note.starts_with(VARIANT)
+    note == PRICED || note == BARE || note.starts_with(VARIANT)
+}
+
+/// Leaves of a priced variant only what a solve needs. That packs to a third.
+pub fn strip(draft: &mut Draft) {
+    draft.positions.fill(None);
+    draft.legend.retain(|entry| match entry {
+        Entry::Note(note) => !is_of_pricing(note),
+        _ => matches!(entry, Entry::VariantOf(_) | Entry::Priced(_)),
+    });
+    draft.legend.insert(1, Entry::Note(BARE.into()));
 }
 
 /// `loss` tells of the sites that are cut off.

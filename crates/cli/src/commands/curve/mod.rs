@@ -98,12 +98,13 @@ pub fn run(args: Args) -> Result<Exit> {
         files.iter().flat_map(PlanFiles::paths).chain(&args.table).chain(&args.svg),
         &[&args.file],
     )?;
+    peer::Allocator::use_huge_pages();
     let stop = Stop::after(args.time_limit);
     let Input { name, bytes, loaded, .. } = Input::read(&args.file, input::any_rounding())?;
     let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
-    files.iter().try_for_each(|files| files.atlas(&bytes, &loaded, true).map(drop))?;
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
+    files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
     let is_whole = args.trace(&mut curve, stop, bytes.len())?;
 
     let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
@@ -116,7 +117,10 @@ pub fn run(args: Args) -> Result<Exit> {
         outcomes.par_iter().zip(&files).map(write).reduce(|| Ok(()), Result::and).and(args.write(&points));
     args.show(&points, &outcomes)?;
     output::sync_standard_output()?;
-    written.map(|()| if is_whole && curve.is_proved() { Exit::Done } else { Exit::Unproved })
+    let exit = if is_whole && curve.is_proved() { Exit::Done } else { Exit::Unproved };
+    // The process ends here, and freeing millions of edges one by one would take a second.
+    std::mem::forget((curve, outcomes));
+    written.map(|()| exit)
 }
 
 impl Args {
