@@ -11,7 +11,7 @@ import networkx as nx
 
 from .answer import Answer
 from .errors import GridwiseError, Infeasible
-from .weights import as_text, bound_like, ensure_amount, exact_total, is_amount, is_decimal, total, value, widened
+from .weights import bound_like, ensure_amount, exact_total, is_amount, is_decimal, printable, total, value, widened
 
 Node = TypeVar("Node", bound=Hashable)
 
@@ -66,15 +66,20 @@ class Instance(Generic[Node]):
 
         self.file = self._file(weights)
         self.name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
-        one_of_each_type = {type(amount): amount for amount in [*weights.values(), *self._prizes.values()]}
-        self.may_be_rounded = not all(map(is_decimal, one_of_each_type.values()))
+        self.may_be_rounded = not all(map(is_decimal, {*map(type, weights.values()), *map(type, self._prizes.values())}))
 
     def _file(self, weights: Mapping[int, Any]) -> bytes:
         sites = [f"T {number}" for number in sorted(self._numbers[node] for node in self._required)]
-        sites += [f"TP {self._numbers[node]} {as_text(prize)}" for node, prize in self._prizes.items()]
+        prizes = zip(self._prizes, printable(self._prizes.values()), strict=True)
+        sites += [f"TP {self._numbers[node]} {prize}" for node, prize in prizes]
+        keys = self._in_order(weights)
+        # One format for all lines takes two thirds of the time that one for each does.
+        words: list[Any] = [None] * (3 * len(keys))
+        words[0::3], words[1::3] = [key >> BITS for key in keys], [key & MASK for key in keys]
+        words[2::3] = printable(map(weights.__getitem__, keys))
+        edges = "\nE %d %d %s" * len(keys) % tuple(words)
         lines = [
-            *["SECTION Graph", f"Nodes {self._vertex_count()}", f"Edges {len(weights)}"],
-            *[f"E {key >> BITS} {key & MASK} {as_text(weights[key])}" for key in self._in_order(weights)],
+            *["SECTION Graph", f"Nodes {self._vertex_count()}", f"Edges {len(weights)}{edges}"],
             *["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF"],
         ]
         return "\n".join(lines).encode()
@@ -94,6 +99,8 @@ class Instance(Generic[Node]):
         This runs for millions of edges, so it makes no object for one, and calls nothing for a plain number.
         """
         attribute: Any = self._weight
+        if plain := self._plain_weights(attribute):
+            return plain, 0
         numbers, is_directed = self._numbers, self._graph.is_directed()
         weights, bare, is_multigraph = dict[int, Any](), 0, self._graph.is_multigraph()
         for one, neighbours in self._graph.adjacency():
@@ -113,6 +120,21 @@ class Instance(Generic[Node]):
                     if weight < weights.setdefault(key, weight):
                         weights[key] = weight
         return weights, bare
+
+    def _plain_weights(self, attribute: Any) -> dict[int, Any] | None:
+        """The same in half the time, if no two edges have the same ends and each states a plain number."""
+        if self._graph.is_directed() or self._graph.is_multigraph():
+            return None
+        numbers, endless = self._numbers, math.inf
+        weights: dict[int, Any] = {
+            high | end: data.get(attribute)
+            for one, neighbours in self._graph.adjacency()
+            for start, high in [(numbers[one], numbers[one] << BITS)]
+            for other, data in neighbours.items()
+            if (end := numbers[other]) >= start
+        }
+        are_numbers = set(map(type, weights.values())) <= {float, int}
+        return weights if are_numbers and all(0 <= weight < endless for weight in weights.values()) else None
 
     def _checked_weight(self, one: Node, other: Node, data: Mapping[str, Any]) -> Any:
         weight = self._weight_of(data)

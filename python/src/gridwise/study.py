@@ -116,7 +116,7 @@ class Study:
         for warning in said["warnings"]:
             warnings.warn(self._with_nodes(warning), stacklevel=2)
         amounts = [*(tariffs or {}).values(), *(sites or {}).values(), revenue_factor or 0]
-        return self._solve(name, forced, tariffs or {}, not all(isinstance(each, str) or is_decimal(each) for each in amounts))
+        return self._solve(name, forced, tariffs or {}, not all(isinstance(each, str) or is_decimal(type(each)) for each in amounts))
 
     def table(self) -> list[dict[str, Any]]:
         """A row for each plan, such as `pandas.DataFrame` takes."""

@@ -42,9 +42,9 @@ def total(weights: Iterable[Any]) -> Any:
     return sum(numbers)
 
 
-def is_decimal(weight: Any) -> bool:
-    """Whether the caller chose its digits, and so expects all of them to count."""
-    return isinstance(weight, (Integral, Decimal))
+def is_decimal(kind: type) -> bool:
+    """Whether the caller chose the digits of such a weight, and so expects all of them to count."""
+    return issubclass(kind, (Integral, Decimal))
 
 
 def as_decimal(weight: Any) -> Decimal:
@@ -58,9 +58,10 @@ def as_decimal(weight: Any) -> Decimal:
     return Decimal(repr(float(weight)))
 
 
-def as_text(weight: Any) -> str:
-    """As `as_decimal` prints it. For most numbers `repr` does the same, several times faster."""
-    return repr(weight) if type(weight) in (float, int) and 1e-4 <= weight < 1e16 else f"{as_decimal(weight)}"
+def printable(weights: Iterable[Any]) -> list[Any]:
+    """Each prints as its `as_decimal` does. Most numbers do so as they are, several times faster."""
+    plain = (float, int)
+    return [own if type(own) in plain and 1e-4 <= own < 1e16 else as_decimal(own) for own in weights]
 
 
 def exact_total(weights: list[Any]) -> Fraction:
