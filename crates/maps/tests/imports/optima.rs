@@ -1,8 +1,8 @@
 //! Reach and revenue against a brute force that knows nothing of rims or groups. It puts a node on every step of
 //! every road, and finds the cheapest tree for every set of sites (Dreyfus and Wagner).
 
-use crate::town::{Metres, Town, layer, line, point};
-use gridwise_maps::Rules;
+use crate::town::{Metres, Town, layer, line, lines, point};
+use gridwise_maps::{Budget, Rules};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde_json::json;
@@ -153,4 +153,21 @@ fn reach_and_revenue_give_the_true_optimum_and_a_bill_that_adds_up_to_it() {
         unserved += plan.those("status", "does_not_pay").len();
     }
     assert!(unserved > 100);
+}
+
+/// The most revenue lies round a site whose first drop is to an island, where a plan gains next to nothing.
+#[test]
+fn a_poor_island_beside_a_rich_street_gives_no_site_edges_to_all_within_its_reach() {
+    let edges = |island: &[Metres]| {
+        let street = (1..100).map(|house| point([10.0 * f64::from(house), -5.0], json!({"revenue": 100})));
+        let town = Town {
+            roads: lines(&[&[[300.0, 210.0], [700.0, 210.0]], &[[0.0, 0.0], [1000.0, 0.0]]]),
+            sites: layer(street.chain(island.iter().map(|&at| point(at, json!({"revenue": 1}))))),
+            rules: Rules { reach: Some(100.0), ..Rules::default() },
+            ..Town::default()
+        };
+        town.import(&Budget::unlimited()).unwrap().file.matches("\nE ").count()
+    };
+    let [without, with] = [edges(&[]), edges(&[[500.0, 105.0], [500.0, 300.0]])];
+    assert!(with < 2 * without, "{with} edges for {without}");
 }
