@@ -1,13 +1,15 @@
-//! The system's allocator, set up for a process that only solves (journal/root-of-a-region.md).
+//! The system's allocator, set up for a process that only solves (journal/root-of-a-region.md) or that works on maps.
 //!
 //! A solver's passes over a large map make and drop arrays of many megabytes. A peer must give memory back to stay within
 //! its budget, so it takes only the huge pages, and only if that is large.
 
+use libmimalloc_sys::{mi_any_heap_contains, mi_cfree, mi_malloc_aligned, mi_zalloc_aligned};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const HUGE_PAGE: usize = 2 << 20;
 
+static IS_FOR_MAPS: AtomicBool = AtomicBool::new(false);
 static WANTS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 
 pub struct Allocator;
@@ -16,6 +18,13 @@ impl Allocator {
     /// Filling a large array then takes a 512th of the page faults.
     pub fn use_huge_pages() {
         ask_for_huge_pages();
+    }
+
+    /// A map is tens of millions of small blocks, which one thread makes and another frees. The system's allocator locks a heap
+    /// for that, so from now on they come from mimalloc (journal/plans-on-all-threads.md). That holds more memory than a peer can spare.
+    pub fn suit_maps() {
+        Self::use_huge_pages();
+        IS_FOR_MAPS.store(true, Relaxed);
     }
 
     /// To be called before any thread is started.
@@ -42,32 +51,67 @@ pub(crate) fn ask_for_huge_pages() {
 #[inline]
 fn advised(block: *mut u8, size: usize) -> *mut u8 {
     if size >= HUGE_PAGE && !block.is_null() && WANTS_HUGE_PAGES.load(Relaxed) {
-        let skipped = block.addr().next_multiple_of(HUGE_PAGE) - block.addr();
-        let length = (size - skipped) / HUGE_PAGE * HUGE_PAGE;
         #[cfg(target_os = "linux")]
-        #[expect(unsafe_code, reason = "the range is within the block, and the advice changes no byte of it")]
+        #[expect(
+            unsafe_code,
+            reason = "the block is the system's, and the advice changes no byte of its pages"
+        )]
         unsafe {
-            libc::madvise(block.wrapping_add(skipped).cast(), length, libc::MADV_HUGEPAGE);
+            let (start, end) = (block.addr(), block.addr() + libc::malloc_usable_size(block.cast()));
+            let page = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            // Advice for only a part splits the block's mapping, and it is then copied whenever it grows.
+            let pages = match IS_FOR_MAPS.load(Relaxed) {
+                true => start / page * page..end.next_multiple_of(page),
+                false => start.next_multiple_of(HUGE_PAGE)..end / HUGE_PAGE * HUGE_PAGE,
+            };
+            libc::madvise(block.with_addr(pages.start).cast(), pages.len(), libc::MADV_HUGEPAGE);
         }
     }
     block
 }
 
-#[expect(unsafe_code, reason = "each call is passed on to the system's allocator as it is")]
+/// Whether such a block may be mimalloc's.
+#[inline]
+fn is_small_of_a_map(size: usize) -> bool {
+    IS_FOR_MAPS.load(Relaxed) && size < HUGE_PAGE
+}
+
+#[expect(
+    unsafe_code,
+    reason = "each call is passed on as it is, and a block goes back to the allocator that it came from"
+)]
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        advised(unsafe { System.alloc(layout) }, layout.size())
+        match is_small_of_a_map(layout.size()) {
+            true => unsafe { mi_malloc_aligned(layout.size(), layout.align()).cast() },
+            false => advised(unsafe { System.alloc(layout) }, layout.size()),
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        advised(unsafe { System.alloc_zeroed(layout) }, layout.size())
+        match is_small_of_a_map(layout.size()) {
+            true => unsafe { mi_zalloc_aligned(layout.size(), layout.align()).cast() },
+            false => advised(unsafe { System.alloc_zeroed(layout) }, layout.size()),
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        advised(unsafe { System.realloc(block, layout, size) }, size)
+        unsafe {
+            if !(is_small_of_a_map(layout.size()) && mi_any_heap_contains(block.cast())) {
+                return advised(System.realloc(block, layout, size), size);
+            }
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            new
+        }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { System.dealloc(block, layout) }
+        if !(is_small_of_a_map(layout.size()) && unsafe { mi_cfree(block.cast()) }) {
+            unsafe { System.dealloc(block, layout) }
+        }
     }
 }

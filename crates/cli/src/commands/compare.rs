@@ -6,6 +6,7 @@ use api::Edge;
 use maps::Budget;
 use maps::gis::write;
 use maps::plan::{Comparison, Difference, Figures};
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use steiner::format::Amount;
@@ -45,8 +46,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::use_huge_pages();
-    let files = args.plans.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>()?;
+    peer::Allocator::suit_maps();
+    let files = Vec::from_par_iter(args.plans.par_iter().map(|path| Opened::new(path)));
+    let files = files.into_iter().collect::<Result<Vec<_>>>()?;
     let outputs = [&args.geojson, &args.gpkg, &args.csv, &args.plot].into_iter().flatten();
     output::ensure_usable(outputs, &Vec::from_iter(files.iter().map(|file| &file.path)))?;
     let wants_map = args.geojson.is_some() || args.gpkg.is_some();

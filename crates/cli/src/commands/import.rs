@@ -120,7 +120,7 @@ struct Towns {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::use_huge_pages();
+    peer::Allocator::suit_maps();
     let Args { roads, towns, output, .. } = &args;
     let report = roads.report.clone().unwrap_or_else(|| output.with_extension("report.geojson"));
     let inputs = [

@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::use_huge_pages();
+    peer::Allocator::suit_maps();
     let given = Opened::new(&args.answer)?;
     output::ensure_usable(args.plan_files.paths(), &[&args.file, &given.path])?;
     let (input, answers) = rayon::join(|| Input::read(&args.file, input::any_rounding()), || given.answers());

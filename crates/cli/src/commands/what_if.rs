@@ -74,7 +74,7 @@ struct ChangeFlags {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::use_huge_pages();
+    peer::Allocator::suit_maps();
     let Args { output, changes, original, .. } = &args;
     let (file, start) = (&original.file, original.solving.open_start()?);
     let outputs = || original.outputs().chain(changes);

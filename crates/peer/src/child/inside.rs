@@ -1,6 +1,6 @@
 //! The child's side.
 
-use super::{MOST_VERDICT_BYTES, Verdict};
+use super::{AMPLE_ROOM, MOST_VERDICT_BYTES, Verdict};
 use api::ErrorKind;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use search::{WORKER_STACK_BYTES, catching};
@@ -16,6 +16,9 @@ pub fn serve(work: fn(Vec<Vec<u8>>, &mut dyn Write) -> Verdict) -> ! {
     std::panic::set_hook(Box::new(|_| {}));
     let begin = || {
         let room = read_number()?;
+        if room >= AMPLE_ROOM {
+            crate::allocator::Allocator::suit_maps();
+        }
         let inputs = read_inputs(room)?;
         std::thread::Builder::new().stack_size(WORKER_STACK_BYTES).spawn(move || {
             if let Err(error) = start_threads(room) {

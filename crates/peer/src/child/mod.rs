@@ -18,3 +18,6 @@ pub const ARGUMENT: &str = "work-for-a-peer";
 type Verdict = Result<(), api::Error>;
 
 const MOST_VERDICT_BYTES: usize = 1 << 20;
+
+/// With so much, children may spend memory to save time. The faster allocator reserves a GiB at once.
+pub const AMPLE_ROOM: u64 = 12 << 30;

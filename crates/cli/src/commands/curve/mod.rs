@@ -98,7 +98,7 @@ pub fn run(args: Args) -> Result<Exit> {
         files.iter().flat_map(PlanFiles::paths).chain(&args.table).chain(&args.svg),
         &[&args.file],
     )?;
-    peer::Allocator::use_huge_pages();
+    peer::Allocator::suit_maps();
     let stop = Stop::after(args.time_limit);
     let Input { name, bytes, loaded, .. } = Input::read(&args.file, input::any_rounding())?;
     let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
