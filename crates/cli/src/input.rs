@@ -95,7 +95,7 @@ pub fn read_answer<T: DeserializeOwned>(
 
 /// For a file that is read only for its own numbers and its map, however its job was rounded.
 pub fn any_rounding() -> Settings {
-    let mut settings = Settings::default();
+    let mut settings = Settings::default().with_assurance(steiner::Assurance::Plain);
     settings.rounding = Some(Rounding::Auto);
     settings
 }

@@ -122,7 +122,7 @@ impl PlanFiles {
 
     /// Writes the files and prints the answer. A file that cannot be written does not cost the answer.
     pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
-        let plan = atlas.map(|atlas| atlas.plan(&atlas.adopt(answer.clone())));
+        let plan = atlas.map(|atlas| atlas.plan_of_its_job(answer));
         let written = plan.as_ref().map_or(Ok(()), |plan| self.write(plan));
         if let Some(plan) = &plan {
             if answer.edges.is_none() {

@@ -86,7 +86,7 @@ pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> 
     let Some(answer) = answer else { return Ok(bytes) };
     ensure!(!Synthetic::is_synthetic(&bytes), "{}: a synthetic tree cannot be given a start", path.display());
     bytes.drain(..start::split(&bytes).0.len());
-    let mut bare = Input::parse(path, bytes, any_rounding().with_assurance(steiner::Assurance::Plain))?;
+    let mut bare = Input::parse(path, bytes, any_rounding())?;
     let given = read_start(answer, &bare)?;
     bare.bytes.splice(..0, given);
     Ok(bare.bytes)

@@ -15,6 +15,7 @@ const REQUESTS_PER_LOOK: u32 = 256;
 pub struct Budget<'a> {
     /// Says whether so many bytes may be held in all.
     grant: &'a dyn Fn(u64) -> bool,
+    is_unlimited: bool,
     spent: Cell<u64>,
     granted: Cell<u64>,
     requests: Cell<u32>,
@@ -22,11 +23,30 @@ pub struct Budget<'a> {
 
 impl<'a> Budget<'a> {
     pub fn new(grant: &'a dyn Fn(u64) -> bool) -> Self {
-        Self { grant, spent: Cell::new(0), granted: Cell::new(0), requests: Cell::new(0) }
+        Self {
+            grant,
+            is_unlimited: false,
+            spent: Cell::new(0),
+            granted: Cell::new(0),
+            requests: Cell::new(0),
+        }
     }
 
     pub fn unlimited() -> Self {
-        Self::new(&|_| true)
+        Self { is_unlimited: true, ..Self::new(&|_| true) }
+    }
+
+    /// Side by side, unless memory must be asked for.
+    pub(crate) fn join<A: Send, B: Send>(
+        &self,
+        first: impl FnOnce(&Budget) -> Result<A, ImportError> + Send,
+        second: impl FnOnce(&Budget) -> Result<B, ImportError> + Send,
+    ) -> Result<(A, B), ImportError> {
+        if !self.is_unlimited {
+            return Ok((first(self)?, second(self)?));
+        }
+        let both = rayon::join(|| first(&Self::unlimited()), || second(&Self::unlimited()));
+        Ok((both.0?, both.1?))
     }
 
     /// For work that takes long and no memory. A grant may be withdrawn, once nobody waits for the result.

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-const ITEMS_AHEAD_PER_THREAD: usize = 256;
+const ITEMS_AHEAD_PER_THREAD: usize = 1024;
 const ITEMS_PER_CHUNK: usize = 1024;
 const CHUNKS_AHEAD_PER_THREAD: usize = 8;
 

@@ -126,7 +126,18 @@ impl<'a> Curve<'a> {
         draft.legend.retain(|entry| !matches!(entry, Entry::Bends(..) | Entry::Finding(_)));
         let options = pricing::options(&draft).into_keys().map(|vertex| vertex as u32 + 1).collect();
         let premises = atlas.premises();
-        Ok(Self { file, instance, draft, atlas, name, points, targets, premises, options, trials: Vec::new() })
+        Ok(Self {
+            file,
+            instance,
+            draft,
+            atlas,
+            name,
+            points,
+            targets,
+            premises,
+            options,
+            trials: Vec::new(),
+        })
     }
 
     pub fn atlas(&self) -> &Atlas {
@@ -160,15 +171,23 @@ impl<'a> Curve<'a> {
         let change = Change { per_premise: Some(price.to_string()), ..Change::default() };
         budget.for_now(|| {
             budget.spend(8 * self.file.len())?;
-            let (mut draft, _) = change.apply_to(self.draft.clone(), self.file, &self.instance, self.name, budget)?;
+            let (mut draft, _) =
+                change.apply_to(self.draft.clone(), self.file, &self.instance, self.name, budget)?;
             strip(&mut draft);
             Ok(draft.file(self.name).into())
         })
     }
 
     /// Of a variant that is called `name`, with its price.
-    fn atlas_of(&self, file: &[u8], instance: Arc<Instance>, name: &str) -> Result<(Atlas, Price), ImportError> {
-        let fault = || ImportError(format!("{} is not {} at a price for each premise", quote(name), quote(self.name)));
+    fn atlas_of(
+        &self,
+        file: &[u8],
+        instance: Arc<Instance>,
+        name: &str,
+    ) -> Result<(Atlas, Price), ImportError> {
+        let fault = || {
+            ImportError(format!("{} is not {} at a price for each premise", quote(name), quote(self.name)))
+        };
         let (atlas, price) = self.atlas.priced(start::split(file).1, instance).ok_or_else(fault)?;
         Ok((atlas, Amount::parse(&price).map_or(Price::All, Price::Each)))
     }

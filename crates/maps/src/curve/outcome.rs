@@ -133,7 +133,7 @@ impl Curve<'_> {
     pub fn outcome(&self, target: &Target, detail: Detail, budget: &Budget) -> Result<Outcome, ImportError> {
         let draw = |Choice { trial, is_kept, .. }| {
             let file = self.priced(&trial.price, budget)?;
-let (atlas, _) = self.atlas_of(&file, parse(&file)?, self.name)?;
+            let (atlas, _) = self.atlas_of(&file, parse(&file)?, self.name)?;
             Ok::<_, ImportError>(atlas.in_detail(detail).plan_of_part(&trial.answer, &is_kept))
         };
         let mut plan = self.choose(target).map(draw).transpose()?;

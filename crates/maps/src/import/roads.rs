@@ -85,8 +85,7 @@ impl Import<'_> {
             .legend
             .iter()
             .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
-        let report = Some(report_layer(findings));
-        let file = draft.file(self.name);
+        let (report, file) = rayon::join(|| Some(report_layer(findings)), || draft.file(self.name));
         drop_aside(draft);
         Ok(Imported { file, remarks, warnings, obstacle: None, report })
     }

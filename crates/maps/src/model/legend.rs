@@ -98,7 +98,8 @@ pub fn read_those<'a>(file: &'a [u8], start: &'a str) -> impl Iterator<Item = En
 }
 
 pub fn read_notes(file: &[u8]) -> impl Iterator<Item = String> {
-    read_those(file, "#map {\"note\"").filter_map(|entry| if let Entry::Note(note) = entry { Some(note) } else { None })
+    read_those(file, "#map {\"note\"")
+        .filter_map(|entry| if let Entry::Note(note) = entry { Some(note) } else { None })
 }
 
 /// Whether it was imported from roads, without reading all of its legend.

@@ -21,6 +21,7 @@ use crate::roads::points::{self, Point};
 use crate::roads::rules::Rules;
 use crate::roads::streets::Streets;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
 use steiner::graph::TOO_DEAR;
 
@@ -67,10 +68,10 @@ impl Survey {
         }
 
         let positions = served.iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)).collect();
-        for (site, vertex) in sites.iter_mut().zip(&vertices) {
+        sites.par_iter_mut().zip(&vertices).for_each(|(site, vertex)| {
             let is_due = vertex.is_some() && !site.is_connected && !site.is_source;
             site.fee = ground.tariffs.fees.of(site.premises(), scale).filter(|_| is_due);
-        }
+        });
         let mut draft = Draft { scale, positions, ..Draft::default() };
         let others = parties::split(&mut sites, &vertices, &mut draft);
         draft.fees = site::fees(&sites);

@@ -170,9 +170,7 @@ impl Atlas {
     }
 
     pub(super) fn has_tip(&self, site: u32, tip: u32) -> bool {
-        self.tips
-            .get(&tip)
-            .is_some_and(|&own| self.places.coordinates(own) == self.places.coordinates(site))
+        self.tips.get(&tip).is_some_and(|&own| self.places.coordinates(own) == self.places.coordinates(site))
     }
 
     /// Every road, route and existing cable, as one MultiLineString to draw beneath a plan.

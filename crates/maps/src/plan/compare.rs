@@ -55,9 +55,20 @@ impl Comparison {
     pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
         let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
         let served = [a, b].map(Drawing::served);
-        let has_twin = twins::find([&served[0], &served[1]], SAME_METRES)?;
-        for (side, (plan, other, change)) in [(a, b, "dropped"), (b, a, "added")].into_iter().enumerate() {
-            let covers: [_; 2] = rayon::join(|| other.cover(false), || other.cover(true)).into();
+        let cover = |plan: &Drawing| <[_; 2]>::from(rayon::join(|| plan.cover(false), || plan.cover(true)));
+        let ((has_twin, bills), covers) = rayon::join(
+            || {
+                rayon::join(
+                    || twins::find([&served[0], &served[1]], SAME_METRES),
+                    || rayon::join(|| a.bill(), || b.bill()),
+                )
+            },
+            || rayon::join(|| cover(b), || cover(a)),
+        );
+        let (has_twin, bills) = (has_twin?, <[_; 2]>::from(bills));
+        for (side, (plan, covers, change)) in
+            [(a, covers.0, "dropped"), (b, covers.1, "added")].into_iter().enumerate()
+        {
             let split = |cable: &Row| {
                 let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
                 let parts = covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)?;
@@ -103,7 +114,6 @@ impl Comparison {
             }));
             drop_aside(covers);
         }
-        let bills: [_; 2] = rayon::join(|| a.bill(), || b.bill()).into();
         let difference = Figures::new(&b.head, &bills[1]).difference_from(&Figures::new(&a.head, &bills[0]));
         if bills.iter().any(|bill| bill.fees.served.sites > 0) {
             let fees = totals.entry(bill::CONNECTION.into()).or_default();

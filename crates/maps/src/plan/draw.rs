@@ -61,6 +61,15 @@ impl Atlas {
 
     /// The plan names this instance only if the answer does. Without that it proves nothing.
     pub fn plan(&self, answer: &Answer) -> Plan {
+        self.plan_with_head(answer, answer.instance == self.lineage.instance)
+    }
+
+    /// That of the [adopted](Self::adopt) answer.
+    pub fn plan_of_its_job(&self, answer: &Answer) -> Plan {
+        self.plan_with_head(answer, true)
+    }
+
+    fn plan_with_head(&self, answer: &Answer, names_the_instance: bool) -> Plan {
         let found = self.find(answer.edges.as_deref().unwrap_or_default());
         let tree = answer.edges.as_ref().map(|_| tree::write(found.iter().map(|laid| laid.edge).collect()));
         let edges = answer.edges.as_deref();
@@ -71,9 +80,12 @@ impl Atlas {
             .with("cost", &answer.cost)
             .with("lower_bound", &answer.lower_bound)
             .with("rounded", &answer.rounded);
-        if answer.instance == self.lineage.instance {
+        if names_the_instance {
             let ancestors = Some(self.lineage.variant_of.join(" ")).filter(|hashes| !hashes.is_empty());
-            head = head.with("instance", &answer.instance).with("variant_of", ancestors).with("tree", tree);
+            head = head
+                .with("instance", &self.lineage.instance)
+                .with("variant_of", ancestors)
+                .with("tree", tree);
             head.set("trend", Some(self.lineage.trend).filter(|&trend| trend != 0));
             head.set("new_rules", self.lineage.has_new_rules.then_some(true));
         }

@@ -69,18 +69,20 @@ pub(super) fn is_drop(cable: &Row) -> bool {
 
 /// Its cables and its sites.
 fn layers(dataset: &Dataset, budget: &Budget) -> Result<(Vec<Row>, Vec<Row>), ImportError> {
-    let (reader, file) = (Reader { crs: None, budget }, dataset.file.name);
-    let mut features = reader.read(dataset, Purpose::Cables)?;
-    let cables = rows(&features, file, Purpose::Cables, "cost", budget)?;
-    if !gis::is_one_layer(dataset) {
-        drop_aside(std::mem::take(&mut features));
-        if gis::may_hold_sites_too(dataset) {
-            features = reader.read(dataset, Purpose::Sites)?;
-        }
-    }
-    let sites = rows(&features, file, Purpose::Sites, "revenue", budget)?;
-    drop_aside(features);
-    Ok((cables, sites))
+    let read = |purpose, budget: &Budget| Reader { crs: None, budget }.read(dataset, purpose);
+    let shared = gis::is_one_layer(dataset).then(|| read(Purpose::Cables, budget)).transpose()?;
+    let layer = |purpose, amount, budget: &Budget| {
+        let is_there =
+            || shared.is_none() && (matches!(purpose, Purpose::Cables) || gis::may_hold_sites_too(dataset));
+        let own = if is_there() { read(purpose, budget)? } else { Vec::new() };
+        let rows = rows(shared.as_ref().unwrap_or(&own), dataset.file.name, purpose, amount, budget);
+        drop_aside(own);
+        rows
+    };
+    let both =
+        budget.join(|own| layer(Purpose::Cables, "cost", own), |own| layer(Purpose::Sites, "revenue", own));
+    drop_aside(shared);
+    both
 }
 
 /// `amount` is the one attribute that counts for these. A site's `cost`, or a cable's `revenue`, is the user's own.

@@ -42,7 +42,7 @@ pub struct Streets {
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
     /// By piece, and by centimetres along it.
-    cuts: BTreeMap<(usize, u64), usize>,
+    cuts: Vec<BTreeMap<u64, usize>>,
     index: Index<Segment>,
     roles: Vec<Role>,
 }
@@ -59,7 +59,8 @@ impl Streets {
         let index = Index::new(segments).for_wide_searches();
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
-        Self { ways, nodes, pieces, legs, tracing, links: Vec::new(), cuts: BTreeMap::new(), index, roles }
+        let cuts = vec![BTreeMap::new(); pieces.len()];
+        Self { ways, nodes, pieces, legs, tracing, links: Vec::new(), cuts, index, roles }
     }
 
     pub fn has(&self, role: Role) -> bool {
@@ -219,7 +220,7 @@ impl Streets {
     /// The node at a spot, which is made if need be.
     pub fn cut(&mut self, spot: Spot) -> usize {
         self.end_at(spot).unwrap_or_else(|| {
-            *self.cuts.entry((spot.piece, centimetres(spot.along))).or_insert_with(|| {
+            *self.cuts[spot.piece].entry(centimetres(spot.along)).or_insert_with(|| {
                 self.nodes.push(spot.at);
                 self.nodes.len() - 1
             })
@@ -228,12 +229,17 @@ impl Streets {
 
     /// The nodes on this much of a piece, in order, and how far along it each is.
     pub fn stops(&self, piece: usize, span: RangeInclusive<f64>) -> impl Iterator<Item = (usize, f64)> {
-        let cuts = self.cuts.range((piece, centimetres(*span.start()))..=(piece, centimetres(*span.end())));
+        let cuts = self.cuts[piece].range(centimetres(*span.start())..=centimetres(*span.end()));
         let Piece { ends: [from, to], .. } = self.pieces[piece];
         let metres = self.pieces[piece].metres();
         let first = (*span.start() <= SAME_METRES).then_some((from, 0.0));
         let last = (*span.end() >= metres - SAME_METRES).then_some((to, metres));
-        first.into_iter().chain(cuts.map(|(&(_, along), &node)| (node, along as f64 / 100.0))).chain(last)
+        first.into_iter().chain(cuts.map(|(&along, &node)| (node, along as f64 / 100.0))).chain(last)
+    }
+
+    /// Each piece, with each node that it was cut at.
+    fn all_cuts(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.cuts.iter().enumerate().flat_map(|(piece, cuts)| cuts.values().map(move |&node| (piece, node)))
     }
 
     /// The first `gaps` links are between roads.
@@ -254,7 +260,7 @@ impl Streets {
 
     fn joined(&self, is_wanted: impl Fn(&Way) -> bool, links: &[[usize; 2]]) -> DisjointSet {
         let mut parts = DisjointSet::with_len(self.nodes.len());
-        let cuts = self.cuts.iter().map(|(&(piece, _), &node)| (piece, node));
+        let cuts = self.all_cuts();
         let ends = self.pieces.iter().map(|piece| piece.ends[1]).enumerate();
         let own = ends.chain(cuts).filter(|&(piece, _)| is_wanted(self.way_of(piece)));
         for [one, other] in
@@ -300,8 +306,8 @@ impl Streets {
         }
         self.pieces.iter_mut().for_each(|piece| piece.is_used = parts.contains(&piece.part));
         let ends = self.pieces.iter().filter(|piece| !piece.is_used).flat_map(|piece| piece.ends);
-        let cuts = self.cuts.iter().filter(|((piece, _), _)| !self.pieces[*piece].is_used);
-        let lost: HashSet<_> = ends.chain(cuts.map(|(_, &node)| node)).collect();
+        let cuts = self.all_cuts().filter(|(piece, _)| !self.pieces[*piece].is_used);
+        let lost: HashSet<_> = ends.chain(cuts.map(|(_, node)| node)).collect();
         self.links.retain(|link| !lost.contains(&link[0]));
     }
 }

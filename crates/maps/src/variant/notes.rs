@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 const VARIANT: &str = "Variant of `";
 const PRICED: &str =
     "The cost includes a price for each premise left unserved. The bill has the real revenues.";
-const BARE: &str = "A solve for a curve, without its map. The cost includes a price for each premise left unserved.";
+const BARE: &str =
+    "A solve for a curve, without its map. The cost includes a price for each premise left unserved.";
 const CUT_OFF: &str = "This cuts off ";
 
 /// Takes the notes out. Returns the name of the first instance, and the changes since in words.

@@ -64,10 +64,20 @@ impl Job {
         let (answer, settings): (Answer, JobSettings) = from_json(inputs)?;
         let trees = postcard::from_bytes(&inputs.next().unwrap_or_default()).map_err(unavailable)?;
         let file = Upload::unpack(&inputs.next().unwrap_or_default())?;
-        let loaded = settings.solver().and_then(|settings| Loaded::parse_accepted(&file, settings));
-        let loaded = loaded.map_err(|failure| bad_input(failure).0)?;
-        let answer = with_trees(answer, &trees, &loaded);
-        let answer = answer.ok_or_else(|| unavailable("this peer's copy of the solution is not valid"))?;
+        let read = |text| {
+            let settings = settings.solver().map(|own| own.with_assurance(steiner::Assurance::Plain));
+            let loaded = settings.and_then(|settings| Loaded::parse_accepted(text, settings));
+            let loaded = loaded.map_err(|failure| bad_input(failure).0)?;
+            let answer = with_trees(answer.clone(), &trees, &loaded);
+            Ok::<_, api::Error>((
+                loaded,
+                answer.ok_or_else(|| unavailable("this peer's copy of the solution is not valid"))?,
+            ))
+        };
+        // Mending a start takes longer than all the rest, and it is seldom the tree that is shown.
+        let is_enough = |(_, own): &(_, Answer)| own.edges.is_some() || own.start.is_none();
+        let bare = Some(read(steiner::format::start::split(&file).1)?).filter(is_enough);
+        let (loaded, answer) = bare.map_or_else(|| read(&file), Ok)?;
         Ok(Self { file, loaded, answer })
     }
 }

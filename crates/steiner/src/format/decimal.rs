@@ -7,6 +7,8 @@ use std::fmt;
 
 /// The most digits on either side of the point. Every float fits.
 pub const MAX_PLACES: u32 = 400;
+/// As many as 64 bits can have digits.
+const SHORT_PLACES: u32 = 20;
 
 /// A number as a file has it: its digits times ten to `power`.
 #[derive(Clone, Copy, Debug)]
@@ -206,12 +208,33 @@ impl<'a> std::iter::Sum<&'a Amount> for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (digits, places) = self.0.as_bigint_and_scale();
+        if let (Ok(cost), Ok(places @ ..=SHORT_PLACES)) = (Cost::try_from(&*digits), u32::try_from(places)) {
+            return formatter.pad(spell(cost, places, &mut [0; _]));
+        }
         // Normalising takes several times as long, and an answer has an amount for each edge.
         if self.0.fractional_digit_count() > 0 {
             return formatter.pad(self.0.to_plain_string().trim_end_matches('0').trim_end_matches('.'));
         }
         formatter.pad(&self.0.normalized().to_plain_string())
     }
+}
+
+/// With no trailing zeros, and without taking memory.
+fn spell(mut digits: u64, mut places: u32, room: &mut [u8; SHORT_PLACES as usize + 2]) -> &str {
+    while places > 0 && digits.is_multiple_of(10) {
+        (digits, places) = (digits / 10, places - 1);
+    }
+    let (mut start, mut count) = (room.len(), 0);
+    while digits > 0 || count <= places {
+        if count == places && places > 0 {
+            start -= 1;
+            room[start] = b'.';
+        }
+        start -= 1;
+        (room[start], digits, count) = (b'0' + (digits % 10) as u8, digits / 10, count + 1);
+    }
+    str::from_utf8(&room[start..]).expect("digits are text")
 }
 
 /// The number that ASCII digits spell, unless it overflows.
@@ -260,12 +283,19 @@ impl Scale {
 
     /// Exact, with no trailing zeros, and valid as a JSON number.
     pub fn format(self, cost: Cost) -> String {
-        let places = self.places as usize;
-        let digits = format!("{cost:0>width$}", width = places + 1);
-        let (whole, fraction) = digits.split_at(digits.len() - places);
-        match fraction.trim_end_matches('0') {
-            "" => whole.to_owned(),
-            fraction => format!("{whole}.{fraction}"),
+        match self.places {
+            ..=SHORT_PLACES => spell(cost, self.places, &mut [0; _]).to_owned(),
+            _ => self.amount(cost).to_string(),
+        }
+    }
+}
+
+#[test]
+fn short_amounts_are_spelt_as_long_ones_are() {
+    for cost in [0, 1, 10, 105, 1200, 10u64.pow(19), u64::MAX] {
+        for scale in (0..SHORT_PLACES + 3).map(|places| Scale { places }) {
+            let plain = scale.amount(cost).0.normalized().to_plain_string();
+            assert_eq!([scale.format(cost), scale.amount(cost).to_string()], [plain.clone(), plain]);
         }
     }
 }

@@ -84,15 +84,29 @@ fn raw(json: &str) -> Option<&RawValue> {
     serde_json::from_str(json).ok()
 }
 
-#[inline]
-fn pairs(mut text: &str) -> impl Iterator<Item = (&str, &str)> {
-    std::iter::from_fn(move || {
-        let &[of_name, high, low] = text.as_bytes().first_chunk()?;
-        let (name, rest) = text[HEAD_BYTES..].split_at(of_name.into());
-        let (json, rest) = rest.split_at(usize::from(high) * BASE + usize::from(low));
-        text = rest;
+fn pairs(text: &str) -> Pairs<'_> {
+    Pairs(text)
+}
+
+struct Pairs<'a>(&'a str);
+
+impl<'a> Iterator for Pairs<'a> {
+    type Item = (&'a str, &'a str);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let [of_name, of_json] = lengths(self.0.as_bytes())?;
+        let (name, rest) = self.0[HEAD_BYTES..].split_at(of_name);
+        let (json, rest) = rest.split_at(of_json);
+        self.0 = rest;
         Some((name, json))
-    })
+    }
+}
+
+#[inline(always)]
+fn lengths(text: &[u8]) -> Option<[usize; 2]> {
+    let &[of_name, high, low] = text.first_chunk()?;
+    Some([of_name.into(), usize::from(high) * BASE + usize::from(low)])
 }
 
 fn joined<'a>(bytes: usize, pairs: impl Iterator<Item = (&'a str, &'a str)>) -> String {

@@ -76,19 +76,28 @@ pub async fn compare(
     Parameters(CompareParameters { with }): Parameters<CompareParameters>,
 ) -> Outcome<impl IntoResponse> {
     let turn = turn(&state).await;
-    let earlier = written(&state, &turn, with.parse().map_err(bad_input)?, Format::Geojson).await?;
-    let plans = [earlier, written(&state, &turn, job, Format::Geojson).await?];
+    let [a, b] =
+        [with.parse().map_err(bad_input)?, job].map(|job| written(&state, &turn, job, Format::Geojson));
+    let plans: [_; 2] = match state.memory.left() >= crate::child::AMPLE_ROOM {
+        true => tokio::try_join!(a, b)?.into(),
+        false => [a.await?, b.await?],
+    };
     Ok(([(CONTENT_TYPE, GEOJSON)], map_work::run(&state, Task::Compare, plans).await?))
 }
 
 pub fn write_changes(mut plans: Inputs, budget: &Budget, reply: &mut dyn Write) -> Done {
-    let mut read = || {
-        let bytes = &plans.next().unwrap_or_default();
-        Drawing::read(&Source { name: "the plan", bytes }.into(), budget).map_err(|error| bad_input(error).0)
+    // They are the peer's own, so neither can unpack to more than its size says.
+    let read = |plan: Option<Vec<u8>>| {
+        let source = Source { name: "the plan", bytes: &plan.unwrap_or_default() };
+        Drawing::read(&source.into(), &Budget::unlimited()).map_err(|error| bad_input(error).0)
     };
-    let (a, b) = (read()?, read()?);
+    let [a, b] = [plans.next(), plans.next()];
+    let (a, b) = rayon::join(|| read(a), || read(b));
+    let (a, b) = (a?, b?);
     let comparison = Comparison::new(&a, &b, budget).map_err(|error| bad_input(error).0)?;
-    comparison.write_geojson(reply).map_err(unavailable)
+    let written = comparison.write_geojson(reply).map_err(unavailable);
+    maps::drop_aside((a, b, comparison));
+    written
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -187,10 +196,12 @@ pub fn write_plan(
         return atlas.write_roads(reply).map_err(unavailable);
     }
     let plan = atlas.plan(&atlas.adopt(answer));
-    drop(atlas);
+    maps::drop_aside(atlas);
     // The peer will hold the reply while this still holds the plan.
     crate::memory::return_freed_memory();
-    format.write(&plan, reply)
+    let written = format.write(&plan, reply);
+    maps::drop_aside(plan);
+    written
 }
 
 #[test]
