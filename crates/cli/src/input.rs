@@ -37,6 +37,13 @@ impl Input {
         Self::parse(path, Self::text(path)?, settings)
     }
 
+    /// Only for its own numbers and its map. It cannot be solved.
+    pub fn read_map(path: &Path) -> Result<Self> {
+        let bytes = Self::text(path)?;
+        let loaded = Loaded::read(&bytes).with_context(|| path.display().to_string())?;
+        Ok(Self::new(path, bytes, loaded))
+    }
+
     pub fn name_of(path: &Path) -> String {
         api::job_name(&path.file_stem().unwrap_or_default().to_string_lossy())
     }
@@ -48,10 +55,14 @@ impl Input {
         read_text(path, memory).with_context(|| path.display().to_string())
     }
 
-    pub fn parse(path: &Path, mut bytes: Vec<u8>, settings: Settings) -> Result<Self> {
+    pub fn parse(path: &Path, bytes: Vec<u8>, settings: Settings) -> Result<Self> {
         let loaded = Loaded::parse(&bytes, settings).with_context(|| path.display().to_string())?;
+        Ok(Self::new(path, bytes, loaded))
+    }
+
+    fn new(path: &Path, mut bytes: Vec<u8>, loaded: Loaded) -> Self {
         let start = bytes.drain(..start::split(&bytes).0.len()).collect();
-        Ok(Self { name: Self::name_of(path), bytes, start, loaded })
+        Self { name: Self::name_of(path), bytes, start, loaded }
     }
 }
 

@@ -1,6 +1,6 @@
 //! GIS files and earlier plans, as the command line names them.
 
-use crate::input::{self, Input};
+use crate::input::Input;
 use anyhow::{Context, Result};
 use api::{Answer, Status};
 use maps::Budget;
@@ -153,8 +153,7 @@ pub fn fits(answer: &Answer, input: &Input) -> bool {
 /// An answer has only vertex numbers. The rest is in its instance, which is sought under its name, beside it or here.
 fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
     let names = ["stp", "gr"].map(|extension| PathBuf::from(format!("{}.{extension}", answer.name)));
-    let read =
-        |file: PathBuf| Input::read(&file, input::any_rounding()).ok().filter(|input| fits(answer, input));
+    let read = |file: PathBuf| Input::read_map(&file).ok().filter(|input| fits(answer, input));
     let folder = path.parent()?;
     names.iter().flat_map(|name| [folder.join(name), name.clone()]).find_map(read)
 }

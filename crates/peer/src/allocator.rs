@@ -115,3 +115,22 @@ unsafe impl GlobalAlloc for Allocator {
         }
     }
 }
+
+#[test]
+#[expect(unsafe_code, reason = "each block is used within the size that it has")]
+fn blocks_of_either_allocator_keep_their_bytes_as_they_grow_and_shrink() {
+    let layout = |size| Layout::from_size_align(size, 8).unwrap();
+    unsafe {
+        let earlier = Allocator.alloc_zeroed(layout(8));
+        Allocator::suit_maps();
+        for mut block in [earlier, Allocator.alloc_zeroed(layout(8))] {
+            *block.cast::<u64>() += 77;
+            for sizes in [8, 900, 3 * HUGE_PAGE, 40 * HUGE_PAGE, 100, 16].windows(2) {
+                block = Allocator.realloc(block, layout(sizes[0]), sizes[1]);
+                assert_eq!(*block.cast::<u64>(), 77);
+                *block.add(sizes[1] - 1) = 1;
+            }
+            Allocator.dealloc(block, layout(16));
+        }
+    }
+}

@@ -49,6 +49,16 @@ impl Loaded {
         Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
     }
 
+    /// See [`steiner::Instance::read`].
+    pub fn read(file: &[u8]) -> Result<Self, Failure> {
+        if Synthetic::is_synthetic(file) {
+            return Synthetic::parse(file).map(Self::Synthetic);
+        }
+        let instance = steiner::Instance::read(file).map_err(|error| Failure(error.to_string()))?;
+        let loaded = Self::Steiner(instance.into());
+        loaded.ensure_whole().map(|()| loaded)
+    }
+
     pub fn ensure_whole(&self) -> Result<(), Failure> {
         let Self::Steiner(instance) = self else { return Ok(()) };
         instance.ensure_whole().map_err(|error| Failure(error.to_string()))

@@ -3,13 +3,13 @@
 use crate::blueprint::{Blueprint, no_evidence};
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Reading, Text};
-use crate::format::{self, Amount, Costs, Model, Numbering, ParseError, Scale, Sites, Tolls};
+use crate::format::{self, Amount, Costs, LazyModel, Numbering, ParseError, Scale, Sites, Tolls};
 use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
 use crate::{Assurance, Settings, Start, plan, presolve, tiles};
 use search::{Cost, Failure, Presolver, Solution, Unrounded};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// An edge in the file's own vertex numbers: from, to and cost.
 pub type FileEdge = (u32, u32, Cost);
@@ -23,8 +23,8 @@ pub struct Instance {
     name: Option<String>,
     hash: String,
     graph: Arc<Graph>,
-    sites: Sites,
-    model: Model,
+    sites: Arc<Sites>,
+    model: LazyModel,
     numbering: Numbering,
     costs: Costs,
     tolls: Tolls,
@@ -37,7 +37,7 @@ pub struct Instance {
     /// Kept only for the checker, which reads it for itself.
     file: Option<Arc<Reading>>,
     slice: Option<u64>,
-    shelf: Arc<tiles::Shelf>,
+    shelf: OnceLock<Arc<tiles::Shelf>>,
 }
 
 /// Why a list of edges is not a tree of the stated cost.
@@ -70,6 +70,21 @@ impl Instance {
         settings: Settings,
         again: Option<Text>,
     ) -> Result<Self, ParseError> {
+        Self::parse_with(bytes, settings, again, |bytes| format::parse(bytes, settings.rounding))
+    }
+
+    /// For its own numbers and its map, and not to be solved. It leaves out any starting tree.
+    pub fn read(bytes: &[u8]) -> Result<Self, ParseError> {
+        let settings = Settings::default().with_assurance(Assurance::Plain);
+        Self::parse_with(format::start::split(bytes).1, settings, None, format::parse_lazily)
+    }
+
+    fn parse_with(
+        bytes: &[u8],
+        settings: Settings,
+        again: Option<Text>,
+        parse: impl Fn(&[u8]) -> Result<format::File, ParseError>,
+    ) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
         let format::File {
@@ -83,7 +98,7 @@ impl Instance {
             cut,
             coordinates,
             has_new_lines,
-        } = format::parse(bytes, settings.rounding)?;
+        } = parse(bytes)?;
         let rounded_to = (costs.finest.places > costs.scale.places).then_some(costs.scale.places);
         let skipped = section.len();
         let without_start = move |mut text: Vec<u8>| {
@@ -102,7 +117,7 @@ impl Instance {
         let tolls = tolls.unwrap_or_default();
         notes.extend(tolls.note(bytes));
         let instance = Self {
-            shelf: tiles::Shelf::new(model.graph.clone(), settings).into(),
+            shelf: OnceLock::new(),
             name,
             hash: blake3::hash(bytes).to_hex()[..32].to_owned(),
             graph,
@@ -371,7 +386,10 @@ impl Instance {
             start,
             slice: self.slice,
             file,
-            shelf: self.shelf.clone(),
+            shelf: self
+                .shelf
+                .get_or_init(|| tiles::Shelf::new(self.model.graph.clone(), self.settings).into())
+                .clone(),
         }
     }
 

@@ -132,4 +132,26 @@ mod tests {
             assert_eq!(instance.open(&plan).unwrap().parts()[0].first_solution().cost, cutoff);
         }
     }
+
+    #[test]
+    fn a_file_that_is_only_read_has_the_same_numbers() {
+        for cost in ["2.25", "1e30", "0.1234567890123456789012345"] {
+            let file = format!(
+                "SECTION Start\nE 1 2\nEND\nSECTION Graph\nNodes 3\nEdges 2\nE 1 2 7\nE 2 3 {cost}\nEND\n\
+             SECTION Terminals\nTerminals 2\nT 1\nTP 2 9.5\nEND\nEOF\n"
+            );
+            let mut settings = Settings::default();
+            settings.rounding = Some(Rounding::Auto);
+            let both = [Instance::read(file.as_bytes()), Instance::parse(file.as_bytes(), settings)];
+            let [read, parsed] = both.map(Result::unwrap).map(|own| {
+                (
+                    own.hash().to_owned(),
+                    [0, 1].map(|edge| own.stated_cost(edge)),
+                    own.total(&[]),
+                    own.is_feasible(),
+                )
+            });
+            assert_eq!(read, parsed);
+        }
+    }
 }

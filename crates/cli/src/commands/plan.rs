@@ -1,5 +1,5 @@
 use crate::exit::Exit;
-use crate::input::{self, Input};
+use crate::input::Input;
 use crate::layers::Opened;
 use crate::output;
 use crate::plan_files::PlanFiles;
@@ -28,7 +28,7 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
     let given = Opened::new(&args.answer)?;
     output::ensure_usable(args.plan_files.paths(), &[&args.file, &given.path])?;
-    let (input, answers) = rayon::join(|| Input::read(&args.file, input::any_rounding()), || given.answers());
+    let (input, answers) = rayon::join(|| Input::read_map(&args.file), || given.answers());
     let input = input?;
     let fault =
         || format!("{} holds no answer to this version of {}", given.path.display(), args.file.display());

@@ -80,11 +80,8 @@ fn exact(amount: impl ToString) -> BigDecimal {
     amount.to_string().parse().unwrap_or_default()
 }
 
-/// For a variant that is only read, and not solved.
 fn parse(file: &[u8]) -> Result<Arc<Instance>, ImportError> {
-    let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
-    settings.rounding = Some(steiner::format::Rounding::Auto);
-    Instance::parse(file, settings).map(Arc::new).map_err(|error| ImportError(error.to_string()))
+    Instance::read(file).map(Arc::new).map_err(|error| ImportError(error.to_string()))
 }
 
 impl Trial {
@@ -202,7 +199,10 @@ impl<'a> Curve<'a> {
     /// Of shortest paths to all sites, which is what a start with no edges is mended into.
     fn quick_tree(&self, budget: &Budget) -> Result<Skeleton, ImportError> {
         let file = [start::write([].into_iter()), self.priced(&Price::All, budget)?].concat();
-        let instance = parse(&file)?;
+        let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
+        settings.rounding = Some(steiner::format::Rounding::Auto);
+        let instance =
+            Arc::new(Instance::parse(&file, settings).map_err(|error| ImportError(error.to_string()))?);
         let (atlas, _) = self.atlas_of(&file, instance.clone(), self.name)?;
         let edges = instance.stated_edges_of_start().unwrap_or_default().into_iter();
         let edges = edges.filter_map(|(from, to, cost)| Some((from, to, decimal(&cost)?)));

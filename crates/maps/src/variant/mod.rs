@@ -206,10 +206,8 @@ impl Variant {
         let ends = match self.keeps_numbers {
             true => edges.iter().map(|&(from, to, _)| [from, to]).collect(),
             false => {
-                let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
-                settings.rounding = Some(steiner::format::Rounding::Auto);
-                let instance = Instance::parse(file.as_bytes(), settings)
-                    .map_err(|error| ImportError(error.to_string()))?;
+                let instance =
+                    Instance::read(file.as_bytes()).map_err(|error| ImportError(error.to_string()))?;
                 let atlas = Atlas::new(file.as_bytes(), Arc::new(instance));
                 let ends = atlas.edges_along(plan)?;
                 drop_aside(atlas);

@@ -3,7 +3,7 @@
 //! Rounding is always down, so a lower bound on the rounded costs holds for the file's own.
 
 use super::decimal::{Amount, Amounts, Decimal, MAX_PLACES};
-use super::{Fault, Model, ParseError, Prize, Scale, Sites};
+use super::{Fault, LazyModel, Model, ParseError, Prize, Scale, Sites};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::Tree;
 use search::Cost;
@@ -78,8 +78,8 @@ pub(super) struct StatedGraph<'a> {
 /// The same, counted in some decimal place.
 pub(super) struct Counted {
     pub graph: Arc<Graph>,
-    pub sites: Sites,
-    pub model: Model,
+    pub sites: Arc<Sites>,
+    pub model: LazyModel,
 }
 
 impl Counted {
@@ -104,8 +104,20 @@ impl StatedGraph<'_> {
         self.edges.iter().map(|edge| (edge.line, edge.cost)).chain(prizes)
     }
 
+    /// With no look at the model, whose tolls may overflow. `None` if the file's own numbers do.
+    pub fn exactly(&self) -> Option<(Counted, Costs)> {
+        let scale = Scale { places: self.finest() };
+        let fits = capped_sum(self.numbers().map(|(_, number)| units(number, scale.places))) <= AUTO_LIMIT;
+        let changed = Amounts::new([].into_iter());
+        fits.then(|| (self.counted_in(scale.places), Costs { scale, finest: scale, changed }))
+    }
+
+    fn finest(&self) -> u32 {
+        self.numbers().map(|(_, number)| number.places()).max().unwrap_or(0)
+    }
+
     pub fn in_integers(&self, rounding: Option<Rounding>) -> Result<(Counted, Costs), ParseError> {
-        let finest = self.numbers().map(|(_, number)| number.places()).max().unwrap_or(0);
+        let finest = self.finest();
         let mut places = match rounding {
             Some(Rounding::Decimals(decimals)) => decimals.min(finest),
             Some(Rounding::Auto) | None => finest,
@@ -151,7 +163,9 @@ impl StatedGraph<'_> {
         let mut sites = Sites { roots: self.roots.clone(), prizes, groups: self.groups.clone() };
         sites.roots.dedup();
         sites.groups.dedup();
-        Counted { model: Model::new(&graph, &sites), graph, sites }
+        let sites = Arc::new(sites);
+        let same = (graph.clone(), sites.clone());
+        Counted { model: LazyModel::new(Box::new(move || Model::new(&same.0, &same.1))), graph, sites }
     }
 
     /// Starts from whole numbers, and adds as many places as the tree in hand leaves room for.

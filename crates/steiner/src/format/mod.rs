@@ -19,10 +19,10 @@ mod tolls;
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
-pub use model::Model;
+pub use model::{LazyModel, Model};
 pub use numbering::Numbering;
 pub use sites::{Prize, Sites};
-pub use stp::parse;
+pub use stp::{parse, parse_lazily};
 pub use tolls::Tolls;
 
 use crate::graph::{Graph, Vertex};
@@ -36,8 +36,8 @@ pub const MAX_EDGES: u64 = 100_000_000;
 pub struct File {
     pub name: Option<String>,
     pub graph: Arc<Graph>,
-    pub sites: Sites,
-    pub model: Model,
+    pub sites: Arc<Sites>,
+    pub model: LazyModel,
     pub numbering: Numbering,
     pub costs: Costs,
     /// Signs that the problem may not be the one that was meant.

@@ -16,7 +16,8 @@ use crate::radius::radius;
 use crate::share::lock;
 use proof::format::Leaf;
 use search::Cost;
-use std::sync::{Arc, Mutex};
+use std::panic::UnwindSafe;
+use std::sync::{Arc, LazyLock, Mutex};
 
 #[derive(Clone, Debug)]
 pub struct Model {
@@ -36,6 +37,9 @@ pub struct Model {
     pub ceiling: Option<Arc<Tree>>,
     last_read: Arc<Mutex<Option<Reading>>>,
 }
+
+/// Whoever only draws or changes a map needs none, and it is half of a parse.
+pub type LazyModel = LazyLock<Model, Box<dyn FnOnce() -> Model + Send + UnwindSafe>>;
 
 /// A solution's bytes, and their tree.
 type Reading = (Box<[u8]>, Tree);

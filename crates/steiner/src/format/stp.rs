@@ -1,6 +1,6 @@
 //! The sections of a file. Memory follows what the file holds, never what it declares.
 
-use super::costs::{Counted, StatedEdge, StatedGraph, StatedPrize};
+use super::costs::{Costs, Counted, StatedEdge, StatedGraph, StatedPrize};
 use super::decimal::Decimal;
 use super::line::{Line, unexpected};
 use super::plain_line::PlainLine;
@@ -67,6 +67,16 @@ struct Parser<'a> {
 }
 
 pub fn parse(bytes: &[u8], rounding: Option<Rounding>) -> Result<File, ParseError> {
+    read(bytes)?.finish(|stated| stated.in_integers(rounding))
+}
+
+/// For a file that will not be solved. It is rounded only if its own numbers overflow.
+pub fn parse_lazily(bytes: &[u8]) -> Result<File, ParseError> {
+    read(bytes)?
+        .finish(|stated| stated.exactly().map_or_else(|| stated.in_integers(Some(Rounding::Auto)), Ok))
+}
+
+fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
     let line_end = if memchr::memchr(b'\n', bytes).is_some() { b'\n' } else { b'\r' };
     let (mut parser, mut unread) = (Parser::default(), Some(bytes));
@@ -94,7 +104,7 @@ pub fn parse(bytes: &[u8], rounding: Option<Rounding>) -> Result<File, ParseErro
     } else if lines.any(|text| Line::new(text).word().is_some_and(|word| is(word, "section"))) {
         parser.doubts.push(format!("The sections after EOF, in line {}, were not read.", parser.line));
     }
-    parser.finish(rounding)
+    Ok(parser)
 }
 
 fn is(word: &[u8], keyword: &str) -> bool {
@@ -305,7 +315,10 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    fn finish(self, rounding: Option<Rounding>) -> Result<File, ParseError> {
+    fn finish(
+        self,
+        count: impl Fn(&StatedGraph) -> Result<(Counted, Costs), ParseError>,
+    ) -> Result<File, ParseError> {
         let at_end = |fault| ParseError { line: self.line, fault };
         if self.section.is_some() {
             return Err(at_end(Fault::Truncated));
@@ -340,7 +353,7 @@ impl<'a> Parser<'a> {
         let mut stated =
             StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
         let numbering = Numbering::of(&mut stated);
-        let (Counted { graph, sites, model }, costs) = stated.in_integers(rounding)?;
+        let (Counted { graph, sites, model }, costs) = count(&stated)?;
         let (name, doubts) = (self.name, self.doubts);
         Ok(File { name, graph, sites, model, numbering, costs, doubts, cut, coordinates, has_new_lines })
     }

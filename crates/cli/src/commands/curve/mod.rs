@@ -100,7 +100,7 @@ pub fn run(args: Args) -> Result<Exit> {
     )?;
     peer::Allocator::suit_maps();
     let stop = Stop::after(args.time_limit);
-    let Input { name, bytes, loaded, .. } = Input::read(&args.file, input::any_rounding())?;
+    let Input { name, bytes, loaded, .. } = Input::read_map(&args.file)?;
     let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;

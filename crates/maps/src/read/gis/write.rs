@@ -327,3 +327,14 @@ impl<'a> Columns<'a> {
         cells
     }
 }
+
+#[test]
+fn a_table_of_several_parts_has_each_row_once_and_in_order() {
+    let count = 2 * ROWS_PER_PART as i64 + 3;
+    let rows = (1..=count).map(|number| Row::plain(Fields::default().with("number", number))).collect();
+    let (mut file, mut database) = (Vec::new(), Connection::open_in_memory().unwrap());
+    geopackage(&[&Layer { name: "numbers", shape: None, columns: &[], rows }], true, &mut file).unwrap();
+    database.deserialize_read_exact("main", &file[..], file.len(), true).unwrap();
+    let query = "SELECT count(*), sum(fid = number) FROM numbers";
+    assert_eq!(database.query_row(query, [], |row| Ok([row.get(0)?, row.get(1)?])), Ok([count; 2]));
+}
