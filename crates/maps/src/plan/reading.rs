@@ -64,6 +64,8 @@ impl Atlas {
         atlas.tips = to_tips.into_iter().rev().map(|(_, [site, tip])| (tip, site)).collect();
         if atlas.sites.is_empty() {
             atlas.learn_demands(&terms);
+            // A tree that was filled in order has half-empty nodes, and a peer has little room for a plan.
+            atlas.towns = atlas.towns.into_iter().collect();
         } else if !atlas.lineage.variant_of.is_empty() || stamp::fits(file) == Some(false) {
             atlas.learn_terms(&terms);
         }
