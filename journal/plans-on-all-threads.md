@@ -92,3 +92,36 @@ One run each of a release build of a2b56a41, on a machine that was nearly idle. 
 | Python hands over a million edges, whole and floats | 2.4, 2.7 | | | 2 |
 
 Most miss by a tenth to a third. The work is up to twice that on four cores.
+
+## The allocator, SQLite and the model
+
+Twice the work suggested locks: one thread frees what 31 others made, and glibc locks their heaps for it. Again we had four cores, on a busy machine, and **nothing below was run on 32.**
+
+| Processor seconds on four threads | `plan --gpkg` | `what-if` |
+|---|---|---|
+| glibc | 24.6 | 29.3 |
+| With huge pages for all its heaps, large steps and no trimming | 22.5 | 27.0 |
+| mimalloc, preloaded | 20.3 | 21.7 |
+
+mimalloc [doubles an idle peer's memory](membership.md), so only the commands for maps switch to it, and a peer's child that has 12 GiB. Blocks of 2 MiB or more stay with glibc, which can grow them without a copy.
+It had not been doing so: our advice for huge pages covered only part of a block, which split its mapping. That was over a second of an import's serial time.
+
+| Serial seconds, from `perf` | Before | After | Of which the model, which has gone since |
+|---|---|---|---|
+| `import`, a million premises | 11.8 | 8.2 | |
+| `plan --gpkg` | 3.7 | 2.6 | 0.7 |
+| A tariff's `what-if` | 4.0 | 2.8 | 0.5 |
+| `compare`, on its main thread | 1.2 | 0.5 | |
+
+"Before" is a build with assertions, so it flatters the gain. Every file was the same, byte for byte.
+
+| Change | By itself |
+|---|---|
+| A table's rows go into small databases on all threads, and SQLite copies those without decoding them | 1.3 serial seconds to 0.1 |
+| A file that is only drawn or changed gets no model (`Instance::read`) | The last column |
+| Each piece of road has its own cuts | 0.57 to 0.16 of an import |
+| A plan's two layers are read side by side, and so are a comparison's covers, twins and bills. Batches are four times as long | Not timed alone |
+| A child mends a job's start only if that is the tree to show, and a large peer draws a comparison's two plans at once | Not timed |
+| Python reads a plain graph in one comprehension, and writes all edges by one format | 3.2 s to 2.5 with whole weights, and 3.6 to 3.4 with floats, under load. `repr` is a third of the second |
+
+The peer of 256 MiB refused its 150,000 towns once more. It had had 7 MiB to spare, and the peer and its child had each grown by a few. The towns' B-tree is now rebuilt full, which saves over 10.

@@ -1,7 +1,7 @@
 # Spend against coverage
 
 Finding the cheapest way to 90% coverage took 43 solves by hand. The aim was the curve and the plans for 80, 90 and 95% in one command, in three times one solve's time
-where there are cores to spare. **That time is not met on towns, and was not measured on a region.**
+where there are cores to spare. **That time is not met on towns, and Leipzig took [3.6 times](runs/a-machine-for-each-job.md) before the client's part was cut.**
 
 ## The design
 
@@ -38,6 +38,26 @@ On one thread of a loaded machine, in a build with assertions. With a core for e
 The wrong guess was that a priced solve costs what one solve does. Where most sites only just pay it takes two to five times as long, so the solver's speed on prizes is what is left to gain.
 Starting the second round from a neighbour's tree showed no gain. Leipzig, with 77,000 sites, ran only with 14 s for each of 20 solves: it took 12 s before the first and 33 s after the last,
 in 2.4 GB, and its bounds were 4 to 21% apart. The knapsack's table has since been cut to a quarter, and the plans are written side by side.
+
+## The client's part
+
+Of Leipzig's 42 s on 42 machines, the slowest job took 23. Each of 20 variants was made from the whole file of 50 MB, packed, sent, and read whole again for its answer.
+
+- **A variant has no map.** The solver reads no coordinates and no legend. It keeps the notes, the price and the original's hash.
+- **The legend is read once.** A variant differs only in its terminals, and in free edges after the last, so the original's atlas draws its trees (`Atlas::priced`).
+  Those edges depend on the price, which is why each variant is still made by `what-if`'s own code, and not by swapping its prizes.
+- **A tree is trimmed once for each target,** and for all targets side by side. It was done once to see whether another round is needed, and again for the plan.
+
+| For each variant of `leipzig-revenue` | Before | After |
+|---|---|---|
+| Text, MB | 49.5 | 12.7 |
+| Sent, MB | 4.6 | 2.0 |
+| Processor seconds to make it, and to read its answer | Not timed alone | About 0.15 and 0.3 |
+
+After the last answer, three plans as GeoPackages take about 12 processor seconds, most of them on all threads. **None of this has been timed on separate machines.**
+
+Not built: variants as differences, which need blocks that jobs share in the protocol, and drawing the likely plans while the last solves run, which might gain a second.
+The highest prices still start first. Stopped after 24 s on one thread, all from 1,852 upwards had no bound yet, and the lower ones had.
 
 ## Against brute force
 
