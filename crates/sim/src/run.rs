@@ -205,7 +205,7 @@ impl<'a> Run<'a> {
     }
 
     /// The deadline allows for a job with a quarter of another's weight. A planner may have asked for less than that,
-    /// down to the one turn in 64 that the lightest job gets. It goes by the heaviest job that is still awaited.
+    /// and each step of priority halves it. It goes by the heaviest job that is still awaited.
     fn slowdown_by_priority(&self) -> u32 {
         let gap = |machine| {
             let running = self.world.peer(machine)?.census().running;
@@ -214,7 +214,7 @@ impl<'a> Run<'a> {
             let heaviest = running.iter().map(|job| job.options.priority).max()?;
             Some(heaviest.abs_diff(awaited.map(|job| job.options.priority).max()?))
         };
-        1 << (self.world.live().filter_map(gap).max().unwrap_or(0).clamp(2, 6) - 2)
+        1 << (self.world.live().filter_map(gap).max().unwrap_or(0).max(2) - 2)
     }
 
     /// How long the jobs take on one thread.
