@@ -6,14 +6,11 @@
 use super::forecasts::Forecasts;
 use super::prover::Prover;
 use super::race::Race;
+use crate::Settings;
 use crate::branch::Engine;
 use crate::part::Size;
 use crate::reduce::Reduction;
-use crate::tuning::{
-    HARD_LP_LEAST_RATE, HARD_LP_MOST_EDGES, HARD_LP_SHARE_OF_GUESS, HARD_LP_STEEPNESS, SWITCH_MARGIN,
-    TRAILING_UNBEGUN, UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
-};
-use crate::{Settings, Technique, ladder};
+use crate::tuning::{SWITCH_MARGIN, TRAILING_UNBEGUN, UNPAID_RATIO};
 
 #[derive(PartialEq)]
 pub(super) enum Task {
@@ -50,8 +47,6 @@ pub(super) fn next(
             (Task::Prove(prover), forecast)
         }
     };
-    let is_steep = proof == Task::Prove(Prover::Search(Engine::Cuts)) && has_hard_lp(size, known, race);
-    let patience = if is_steep { HARD_LP_STEEPNESS * patience } else { patience };
     // A change loses the work of the searches. That of a program counts only for as long as it is the favourite,
     // since some start before the reductions, and must not keep those from the other provers.
     let counts = |&prover: &Prover| matches!(prover, Prover::Search(_)) || proof == Task::Prove(prover);
@@ -72,20 +67,6 @@ pub(super) fn next(
         (reduction, forecast) if forecast < patience => Task::Reduce(reduction, patience),
         _ => proof,
     }
-}
-
-/// Whether the cut LP has used up its guess, in this race or the last, on a small plain piece that the reductions were
-/// still shrinking. It is then tailing off, and its work grows far faster than the piece (journal/older-suites.md).
-fn has_hard_lp(size: Size, known: &Forecasts, race: Option<&Race>) -> bool {
-    let (lp, last) = (Prover::Search(Engine::Cuts), &known.last_race);
-    let now = race.map_or(0.0, |race| race.work_of(lp) as f64 / size.edges as f64);
-    let before =
-        last.forecasts[lp.index()].map_or(0.0, |work| work / UNFINISHED_ROOT_FACTOR / last.edges as f64);
-    size.edges <= HARD_LP_MOST_EDGES
-        && known.yields[Reduction::Shallow as usize].rate >= HARD_LP_LEAST_RATE
-        && size.narrow_sites == 0
-        && size.plain_share() > 0.5
-        && now.max(before) >= HARD_LP_SHARE_OF_GUESS * ladder::work_per_edge(Technique::CutLp)
 }
 
 /// Whether the dearer reductions wait until the cut LP has ruled out what it can.
@@ -151,18 +132,4 @@ fn least<T: Copy>(methods: impl IntoIterator<Item = T>, forecast: impl Fn(T) -> 
     forecasts
         .min_by(|a, b| a.1.total_cmp(&b.1))
         .expect("the cheap tests and the dynamic programs are always listed")
-}
-
-/// The figures are from towers-750, where the deep reduction would have removed 43%.
-#[test]
-fn a_hard_lp_gives_way_only_to_reductions_that_still_bite() {
-    let size = Size { vertices: 2500, edges: 5600, terminals: 400, narrow_sites: 0, rim_points: 0 };
-    let is_hard = |removed, lp_work| {
-        let mut known = Forecasts::guess();
-        known.record(Reduction::Shallow, 100_000_000, size.edges, removed);
-        known.last_race.edges = size.edges;
-        known.last_race.forecasts[Prover::Search(Engine::Cuts).index()] = Some(lp_work);
-        has_hard_lp(size, &known, None)
-    };
-    assert_eq!([is_hard(0.3, 2e9), is_hard(0.03, 2e9), is_hard(0.3, 2e8)], [true, false, false]);
 }

@@ -9,7 +9,7 @@ use crate::tuning::FRESH_REDUCTION_RATE;
 pub(super) struct Yield {
     work_per_edge: f64,
     /// The share of the edges that it removed, for each share that had changed before it.
-    pub rate: f64,
+    rate: f64,
     /// The share of the piece that has not changed since it began.
     unchanged: f64,
 }

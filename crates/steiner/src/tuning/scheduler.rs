@@ -48,13 +48,6 @@ pub(crate) const GUESS_PARENTS_DENSITY: f64 = 10.0;
 pub(crate) const REDUCTION_GRACE: f64 = 0.5;
 /// But no more than this, a second's work. By then it has had a fair sample of a large piece.
 pub(crate) const REDUCTION_MOST_GRACE: f64 = 4e8;
-/// The cut LP is hard once it has done this share of its guess, and a reduction then saves so many times its share.
-pub(crate) const HARD_LP_SHARE_OF_GUESS: f64 = 0.8;
-pub(crate) const HARD_LP_STEEPNESS: f64 = 8.0;
-/// That holds only while extensions remove so much for each share that has changed. Covers and real fibre give far less.
-pub(crate) const HARD_LP_LEAST_RATE: f64 = 0.15;
-/// A larger LP is slow by its size, and too dear to begin again.
-pub(crate) const HARD_LP_MOST_EDGES: usize = 15_000;
 /// What any step costs, however small the piece.
 pub(crate) const PRESOLVE_STEP_WORK: u64 = 20_000;
 /// The rate that is hoped for on a piece that has changed altogether.
