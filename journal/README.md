@@ -155,6 +155,8 @@ Read these five first:
 | [drawing-a-region](drawing-a-region.md) | A worker paints the map's tiles, and MapLibre only moves them |
 | [watching](watching.md) | A page that costs the fleet nothing to watch |
 | [tiles](tiles.md) | A root was divided by place, and shared by the code that shares subtrees |
+| [a-smaller-protocol](a-smaller-protocol.md) | What was folded, and why the protocol is still larger than in 0.3 |
+| [reuse](reuse.md) | A variant finds its original's windows by name at the gateways. That saves a tenth of its time |
 | [tasks](tasks.md) | A planner leases tasks to helpers, who need only their blocks. They replace rounds of tiles |
 | [time-left](time-left.md) | The time left, from samples of what is open |
 | [lower-bound](lower-bound.md) | A lower bound that moves, and a gap that prunes |

@@ -87,6 +87,9 @@ Their trees come a round late, so a focused LP still settles its small disputes 
 
 A task of flows takes some 15 ms before its first sink, to copy the graph and build an empty flow. On three shaped sites of two, `leipzig-revenue` was proved in 53 s. Maps with a reach, and fine meshes, were not run on a fleet.
 
+Later, with a faster solver and a core for each of three peers, the job took 30.6 s against one thread's 38.2. The tasks took 23 s, and the planner spent 7 s in them. So the total work was about 47 s,
+and the critical path about 26: the planner's own 23.5, and each batch's longest task. **No number of one-thread peers gives more than 1.5 times.**
+
 **The planner's death.** Killed after its sixth round, 4 s after a draft, it was rescued in 0.6 s, and its successor had ended the same round 6.5 s after the kill. But that run's drafts were up to 18 s apart.
 A planner with one thread now saves twice as often, and they were 9 to 10 s apart. So the worst moment should cost about 12 s. It costs more just after the LP has given way to the reductions: 18 s passed there without a draft.
 An LP that posts tasks has no [standby](standby.md).
@@ -100,4 +103,4 @@ A saved root was 114 MB. No fleet was tried. It should save about 200 s, which i
    A place that is too large can be split into shifting windows with frozen duals, as above.
 2. **The 9 s between probing and the LP** are serial, and 155 s for a million premises. The extensions' tests are local, and threads already run them side by side.
 3. **The witness and check of a bound that is only shown**, about a tenth of the planner's time.
-4. **Reuse was not built.** A variant could take over only probing's windows, and those would need seeds that do not move when a vertex is added. No task of the LP is ever the same twice. For 5 s it needs the original's saved root instead.
+4. **[Reuse](reuse.md) takes over only probing's windows.** No task of the LP is ever the same twice. For 5 s it needs the original's saved root too.

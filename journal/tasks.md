@@ -94,6 +94,5 @@ A presolve's threads and helpers were fixed when it began. In a batch of 40 jobs
 - **The planner is one machine.** It cuts the windows, sends every task's own blocks and merges every output. 1 Gbit/s feeds about 25 threads with tasks of 500 KB and 100 ms. For more, windows must stay at their helpers between rounds, and only changes travel. A named block already stays, but no task is yet sent to the helper that has its blocks.
 - **The constants are reasoned, not tuned**: a megabyte a second for going abroad, twice the usual time for a second copy, three tasks for a thread. A task that ends abroad is often run again at home.
 - **Tiles still need the whole graph**, as one block, since the checker holds a window against it. Their 64 is the certificate's limit, and no longer the protocol's.
-- **Racers, challengers and whole drafts remain.** Racers pause for 30 s after an offer of tasks. Where peers share cores they starve the planner: see above.
-- **Outputs are kept for one job**, so a variant takes none from its original. Their names would allow it.
-- `answers/model/` and the model of rescue know nothing of tasks. The simulator catches three planted flaws: a name that omits an input, a batch that ends without an output, and a block that is used with a chunk missing.
+- **Whole drafts remain.** Racers and challengers [have gone since](standby.md), and a variant now [reuses outputs](reuse.md).
+- `answers/model/` knows nothing of tasks, and no model checks rescue. The simulator catches three planted flaws: a name that omits an input, a batch that ends without an output, and a block that is used with a chunk missing.
