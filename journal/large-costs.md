@@ -47,12 +47,28 @@ from duals that ran away. One file, with a tree at 0.8 of the cap, was refused b
 
 ## Tolls
 
-Each group and each prize carries a toll of 2 to 20 times all the costs, so a tree's cost grows as the square of the map. A real request of a million revenues uses a quarter of the cap.
-Past it the file is refused, or rounded if that was asked for. `proofs/sites.rs` scales 400 small requests to the last factor that is accepted, holds their plans and certificates against brute force,
-and sees that dearer ones are refused. So this limits the size, and never changes an answer.
+Each group and each prize carried a toll of 2 to 20 times all the costs, so a tree's cost grew as the square of the map. Costs in cents were refused past 1.5 million premises,
+or 600,000 with no exchange. The target was five million.
 
-**Not mended.** Five million sites need about three more bits. The least change would be a toll for each site, of its own way round. But the checker builds the same graph from the file, so that is a new
-format of certificates, with the old tolls kept for stored ones. And probing's kernel rests on a toll that is more than all the streets.
+| Option | |
+|---|---|
+| Three more bits, or 128 | Not built. Every sum in two programs would need a new argument, and the square would still win |
+| A toll for each site, of its own way round | Not built. It takes a search for each, and a poor tree would pass through sites all the time |
+| A toll of just more than the simplest plan | [The first mend](bugs/a-million-revenues-were-refused.md). It gained a factor of three |
+| **One toll that beats the longest way round, and is otherwise as high as fits** | Chosen, for just the files whose ample tolls overflow. So all that 0.3 stored means what it did |
+
+Twice the radius of the streets bounds any way round, and takes one search. With no exchange, one more toll also buys a second island, so the prizes of all islands but the richest are added.
+That is inherent in one undirected graph: a country of two rich islands, with no exchange, is still refused at about 400,000 premises in cents.
+
+**What it gives up.** Only an *optimal* tree is now sure to stand for a plan. So a solution's shape is checked and not only its cost (`Model::admits`), and the parts' poor trees may assemble into the simplest plan
+(`Plan::is_relaxed`). A job that stopped at a gap with such a tree would show a wider gap than was asked for. But at five million the toll is a sixth of the whole plan, and no heuristic takes a way that is dearer than the way round.
+
+**Probing's kernel** paid a toll of all the streets. With lean tolls its sites share what the map's had, and the checker takes twice the radius too.
+We had guessed that a kernel keeps a fifth of the sites, and gave a leaf 9 shares to the hub's 8. It keeps 47 to 57%, and the way to a hanging hub and back is 16. **So with no exchange, a kernel that keeps over 56% may be thrown away.** That costs time, and no answer.
+
+**Evidence.** `proofs/sites.rs` scales 600 small requests to the last factor that is accepted, and holds their plans and certificates against brute force. In 200 of them 60 sites crowd a few corners, so that a plan can cost more than a toll.
+`lean_tolls.rs` holds the checker's graph against brute force. `region.py`'s `subsidy` of five million premises (seed 5) is 2.7 GB, with 29.6 million edges. Verified, on two threads of a busy machine, it was read in 48 s,
+probed by 426, within 0.33% at 972, and within 0.008% at its limit of 1,300 s, in 24 GB. **It was not run to a proof**, and no map of that size was tried with no exchange.
 
 ## Rounding
 

@@ -11,3 +11,4 @@ Class 4. Fixed.
 **Test.** `a_file_that_only_lean_tolls_fit_is_read_exactly_but_auto_rounds_it_as_ever`, and `a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refused`, which now seeks the higher limit.
 
 **Cost.** The limit is only moved, by our reckoning to 1.5 million such premises, or 600,000 with no exchange. Beyond it, `--round 0` is needed. So it is for the few files whose ample tolls fit, but not with a tree.
+Lean tolls have since [stopped growing with the plan](../large-costs.md#tolls), and five million fit.
