@@ -87,6 +87,7 @@ Read these five first:
 | [doubt](doubt.md) | A city's LP steps and searches only where it is in doubt, and then gives way to the reductions |
 | [sweeps](sweeps.md) | A fine mesh's LP moves by projections, and most of its cuts are grown or mended, with no flow |
 | [mesh-lp](mesh-lp.md) | That LP has a form of its own, whose passes share all threads |
+| [mesh-rounds](mesh-rounds.md) | Where its time goes, and what did not shorten it |
 | [rounds-of-cuts](rounds-of-cuts.md) | A root with sites gets all its feeds at once, and finds its cuts by push and relabel |
 | [groups](groups.md) | Terminals that must be leaves are groups, to presolve and to the LP |
 | [probing](probing.md) | Sites become clauses, and local probes find the streets that every optimum lays. Any tree of the kernel maps back |

@@ -401,4 +401,4 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `cases_within_cases_and_side_by_side` (6e063650) | Yes. The checker's limit on depth rose from 8 to 16, and the test follows it, within the same memory |
 | The tests against circles of imports | Stricter. No folder is excused |
 
-What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.rs`, with the same seeds and counts. Only its author has read it.
+What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.rs`, with the same seeds and counts. A second reader found it **still looser**: no arc dies between generations, and the test itself drops the mended cuts that are not violated, so the solver's own choice and filter are not tried. One that is as strict passes, but came too late for 0.4 (87a5e3b7).
