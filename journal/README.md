@@ -84,6 +84,7 @@ Read these five first:
 | [dividing-the-lp](dividing-the-lp.md) | Windows of the dual lost to the long cuts. Flows and heuristics go to the fleet, and the steps stay |
 | [cases](cases.md) | Each hard place gets a small search of its own, and their gains add up in one dual |
 | [endgame](endgame.md) | Those searches are kept while the rest converges, so that the root closes itself |
+| [hard-places](hard-places.md) | Why large places with a reach did not close, and remedies that are not yet released |
 | [doubt](doubt.md) | A city's LP steps and searches only where it is in doubt, and then gives way to the reductions |
 | [sweeps](sweeps.md) | A fine mesh's LP moves by projections, and most of its cuts are grown or mended, with no flow |
 | [mesh-lp](mesh-lp.md) | That LP has a form of its own, whose passes share all threads |

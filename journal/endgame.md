@@ -71,6 +71,8 @@ Twenty other settings of rounds, creep, shares and budgets were within the noise
 
 ## What is left
 
+[A later look](hard-places.md) found other causes of the first three.
+
 - **The largest place is the critical path.** Doubts that hang together by a long fractional road make one place of 20,000 to 50,000 rows, in which they still multiply. One split takes 1 to 3 s. A leaf could have an endgame of its own: the checker takes several cases in a side.
 - **Aachen with a reach of 100 or 200 m is one place.** Its 4 to 13 leaves are a plain branch and cut, and most of the time goes before the tree is optimal.
 - **A merge throws away too much.** Once it took the gap from 2 to 279,000, and five passes to get back.
