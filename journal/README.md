@@ -43,6 +43,7 @@ Read these five first:
 | [sick-peers](sick-peers.md) | A job is set aside only when no peer is left that might do its work |
 | [chain](chain.md) | Presolve in slices, raced by idle peers, and continued beside the search |
 | [asking-a-quorum](asking-a-quorum.md) | One header for every question to the keepers, and polls that outlast a change of them |
+| [real-links-and-simulated](real-links-and-simulated.md) | What real peers send between sites that simulated ones do not |
 | [short-waits](short-waits.md) | Jobs are pushed to idle machines, a dead link is gone round, and what a small job still waits for |
 | [fair-queue](fair-queue.md) | One weighted fair queue for threads and memory, and a machine of its own for a long job |
 | [a-machine-for-each-job](a-machine-for-each-job.md) | Why jobs of a batch doubled up, when two part, a small job among large ones, and the tail of a search |

@@ -76,6 +76,13 @@ With seed 2867043688, work once came back to only 76% in 60 s, and a rescue took
 So a slow rescue does not lower throughput: workers were 99% busy in that run. The scenario keeps killing and pausing gateways, and each new one watches for a whole lease first.
 One guess was that paced workers wake late on busy cores, since they make up only 20 ms. But beside 24 busy loops on one core they lost 12%, and 11% when they could make up 250 ms. The measure was left as it is.
 
+Those loads were steady, so they lowered the standard too. With busy loops that **begin after the first crash**, on the fleet's one core, the same seed's pace fell from 183 to 138 nodes a second, which is 75%, while the workers were 95% busy.
+In a second run it fell to 78%. Neither dip lasted long enough to break the promise. So the measure is the likely fault: it takes other programs' use of the cores for the fleet's loss, and it still can. The failed run's own traces were not at hand.
+A solver's niceness of 10 may make that likelier: release 0.3, beside the first run, fell only to 90%, though as a release build beside one with assertions.
+Two more ways for a paced worker to make up a late wake, of up to a second, left the lowest pace at 133 and 141, beside 138 and 133 without. Neither was kept.
+
+A paced root is now judged too, by the tasks that its planner gets done. `scenarios/promises/tiles-lasting.toml` held in its one run, with 12 crashes and restarts judged, and a slowest recovery of 37 s. A real map's root is still not judged.
+
 ## What is left
 
 - **Presolves are slow to yield.** Before probing, 594 yields took a median of 0.95 s, 4.6 s at the 90th percentile and 11 s at the 99th. A job too large for the express worker waits for that.
