@@ -84,8 +84,9 @@ fn the_tasks_of_a_root_must_recover_too() {
     let tiled =
         Script::unsubmitted("SYNTHETIC nodes=1 seed=1 tiles=9", gridwise_history::Optimum::Unknown).submit();
     let crashed = tiled.work(20, 0..9, 100).kill(6..9).work(10, 0..6, 0);
-    let [back, slow] =
-        [92, 88].map(|rate| crashed.clone().work(80, 0..6, rate).as_tasks().ends(synthetic_optimum(1)));
+    let [back, slow] = [92, 88].map(|rate| {
+        crashed.clone().work(80, 0..6, rate).as_tasks().work(1, 0..6, 1).ends(synthetic_optimum(1))
+    });
     assert_eq!(back.clone().verdict().checked["throughput"], 1);
     back.holds();
     slow.breaks(&["throughput"]);
