@@ -405,7 +405,7 @@ What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.r
 
 ## From 7baa9f5d to de9550d4
 
-By a reviewer who wrote none of these changes, and who read each test that lost a line. No flaws were planted to try them. **The simulator's deadline is looser, though the old one was wrong. So, a little, is the lab's check of throughput.**
+By a reviewer who wrote none of these changes, and who read each test that lost a line. No flaws were planted to try them. **The simulator's deadline is looser, though the old one was wrong. So, a little, is the lab's check of throughput. One test dropped a file that is now refused.**
 
 | Test | As strict? |
 |---|---|
@@ -414,7 +414,7 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `the_tasks_of_a_root_must_recover_too` (de9550d4) | Yes. Its scripted job ended without having searched its node. It must still hold at 92% and break at 88% |
 | `a_fleet_that_was_founded_while_candidates_stalled_outlives_two_deaths_in_each_site` | Stricter. Both old scenes stay, the expected failure must pass, and seven are added. Where spares are short, the new ones stall for 3.5 s, which is within the founder's 5 s. A longer stall there is not tried |
 | `presolves_that_fit_alone_end_though_idle_files_are_freed_at_each_shortage` | Stricter. The same 40 jobs have 150 s and not 400, the expected failure must pass, and shortages have a limit |
-| `lean_tolls_leave_a_plan_with_no_root_its_witness_for_rooting` (c739ce0a) | The assertion is the same. A stray edge of 2^55 became a star of 16 edges of 2^51, with the same sum, since tolls now go by the longest way. The old file is no longer tried. Neither form asserts that its tolls are lean |
+| `lean_tolls_leave_a_plan_with_no_root_its_witness_for_rooting` (c739ce0a) | The assertion is the same. A stray edge of 2^55 became a star of 16 edges of 2^51, with the same sum, since tolls now go by the longest way. **That hides a small loss.** The old file was solved before this change, and `solve` now refuses it as a cost overflow, as 0.3 does. The old test was not wrong. Neither form asserts that its tolls are lean |
 | `a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refused` | Yes. Its 400 seeds and every check of a result stay, and 200 follow. Over 400 of 600 must be at the limit, where it was 250 of 400 |
 | `the_graph_has_the_optimum_of_the_plans_and_no_optimum_passes_a_leaf` | Its 600 seeds and every check of a result stay. Forty follow, which makes its counts slightly easier to meet |
 | The test in `lp/mesh/tests.rs` | Unchanged, and **still looser**, for both reasons above. They guard speed. Every cut must still part its sink from the root |

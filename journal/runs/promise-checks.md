@@ -3,6 +3,42 @@
 Each check holds what clients saw against [the promises](../../docs/reference/promises.md), while peers fail under load.
 [The index of tests](../../docs/internals/promise-tests.md#checking-them-all) says how to repeat one.
 
+## The checks at 8ebede70 and de9550d4
+
+Release builds, by a reviewer who wrote none of the code. Founding, small peers' memory and moved presolves have changed, a variant reuses outputs, and much of the protocol was rearranged. Later commits were not checked.
+
+**No cost, tree or bound was wrong, no job was called proved too soon, and nothing was lost or taken back.** Promises of time or service broke in four runs.
+
+| Check | Commit, seed | Result |
+|---|---|---|
+| All but the two `pace-graph` runs: 105,789 calls, 921 faults and 709,850 cases | de9550d4, 784945596 | 35 held, with both upgrades from 0.3. Three broke |
+| `upgrade` from 0.2 | The same | Held |
+| `holders-die`, `region-survivor`, `region-old-disks`, `region-empty-disks`, `region-upgrade`, `gigabyte`, `variants-reuse` and `reuse-counts`, on real maps | The same | All held |
+| The 40 kinds of run: 130,419 calls, 973 faults and 827,277 cases | 8ebede70, 866703527 | 39 held, and one broke |
+| `small-caches`, `variants-reuse`, `founding-stalled` and `founding-dead` | The same | All held. `small-caches` had proved all 40 maps after 101 s of its 240, with 72 shortages where it had 199 |
+| All 222 reproducers of known bugs, with an older test build for a stolen peer | 8ebede70 | 218 held. `easy-job-waits-after-a-shortage` could not set its scene. [The same three](#the-check-at-e6daff12) are stale, and their amended copies held at de9550d4 |
+
+**The reviewer overloaded the check at de9550d4**, by starting five batches at once on eight cores. The machine's load reached 587, on 32 cores.
+
+| Broken | Run | What happened | Cause |
+|---|---|---|---|
+| P20, P21 and P9's deadline. **Longer than seen before** | `everyone-moves`, at de9550d4 | 54 peers refused nearly every read for about 165 s after the last had moved. `recover` was refused too, since its peer knew of no second site. So were all ten tries to cancel the endless job, which therefore missed its deadline to end | Probably the load. The run's cores were hardly ever idle for 240 s, and the fleet served again by itself once they were. It was not traced further, nor compared with 0.3 |
+| P20, P27 and P36 | `hung-disks`, at de9550d4 | Among 24 peers, one with a hung disk was still a keeper after 25 s. Once the disks were back, reads and a change of priority missed their 15 s | Probably the same: 193 of its 198 s had no idle core |
+| P21. A known cost | `return-into-a-loss`, at both | Five of nine were left, of which two had just restarted. They refused until `recover` | [P21 gives way to P2](../bugs/old-disk-takes-a-read-back.md) |
+
+To tell the load from the code, the first two were played once more with the same seed and nothing beside them, and both held. That mends nothing: a large fleet that is starved of processors can refuse for as long as that lasts.
+
+| New run | What it plays | Seen |
+|---|---|---|
+| `gigabyte` | 34 renamed copies of `pei-revenue`, 1.1 GB in all, of which 29 are cancelled. One site returns with old disks, and the others are wiped in turn | Five were proved, and a wiped peer served all 34 files as they were sent. They take 102 MB on a disk |
+| `founding-stalled`, `founding-dead` | Two of each site's eight peers stand still or die at the founding. Once jobs are taken, two keepers of each site die | Each fleet had 15 keepers, took its jobs within 2.5 s, and showed them afterwards |
+| `variants-reuse` | `lauf-drops` and three variants, by two users under each assurance. Jobs are forgotten before and during a variant, and gateways are wiped or killed | Each optimum is that of 0.3, and each certificate passed. But variants began about as many tasks as the original |
+| `reuse-counts` | So this counts the tasks that run to their end, for that map on six peers | The original ran 21, a variant 21, and the same file from another user 20. A first certified one ran 22, and the other user's after it 8. After `forget` it was 22 |
+
+**Reuse is thus only thinly checked.** It showed in one of three jobs that could have had it. The likely reason is that this map's batches have five tasks at most, which find threads before other sites are asked. Larger variants were not played.
+
+Also unchecked: regions over 33 MB, throughput on a graph at de9550d4, and real power cuts. No run aimed at a presolve that moves. No bound above 0 had been shown when the region's old and empty disks returned. The simulator's seeds and `scripts/check-promises` were not run here.
+
 ## The checks at 4a47b430 and b17eabd2
 
 Release builds, by a reviewer who wrote none of the code. Large drafts now go only to some peers, one cache holds files, plans and trees, and jobs are placed in a new way.
