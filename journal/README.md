@@ -97,6 +97,7 @@ Read these five first:
 | [chains-in-lanes](chains-in-lanes.md) | Eight chains step at once with the pools that they had, and a witness lists a street in one go. How a file could say a reach |
 | [chosen-root](chosen-root.md) | The cut LP starts from the edge of the map, and not from the file's first group |
 | [root-of-a-reach](root-of-a-reach.md) | Dives were half of it, and sources that were not quite whole hid 1% of the bound. Rounding on junctions, and cuts from outside a rim |
+| [rounds-of-a-reach](rounds-of-a-reach.md) | Rim points were a tenth of the time. Cheaper flows, shards and windows did not shorten a solve on threads, and were left out |
 | [patches](patches.md) | With a reach, each window in which the tree and the LP differ is solved by itself. Both ends of a loop need one window |
 | [reach-with-prizes](reach-with-prizes.md) | A trunk got its price from one prize a round. Rich sites go first, and a plan with no exchange starts at the edge |
 | [district-cuts](district-cuts.md) | With prizes, a wide cut goes only to as many sites as can pay for it |
