@@ -124,6 +124,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
+| [Four rare seeds of the simulator break a promise, with no proved cause](four-seeds-with-no-proved-cause.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
@@ -215,6 +216,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Cannot be fixed |
+| [Two peers that beat in step swap a lighter job, which hardly advances](two-peers-swap-a-lighter-job.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |
@@ -295,6 +297,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Open |
+| [A job whose every record is torn may drop out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
