@@ -88,7 +88,10 @@ fn shed_richest_job(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &m
     if pool.workers_on(richest.id) == 0
         && let Some(receiver) = other_holder(richest, overlay, out)
         && let Some(job) = jobs.wake(richest.id)
+        // Peers that beat in step would swap it for ever, each before its turn had come.
+        && job.hints.shed_at != Some(job.nodes())
     {
+        job.hints.shed_at = Some(job.nodes());
         give(receiver, job, LARGEST_GIFT, pool, out);
     }
 }

@@ -129,3 +129,28 @@ fn a_change_is_on_its_peers_own_disk_by_the_reply() {
         fleet.wait(10.0);
     }
 }
+
+#[test]
+fn a_lighter_job_gets_on_at_two_peers_that_beat_in_step_and_both_hold_a_heavier() {
+    known::fails("two-peers-swap-a-lighter-job", "beside priority", share_two_peers_after_partitions);
+}
+
+fn share_two_peers_after_partitions() {
+    for (priority, seconds_apart) in (2..=4).flat_map(|priority| (20..26).map(move |it| (priority, it))) {
+        let subjects = vec![job(900_000, 0), job(900_001, 0)];
+        let mut fleet = Stage::new(2, 1, Duration::from_millis(50), subjects);
+        let jobs = fleet.submit(0, 0..2);
+        let jobs = [jobs[0], jobs[1]];
+        fleet.wait(10.0);
+        fleet.set_priority(0, jobs[1], priority, 1);
+        // Apart, each takes up both jobs.
+        let sides = vec![Some(0), Some(1)];
+        let partition = Partition { sides, one_way: false, flapping: None, revolving: None };
+        fleet.world.network.partition(partition, Time::MAX);
+        fleet.wait(f64::from(seconds_apart));
+        fleet.world.network.heal();
+        let [before, after] = [10.0, 120.0].map(|seconds| fleet.nodes_after(seconds, jobs));
+        let (share, due) = (share_between(before, after), 1.0 / f64::from(1 + (1 << priority)));
+        assert!(share > due / 2.0, "{share} beside priority {priority}, after {seconds_apart} s apart");
+    }
+}
