@@ -1,0 +1,138 @@
+#!/usr/bin/env python3
+"""Times Gridwise, SCIP-Jack and pcst_fast on one map, each on one thread, and prints a line of JSON.
+
+    scripts/rivals.py GRIDWISE SCIPSTP MAP.stp SECONDS
+
+It needs numpy 1, scipy and pcst_fast. Neither rival has groups with drops, so each gets the map in the nearest form that it reads.
+"""
+
+import json
+import re
+import resource
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from pcst_fast import pcst_fast
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components, dijkstra
+
+Edge = tuple[int, int, float]
+Outcome = dict[str, float | bool | None]
+
+
+@dataclass
+class Map:
+    vertices: int = 0
+    edges: list[Edge] = field(default_factory=list)
+    required: list[int] = field(default_factory=list)
+    prizes: dict[int, float] = field(default_factory=dict)
+    groups: set[int] = field(default_factory=set)
+    exchanges: list[int] = field(default_factory=list)
+
+
+def read(path: str) -> Map:
+    m = Map()
+    for line in Path(path).read_text(encoding="utf-8").splitlines():
+        match line.split():
+            case ["Nodes", n]:
+                m.vertices = int(n)
+            case ["E", u, v, cost]:
+                m.edges.append((int(u), int(v), float(cost)))
+            case ["T", v]:
+                m.required.append(int(v))
+            case ["TP", v, prize]:
+                m.prizes[int(v)] = float(prize)
+            case ["G", v]:
+                m.groups.add(int(v))
+            case ["RootP", v]:
+                m.exchanges.append(int(v))
+    # Both rivals take one root, and a simple graph.
+    m.edges += [(m.exchanges[0], other, 0.0) for other in m.exchanges[1:]]
+    dearest_first = sorted(m.edges, key=lambda edge: -edge[2])
+    m.edges = sorted({frozenset(edge[:2]): edge for edge in dearest_first if edge[0] != edge[1]}.values())
+    return m
+
+
+def distances_by_road(m: Map) -> list[float]:
+    """From one junction of the largest network of roads."""
+    roads = {(u, v): cost + 1e-9 for u, v, cost in m.edges if u not in m.groups and v not in m.groups}
+    graph = coo_matrix((list(roads.values()), np.array(list(roads)).T), shape=(m.vertices + 1,) * 2).tocsr()
+    _, networks = connected_components(graph, directed=False)
+    start = np.argmax(networks == np.bincount(networks).argmax())
+    return list(dijkstra(graph, directed=False, indices=start))
+
+
+def timed(command: list[str], limit: int, folder: str) -> tuple[str, float, int]:
+    """The output, the processor's seconds, and the exit code."""
+    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    done = subprocess.run(["prlimit", f"--cpu={limit + 10}", *command], capture_output=True, text=True, cwd=folder, check=False)
+    after = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return done.stdout, round(after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime, 2), done.returncode
+
+
+def gridwise(program: str, path: str, limit: int, folder: str) -> Outcome:
+    output, seconds, code = timed([program, "solve", path, "--threads", "1", "--json", "--time-limit", str(limit)], limit, folder)
+    answer = json.loads(output or "{}")
+    cost = answer.get("cost")
+    return {"proved": answer.get("status") == "optimal", "cost": cost and float(cost), "seconds": seconds, "exit": code}
+
+
+def scip_jack(program: str, m: Map, limit: int, folder: str) -> Outcome:
+    # No way round is dearer than this, so passing through a site never pays. A larger toll would cost the rival precision.
+    toll = float(np.ceil(2 * max(d for d in distances_by_road(m) if d < np.inf)))
+    lines = ["33D32945 STP File, STP Format Version 1.0", "SECTION Comment", 'Name "map"', "END"]
+    lines += ["SECTION Graph", f"Nodes {m.vertices}", f"Edges {len(m.edges)}"]
+    # With cents it often aborts on a "wrong bound", so it gets whole units.
+    lines += [f"E {u} {v} {cost + toll * (u in m.groups or v in m.groups):.0f}" for u, v, cost in m.edges]
+    fixed = list(dict.fromkeys(m.exchanges[:1] + m.required))
+    if m.prizes:
+        sites = [f"RootP {v}" for v in fixed[:1]] + [f"TF {v}" for v in fixed[1:]]
+        sites += [f"TP {v} {prize + toll * (v in m.groups):.0f}" for v, prize in m.prizes.items()]
+    else:
+        sites = [f"T {v}" for v in fixed]
+    lines += ["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF", ""]
+    Path(folder, "map.stp").write_text("\n".join(lines), encoding="ascii")
+    Path(folder, "limit.set").write_text(f"limits/time = {limit}\n", encoding="ascii")
+    output, seconds, code = timed([program, "-f", "map.stp", "-s", "limit.set"], limit, folder)
+    found = re.search(r"Primal Bound\s*:\s*(\S+) \([1-9]", output)
+    cost = round(float(found[1]) - toll * len(m.groups), 2) if found else None
+    return {"proved": "[optimal solution found]" in output, "cost": cost, "seconds": seconds, "exit": code}
+
+
+def heuristic(m: Map) -> Outcome:
+    """pcst_fast would pass through a site whatever the toll, so each site keeps only its cheapest drop."""
+    distances = distances_by_road(m)
+    edges = [(u, v, cost) for u, v, cost in m.edges if u not in m.groups and v not in m.groups]
+    drops = [(u, v, cost) if u in m.groups else (v, u, cost) for u, v, cost in m.edges if u in m.groups or v in m.groups]
+    edges += {drop[0]: drop for drop in sorted(drops, key=lambda drop: (distances[drop[1]] < np.inf, -drop[2]))}.values()
+    ends = np.array([edge[:2] for edge in edges], dtype=np.int64)
+    costs = np.array([edge[2] for edge in edges])
+    prizes = np.zeros(m.vertices + 1)
+    prizes[list(m.prizes)] = list(m.prizes.values())
+    prizes[m.required] = costs.sum()
+    start = time.process_time()
+    served, chosen = pcst_fast(ends, prizes, costs, *((m.exchanges[0], 1) if m.exchanges else (-1, 1)), "strong", 0)
+    seconds = round(time.process_time() - start, 2)
+    if len(set(served)) != len(chosen) + 1:
+        sys.exit("pcst_fast returned no tree. It does that under numpy 2.")
+    prizes[served] = 0
+    return {"cost": round(float(costs[chosen].sum() + prizes.sum()), 2), "seconds": seconds}
+
+
+def main() -> None:
+    if len(sys.argv) != 5:
+        sys.exit(__doc__)
+    ours, theirs, path = (str(Path(argument).resolve()) for argument in sys.argv[1:4])
+    m, limit = read(path), int(sys.argv[4])
+    with tempfile.TemporaryDirectory() as folder:
+        runs = {"gridwise": gridwise(ours, path, limit, folder), "scip_jack": scip_jack(theirs, m, limit, folder), "pcst_fast": heuristic(m)}
+    print(json.dumps({"map": Path(path).stem, **runs}))
+
+
+if __name__ == "__main__":
+    main()
