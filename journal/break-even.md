@@ -2,7 +2,7 @@
 
 **Problem.** With no exchange and a revenue near break-even, Leipzig was unproved after 100 s. Utrecht was not even probed, since its plan could still start in too many places.
 
-**Decision.** Root the plan in its densest district, and let a site in the ascent inherit the component of one whose prize is spent.
+**Decision.** None of this is in the product, since its gains were mixed. The code is in 9e24bd5c for the ascent, 3799815b for probing and e38d713e for the root. 97518bf6 leaves a kernel more room for its tolls.
 
 Figures are single runs on one thread of a busy machine. Every site has the same revenue: 1,198 in Leipzig, 560 in Utrecht and 2,500 on Prince Edward Island.
 

@@ -2,7 +2,7 @@
 
 **Problem.** Regions with a reach stayed 0.01 to 0.03% open in the [endgame](endgame.md), in places that grew to 150,000 rows. We had blamed doubts that multiply. That was one cause of four.
 
-**Decision.** Only the first is mended in 0.4. Remedies for the others are on the branch `hard-places` (b2f34b09 and 00b3a87d). They came too late to be fuzzed or timed on the older suites.
+**Decision.** Only the first is mended in 0.4. Remedies for the others are on a side branch of the history (b2f34b09 and 00b3a87d). They came too late to be fuzzed or timed on the older suites.
 
 All figures are single runs on a shared machine. Most replay a root that was dumped as its endgame began, with no checker. Gaps are in hundredths of a unit of cost.
 

@@ -2,7 +2,7 @@
 
 **Problem.** `drops-demanding` [misses its 30 s](mesh-lp.md) on one thread, and both meshes take 13 to 17 s on a machine of a fleet.
 
-**Outcome.** Nothing here is in release 0.4. No change to the method gained time. Four small changes came too late for it, and are on the branch `mesh` (a8a3ee7a), as are the commits cited.
+**Outcome.** Nothing here is in release 0.4. No change to the method gained time. Four small changes came too late for it, and are on a side branch of the history (a8a3ee7a), as are the commits cited.
 
 Maps are `country.py`'s. The machine was shared, so times differ by a fifth from run to run.
 

@@ -44,6 +44,8 @@ That shows how much hangs on one sample of a trial.
 
 ## `towers`
 
+**This change (197d37ff) was taken out again.** It won a known file, and only lost on two fresh seeds.
+
 The race locked the reductions out. On `towers-750` the deep one first ran after 11 s, and removed 43%. The scheduler takes a prover's work to be linear in the edges, and an LP that tails off is far steeper.
 So once the cut LP has used up its guess on a small plain piece, a reduction counts eight times. Three geometric files of `pace` then seemed slower, so it holds only while the extensions still remove much.
 

@@ -98,3 +98,18 @@ Their fleets and schedules were therefore played with 100 other sets of victims 
 
 The first campaign, at 7ca5bc1, failed on two seeds: one bug and one wrong check, both in
 [bugs-found.md](bugs-found.md). Each widening of what the seeds draw has found something, so the next one probably will.
+
+## Release 0.4
+
+1,028,000 seeds ran, from 7,100,000,000 on, in release builds, and no seed twice. None showed a wrong cost, bound or proof.
+
+| Code | Seeds | Broke a promise |
+|---|---:|---|
+| a2b56a41 | 464,000 | 7100024358 (`no_subtree_lost`), 7100121849 (`no_subtree_lost`), 7100217014 (`no_subtree_lost`), 7100344840 (`never_worse`), 7100350639 (`no_subtree_lost`), 7100355144 (`no_subtree_lost`), 7100360594 (`no_subtree_lost`), 7100386665 (`never_worse`), 7100431792 (`no_subtree_lost`) |
+| d47904fd | 132,000 | 7100478965 (`progress_kept`), 7100574447 (`no_early_end`), 7100576922 (`no_early_end`) |
+| 8ebede70 | 176,000 | 7100704679 (`no_subtree_lost`) |
+| de9550d4 | 256,000 | 7100860639 (`no_subtree_lost`), 7100944998 (`no_subtree_lost`) |
+
+One was [a poll that never ended](bugs/a-poll-took-an-old-boot-for-a-new-one.md), and three [a job that two peers swapped](bugs/two-peers-swap-a-lighter-job.md). Two met a deadline that still gave a job of low priority one turn in 64.
+[Three](bugs/three-seeds-with-no-proved-cause.md) have no proved cause, and two followed the damage of every disk that held [a job](bugs/a-job-with-no-record-left-is-not-listed.md) or [its deletion](bugs/a-deletion-that-no-disk-kept.md).
+7100355144, and those at the last two commits, were not examined.

@@ -124,9 +124,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
-| [Four rare seeds of the simulator break a promise, with no proved cause](four-seeds-with-no-proved-cause.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
+| [Three rare seeds of the simulator break a promise, with no proved cause](three-seeds-with-no-proved-cause.md) | Open |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A keeper counted before it held the files](a-keeper-counted-before-it-held-the-files.md) | Fixed |

@@ -1,4 +1,4 @@
-# Four rare seeds of the simulator break a promise, with no proved cause
+# Three rare seeds of the simulator break a promise, with no proved cause
 
 Class 2. Open.
 
@@ -9,4 +9,3 @@ Each cause is read from the transcript, and is not confirmed by a fix.
 | 7100576922 | d47904fd | A job is cancelled, though no client asked for that | A revoked user or machine did. The only keeper was restored from a backup that lacked the revocation. `Intruders::damaged` does not revoke again while any other machine has it |
 | 7100574447 | d47904fd | A sound job is set aside as failed | Two peers of three kept panicking on it, and the third was cut off. They are a quorum (rule 14). Their sickness had ended 7 s before |
 | 7100478965 | d47904fd | A peer writes less progress over more | Not known. It is a resumed job, just after a boot from a torn disk. The peer had lost the predecessor's record, and stored the job's record, plan and file again |
-| 7100024358 | a2b56a41 | A job stopped at its time limit at 3.7 s, and the simulator still waits for it at 88 s | Not known. Three disks of four were nearly full when it stopped |
