@@ -21,8 +21,7 @@ impl MeshLp {
     pub fn new(digraph: &Digraph, feeds: bool, rows: &[Row], values: &[f64], effort: &mut Effort) -> Self {
         let mesh = Mesh::new(digraph);
         let values = mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
-        let duals =
-            Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, [row.dual as f32; 2]))));
+        let duals = Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
         let mut own = Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort);
         own.add(rows, effort);
         if rows.iter().all(|row| row.sink().is_none()) {
@@ -35,7 +34,7 @@ impl MeshLp {
         mesh: Mesh,
         (digraph, feeds): (&Digraph, bool),
         values: Vec<f32>,
-        duals: &[Vec<(Rule, [f32; 2])>],
+        duals: &[Vec<(Rule, f32)>],
         effort: &mut Effort,
     ) -> Self {
         let count = mesh.ways.len();
@@ -43,10 +42,8 @@ impl MeshLp {
             Rule::Feed(slot) => slot as usize,
             Rule::Balance(vertex) => count + vertex as usize,
         };
-        let mut table = vec![[0.0; 2]; count + mesh.vertices.len()];
-        duals.iter().flatten().for_each(|&(rule, dual)| {
-            table[place(rule)] = [0, 1].map(|when| table[place(rule)][when] + dual[when])
-        });
+        let mut table = vec![0.0; count + mesh.vertices.len()];
+        duals.iter().flatten().for_each(|&(rule, dual)| table[place(rule)] += dual);
         let is_required = |vertex: &Vertex| digraph.required[mesh.vertices[*vertex as usize] as usize];
         let dual = |rule| {
             let holds = if let Rule::Balance(vertex) = rule { !is_required(&vertex) } else { feeds };
@@ -103,16 +100,13 @@ impl MeshLp {
             for cut in old.cuts {
                 own.clear();
                 own.extend(cut.slots.iter().filter_map(|&slot| kept(slots[slot as usize])));
-                tile.cuts.push(Cut {
-                    idle: cut.idle,
-                    drift: cut.drift,
-                    ..Cut::new(numbers[cut.sink as usize], &own, cut.dual)
-                });
+                tile.cuts
+                    .push(Cut { idle: cut.idle, ..Cut::new(numbers[cut.sink as usize], &own, cut.dual) });
                 effort.spend(50 + 4 * cut.slots.len() as u64);
             }
             tile.sinks.iter_mut().zip(old.sinks).for_each(|(sink, old)| sink.1 = old.1);
             (tile.others, tile.sweep) = (old.others, old.sweep);
-            tile.others.iter_mut().for_each(|(row, _)| row.drop_dead_arcs(&digraph.alive));
+            tile.others.iter_mut().for_each(|row| row.drop_dead_arcs(&digraph.alive));
         });
         (self.mesh, self.tiles, self.cells) = (new.mesh, new.tiles, new.cells);
         (self.values, self.tightness) = (new.values, tightness);
@@ -128,7 +122,7 @@ impl MeshLp {
         };
         for row in rows.iter().filter(|row| row.sink().is_none() && rule(mesh, row).is_none()) {
             if let Some(&slot) = slots(row).first() {
-                self.tiles[mesh.tile_of(mesh.head(slot))].others.push((row.clone(), 0.0));
+                self.tiles[mesh.tile_of(mesh.head(slot))].others.push(row.clone());
             }
         }
         let queue = Mutex::new(rows.iter().filter_map(|row| Some((mesh.numbers[row.sink()? as usize], row))));
@@ -148,7 +142,7 @@ impl MeshLp {
     /// The rows that have a price.
     pub fn rows(&self, digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
         let mesh = &self.mesh;
-        let row = |(rule, [dual, _]): (Rule, [f32; 2])| {
+        let row = |(rule, dual): (Rule, f32)| {
             let row = match rule {
                 Rule::Feed(slot) => {
                     Row::feed(digraph, mesh.vertices[mesh.head(slot) as usize], mesh.arcs[slot as usize] ^ 1)
@@ -159,7 +153,7 @@ impl MeshLp {
         };
         self.collect(effort, |tile| {
             let cuts = tile.cuts.iter().filter(|cut| cut.dual > 0.0).map(|cut| cut.row(mesh));
-            let others = tile.others.iter().map(|(row, _)| row).filter(|row| row.dual > 0.0).cloned();
+            let others = tile.others.iter().filter(|row| row.dual > 0.0).cloned();
             cuts.chain(tile.junctions.duals().map(row)).chain(others).collect()
         })
     }
@@ -176,7 +170,7 @@ impl MeshLp {
         };
         self.collect(effort, |tile| {
             let cuts = tile.cuts.iter().filter(is_of_use).map(|cut| cut.row(&self.mesh));
-            cuts.chain(tile.others.iter().map(|(row, _)| row.clone())).collect()
+            cuts.chain(tile.others.iter().cloned()).collect()
         })
     }
 

@@ -19,8 +19,6 @@ type Block = [f32; LANES];
 struct Rows {
     strides: Block,
     duals: Block,
-    /// As they were before the last leap.
-    earlier: Block,
 }
 
 /// One edge of each vertex, with the feed of the arc that leaves by it.
@@ -86,7 +84,7 @@ impl Junctions {
         mesh: &Mesh,
         (tile, padding): (Range<Vertex>, Slot),
         values: &[f32],
-        dual: impl Fn(Rule) -> Option<[f32; 2]>,
+        dual: impl Fn(Rule) -> Option<f32>,
     ) -> Self {
         let degree = |vertex: &Vertex| mesh.entering(*vertex).len();
         let mut order = Vec::from_iter(tile);
@@ -97,7 +95,7 @@ impl Junctions {
                 let mut rows = Rows::default();
                 for (lane, rule) in (0..own.len()).map(rule).enumerate() {
                     if let Some(dual) = dual(rule).filter(|_| rule.is_built_in(mesh) && rule.can_bind(mesh)) {
-                        (rows.strides[lane], [rows.duals[lane], rows.earlier[lane]]) = (1.0, dual);
+                        (rows.strides[lane], rows.duals[lane]) = (1.0, dual);
                     }
                 }
                 rows
@@ -123,23 +121,10 @@ impl Junctions {
     /// For a run whose unit of level is smaller by this factor.
     pub fn begin(&mut self, factor: f32) {
         self.bundles.iter_mut().for_each(|bundle| bundle.is_calm = false);
-        for rows in self.rows() {
-            [rows.duals, rows.earlier] = [rows.duals, rows.earlier].map(|all| all.map(|dual| dual * factor));
-        }
-    }
-
-    /// See [`super::MeshLp::leap`].
-    pub fn leap(&mut self, share: f32) {
-        for rows in self.rows() {
-            let Rows { duals, earlier, .. } = *rows;
-            rows.duals = each(|lane| positive(duals[lane] + share * (duals[lane] - earlier[lane])));
-            rows.earlier = duals;
-        }
-    }
-
-    fn rows(&mut self) -> impl Iterator<Item = &mut Rows> {
         let feeds = self.spokes.iter_mut().map(|spoke| &mut spoke.feeds);
-        feeds.chain(self.bundles.iter_mut().map(|bundle| &mut bundle.balances))
+        for rows in feeds.chain(self.bundles.iter_mut().map(|bundle| &mut bundle.balances)) {
+            rows.duals = rows.duals.map(|dual| dual * factor);
+        }
     }
 
     /// Adds what the duals take from each arc, if their `unit` is this.
@@ -159,16 +144,15 @@ impl Junctions {
         }
     }
 
-    /// Those that are not 0, each with what it was before the last leap.
-    pub fn duals(&self) -> impl Iterator<Item = (Rule, [f32; 2])> {
-        let both = |rows: Rows| (0..LANES).map(move |lane| [rows.duals[lane], rows.earlier[lane]]);
+    /// Those that are not 0.
+    pub fn duals(&self) -> impl Iterator<Item = (Rule, f32)> {
         let feeds =
-            self.spokes.iter().flat_map(move |it| it.inward.into_iter().map(Rule::Feed).zip(both(it.feeds)));
+            self.spokes.iter().flat_map(|it| it.inward.into_iter().map(Rule::Feed).zip(it.feeds.duals));
         let balances = self
             .bundles
             .iter()
-            .flat_map(move |it| it.vertices.into_iter().map(Rule::Balance).zip(both(it.balances)));
-        feeds.chain(balances).filter(|rule| rule.1[0] > 0.0)
+            .flat_map(|it| it.vertices.into_iter().map(Rule::Balance).zip(it.balances.duals));
+        feeds.chain(balances).filter(|rule| rule.1 > 0.0)
     }
 
     /// Writes those of the tile's slots, which begin at `first`.

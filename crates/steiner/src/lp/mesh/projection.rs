@@ -53,20 +53,6 @@ impl MeshLp {
         });
     }
 
-    /// Moves each dual on by this share of what it has moved since the last leap began (Nesterov 1983).
-    pub fn leap(&mut self, share: f32, effort: &mut Effort) {
-        effort.share(&mut self.tiles, |tile, effort| {
-            tile.junctions.leap(share);
-            let leap = |dual: &mut f64, drift: &mut f32| {
-                let old = std::mem::replace(dual, (*dual + f64::from(share * *drift)).max(0.0));
-                *drift = (*dual - old) as f32;
-            };
-            tile.cuts.iter_mut().for_each(|cut| leap(&mut cut.dual, &mut cut.drift));
-            tile.others.iter_mut().for_each(|(row, drift)| leap(&mut row.dual, drift));
-            effort.spend(10 * tile.cuts.len() as u64);
-        });
-    }
-
     fn set_levels(&mut self, stiffness: f64, effort: &mut Effort) {
         let Self { mesh, tiles, values, cells, charges, stiffness: unit, .. } = self;
         let (queue, length) =
@@ -102,7 +88,7 @@ impl Tile {
             cut.slots.iter().for_each(|&slot| charges[slot as usize] += cut.dual);
             work += 10 + cut.slots.len() as u64;
         }
-        for (row, _) in self.others.iter().filter(|(row, _)| row.dual > 0.0) {
+        for row in self.others.iter().filter(|row| row.dual > 0.0) {
             for (arcs, dual) in [(row.plus(), row.dual), (row.minus(), -row.dual)] {
                 let slots = arcs.iter().map(|&arc| mesh.slots[arc as usize]).filter(|&slot| slot != NOWHERE);
                 slots.for_each(|slot| charges[slot as usize] += dual);
@@ -120,7 +106,6 @@ impl Tile {
             let is_equal = cut.fingerprint == first.fingerprint;
             if is_equal {
                 (first.dual, first.idle) = (first.dual + cut.dual, first.idle.min(cut.idle));
-                first.drift += cut.drift;
             }
             is_equal
         });
@@ -138,7 +123,7 @@ impl Tile {
             sweep.push_cut(terms, if count == 0 { &cut.slots } else { &own[..count] });
             work += 60 + 2 * own.len() as u64;
         }
-        for (index, (row, _)) in (cuts.len() as u32..).zip(&*others) {
+        for (index, row) in (cuts.len() as u32..).zip(&*others) {
             let mut least = row.least() as f32;
             own.clear();
             let [plus, _] = [(row.plus(), -1.0), (row.minus(), 1.0)].map(|(arcs, sign)| {
@@ -173,18 +158,17 @@ impl Tile {
         let Self { cuts, others, sweep, .. } = self;
         let count = cuts.len();
         sweep.changes().for_each(|(row, change)| {
-            let (dual, drift, idle) = match cuts.get_mut(row as usize) {
-                Some(cut) => (&mut cut.dual, &mut cut.drift, &mut cut.idle),
+            let (dual, idle) = match cuts.get_mut(row as usize) {
+                Some(cut) => (&mut cut.dual, &mut cut.idle),
                 None => {
-                    let (row, drift) = &mut others[row as usize - count];
-                    (&mut row.dual, drift, &mut row.idle)
+                    let row = &mut others[row as usize - count];
+                    (&mut row.dual, &mut row.idle)
                 }
             };
-            let new = change.map_or(0.0, |change| (*dual + stiffness * f64::from(change)).max(0.0));
-            *drift += (new - std::mem::replace(dual, new)) as f32;
+            *dual = change.map_or(0.0, |change| (*dual + stiffness * f64::from(change)).max(0.0));
             *idle = if *dual > 0.0 { 0 } else { *idle + 1 };
         });
         cuts.retain(|cut| cut.idle < SWEEP_IDLE_RUNS[0]);
-        others.retain(|(row, _)| row.idle < SWEEP_IDLE_RUNS[1]);
+        others.retain(|row| row.idle < SWEEP_IDLE_RUNS[1]);
     }
 }

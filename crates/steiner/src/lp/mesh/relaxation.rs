@@ -37,8 +37,8 @@ pub(super) struct Tile {
     pub junctions: Junctions,
     /// Those of its sinks.
     pub cuts: Vec<Cut>,
-    /// The rows that are neither cuts nor built in, each with its drift.
-    pub others: Vec<(Row, f32)>,
+    /// The rows that are neither cuts nor built in.
+    pub others: Vec<Row>,
     /// Each with whether its last growth found cuts.
     pub sinks: Vec<(Vertex, bool)>,
     pub sweep: Sweep,

@@ -28,7 +28,6 @@ impl Clock {
 
     /// A stiff one, which moves the duals quickly, and leaves noise in them.
     pub fn run(self, mesh: &mut MeshLp, effort: &mut Effort) {
-        mesh.leap(if self.creep > 0.005 { 0.0 } else { 0.5 }, effort);
         self.run_with(1.0, SWEEPS_PER_RUN, mesh, effort);
     }
 
