@@ -17,6 +17,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub(super) enum News {
     Solution(Solution),
     Bound(Cost),
+    /// The last of a run.
+    Rest,
 }
 
 /// One for each piece.
@@ -116,7 +118,7 @@ impl<'a> Progress<'a> {
         bitmap::solution(self.graph, tree).into_iter().for_each(|found| self.tell(News::Solution(found)));
     }
 
-    fn tell(&self, news: News) {
+    pub fn tell(&self, news: News) {
         // Nobody listens once presolve has failed.
         let _ = self.news.send(news);
     }

@@ -12,7 +12,8 @@ use crate::share::{self, lock};
 use crate::tuning::{PIECE_TURN_WORK, POOL_POLL_INTERVAL};
 use crate::{Settings, Technique, bitmap};
 use search::{Context, Cost, Failure};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -77,7 +78,20 @@ struct Batch<'a> {
     progress: Progress<'a>,
     pause: &'a AtomicBool,
     work: AtomicU64,
+    /// Those that have yet to end.
+    tasks: AtomicU64,
     turns: Mutex<Turns>,
+}
+
+/// It counts for as long as it lives, so that one that panics ends too.
+struct Task<'s, 'a>(&'s Batch<'a>);
+
+impl Drop for Task<'_, '_> {
+    fn drop(&mut self) {
+        if self.0.tasks.fetch_sub(1, AcqRel) == 1 {
+            self.0.progress.tell(News::Rest);
+        }
+    }
 }
 
 impl Workers<'_> {
@@ -113,35 +127,26 @@ impl Workers<'_> {
         let held = held.and_then(|best| bitmap::tree_of(self.graph, &best.bytes));
         self.trees.known.fetch_min(held.as_ref().map_or(Cost::MAX, |tree| tree.cost), Relaxed);
         self.trees.listen(self.graph, context);
-        let mut pieces = Vec::new();
-        pool.in_place_scope(|scope| {
-            scope.spawn(|_| {
-                let batch = Batch {
-                    workers: self,
-                    conditions,
-                    progress,
-                    pause,
-                    work: 0.into(),
-                    turns: Mutex::default(),
-                };
-                rayon::scope_fifo(|scope| {
-                    batch.queue(active, scope);
-                    if seeks_first_tree {
-                        let grow = || (self.grow)().inspect(|tree| batch.progress.offer(tree));
-                        let trees = held.into_iter().chain(self.trees.grown.clone().unwrap_or_else(grow));
-                        let best = trees.min_by_key(|tree| tree.cost);
-                        let is_slow = first_tree::has_long_rounds(self.graph);
-                        let is_late = || is_slow && (pause.load(Relaxed) || batch.progress.has_offered());
-                        let stop = || conditions.stopped() || is_late() || batch.progress.is_finished();
-                        let improve = |tree| {
-                            let offer = &mut |tree: &Tree| batch.progress.offer(tree);
-                            first_tree::improve(self.graph, tree, (self.settings, threads), &stop, offer)
-                                .vertices(self.graph)
-                        };
-                        self.trees.first.get_or_init(|| best.map(improve).unwrap_or_default());
-                    }
-                });
-                pieces = batch.progress.into_pieces();
+        let (work, tasks, turns) = Default::default();
+        let batch = Batch { workers: self, conditions, progress, pause, work, tasks, turns };
+        // A thread of the pool that waited for this scope might be deep in a check or a heuristic at its end.
+        pool.in_place_scope_fifo(|scope| {
+            batch.spawn(scope, |scope| {
+                batch.queue(active, scope);
+                if seeks_first_tree {
+                    let grow = || (self.grow)().inspect(|tree| batch.progress.offer(tree));
+                    let trees = held.into_iter().chain(self.trees.grown.clone().unwrap_or_else(grow));
+                    let best = trees.min_by_key(|tree| tree.cost);
+                    let is_slow = first_tree::has_long_rounds(self.graph);
+                    let is_late = || is_slow && (pause.load(Relaxed) || batch.progress.has_offered());
+                    let stop = || conditions.stopped() || is_late() || batch.progress.is_finished();
+                    let improve = |tree| {
+                        let offer = &mut |tree: &Tree| batch.progress.offer(tree);
+                        first_tree::improve(self.graph, tree, (self.settings, threads), &stop, offer)
+                            .vertices(self.graph)
+                    };
+                    self.trees.first.get_or_init(|| best.map(improve).unwrap_or_default());
+                }
             });
             loop {
                 match news.recv_timeout(POOL_POLL_INTERVAL) {
@@ -152,7 +157,7 @@ impl Workers<'_> {
                     }
                     Ok(News::Bound(bound)) => context.raise_bound(bound),
                     Err(RecvTimeoutError::Timeout) => {}
-                    Err(RecvTimeoutError::Disconnected) => break,
+                    Ok(News::Rest) | Err(RecvTimeoutError::Disconnected) => break,
                 }
                 self.trees.listen(self.graph, context);
                 stop.fetch_or(context.interrupted(), Relaxed);
@@ -160,16 +165,28 @@ impl Workers<'_> {
                 pause.fetch_or((self.has_failed)() || context.wants_pause(), Relaxed);
             }
         });
-        Ok((pieces, conditions.stopped()))
+        Ok((batch.progress.into_pieces(), conditions.stopped()))
     }
 }
 
 impl<'a> Batch<'a> {
+    fn spawn<'s>(
+        &'s self,
+        scope: &rayon::ScopeFifo<'s>,
+        work: impl FnOnce(&rayon::ScopeFifo<'s>) + Send + 's,
+    ) {
+        self.tasks.fetch_add(1, Relaxed);
+        scope.spawn_fifo(|scope| {
+            let _task = Task(self);
+            work(scope);
+        });
+    }
+
     fn queue<'s>(&'s self, pieces: Vec<Scheduled>, scope: &rayon::ScopeFifo<'s>) {
         let mut turns = lock(&self.turns);
         turns.extend(pieces);
         if turns.call() {
-            scope.spawn_fifo(|scope| self.work_on(scope));
+            self.spawn(scope, |scope| self.work_on(scope));
         }
     }
 
@@ -210,7 +227,9 @@ impl<'a> Batch<'a> {
         pieces.iter_mut().take(1).for_each(|scheduled| scheduled.work = unbooked + work);
         let (pieces, open_edges, trees) = self.progress.update(name, work, pieces, self.conditions.stopped());
         match trees {
-            Some(trees) if share::threads() > 1 => scope.spawn_fifo(move |_| self.progress.offer_all(&trees)),
+            Some(trees) if share::threads() > 1 => {
+                self.spawn(scope, move |_| self.progress.offer_all(&trees))
+            }
             trees => trees.iter().for_each(|trees| self.progress.offer_all(trees)),
         }
         let all = self.work.fetch_add(work, Relaxed) + work;
