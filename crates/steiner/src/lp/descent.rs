@@ -36,6 +36,7 @@ struct Way {
 
 impl<'a> Ways<'a> {
     pub fn new(digraph: &'a Digraph, chains: Option<&'a Chains>) -> Self {
+        let chains = chains.filter(|chains| chains.long_ones().next().is_some());
         let chain =
             |tail: Vertex, arc: Arc| chains.filter(|chains| chains.junction(tail).is_none())?.chain_of(arc);
         let (mut first, mut ways) = (vec![0], Vec::with_capacity(digraph.edge_count()));

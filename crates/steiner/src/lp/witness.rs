@@ -8,7 +8,10 @@ use super::exact_dual::Charges;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
+use crate::share::lock;
+use crate::tuning::ITEMS_PER_TASK;
 use proof::format::{Dual, Ends, Inequality};
+use std::sync::Mutex;
 
 /// If it is interrupted it leaves out sinks, and so shows less.
 pub(super) fn witness(
@@ -21,10 +24,17 @@ pub(super) fn witness(
     let (mut dual, cuts) = without_layers(graph, digraph.root, rows, (shift, exact));
     let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
     let ways = Ways::new(digraph, chains);
-    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
-        let mut descent = Descent::new(&ways);
-        sinks.iter().take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
-    });
+    // A few sinks have most of the work, so the stretches are short.
+    let spare = Mutex::new(Vec::new());
+    let layers =
+        effort.share(sinks.chunks(effort.stretch(sinks.len()).min(ITEMS_PER_TASK)), |sinks, effort| {
+            let descent = lock(&spare).pop();
+            let mut descent = descent.unwrap_or_else(|| Descent::new(&ways));
+            let sinks = sinks.iter().take_while(|_| !effort.interrupted());
+            let layers = Vec::from_iter(sinks.map(|cuts| descent.layer(cuts)));
+            lock(&spare).push(descent);
+            layers
+        });
     dual.layers = layers.into_iter().flatten().collect();
     dual
 }

@@ -26,6 +26,7 @@ pub(crate) use solver::new_solver;
 
 use crate::blueprint::PartBlueprint;
 use crate::branch::Engine;
+use crate::evidence::checks_beside;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::nested::NewSolver;
@@ -306,6 +307,9 @@ impl Scheduled {
         reduce::flaws::in_proof(&notes, prover.technique(), run);
         if let Err(failure) = piece.settle(&race.tree(), &notes, run) {
             self.bar(prover.technique(), failure, run);
+        }
+        if checks_beside(race.size.edges) {
+            crate::share::discard(race);
         }
     }
 

@@ -50,8 +50,10 @@ impl Showing {
             }
         }
         let is_beside = !is_last && checks_beside(graph.edges().len());
+        let is_dull = gap.cutoff.saturating_sub(self.claimed) as f64 <= self.dull_gap(graph, gap);
         // Otherwise the checker has one thread, and the others wait for it.
         let earned = match is_beside {
+            true if is_dull => work,
             true => work.saturating_mul(CHECK_BESIDE_GAIN),
             false => work / share::threads().isqrt() as u64,
         };
@@ -77,6 +79,10 @@ impl Showing {
         }
     }
 
+    fn dull_gap(&mut self, graph: &Graph, gap: Gap) -> f64 {
+        CHECK_DULL_GAP * gap.cutoff.saturating_sub(*self.tolls.get_or_insert_with(|| tolls(graph))) as f64
+    }
+
     fn choose<'a>(
         &mut self,
         graph: &Graph,
@@ -86,8 +92,7 @@ impl Showing {
         stop: &dyn Fn() -> bool,
     ) -> Option<Rest> {
         let known = checked.max(self.claimed);
-        let tolls = *self.tolls.get_or_insert_with(|| tolls(graph));
-        let dull = CHECK_DULL_GAP * gap.cutoff.saturating_sub(tolls) as f64;
+        let dull = self.dull_gap(graph, gap);
         let is_due = |bound: Cost, work: u64| {
             let seen = |bound: Cost| gap.cutoff.saturating_sub(bound) as f64 + dull;
             let left = seen(bound) / seen(known).max(1.0);
