@@ -50,6 +50,11 @@ pub(crate) trait Searcher: Send {
         None
     }
 
+    /// Whether sweeps could go on from that.
+    fn can_resume_sweeping(&self) -> bool {
+        false
+    }
+
     /// All work so far, in the units of [`crate::effort::Effort`].
     fn work(&self) -> u64;
 }

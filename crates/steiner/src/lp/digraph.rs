@@ -21,6 +21,8 @@ pub struct Digraph {
     pub allows_overlaps: bool,
     /// Whether it is a fine mesh, whose LP starts from other rows.
     pub is_swept: bool,
+    /// Whether a bound or a decision has ruled out any.
+    pub has_lost_arcs: bool,
     /// What each edge costs beyond the toll of a leaf.
     pub costs: std::sync::Arc<[Cost]>,
     /// The same without any other toll. Steps and tolerances go by these.
@@ -63,6 +65,7 @@ impl Digraph {
             alive,
             allows_overlaps: false,
             is_swept: false,
+            has_lost_arcs: false,
             sizes: costs.clone(),
             root_toll: 0,
             with_prizes: None,

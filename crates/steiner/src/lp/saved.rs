@@ -102,13 +102,8 @@ impl Saved {
         fits.then_some(saved)
     }
 
-    /// The rows and the values for a digraph with the same root.
-    pub(super) fn restore(
-        &self,
-        graph: &Graph,
-        digraph: &Digraph,
-        effort: &mut Effort,
-    ) -> (Vec<Row>, Vec<f64>) {
+    /// The rows and the values for a digraph with the same root. The cuts are as they were saved, and so may not hold.
+    pub(super) fn read(&self, graph: &Graph, digraph: &Digraph) -> (Vec<Row>, Vec<f64>) {
         let (arcs, mut values) = (by_ends(graph), vec![0.0; self.values.len()]);
         for (arc, &value) in arcs.iter().map(|&arc| arc as usize).zip(&self.values) {
             values[arc] = match digraph.costs[arc / 2] {
@@ -117,18 +112,12 @@ impl Saved {
                 _ => f64::from(value) / GRAIN,
             };
         }
-        let unit = self.rows.iter().map(|row| row.1).fold(1.0, f64::max) / (1u64 << 50) as f64;
         let is_inner = |vertex: Vertex| vertex != digraph.root && !digraph.is_leaf(vertex);
-        let (mut rows, mut cuts) = (vec![], vec![]);
+        let mut rows = vec![];
         for (row, dual) in self.rows.iter().map(|(row, dual)| (row, *dual)) {
             let row = match *row {
-                SavedRow::Cut(sink, ref ranks) if digraph.required[sink as usize] => {
-                    cuts.push((
-                        sink,
-                        (dual / unit) as u64,
-                        Vec::from_iter(ranks.iter().map(|&rank| arcs[rank as usize])),
-                    ));
-                    continue;
+                SavedRow::Cut(sink, ref ranks) if digraph.required[sink as usize] && sink != digraph.root => {
+                    Row::new(Kind::Cut(sink), ranks.iter().map(|&rank| arcs[rank as usize]), [])
                 }
                 SavedRow::Balance(vertex) if !digraph.required[vertex as usize] => {
                     Row::balance(digraph, vertex)
@@ -143,8 +132,21 @@ impl Saved {
             };
             rows.push(row.with_dual(dual));
         }
-        let mut cuts: Vec<_> = cuts.iter().map(|(sink, price, arcs)| (*sink, *price, &arcs[..])).collect();
-        cuts.retain(|&(sink, price, _)| sink != digraph.root && price > 0);
+        (rows, values)
+    }
+
+    /// The same with cuts that hold.
+    pub(super) fn restore(
+        &self,
+        graph: &Graph,
+        digraph: &Digraph,
+        effort: &mut Effort,
+    ) -> (Vec<Row>, Vec<f64>) {
+        let (mut rows, values) = self.read(graph, digraph);
+        let unit = self.rows.iter().map(|row| row.1).fold(1.0, f64::max) / (1u64 << 50) as f64;
+        let cuts = Vec::from_iter(rows.extract_if(.., |row| row.sink().is_some()));
+        let cuts = cuts.iter().filter_map(|cut| Some((cut.sink()?, (cut.dual / unit) as u64, cut.arcs())));
+        let mut cuts = Vec::from_iter(cuts.filter(|&(_, price, _)| price > 0));
         cuts.sort_by_key(|&(sink, ..)| sink);
         let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
         let room = WARM_CUTS_MOST_ARCS / effort.threads();

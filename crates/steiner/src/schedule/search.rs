@@ -11,7 +11,7 @@ use crate::method::{Gap, Method, Pruning, Turn, Witness, ready};
 use crate::part::{Part, Size};
 use crate::tuning::{
     ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LEAST_SAVED_ROOT_WORK, LONG_SEARCH_FACTOR,
-    UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
+    SWEEP_LEAST_SAVED_WORK, UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
 };
 use crate::{Assurance, Technique};
 use search::{Context, Cost, Expansion};
@@ -33,6 +33,8 @@ pub(super) struct Search {
     /// Those before the last rewind.
     earlier_nodes: u64,
     earlier_growth: f64,
+    /// Of its last turn.
+    threads: usize,
 }
 
 impl Search {
@@ -51,6 +53,7 @@ impl Search {
             tree: None,
             earlier_nodes: 0,
             earlier_growth: 0.0,
+            threads: 1,
         }
     }
 
@@ -58,10 +61,13 @@ impl Search {
         self.tree.is_none()
     }
 
-    /// A root that is swept starts afresh.
     pub fn is_worth_saving(&self) -> bool {
-        let is_swept = self.will_catch_up && self.part.settings().uses(Technique::Sweeps);
-        !is_swept && (self.root_work() >= LEAST_SAVED_ROOT_WORK || !self.part.saved_root.is_empty())
+        let is_long = |least: u64| self.root_work() >= least || !self.part.saved_root.is_empty();
+        if self.will_catch_up && self.part.settings().uses(Technique::Sweeps) {
+            self.searcher.can_resume_sweeping() && is_long(SWEEP_LEAST_SAVED_WORK * self.threads as u64)
+        } else {
+            is_long(LEAST_SAVED_ROOT_WORK)
+        }
     }
 
     pub fn save_root(&self) -> Option<Vec<u8>> {
@@ -156,6 +162,7 @@ impl Search {
 
 impl Method for Search {
     fn run(&mut self, budget: u64, context: &mut dyn Context) -> Turn {
+        self.threads = crate::share::threads();
         self.rewind_if_outdated(context.cutoff());
         let until = self.work().saturating_add(budget);
         let is_finished = match &mut self.tree {

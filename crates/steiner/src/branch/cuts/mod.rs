@@ -105,6 +105,10 @@ impl Searcher for CutCursor {
         self.search.save_root(self.part.graph())
     }
 
+    fn can_resume_sweeping(&self) -> bool {
+        self.search.top().is_some_and(|top| top.can_resume_sweeping())
+    }
+
     fn root_bound_work(&self) -> u64 {
         u64::from(self.search.has_long_chains())
             * CHAINS_CHECK_WORK_PER_EDGE

@@ -182,11 +182,15 @@ impl BranchAndCut {
     }
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
-        let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
+        let (mut saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
         let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
-        // Saved cuts lack the arcs that had been ruled out. A mesh would lose most of them, and never get back.
-        let saved = saved.filter(|_| !is_swept);
         let tree = held.tree();
+        if let Some(saved) = saved.take_if(|_| is_swept)
+            && let digraph = self.orient(graph, &tree, Some(saved.root), effort)
+            && let Some(resumed) = CutLp::resume_sweeping(graph, digraph, feeds, &saved, effort)
+        {
+            return resumed;
+        }
         let mut digraph = self.orient(graph, &tree, saved.as_ref().map(|saved| saved.root), effort);
         digraph.is_swept = is_swept;
         let mut relaxation = match &saved {

@@ -132,6 +132,7 @@ impl CutLp {
         if !matches!(self.round, Round::Separated(_)) {
             self.round = Round::Due;
         }
+        self.digraph.has_lost_arcs = true;
         let after = |arc: Arc| self.chains.as_ref().map_or(&[][..], |chains| chains.around(arc).1);
         for arc in arcs.iter().flat_map(|&arc| [arc].into_iter().chain(after(arc).iter().copied())) {
             if !self.digraph.alive[arc as usize] {

@@ -46,8 +46,8 @@ impl<'a> Flood<'a> {
         Self { mesh, is_open, is_inside: vec![false; mesh.vertices.len()] }
     }
 
-    /// The cut round all that reaches the sink without these slots, and how many vertices that is.
-    pub fn cut(&mut self, sink: Vertex, slots: &[Slot], dual: f64) -> (Cut, usize) {
+    /// The cut round all that reaches the sink without these slots, and how many vertices that is. `None` if the root does.
+    pub fn cut(&mut self, sink: Vertex, slots: &[Slot], dual: f64) -> Option<(Cut, usize)> {
         let Self { mesh, is_open, is_inside } = self;
         slots.iter().for_each(|&slot| is_open[slot as usize] = false);
         is_inside[sink as usize] = true;
@@ -63,13 +63,13 @@ impl<'a> Flood<'a> {
             }
             scanned += 1;
         }
-        debug_assert!(!is_inside[mesh.root as usize], "a cut parts its sink from the root");
+        let is_cut = !is_inside[mesh.root as usize];
         border.retain(|&slot| {
             let tail = mesh.ways[slot as usize].tail as usize;
             !is_inside[tail] && !mesh.is_leaf[tail]
         });
         slots.iter().for_each(|&slot| is_open[slot as usize] = mesh.is_alive(slot as usize));
         members.iter().for_each(|&member| is_inside[member as usize] = false);
-        (Cut::new(sink, &border, dual), members.len())
+        is_cut.then(|| (Cut::new(sink, &border, dual), members.len()))
     }
 }

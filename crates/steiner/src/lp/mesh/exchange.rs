@@ -12,6 +12,7 @@ use crate::lp::row::{Kind, Row};
 use crate::share::lock;
 use crate::tuning::{SWEEP_LONGEST_HALVED, ZERO_HALF_MOST_SLACK, ZERO_HALF_NEGLIGIBLE};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The tiles' slots of padding lie this far apart, in cache lines of their own.
 const PADDING: usize = 32;
@@ -19,15 +20,38 @@ const PADDING: usize = 32;
 impl MeshLp {
     /// `feeds` allows [`Kind::Feed`] rows. If there is no cut, a dual ascent makes the first.
     pub fn new(digraph: &Digraph, feeds: bool, rows: &[Row], values: &[f64], effort: &mut Effort) -> Self {
-        let mesh = Mesh::new(digraph);
-        let values = mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
-        let duals = Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
-        let mut own = Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort);
+        let mut own = Self::without_cuts(digraph, feeds, rows, values, effort);
         own.add(rows, effort);
         if rows.iter().all(|row| row.sink().is_none()) {
             own.add_cuts(ascent::first_cuts(&own.mesh, digraph, effort));
         }
         own
+    }
+
+    /// `None` if one of the cuts does not part its sink from the root.
+    pub fn restore(
+        digraph: &Digraph,
+        feeds: bool,
+        rows: &[Row],
+        values: &[f64],
+        effort: &mut Effort,
+    ) -> Option<Self> {
+        let mut own = Self::without_cuts(digraph, feeds, rows, values, effort);
+        own.add_unless_leaky(rows, effort).then_some(own)
+    }
+
+    fn without_cuts(
+        digraph: &Digraph,
+        feeds: bool,
+        rows: &[Row],
+        values: &[f64],
+        effort: &mut Effort,
+    ) -> Self {
+        let mesh = Mesh::new(digraph);
+        let values = mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
+        let duals =
+            Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
+        Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort)
     }
 
     fn without_rows(
@@ -114,7 +138,13 @@ impl MeshLp {
 
     /// Of these rows, it leaves out those that are built in.
     pub fn add(&mut self, rows: &[Row], effort: &mut Effort) {
-        let mesh = &self.mesh;
+        let are_cuts = self.add_unless_leaky(rows, effort);
+        debug_assert!(are_cuts, "a cut parts its sink from the root");
+    }
+
+    /// It stops at a cut that lets the root through, and then returns false.
+    fn add_unless_leaky(&mut self, rows: &[Row], effort: &mut Effort) -> bool {
+        let (mesh, leaks) = (&self.mesh, AtomicBool::new(false));
         let slots = |row: &Row| {
             Vec::from_iter(
                 row.arcs().iter().map(|&arc| mesh.slots[arc as usize]).filter(|&slot| slot != NOWHERE),
@@ -130,13 +160,15 @@ impl MeshLp {
             let mut flood = None;
             let can_bind = |cut: &Cut| cut.slots.iter().all(|&slot| mesh.costs[slot as usize] > 0.0);
             let cut = |(sink, row): (Vertex, &Row)| {
-                let (cut, size) =
-                    flood.get_or_insert_with(|| Flood::new(mesh)).cut(sink, &slots(row), row.dual);
+                let found = flood.get_or_insert_with(|| Flood::new(mesh)).cut(sink, &slots(row), row.dual);
+                let has_leaked = leaks.fetch_or(found.is_none(), Relaxed);
+                let (cut, size) = found.filter(|_| !has_leaked)?;
                 effort.spend(100 + 20 * size as u64).then_some(cut)
             };
             std::iter::from_fn(|| lock(&queue).next()).map_while(cut).filter(can_bind).collect()
         });
         self.add_cuts(cuts);
+        !leaks.into_inner()
     }
 
     /// The rows that have a price.

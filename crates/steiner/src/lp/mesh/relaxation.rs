@@ -10,7 +10,7 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::row::Row;
 use crate::share::lock;
-use crate::tuning::{MENDING_FEWEST_ARCS, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
+use crate::tuning::{MENDING_FEWEST_ARCS, MENDING_PRICE_POWER, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::sync::Mutex;
@@ -88,7 +88,7 @@ impl MeshLp {
         let Self { mesh, tiles, values, widths, growths, .. } = self;
         let is_long = |cut: &&Cut| cut.dual > 0.0 && cut.slots.len() > MENDING_FEWEST_ARCS;
         let mut cuts = Vec::from_iter(tiles.iter().flat_map(|tile| &tile.cuts).filter(is_long));
-        let merit = |cut: &Cut| cut.dual.sqrt() * cut.slots.len() as f64;
+        let merit = |cut: &Cut| cut.dual.powf(MENDING_PRICE_POWER) * cut.slots.len() as f64;
         cuts.sort_by_cached_key(|cut| (random.random::<f64>() / merit(cut)).to_bits());
         let (queue, work) = (Mutex::new(cuts.iter()), AtomicU64::new(0));
         // Dead edges count too, since the last of the gap lies along these cuts.

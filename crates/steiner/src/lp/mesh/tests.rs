@@ -1,8 +1,7 @@
 //! Growths and mending, on random values.
 
-use super::graph::Mesh;
-use super::growth::{Growth, Widths};
-use super::mending::Mender;
+use super::growth::Growth;
+use super::relaxation::MeshLp;
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Role};
@@ -33,38 +32,36 @@ pub fn mesh(side: u32, sites: u32, seed: u64) -> (Case, Graph) {
 }
 
 #[test]
-fn grown_cuts_are_violated_and_mending_finds_violated_ones_and_all_part_their_sinks_from_the_root() {
+fn every_grown_or_mended_cut_parts_its_sink_from_the_root_and_is_violated() {
     let mut counts = [0; 4];
     for seed in 0..40 {
         let ((_, graph), random) = (mesh(20, 25, seed), &mut Pcg64Mcg::seed_from_u64(seed));
-        let (digraph, effort) = (
+        let (mut digraph, effort) = (
             Digraph::new(&graph, 0).with_leaves(&graph),
             &mut Effort::new(u64::MAX, &|| false).on_threads(1),
         );
-        let (mesh, mut growth, mut widths, mut cuts) =
-            (Mesh::new(&digraph), Growth::default(), Widths::default(), vec![]);
+        let mut own = MeshLp::restore(&digraph, true, &[], &vec![0.0; digraph.alive.len()], effort).unwrap();
+        own.growths.push(Growth::default());
         for (generation, count) in counts.iter_mut().enumerate() {
-            let mut value =
-                |slot| if mesh.is_alive(slot) { 0.7 * random.random::<f32>().powi(8) } else { 0.0 };
-            let values = Vec::from_iter((0..mesh.ways.len()).map(&mut value));
-            widths.measure(&mesh, |slot| values[slot], effort);
-            if generation == 0 {
-                mesh.sinks
-                    .iter()
-                    .for_each(|&sink| growth.narrow_cuts((&mesh, &widths), sink, 0.99, &mut cuts));
-                assert!(cuts.iter().all(|cut| cut.value(&values) < 1.0), "seed {seed}");
-            } else {
-                let mut mender = Mender::new(&mesh, &widths, &mut growth);
-                cuts = cuts.iter().map(|cut| mender.mend(cut, &values)).collect();
+            digraph.alive.iter_mut().for_each(|is_alive| *is_alive &= random.random_bool(0.95));
+            digraph.compact();
+            own.keep_up_with(&digraph, true, effort);
+            let values = Vec::from_iter(digraph.alive.iter().map(|_| 0.7 * random.random::<f64>().powi(8)));
+            own.values = own.mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
+            own.widths.measure(&own.mesh, |slot| own.values[slot], effort);
+            let mut cuts = Vec::from_iter(own.mend(0.99, random, effort).into_iter().flatten());
+            for &sink in own.mesh.sinks.iter().filter(|_| generation == 0) {
+                own.growths[0].narrow_cuts((&own.mesh, &own.widths), sink, 0.99, &mut cuts);
             }
-            for row in cuts.iter().map(|cut| cut.row(&mesh)) {
-                let mut lengths = vec![0; digraph.alive.len()];
+            for cut in &mut cuts {
+                let (row, mut lengths) = (cut.row(&own.mesh), vec![0; values.len()]);
                 row.arcs().iter().for_each(|&arc| lengths[arc as usize] += 1);
                 let crossings = digraph.distances(&[row.sink().unwrap()], Direction::Against, &lengths, 0)[0];
-                assert!(crossings > 0 && !lengths.contains(&2), "seed {seed}: {row:?}");
+                assert!(crossings > 0 && !lengths.contains(&2) && row.slack(&values) < 0.0, "seed {seed}: {row:?}");
+                (cut.dual, *count) = (1.0, *count + 1);
             }
-            cuts.retain(|cut| cut.value(&values) < 0.99);
-            *count += cuts.len();
+            own.tiles.iter_mut().for_each(|tile| tile.cuts.clear());
+            own.add_cuts(vec![cuts]);
         }
     }
     assert!(counts.iter().all(|&count| count > 50), "{counts:?}");

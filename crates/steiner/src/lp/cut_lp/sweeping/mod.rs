@@ -4,6 +4,7 @@
 //! before the root has ruled out much of the mesh, the gradient steps take over. See `journal/sweeps.md`.
 
 mod clock;
+mod resume;
 #[cfg(test)]
 mod tests;
 

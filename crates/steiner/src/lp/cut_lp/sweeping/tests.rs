@@ -6,7 +6,7 @@ use crate::branch::Engine;
 use crate::effort::Effort;
 use crate::graph::Graph;
 use crate::heuristic::quick_tree;
-use crate::lp::CutLp;
+use crate::lp::{CutLp, Saved};
 use crate::lp::digraph::Digraph;
 use crate::lp::mesh::tests::{TOLL, mesh};
 use crate::part::{Part, Size};
@@ -94,6 +94,25 @@ fn a_root_that_was_saved_late_gets_as_far_as_a_cold_one() {
         bound
     });
     assert!(cold > 100 * TOLL && resumed == cold, "{cold} and {resumed}");
+}
+
+#[test]
+fn a_root_that_was_saved_before_it_ruled_out_arcs_goes_on_from_its_bound() {
+    for seed in 0..4 {
+        let ((_, graph), effort) = (mesh(40, 70, seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        let (mut first, dearest) = (swept(&graph, true, effort), quick_tree(&graph).unwrap().cost);
+        let bound = |relaxation: &CutLp| relaxation.peek(&graph, dearest).0;
+        (0..2).for_each(|_| first.improve(effort));
+        assert!(first.can_resume_sweeping());
+        let saved = Saved::decode(&first.save(&graph).encode(), &graph).unwrap();
+        let mut second = CutLp::resume_sweeping(&graph, digraph(&graph), true, &saved, effort).unwrap();
+        let then = bound(&first);
+        assert!(bound(&second) > then - 1.0, "seed {seed}: {} and {then}", bound(&second));
+        (0..2).for_each(|_| second.improve(effort));
+        assert!(second.is_sweeping() && bound(&second) > then - 1.0, "seed {seed}");
+        first.evaluate(&graph, first.saddle_value as u64 + 200, &Default::default(), effort);
+        assert!(!first.can_resume_sweeping(), "seed {seed}");
+    }
 }
 
 #[test]
