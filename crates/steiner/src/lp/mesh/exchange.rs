@@ -49,8 +49,7 @@ impl MeshLp {
     ) -> Self {
         let mesh = Mesh::new(digraph);
         let values = mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
-        let duals =
-            Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
+        let duals = Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
         Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort)
     }
 
@@ -124,8 +123,11 @@ impl MeshLp {
             for cut in old.cuts {
                 own.clear();
                 own.extend(cut.slots.iter().filter_map(|&slot| kept(slots[slot as usize])));
-                tile.cuts
-                    .push(Cut { idle: cut.idle, ..Cut::new(numbers[cut.sink as usize], &own, cut.dual) });
+                tile.cuts.push(Cut {
+                    idle: cut.idle,
+                    promise: cut.promise,
+                    ..Cut::new(numbers[cut.sink as usize], &own, cut.dual)
+                });
                 effort.spend(50 + 4 * cut.slots.len() as u64);
             }
             tile.sinks.iter_mut().zip(old.sinks).for_each(|(sink, old)| sink.1 = old.1);

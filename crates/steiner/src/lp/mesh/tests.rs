@@ -57,7 +57,10 @@ fn every_grown_or_mended_cut_parts_its_sink_from_the_root_and_is_violated() {
                 let (row, mut lengths) = (cut.row(&own.mesh), vec![0; values.len()]);
                 row.arcs().iter().for_each(|&arc| lengths[arc as usize] += 1);
                 let crossings = digraph.distances(&[row.sink().unwrap()], Direction::Against, &lengths, 0)[0];
-                assert!(crossings > 0 && !lengths.contains(&2) && row.slack(&values) < 0.0, "seed {seed}: {row:?}");
+                assert!(
+                    crossings > 0 && !lengths.contains(&2) && row.slack(&values) < 0.0,
+                    "seed {seed}: {row:?}"
+                );
                 (cut.dual, *count) = (1.0, *count + 1);
             }
             own.tiles.iter_mut().for_each(|tile| tile.cuts.clear());
