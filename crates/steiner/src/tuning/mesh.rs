@@ -34,7 +34,7 @@ pub(crate) const SWEEP_ZERO_HALF_RUN: u32 = 2;
 /// They are made only from cuts of fewer arcs than this.
 pub(crate) const SWEEP_LONGEST_HALVED: usize = 150;
 /// A supple run has this share of it.
-pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.05;
+pub(crate) const SWEEP_SUPPLE_SHARE: f64 = 0.07;
 /// A step is so many times what would make its row hold, and a centre goes this share of the way to its value.
 pub(crate) const SWEEP_STRIDE: f32 = 1.25;
 pub(crate) const SWEEP_CENTRE_SHARE: f32 = 0.7;
@@ -43,7 +43,7 @@ pub(crate) const SWEEP_HIGHEST_CENTRE: f32 = 2.0;
 /// A row that is off by less than this share of the creep stays as it is.
 pub(crate) const SWEEP_NEGLIGIBLE: f64 = 0.3;
 /// An idle arc sits a run out if its reduced cost is so many times the stiffness.
-pub(crate) const SWEEP_HOPELESS_COST: f32 = 4.0;
+pub(crate) const SWEEP_HOPELESS_COST: f32 = 1.0;
 /// A thread sweeps a tile so many times in a row, while its rows are in the cache.
 pub(crate) const SWEEPS_PER_VISIT: usize = 2;
 /// Short cuts and junctions have one turn in so many, if they last moved by less than so many times what is negligible.
@@ -56,10 +56,10 @@ pub(crate) const SWEEP_ARCS_PER_REST: usize = 48;
 pub(crate) const SWEEP_LONGEST_PERIOD: usize = 8;
 /// Flows and growths let a cut fall short by so many times the root of the creep.
 pub(crate) const SWEEP_FLOW_LEEWAY: f64 = 1.5;
-pub(crate) const SWEEP_GROWTH_LEEWAY: f64 = 0.15;
+pub(crate) const SWEEP_GROWTH_LEEWAY: f64 = 0.4;
 /// They widen a tight arc by so many times that root, and one whose reduced cost is this share of the stiffness not at all.
 pub(crate) const SWEEP_FLOW_WIDENING: f64 = 0.4;
-pub(crate) const SWEEP_GROWTH_WIDENING: f64 = 0.04;
+pub(crate) const SWEEP_GROWTH_WIDENING: f64 = 0.1;
 pub(crate) const SWEEP_TIGHT_COST: f32 = 0.4;
 /// A cut is dropped after so many runs without a price, and any other row after so many.
 pub(crate) const SWEEP_IDLE_RUNS: [u8; 2] = [2, 4];
@@ -72,7 +72,7 @@ pub(crate) const MESH_WORK_PER_VISIT: u64 = 60;
 /// Flows need find only the cuts round districts. So they visit this share of the sinks, for so many cuts each, and a
 /// junction that sends a sink this much becomes a source.
 pub(crate) const SKIM_SINK_SHARE: f64 = 0.05;
-pub(crate) const SKIM_CUTS_PER_SINK: usize = 5;
+pub(crate) const SKIM_CUTS_PER_SINK: usize = 3;
 pub(crate) const SKIM_SOURCE_SHARE: f64 = 0.6;
 /// A district's cut needs a row for each prize that pays for it, so with prizes they visit this share.
 pub(crate) const SKIM_PRIZE_SHARE: f64 = 1.0;
@@ -98,8 +98,6 @@ pub(crate) const MENDING_LEAST_VALUE: f32 = 0.005;
 pub(crate) const MENDING_VERTICES: usize = 12;
 /// Half of them are twice as large, and so on, up to the length of the cut.
 pub(crate) const MENDING_MOST_DOUBLINGS: u32 = 7;
-/// Cuts are drawn for it by their lengths, and by this power of their prices.
-pub(crate) const MENDING_PRICE_POWER: f64 = 0.8;
 /// For each edge, its work before a run.
 pub(crate) const MENDING_WORK_PER_EDGE: u64 = 170;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.
@@ -110,8 +108,6 @@ pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.2;
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
 /// The support is searched after each late round, for this share of its work.
 pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;
-/// Trees that follow the values are grown after so many of the first rounds.
-pub(crate) const SWEEP_MOST_PATHS: usize = 2;
 /// A root is saved once it has taken this work for each thread. A save is serial, and takes 16 MB for 200,000 edges.
 pub(crate) const SWEEP_LEAST_SAVED_WORK: u64 = 4_000_000_000;
 /// A restored one has this creep at least. It has lost its zero-half cuts, and may have come from gradient steps.

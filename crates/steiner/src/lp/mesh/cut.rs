@@ -11,8 +11,6 @@ pub(super) struct Cut {
     /// Equal cuts have equal ones.
     pub fingerprint: u64,
     pub dual: f64,
-    /// By how much the last cut that was mended from it, or else from its parent, was violated.
-    pub promise: f32,
     /// For how many runs it has had no price.
     pub idle: u8,
 }
@@ -20,7 +18,7 @@ pub(super) struct Cut {
 impl Cut {
     pub fn new(sink: Vertex, slots: &[Slot], dual: f64) -> Self {
         let fingerprint = slots.iter().fold(0u64, |sum, &slot| sum.wrapping_add(search::mix(slot.into())));
-        Self { sink, slots: slots.into(), fingerprint, dual, promise: 0.2, idle: 0 }
+        Self { sink, slots: slots.into(), fingerprint, dual, idle: 0 }
     }
 
     pub fn value(&self, values: &[f32]) -> f32 {

@@ -125,7 +125,7 @@ impl MeshLp {
                 own.extend(cut.slots.iter().filter_map(|&slot| kept(slots[slot as usize])));
                 tile.cuts.push(Cut {
                     idle: cut.idle,
-                    promise: cut.promise,
+
                     ..Cut::new(numbers[cut.sink as usize], &own, cut.dual)
                 });
                 effort.spend(50 + 4 * cut.slots.len() as u64);

@@ -10,7 +10,7 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::row::Row;
 use crate::share::lock;
-use crate::tuning::{MENDING_FEWEST_ARCS, MENDING_PRICE_POWER, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
+use crate::tuning::{MENDING_FEWEST_ARCS, MENDING_WORK_PER_EDGE, MESH_WORK_PER_VISIT};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::sync::Mutex;
@@ -86,13 +86,11 @@ impl MeshLp {
     /// Mends a sample of the long cuts that have a price. Returns those that the values then fill by less than `enough`.
     pub(super) fn mend(&mut self, enough: f32, random: &mut impl Rng, effort: &mut Effort) -> Vec<Vec<Cut>> {
         let Self { mesh, tiles, values, widths, growths, .. } = self;
-        let is_long = |cut: &&mut Cut| cut.dual > 0.0 && cut.slots.len() > MENDING_FEWEST_ARCS;
-        let mut cuts = Vec::from_iter(tiles.iter_mut().flat_map(|tile| &mut tile.cuts).filter(is_long));
-        let merit = |cut: &Cut| {
-            cut.dual.powf(MENDING_PRICE_POWER) * cut.slots.len() as f64 * f64::from(cut.promise + 0.005)
-        };
+        let is_long = |cut: &&Cut| cut.dual > 0.0 && cut.slots.len() > MENDING_FEWEST_ARCS;
+        let mut cuts = Vec::from_iter(tiles.iter().flat_map(|tile| &tile.cuts).filter(is_long));
+        let merit = |cut: &Cut| cut.dual.sqrt() * cut.slots.len() as f64;
         cuts.sort_by_cached_key(|cut| (random.random::<f64>() / merit(cut)).to_bits());
-        let (queue, work) = (Mutex::new(cuts.into_iter()), AtomicU64::new(0));
+        let (queue, work) = (Mutex::new(cuts.iter()), AtomicU64::new(0));
         // Dead edges count too, since the last of the gap lies along these cuts.
         let budget = MENDING_WORK_PER_EDGE * mesh.slots.len() as u64 / 2;
         effort.share(growths, |growth, effort| {
@@ -101,10 +99,7 @@ impl MeshLp {
                 && effort.spend(std::mem::take(&mut mender.work))
             {
                 let Some(cut) = lock(&queue).next() else { break };
-                let new = mender.mend(cut, values);
-                let value = new.value(values);
-                cut.promise = (1.0 - value).max(0.0);
-                mended.extend((value < enough).then_some(Cut { promise: cut.promise, ..new }));
+                mended.extend(Some(mender.mend(cut, values)).filter(|cut| cut.value(values) < enough));
             }
             mended
         })

@@ -8,7 +8,7 @@ use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::lp::CutLp;
-use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SWEEP_MOST_PATHS, WORK_PER_VISIT};
+use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, WORK_PER_VISIT};
 use crate::{Settings, Technique};
 use search::Cost;
 
@@ -33,8 +33,6 @@ impl Heuristic for Paths {
     /// A round takes so little on some graphs that it cannot afford this each time.
     fn is_due(&self, input: Input, _: Cost) -> bool {
         input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
-            // By then the search of a mesh's support has far better trees.
-            && !(input.relaxation.is_well_swept() && self.calls >= SWEEP_MOST_PATHS)
     }
 
     fn run(&mut self, Input { graph, relaxation, .. }: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
