@@ -401,4 +401,5 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `cases_within_cases_and_side_by_side` (6e063650) | Yes. The checker's limit on depth rose from 8 to 16, and the test follows it, within the same memory |
 | The tests against circles of imports | Stricter. No folder is excused |
 
-What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.rs`, with the same seeds and counts. Only its author has read it.
+What the test of cuts had lost is demanded again by the test in `lp/mesh/tests.rs`, with the same seeds and counts. A second reader found that still looser: no arc died between generations,
+and the test itself dropped the mended cuts that were not violated, so it never tried the solver's own choice and filter. Now 5% of the arcs die in each generation, and every cut that `MeshLp::mend` returns must be violated, as at first. That reader made the change.

@@ -7,8 +7,8 @@ A small mesh that was saved within 20 of its optimum came back 18,000 short, and
 
 **Cause.** Saved cuts lack the arcs that had been ruled out. A new LP has those again, so most cuts leak and are dropped. Its values were saved too, and its steps were as small as they had been at the end.
 
-**Fix.** A root that is swept is not saved, and ignores one that was. A death costs its rounds, but not the reductions or the best tree.
+**Fix.** A root that is swept is saved only until it rules out arcs. If one saved cut leaks all the same, as those of release 0.3 may, it starts cold.
 
-**Test.** `a_root_that_was_saved_late_gets_as_far_as_a_cold_one`, in `steiner/src/lp/cut_lp/sweeping/tests.rs`.
+**Tests.** `a_root_that_was_saved_late_gets_as_far_as_a_cold_one` and `a_root_that_was_saved_before_it_ruled_out_arcs_goes_on_from_its_bound`, in `steiner/src/lp/cut_lp/sweeping/tests.rs`.
 
-**Cost.** Up to a whole root after a death or `--resume`: about 30 s on one thread for 200,000 edges, and more on a larger mesh.
+**Cost.** A death or `--resume` still loses the rounds after the first that rules out arcs, which are [over half of a root](../mesh-rounds.md#saving-the-root).
