@@ -53,9 +53,9 @@ fn tolls(leaves: Cost, has_root: bool, forest: Cost, dear: Cost, detour: impl Fn
     if ample.saturating_mul(leaves).saturating_add(hub) < MAX_COST {
         return [ample, hub, dear];
     }
-    let (counts, enough) = if has_root { ([1, 0, 0], dear) } else { ([9, 8, 1], whole) };
+    let (counts, enough) = if has_root { ([1, 0, 0], dear) } else { ([16, 8, 1], whole) };
     let unit = enough.min(detour()).max(MAX_COST / 2 / (counts[0] * leaves + counts[1]));
-    counts.map(|count| MAX_COST.min(count * unit))
+    counts.map(|count| MAX_COST.min(unit.saturating_mul(count)))
 }
 
 impl Sites {

@@ -26,12 +26,13 @@ impl Tariff {
         detour: impl FnOnce() -> Cost,
     ) -> Self {
         let (leaves, whole) = (leaves as Cost, capped_sum([forest, dear]));
-        let times = |unit: Cost| move |count: Cost| TOO_DEAR.min(count * unit);
+        let times = |unit: Cost| move |count: Cost| TOO_DEAR.min(unit.saturating_mul(count));
         let [leaf, hub] = if has_root { [2, 0] } else { [10, 4] }.map(times(whole));
         if capped_sum([leaf.saturating_mul(leaves), hub]) < TOO_DEAR {
             return Self { leaf, hub, ferry: dear, is_lean: false };
         }
-        let (shares, enough) = if has_root { ([1, 0], dear) } else { ([9, 8], whole) };
+        // A kernel's sites share the leaves' tolls, and must beat a way to the hub and back.
+        let (shares, enough) = if has_root { ([1, 0], dear) } else { ([16, 8], whole) };
         // The higher they are, the poorer a tree must be to pass through a site.
         let unit = enough.min(detour()).max(TOO_DEAR / 2 / (shares[0] * leaves + shares[1]));
         let [leaf, hub] = shares.map(times(unit));
