@@ -4,6 +4,7 @@
 //! [`dual_ascent`] is quick on any graph. `flow`, `star`, `cover` and `parents` are LP relaxations for graphs that
 //! need much branching.
 
+mod ascent;
 pub(crate) mod cover;
 pub mod dual_ascent;
 pub(crate) mod flow;

@@ -120,7 +120,15 @@ impl<'a> Sites<'a> {
 
     /// Those that must grow again, after a turn in which the site has paid for a new way.
     pub fn release(&mut self, site: Vertex, component: Component) -> Vec<Vertex> {
-        self.waiting.release(site, |other| component.missing_way(self.graph, other).is_none())
+        let successor =
+            self.waiting.succeed(site, |other| component.missing_way(self.graph, other).is_none());
+        successor.map_or_else(|| self.waiting.release(site), |successor| vec![successor])
+    }
+
+    /// One of those that can go on with the component as it is. The others then wait for that.
+    pub fn heir(&mut self, site: Vertex, component: Component) -> Option<Vertex> {
+        let is_heir = |other| self.graph.is_leaf(other) && component.missing_way(self.graph, other).is_none();
+        self.waiting.succeed(site, is_heir)
     }
 
     /// Once none grows: the terminals that have waited in vain, or whose place has just become dearer. These become

@@ -32,13 +32,15 @@ impl Waiting {
         !self.lists[site as usize].is_empty()
     }
 
-    /// Returns those that must grow again. If one is a site whose component was the same as this one's, the others
-    /// wait for that.
-    pub fn release(&mut self, site: Vertex, is_successor: impl Fn(Vertex) -> bool) -> Vec<Vertex> {
-        let mut list = std::mem::take(&mut self.lists[site as usize]);
-        let Some(place) = list.iter().rposition(|&other| is_successor(other)) else { return list };
-        let successor = list.swap_remove(place);
-        self.lists[successor as usize] = list;
-        vec![successor]
+    /// Returns one of those that wait whose component was the same as this site's. The others now wait for that.
+    pub fn succeed(&mut self, site: Vertex, is_successor: impl Fn(Vertex) -> bool) -> Option<Vertex> {
+        let place = self.lists[site as usize].iter().rposition(|&other| is_successor(other))?;
+        let successor = self.lists[site as usize].swap_remove(place);
+        self.lists[successor as usize] = self.release(site);
+        Some(successor)
+    }
+
+    pub fn release(&mut self, site: Vertex) -> Vec<Vertex> {
+        std::mem::take(&mut self.lists[site as usize])
     }
 }
