@@ -6,7 +6,9 @@ use super::model::{ClauseId, Members, Model, Way, Weight, is_subset};
 use super::paths::Walker;
 use super::probe::Prober;
 use crate::graph::Vertex;
-use crate::tuning::{PROBE_GRACE, PROBE_LEAST_PASS_YIELD, PROBE_MOST_MEMBERS, PROBE_MOST_WORK_PER_EDIT};
+use crate::tuning::{
+    PROBE_GRACE, PROBE_LEAST_PASS_YIELD, PROBE_MOST_MEMBERS, PROBE_MOST_WORK_PER_EDIT, PROBE_REACH,
+};
 use proof::format::{Deduction, Edit, Probe};
 
 pub(super) const WORK_PER_EDIT: u64 = 300;
@@ -20,6 +22,9 @@ pub(super) struct Reducer {
     walker: Walker,
     /// A far probe has ruled these out in vain.
     hopeless: Marks,
+    /// For each vertex, the last of the probes that no cases refuted in which it was out, and their count.
+    stood: Vec<u32>,
+    stands: u32,
     /// The vertices at which something has changed in this pass.
     changed: Vec<Vertex>,
 }
@@ -81,7 +86,7 @@ impl Reducer {
     }
 
     fn pass(&mut self, due: &[Vertex], goes_on: &dyn Fn(&Self) -> bool) {
-        self.hopeless.clear(self.model.vertices().len());
+        self.forget_failures();
         for &vertex in due {
             if !goes_on(self) {
                 return;
@@ -134,7 +139,7 @@ impl Reducer {
 
     /// Probes these vertices as far as it takes, and makes no other edit.
     pub fn spread_terminals(&mut self, vertices: impl Iterator<Item = Vertex>, tries_cases: bool) {
-        self.hopeless.clear(self.model.vertices().len());
+        self.forget_failures();
         for vertex in vertices {
             if self.is_in_doubt(vertex) && !self.hopeless.has(vertex) {
                 self.probe(vertex);
@@ -152,8 +157,32 @@ impl Reducer {
                 self.prober.entries.iter().for_each(|entry| _ = self.hopeless.add(entry.vertex));
             }
         }
-        let probe = self.prober.refute_by_cases(&self.model);
+        let probe = self.refute(&[vertex]);
         probe.map(|probe| self.apply(Edit::Require { vertex, probe })).is_some()
+    }
+
+    /// The probe under way, which supposes these vertices.
+    fn refute(&mut self, supposed: &[Vertex]) -> Option<Probe> {
+        if self.prober.refuted.is_none() && self.has_stood(supposed) {
+            return None;
+        }
+        let probe = self.prober.refute_by_cases(&self.model);
+        if probe.is_none() && self.prober.entries.len() <= PROBE_REACH {
+            self.stands += 1;
+            self.prober.entries.iter().for_each(|entry| self.stood[entry.vertex as usize] = self.stands);
+        }
+        probe
+    }
+
+    /// Whether one probe of this pass has had them all out, and was not refuted. One that supposes less seldom is.
+    fn has_stood(&self, vertices: &[Vertex]) -> bool {
+        let stand = self.stood[vertices[0] as usize];
+        stand > 0 && vertices.iter().all(|&vertex| self.stood[vertex as usize] == stand)
+    }
+
+    fn forget_failures(&mut self) {
+        self.hopeless.clear(self.model.vertices().len());
+        (self.stood, self.stands) = (vec![0; self.model.vertices().len()], 0);
     }
 
     /// Says whether it is worth another probe.
@@ -231,13 +260,16 @@ impl Reducer {
 
     /// At its own weight, so that it can trust the others.
     fn make_sure(&mut self, clause: Vec<Vertex>) -> bool {
+        if self.has_stood(&clause) {
+            return false;
+        }
         self.prober.begin(&self.model, None);
         for &member in &clause {
             if self.prober.refuted.is_none() && !self.prober.is_out(member) {
                 self.prober.assume(&self.model, member);
             }
         }
-        let probe = self.prober.refute_by_cases(&self.model);
+        let probe = self.refute(&clause);
         probe.map(|probe| self.apply(Edit::Weigh { clause, weight: None, probe })).is_some()
     }
 
