@@ -26,6 +26,7 @@ mod rooting;
 mod serving;
 mod short_links;
 mod split;
+mod starts;
 mod terminal_distances;
 #[cfg(test)]
 mod tests;

@@ -5,15 +5,15 @@
 //! One dual shows that for all: it is grown towards one site, and what it leaves of a prize is lost with the site's places.
 
 use super::piece::Piece;
+use super::starts::{from_the_core, from_the_edge};
 use crate::Technique;
+use crate::bound::arc;
 use crate::bound::dual_ascent::{Dual, ascend_from};
-use crate::bound::{Direction, arc};
 use crate::evidence::Notes;
 use crate::format::disguise::at_most_one_of;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
-use crate::lp::digraph::Digraph;
 use crate::tuning::{
     REACH_ROOTING_FEWEST_EDGES, REACH_ROOTING_GAPS, REACH_ROOTING_WORK_PER_EDGE, REACH_SITES_PER_OUTERMOST,
 };
@@ -33,8 +33,8 @@ pub(super) struct Unrooted<'a> {
     first: Vec<Vertex>,
     /// Of the ascent.
     budget: u64,
-    /// With a reach, the sites that the tree serves, by their distance from one at its edge.
-    outskirts: Vec<Neighbour>,
+    /// On a large map, the sites that the tree serves, by their distance from where it had best start.
+    served: Vec<Neighbour>,
 }
 
 impl<'a> Unrooted<'a> {
@@ -49,20 +49,19 @@ impl<'a> Unrooted<'a> {
         let hanging = at_most_one_of(graph, hub.vertex, &places)?;
         // There the ascent can rule out nothing else.
         let only_roots = has_a_reach(graph, hub) && !hub.forgoes_many(&tree.edges);
-        let outskirts = if only_roots { from_the_edge(graph, hub, tree) } else { vec![] };
+        let served = match only_roots {
+            true => from_the_edge(graph, hub, tree),
+            false if graph.edges().len() > REACH_ROOTING_FEWEST_EDGES => from_the_core(graph, hub, tree),
+            false => vec![],
+        };
         // A few places of one group are as good as a root.
-        let mut first = first_places(
-            graph,
-            hub,
-            tree,
-            &places,
-            &outskirts[..outskirts.len() / REACH_SITES_PER_OUTERMOST],
-        );
+        let mut first =
+            first_places(graph, hub, tree, &places, &served[..served.len() / REACH_SITES_PER_OUTERMOST]);
         first.sort_unstable();
         let is_rooted = first.len() == places.len();
         let budget =
             if only_roots { REACH_ROOTING_WORK_PER_EDGE * graph.edges().len() as u64 } else { u64::MAX };
-        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget, outskirts })
+        (!is_rooted).then_some(Self { graph, hub, places, hanging, anchor, first, budget, served })
     }
 
     pub fn ascend(&self, stop: &dyn Fn() -> bool, notes: &Notes) -> Option<Dual> {
@@ -102,7 +101,7 @@ impl<'a> Unrooted<'a> {
             cap.saturating_sub(dual.bound).saturating_mul(REACH_ROOTING_GAPS),
         );
         let mut ranks = vec![usize::MAX; self.graph.vertex_count()];
-        for (rank, site) in self.outskirts.iter().enumerate() {
+        for (rank, site) in self.served.iter().enumerate() {
             ranks[site.vertex as usize] = if wanted > 0 { 0 } else { rank };
             wanted = wanted.saturating_sub(left(site));
         }
@@ -156,26 +155,6 @@ fn has_a_reach(graph: &Graph, hub: Hub) -> bool {
     };
     graph.edges().len() > REACH_ROOTING_FEWEST_EDGES
         && hub.prizes().map(|prize| free_ways(prize.vertex)).sum::<usize>() > 3 * hub.prizes().count()
-}
-
-/// The prizes that the tree wins, by their distance from one at the edge of them all.
-fn from_the_edge(graph: &Graph, hub: Hub, tree: &Tree) -> Vec<Neighbour> {
-    let mut is_laid = vec![false; graph.edges().len()];
-    tree.edges.iter().for_each(|&edge| is_laid[edge as usize] = true);
-    let drop =
-        |prize: &Neighbour| graph.neighbours(prize.vertex).iter().find(|drop| is_laid[drop.edge as usize]);
-    let won = hub.prizes().filter(|prize| !is_laid[prize.edge as usize]);
-    let mut sites = Vec::from_iter(won.filter_map(|prize| Some((*prize, drop(prize)?.vertex))));
-    let (digraph, lengths) = (
-        Digraph::new(graph, hub.vertex),
-        Vec::from_iter(graph.edges().iter().flat_map(|edge| [edge.cost; 2])),
-    );
-    for _ in 0..2 {
-        let last = Vec::from_iter(sites.last().map(|site| site.1));
-        let distances = digraph.distances(&last, Direction::Along, &lengths, u64::MAX);
-        sites.sort_by_key(|site| distances[site.1 as usize]);
-    }
-    sites.into_iter().map(|site| site.0).collect()
 }
 
 /// Takes the places away one by one.
@@ -312,7 +291,7 @@ mod tests {
                 Piece::new(Network::new(&graph, History::new(graph.edges().len()).into(), trail), seed);
             piece.adopt(&graph, &tree);
             let mut unrooted = Unrooted::of(&graph, Hub::of(&graph).unwrap(), &tree).unwrap();
-            if unrooted.outskirts.is_empty() {
+            if unrooted.served.is_empty() {
                 continue;
             }
             unrooted.budget = 40 * seed;

@@ -138,6 +138,8 @@ pub(crate) const FRONTIER_MOST_POPS_PER_VERTEX: usize = 4;
 /// rest once that has come to so many passes over the graph.
 pub(crate) const PRUNING_MOST_PASSES: usize = 256;
 
+/// A plan with no root is rooted in the first district of its tree to hold one in so many of its sites.
+pub(crate) const ROOTING_SITES_PER_CORE_SITE: usize = 20;
 /// Each step by which an ascent makes a hanging hub's places dearer is so many times the last.
 pub(crate) const HANGING_STEP_GROWTH: u64 = 4;
 
@@ -149,7 +151,7 @@ pub(crate) const GROUP_MOST_ENCLOSED: usize = 2048;
 /// A probe rules out at most so many vertices, and then goes on as one branch that grows. Half would do for drops, and leaves 7% more with revenue.
 pub(crate) const PROBE_REACH: usize = 64;
 /// The most vertices of a dead end that it retracts, and of an island that it cuts off. The checker allows 255.
-pub(crate) const PROBE_MOST_WALK: usize = 24;
+pub(crate) const PROBE_MOST_WALK: usize = 12;
 pub(crate) const PROBE_MOST_ISLAND: usize = 12;
 /// A probe looks for a bridge while no more vertices are out, and for a gap of at most so many.
 pub(crate) const PROBE_BRIDGE_MOST_OUT: usize = 12;
@@ -173,7 +175,7 @@ pub(crate) const PROBE_LEAST_LEFT_BY_ASCENT: f64 = 0.2;
 /// A kernel keeps more than one of so many sites.
 pub(crate) const PROBE_MOST_SITES_PER_KEPT: u128 = 8;
 /// A plan with no root is probed only once it has so many edges for each place at which it may start.
-pub(crate) const PROBE_LEAST_EDGES_PER_PLACE: usize = 100;
+pub(crate) const PROBE_LEAST_EDGES_PER_PLACE: usize = 30;
 /// The mean count of a window's vertices. It fits a core's own cache, and a town has one for each of several threads.
 pub(crate) const PROBE_WINDOW: usize = 2000;
 /// A vertex is in no window if it has more edges than a window has vertices, over this.
