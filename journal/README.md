@@ -80,6 +80,7 @@ Read these five first:
 | [cut-lp](cut-lp.md) | Gradient steps beat our simplex method on the cut LP |
 | [zero-half](zero-half.md) | Rounded sums of rows close the many small gaps that the cut LP leaves |
 | [prizes](prizes.md) | Groups and prizes are roles in one graph, kept from the file to the checker. Sites that surely pay become terminals |
+| [break-even](break-even.md) | Where a plan with no exchange is rooted, and an ascent whose sites inherit a component |
 | [a-million-premises](a-million-premises.md) | Three faults that only such maps showed, a dozen trims of the root, and what gained nothing |
 | [dividing-the-lp](dividing-the-lp.md) | Windows of the dual lost to the long cuts. Flows and heuristics go to the fleet, and the steps stay |
 | [cases](cases.md) | Each hard place gets a small search of its own, and their gains add up in one dual |

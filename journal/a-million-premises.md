@@ -66,4 +66,4 @@ A call tree hid most of this. What showed it was a line for each fifth of a seco
 3. **Between the last window and the first round** lie 17 s on one thread, with that ascent. Parsing and making the model take 8 more.
 4. **Five million sites** need tolls that do not grow with the map. One that only beats the longest way round would do for the optimum, but a poor tree could then pass through a site, and probing's way back rests on that never paying.
 
-The fourth has [since been built](large-costs.md#tolls).
+The fourth has [since been built](large-costs.md#tolls), and so has [the second](break-even.md).

@@ -64,7 +64,7 @@ That is inherent in one undirected graph: a country of two rich islands, with no
 (`Plan::is_relaxed`). A job that stopped at a gap with such a tree would show a wider gap than was asked for. But at five million the toll is a sixth of the whole plan, and no heuristic takes a way that is dearer than the way round.
 
 **Probing's kernel** paid a toll of all the streets. With lean tolls its sites share what the map's had, and the checker takes twice the radius too.
-We had guessed that a kernel keeps a fifth of the sites, and gave a leaf 9 shares to the hub's 8. It keeps 47 to 57%, and the way to a hanging hub and back is 16. **So with no exchange, a kernel that keeps over 56% may be thrown away.** That costs time, and no answer.
+We had guessed that a kernel keeps a fifth of the sites, and gave a leaf 9 shares to the hub's 8. It keeps 47 to 57%, and the way to a hanging hub and back is 16. So a leaf has 16. With those, 100,000 premises at a hundred times the costs and with no exchange kept their kernel.
 
 **Evidence.** `proofs/sites.rs` scales 600 small requests to the last factor that is accepted, and holds their plans and certificates against brute force. In 200 of them 60 sites crowd a few corners, so that a plan can cost more than a toll.
 `lean_tolls.rs` holds the checker's graph against brute force. `region.py`'s `subsidy` of five million premises (seed 5) is 2.7 GB, with 29.6 million edges. Verified, on two threads of a busy machine, it was read in 48 s,
