@@ -158,6 +158,9 @@ pub(crate) const TOUR_LINKS_PER_RELABEL: usize = 8;
 pub(crate) const PLAIN_JUNCTION_MOST_WAYS: usize = 6;
 /// A search goes on until this share of the missing flow is in reach. The second is for long chains.
 pub(crate) const TOUR_SOUGHT_SHARES: [f64; 2] = [0.75, 0.4];
+/// It first keeps to the links with room for this share of that flow, and then to those so many times narrower.
+pub(crate) const TOUR_WIDE_SHARE: f64 = 0.3;
+pub(crate) const TOUR_NARROWING: i32 = 4;
 /// Among long chains, a junction becomes a source if it falls short of a whole tree by only so many times the creep.
 pub(crate) const SOURCE_CREEPS: f64 = 10.0;
 /// Each time that wide cuts have enclosed the map so often, one more site in turn may search only so many junctions.

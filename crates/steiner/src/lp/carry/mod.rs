@@ -4,9 +4,8 @@
 //! flows out of it. A maximum flow for each would then have to come all the way from the root. But any preflow is as
 //! good a start as none. So the unit that reached one leaf is left at its neighbours, and the next sink, which is
 //! close by, draws on that.
-//!
-//! A search outwards from the sink labels the junctions until enough excess is in reach. That is then pushed in, and
-//! relabelled where it is held up (Goldberg and Tarjan 1988).
+
+mod fill;
 
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
@@ -15,9 +14,8 @@ use super::row::{Kind, Row};
 use crate::graph::Vertex;
 use crate::tuning::{
     NESTED_CUT_PRICE, PLEDGE_MARGIN, SKIM_CUTS_PER_SINK, SKIM_SOURCE_SHARE, SOURCE_CREEPS,
-    TOUR_LINKS_PER_RELABEL, TOUR_MOST_ARCS_PER_GROUP, TOUR_MOST_CUTS_PER_SINK, TOUR_RELABELS_PER_JUNCTION,
-    TOUR_SOUGHT_SHARES, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS, WIDE_CUTS_FREE_PASSES,
-    WIDE_CUTS_RATIONED_CREEP,
+    TOUR_MOST_ARCS_PER_GROUP, TOUR_MOST_CUTS_PER_SINK, WIDE_CUT_LEAST_JUNCTIONS, WIDE_CUT_RATIONED_JUNCTIONS,
+    WIDE_CUTS_FREE_PASSES, WIDE_CUTS_RATIONED_CREEP,
 };
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -87,6 +85,8 @@ pub(super) struct Flow<'a> {
     /// The vertices that can still send flow to the sink, nearest first.
     reached: Vec<Vertex>,
     search: u32,
+    /// The links that it has put off, with their heads.
+    narrow: Vec<(u32, Vertex)>,
     /// Those of them that have excess.
     active: VecDeque<Vertex>,
     inlets: Vec<Inlet>,
@@ -137,6 +137,7 @@ impl<'a> Flow<'a> {
             states,
             reached,
             search: 0,
+            narrow: vec![],
             active,
             inlets,
             parted,
@@ -167,15 +168,19 @@ impl<'a> Flow<'a> {
             if self.chains.are_long() && surplus.is_none() { TOUR_MOST_ARCS_PER_GROUP } else { usize::MAX };
         let has_room = |rows: &[Row]| rows.iter().skip(1).map(|row| row.arcs().len()).sum::<usize>() < room;
         while rows.len() < most && has_room(&rows) && self.fill(enough, range) {
-            rows.push(self.cut(sink));
-            surplus.into_iter().for_each(|surplus| self.pledge(surplus));
+            let crossing = self.crossing();
+            rows.push(self.cut(sink, &crossing));
+            surplus.into_iter().for_each(|surplus| self.pledge(surplus, &crossing));
             // Elsewhere an ascent has given each site its nest.
             if let Some(surplus) = surplus.as_mut().filter(|_| self.chains.are_long()) {
-                *surplus -= NESTED_CUT_PRICE * self.missing() / f64::from(WHOLE) * self.mean_crossing();
+                *surplus -= NESTED_CUT_PRICE * self.missing() / f64::from(WHOLE) * self.mean_size(&crossing);
             }
             // There is no cut beyond the hub, and a whole tree from there would hide this one from the other sites.
-            let is_last = || self.crossing().any(|slot| self.links[slot].tail == self.chains.junctions.root);
-            self.widen(self.chains.are_long() && surplus.is_some_and(|surplus| surplus > 0.0) && !is_last());
+            let is_last = || crossing.iter().any(|&slot| self.links[slot].tail == self.chains.junctions.root);
+            self.widen(
+                &crossing,
+                self.chains.are_long() && surplus.is_some_and(|surplus| surplus > 0.0) && !is_last(),
+            );
         }
         // A widened arc keeps what its flow needs, so that later sinks do not find the same cut.
         for slot in self.widened.drain(..) {
@@ -198,7 +203,9 @@ impl<'a> Flow<'a> {
     /// The first of those cuts, if it lies within `reach` junctions for each inlet. Later sinks may find the same.
     pub fn test(&mut self, sink: Vertex, enough: f64, reach: usize) -> Option<(Vertex, Row)> {
         self.open(sink);
-        let cut = self.fill(enough, reach.saturating_mul(self.inlets.len())).then(|| (sink, self.cut(sink)));
+        let cut = self
+            .fill(enough, reach.saturating_mul(self.inlets.len()))
+            .then(|| (sink, self.cut(sink, &self.crossing())));
         self.close(0, true);
         cut
     }
@@ -253,14 +260,6 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// Whether less than `enough` can arrive, as a search of at most so many junctions shows. That has stopped at a cut.
-    fn fill(&mut self, enough: f64, most: usize) -> bool {
-        while self.arrived < units(enough) && self.search(most) {
-            self.discharge(units(enough));
-        }
-        self.arrived < units(enough) && self.reached.len() <= most
-    }
-
     fn missing(&self) -> f64 {
         f64::from(WHOLE) - f64::from(self.arrived)
     }
@@ -274,35 +273,32 @@ impl<'a> Flow<'a> {
     }
 
     /// The links into what the last search reached.
-    fn crossing(&self) -> impl Iterator<Item = usize> {
+    fn crossing(&self) -> Vec<usize> {
         let crosses =
             |&slot: &usize| self.links[slot].arc.is_some() && !self.is_reached(self.links[slot].tail);
-        self.reached.iter().flat_map(|&head| self.slots(head)).filter(crosses)
+        self.reached.iter().flat_map(|&head| self.slots(head)).filter(crosses).collect()
     }
 
-    /// Of their sizes.
-    fn mean_crossing(&self) -> f64 {
-        let (sum, count) =
-            self.crossing().fold((0.0, 0), |(sum, count), slot| (sum + self.sizes[slot], count + 1));
-        f64::from(sum) / f64::from(count.max(1))
+    fn mean_size(&self, crossing: &[usize]) -> f64 {
+        f64::from(crossing.iter().map(|&slot| self.sizes[slot]).sum::<f32>()) / crossing.len().max(1) as f64
     }
 
-    fn cut(&self, sink: Vertex) -> Row {
+    fn cut(&self, sink: Vertex, crossing: &[usize]) -> Row {
         let inlets = self.inlets.iter().filter(|inlet| !self.is_reached(inlet.vertex));
-        let arcs = self.crossing().map(|slot| self.links[slot].arc).chain(inlets.map(|inlet| inlet.arc));
+        let arcs = crossing.iter().map(|&slot| self.links[slot].arc).chain(inlets.map(|inlet| inlet.arc));
         Row::new(Kind::Cut(sink), arcs.flatten(), [])
     }
 
     /// A cut round a district is violated for each site in it, and each needs a row of its own, since that holds its
     /// prize. But a few of them can pay for the way across. So once they can, later sites are shown the next cut out.
-    fn pledge(&mut self, surplus: f64) {
+    fn pledge(&mut self, surplus: f64, crossing: &[usize]) {
         if self.reached.len() < WIDE_CUT_LEAST_JUNCTIONS {
             return;
         }
         if self.creep > WIDE_CUTS_RATIONED_CREEP || 8 * self.reached.len() > self.states.len() {
             self.enclosed += self.reached.len();
         }
-        for slot in Vec::from_iter(self.crossing()) {
+        for &slot in crossing {
             let link = &mut self.links[slot];
             // There is no next cut beyond a source. And a hub's edge is short, but only one of them may be used.
             if self.states[link.tail as usize].is_source {
@@ -316,8 +312,8 @@ impl<'a> Flow<'a> {
     }
 
     /// Every cut of a site has its prize, so to widen that ends the nest.
-    fn widen(&mut self, keeps_prize: bool) {
-        for slot in Vec::from_iter(self.crossing()) {
+    fn widen(&mut self, crossing: &[usize], keeps_prize: bool) {
+        for &slot in crossing {
             self.links[slot].residual += WHOLE;
             self.widened.push(slot);
         }
@@ -328,99 +324,5 @@ impl<'a> Flow<'a> {
                 (inlet.capacity, state.room) = (inlet.capacity + WHOLE, state.room + i64::from(WHOLE));
             }
         }
-    }
-
-    /// Searches against the residual arcs until much of the missing flow is in reach. False if none is.
-    fn search(&mut self, most: usize) -> bool {
-        self.search += 1;
-        self.reached.clear();
-        let (wanted, mut scanned, mut found) =
-            ((TOUR_SOUGHT_SHARES[usize::from(self.chains.are_long())] * self.missing()) as i64, 0, 0);
-        for index in 0..self.inlets.len() {
-            let vertex = self.inlets[index].vertex;
-            let state = &mut self.states[vertex as usize];
-            if state.room > 0 && state.search != self.search {
-                state.excess = if state.is_source { WHOLE } else { state.excess };
-                found += state.room.min(state.excess.into());
-                self.reach(vertex, 0);
-            }
-        }
-        self.work += 5 * self.inlets.len() as u64;
-        while scanned < self.reached.len() && found < wanted && self.reached.len() <= most {
-            let head = self.reached[scanned];
-            scanned += 1;
-            self.work += 10 + 5 * self.slots(head).len() as u64;
-            for slot in self.slots(head) {
-                let Link { tail, residual, .. } = self.links[slot];
-                if residual == 0 || self.is_reached(tail) {
-                    continue;
-                }
-                let State { is_source, excess, .. } = self.states[tail as usize];
-                if is_source {
-                    self.push(slot, head, residual.min(WHOLE));
-                    found += i64::from(residual);
-                } else {
-                    self.reach(tail, self.states[head as usize].label + 1);
-                    found += i64::from(excess.min(residual));
-                }
-            }
-        }
-        found > 0
-    }
-
-    fn reach(&mut self, vertex: Vertex, label: u32) {
-        let state = &mut self.states[vertex as usize];
-        (state.search, state.label) = (self.search, label);
-        self.reached.push(vertex);
-    }
-
-    /// Pushes the excess that the search has reached to the sink, until a new search would do better than more relabels.
-    fn discharge(&mut self, enough: i32) {
-        let mut relabels = (TOUR_RELABELS_PER_JUNCTION * self.reached.len() as f64).ceil() as usize;
-        self.active.clear();
-        self.active
-            .extend(self.reached.iter().rev().filter(|&&vertex| self.states[vertex as usize].excess > 0));
-        while let Some(tail) = self.active.pop_front().filter(|_| self.arrived < enough) {
-            let State { label, excess, room, .. } = self.states[tail as usize];
-            let taken = room.min(excess.into()) as i32;
-            self.states[tail as usize].room -= i64::from(taken);
-            self.arrived = self.arrived.saturating_add(taken);
-            let degree = self.slots(tail).len();
-            self.work += 5 * degree as u64;
-            let (mut excess, mut lowest) = (excess - taken, u32::MAX);
-            for slot in self.slots(tail) {
-                let Link { tail: head, twin, .. } = self.links[slot];
-                let (amount, next) =
-                    (excess.min(self.links[twin as usize].residual), self.states[head as usize]);
-                if amount == 0 || next.search != self.search {
-                    continue;
-                } else if next.label >= label {
-                    lowest = lowest.min(next.label);
-                    continue;
-                } else if next.excess == 0 {
-                    self.active.push_back(head);
-                }
-                self.push(twin as usize, head, amount);
-                excess -= amount;
-            }
-            let state = &mut self.states[tail as usize];
-            state.excess = excess;
-            if excess > 0 && lowest < u32::MAX && relabels > 0 {
-                // A whole network of built cable is one junction, with thousands of links.
-                (state.label, relabels) =
-                    (lowest + 1, relabels.saturating_sub(1 + degree / TOUR_LINKS_PER_RELABEL));
-                self.active.push_back(tail);
-            }
-        }
-    }
-
-    fn push(&mut self, slot: usize, head: Vertex, amount: i32) {
-        let twin = self.links[slot].twin as usize;
-        self.links[slot].residual -= amount;
-        self.links[twin].residual += amount;
-        self.links[slot].flow += amount;
-        self.links[twin].flow -= amount;
-        let excess = &mut self.states[head as usize].excess;
-        *excess = excess.saturating_add(amount);
     }
 }
