@@ -11,7 +11,8 @@ use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::falling::Member;
 use super::focus::Focus;
-use super::places::{PLACES, Places};
+use super::lots::{Lot, lots};
+use super::places::Places;
 use super::region::{Column, Lender, Region};
 use super::row::Row;
 use super::shard::{Board, Shard};
@@ -22,7 +23,7 @@ use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
-    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES, SHARDS_PER_THREAD,
+    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES,
 };
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -49,18 +50,12 @@ pub(super) struct Run {
 
 struct Built {
     shards: Vec<Shard>,
-    /// For each arc, the shard whose copy of it counts, and the cost of its variable.
+    /// For each arc or row, whichever is shared, the shard whose copy of it counts.
     owners: Vec<u16>,
+    /// Of each arc's variable.
     costs: Vec<f64>,
     /// The nonzeros of the rows that do not move.
     asleep_size: usize,
-}
-
-/// The rows of one shard, by their places in the LP.
-#[derive(Clone, Default)]
-struct Lot {
-    rows: Vec<u32>,
-    size: usize,
 }
 
 impl Run {
@@ -139,11 +134,11 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) -> Option<Run> {
-        let (regions, awake_size) = self.regions(graph.0, rows, focus, effort);
+        let (regions, awake_size) = lots(&self.places, graph, rows, focus, effort);
         let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
         let Built { mut shards, owners, costs, asleep_size } =
             self.shards(graph, rows, (&regions, asleep), values, thin, effort)?;
-        let board = Board::new(&mut shards, values.len(), effort)?;
+        let board = Board::new(&mut shards, owners.len(), effort)?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
@@ -165,13 +160,16 @@ impl Steps {
         let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
         let read = |(index, shard): (u16, Shard), _: &mut Effort| {
             let (mut primal_squares, mut dual_squares, mut is_off) = (0.0, 0.0, false);
-            let arcs = shard.arcs().filter(|&(_, arc)| owners[arc] == index).filter_map(|(line, arc)| {
-                let (change, square) = shard.change(line);
-                primal_squares += square;
-                let value = (values[arc] + change).clamp(0.0, digraph.highest_value());
-                (value != values[arc]).then_some((arc, value))
-            });
-            let duals = shard.rows.iter().enumerate().filter_map(|(line, &row)| {
+            let arcs = shard.arcs().filter(|&(_, arc)| shard.shares_rows || owners[arc] == index).filter_map(
+                |(line, arc)| {
+                    let (change, square) = shard.change(line);
+                    primal_squares += square;
+                    let value = (values[arc] + change).clamp(0.0, digraph.highest_value());
+                    (value != values[arc]).then_some((arc, value))
+                },
+            );
+            let is_own = |&(_, &row): &(usize, &u32)| !shard.shares_rows || owners[row as usize] == index;
+            let duals = shard.rows.iter().enumerate().filter(is_own).filter_map(|(line, &row)| {
                 let (change, square) = shard.dual.change(line);
                 dual_squares += square;
                 // A change, over its step, is the sum of the row's slacks.
@@ -206,54 +204,6 @@ impl Steps {
         (dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
     }
 
-    /// The rows that are awake, by region and in about equal shares, and their nonzeros. A quarter of the threads is
-    /// left for what runs beside the LP.
-    fn regions(
-        &self,
-        digraph: &Digraph,
-        rows: &[Row],
-        focus: Option<&Focus>,
-        effort: &mut Effort,
-    ) -> (Vec<Lot>, usize) {
-        let awake = focus.map_or_else(|| (0..rows.len() as u32).collect(), |focus| focus.awake.clone());
-        let threads = effort.threads();
-        let mut for_all = |read: &(dyn Fn(&Row) -> usize + Sync)| {
-            let stretches = awake.chunks(effort.stretch(awake.len()).max(SHARD_SIZES[0]));
-            effort
-                .share(stretches, |some, _| {
-                    Vec::from_iter(some.iter().map(|&row| read(&rows[row as usize]) as u32))
-                })
-                .concat()
-        };
-        let lengths = for_all(&|row| row.arcs().len());
-        let (total, nonzeros): (usize, _) =
-            (lengths.iter().map(size).sum(), lengths.iter().map(|&it| it as usize).sum());
-
-        let for_balance = if threads > 1 { SHARDS_PER_THREAD * threads } else { 1 };
-        let wanted = [threads - threads / 4, for_balance, usize::MAX];
-        let count = wanted
-            .into_iter()
-            .zip(SHARD_SIZES)
-            .map(|(count, size)| count.min(total / size))
-            .fold(0, usize::max);
-        if count <= 1 {
-            return (vec![Lot { rows: awake, size: total }], nonzeros);
-        }
-        let places = self.places.get_or_init(|| Places::new(digraph));
-        let places = for_all(&|row| places.of(row));
-        let (mut sizes, mut before) = ([0; PLACES], 0);
-        places.iter().zip(&lengths).for_each(|(&place, length)| sizes[place as usize] += size(length));
-        let mut lots = vec![Lot::default(); count];
-        let lot_of = sizes.map(|size| {
-            before += size;
-            let lot: usize = (before - size / 2) * count / (total + 1);
-            lots[lot].size += size;
-            lot
-        });
-        awake.iter().zip(places).for_each(|(&row, place)| lots[lot_of[place as usize]].rows.push(row));
-        (lots, nonzeros)
-    }
-
     fn columns(&self, digraph: &Digraph, region: &Region, arcs: &[Arc]) -> Vec<Column> {
         region.columns(arcs.len(), |dual| self.row_weight(digraph, dual))
     }
@@ -269,16 +219,25 @@ impl Steps {
         effort: &mut Effort,
     ) -> Option<Built> {
         let (Digraph { costs, sizes, alive, .. }, lender) = (digraph, Lender::new(values.len()));
+        let moves = |lot: &Lot, arc: Arc| {
+            lot.places.as_ref().zip(self.places.get()).is_none_or(|(own, all)| own.contains(&all.of_arc(arc)))
+        };
         let sum_up = |some: &[u32]| {
             let (region, arcs) =
                 lender.lend(|numbers| Region::new(some.iter().map(|&row| &rows[row as usize]), numbers));
             (self.columns(digraph, &region, &arcs), region, arcs)
         };
-        let (mut columns, mut owners) = (self.frozen_columns(digraph), vec![0; values.len()]);
+        let (mut columns, mut owners) = (self.frozen_columns(digraph), vec![0; values.len().max(rows.len())]);
         let mut regions = Vec::new();
-        for (index, (own, region, arcs)) in
-            (0..).zip(for_each(lots, lots, effort, |_, lot| sum_up(&lot.rows))?)
-        {
+        let sum_up_own = |lot: &Lot, _| {
+            let (mut own, region, arcs) = sum_up(&lot.rows);
+            own.iter_mut()
+                .zip(&arcs)
+                .filter(|it| !moves(lot, *it.1))
+                .for_each(|it| *it.0 = Column::default());
+            (own, region, arcs)
+        };
+        for (index, (own, region, arcs)) in (0..).zip(for_each(lots, lots, effort, sum_up_own)?) {
             add_up(&mut columns, &arcs, &own);
             regions.push((index, region, arcs));
         }
@@ -310,8 +269,11 @@ impl Steps {
             let plays = Vec::from_iter(arcs.iter().map(|&arc| plays(arc as usize)));
             let (mut shard, _) = lender.lend(|numbers| {
                 arcs.iter().for_each(|&arc| _ = numbers.of(arc));
-                Shard::new(&region, numbers, &plays, &variables, &strays)
+                let own =
+                    Vec::from_iter(arcs.iter().zip(&plays).map(|(&arc, &plays)| plays && moves(lot, arc)));
+                Shard::new(&region, numbers, &own, &variables, &strays)
             });
+            shard.shares_rows = lot.places.is_some();
             shard.set_arcs(thin, digraph.highest_value(), |arc| Member {
                 anchor: values[arc],
                 weight: self.dual_share * (columns[arc].load + 1e-3 * self.typical_dual) / arc_weight(arc),
@@ -339,15 +301,10 @@ impl Steps {
         let shards = for_each(lots, regions, effort, build)?;
         // A shard also holds those variables of its chains that are in none of its rows.
         for (index, shard) in (0..).zip(&shards) {
-            shard.arcs().for_each(|(_, arc)| owners[arc] = index);
+            shard.shareable().for_each(|(_, item)| owners[item] = index);
         }
         Some(Built { shards, owners, costs, asleep_size })
     }
-}
-
-/// Of a row of this length, in a shard. Most of a long cut is in the one before.
-fn size(&length: &u32) -> usize {
-    4 + length.min(10 + length / 8) as usize
 }
 
 /// What is made for all lots takes several times as much as the graph, so each looks for a stop and asks for room.
@@ -369,4 +326,46 @@ fn for_each<Input: Send, T: Send>(
 
 fn add_up(columns: &mut [Column], arcs: &[Arc], parts: &[Column]) {
     arcs.iter().zip(parts).for_each(|(&arc, &part)| columns[arc as usize] += part);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lp::CutLp;
+    use crate::lp::farthest_first::tests::town;
+    use rand::SeedableRng;
+
+    #[test]
+    fn shards_that_share_rows_take_the_steps_that_one_thread_would() {
+        let graph = town(&mut rand_pcg::Pcg64Mcg::seed_from_u64(0));
+        let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(1);
+        let mut start = CutLp::new(Digraph::new(&graph, 0).with_leaves(&graph), true, effort);
+        (0..3).for_each(|_| start.improve(effort));
+        // Copies of each row make it worth sharing.
+        start.rows =
+            start.rows.iter().flat_map(|row| vec![row.clone().with_dual(row.dual / 12.0); 12]).collect();
+        let chains = Chains::new(&start.digraph, true);
+        let own = (&start.digraph, Some(&chains));
+        let point = |values, rows: &[Row]| [values, Vec::from_iter(rows.iter().map(|row| row.dual))];
+        let [alone, shared] = [1, 4].map(|threads| {
+            let CutLp { mut rows, mut values, mut steps, .. } = start.clone();
+            crate::share::pool(threads).unwrap().install(|| {
+                let effort = &mut Effort::new(u64::MAX, &|| false);
+                let dealt = lots(&OnceLock::new(), own, &rows, None, effort).0;
+                assert_eq!(dealt.iter().map(|lot| lot.rows.len()).sum::<usize>() > rows.len(), threads > 1);
+                let mut run = steps.begin(own, (&rows, None), &values, 0.01, 0, effort).unwrap();
+                run.set_length(300);
+                while !run.go_on(1_000_000, effort) {}
+                steps.end(run, own, &mut rows, &mut values);
+                point(values, &rows)
+            })
+        });
+        let distance = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| (a - b).abs()).sum::<f64>();
+        let before = point(start.values.clone(), &start.rows);
+        // Shared rows end one step behind.
+        for (side, closeness) in [1000.0, 50.0].into_iter().enumerate() {
+            let [apart, moved] = [&shared, &before].map(|other| distance(&alone[side], &other[side]));
+            assert!(closeness * apart < moved, "{apart} of {moved}");
+        }
+    }
 }

@@ -20,6 +20,7 @@ mod focus;
 mod gradient;
 mod inequalities;
 mod levels;
+mod lots;
 mod matrix;
 mod mesh;
 mod parity;

@@ -1,6 +1,7 @@
 //! An order of the graph in which any stretch is a compact region. It comes from halving it again and again.
 
-use super::digraph::Digraph;
+use super::chains::Chains;
+use super::digraph::{Arc, Digraph};
 use super::row::{Kind, Row};
 use crate::graph::{Edge, Graph, Vertex};
 use crate::tuning::{PLACE_HALVINGS, PLACE_LEAST_PATCH, PLACE_PATCHES};
@@ -24,6 +25,22 @@ impl Places {
             digraph.links(vertex).iter().for_each(|link| places.of_edge[link.1 as usize / 2] = place);
         }
         places
+    }
+
+    /// Gives all edges of a street one place, since a chain's variables move together.
+    #[must_use]
+    pub fn with_whole_streets(mut self, chains: Option<&Chains>) -> Self {
+        for arcs in chains.into_iter().flat_map(Chains::long_ones) {
+            // An edge that has been ruled out has no place.
+            let place = arcs.iter().map(|&arc| self.of_edge[arc as usize / 2]).fold(0, u16::max);
+            arcs.iter().for_each(|&arc| self.of_edge[arc as usize / 2] = place);
+        }
+        self
+    }
+
+    #[inline]
+    pub fn of_arc(&self, arc: Arc) -> usize {
+        self.of_edge[arc as usize / 2].into()
     }
 
     /// The cuts of one sink share a place, since they have much in common.

@@ -2,6 +2,9 @@
 //!
 //! An arc that several shards hold is moved by each of them. They need only tell each other what their own rows add
 //! to its slope, so the threads meet once in an iteration, and little passes between their caches.
+//!
+//! With a reach, rows are few and wide, and each shard would hold most arcs. So there a shard has the arcs of a region,
+//! and it is the rows that are moved by all who hold them.
 
 use super::differences::Differences;
 use super::digraph::Arc;
@@ -30,6 +33,8 @@ pub(super) struct Shard {
     links: Vec<(u32, u32)>,
     arc_moves: SignedVector,
     row_moves: SignedVector,
+    /// Whether it has rows in common with others, and not arcs.
+    pub shares_rows: bool,
     /// The lines that others hold too, and where on the [`Board`] the first is posted.
     posted: Vec<u32>,
     first_post: usize,
@@ -37,7 +42,7 @@ pub(super) struct Shard {
     read: Vec<(u32, u32)>,
 }
 
-/// The bits of the shared arcs' products. One half is written while the other is read.
+/// The bits of the shared lines' products. One half is written while the other is read.
 pub(super) struct Board([Vec<AtomicU32>; 2]);
 
 impl Shard {
@@ -115,6 +120,7 @@ impl Shard {
             row_moves: by_arc.operand(),
             by_arc,
             by_row,
+            shares_rows: false,
             posted: vec![],
             first_post: 0,
             read: vec![],
@@ -124,6 +130,15 @@ impl Shard {
     /// Each arc, after its line.
     pub fn arcs(&self) -> impl Iterator<Item = (usize, usize)> {
         lines(&self.arcs)
+    }
+
+    /// Each row or arc, whichever it may share, after its line.
+    pub fn shareable(&self) -> impl Iterator<Item = (usize, usize)> {
+        lines(self.shareable_lines())
+    }
+
+    fn shareable_lines(&self) -> &[u32] {
+        if self.shares_rows { &self.rows } else { &self.arcs }
     }
 
     /// Tells each arc's line what it is at the anchor. Values below `thin` get the discount.
@@ -156,12 +171,28 @@ impl Shard {
     }
 
     pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {
-        let keep = (iteration + 1) as f32 / (iteration + 2) as f32;
+        let keep = |iteration: usize| (iteration + 1) as f32 / (iteration + 2) as f32;
         let (old, new) = (&board.0[iteration % 2], &board.0[1 - iteration % 2]);
-        let products = self.arc_moves.values();
+        let products = if self.shares_rows { self.row_moves.values() } else { self.arc_moves.values() };
         for &(line, post) in &self.read {
             products[line as usize] += f32::from_bits(old[post as usize].load(Relaxed));
         }
+        // Shared rows have had to wait for the others' arcs.
+        if self.shares_rows && iteration > 0 {
+            self.move_rows(keep(iteration - 1), is_last);
+        }
+        self.move_arcs(keep(iteration), is_last);
+        if !self.shares_rows {
+            self.move_rows(keep(iteration), is_last);
+        }
+        let products = if self.shares_rows { self.row_moves.values() } else { self.arc_moves.values() };
+        for (post, &line) in new[self.first_post..].iter().zip(&self.posted) {
+            post.store(products[line as usize].to_bits(), Relaxed);
+        }
+    }
+
+    /// Turns the arcs' products into the rows'.
+    fn move_arcs(&mut self, keep: f32, is_last: bool) {
         pulp::Arch::new().dispatch(once(
             #[inline(always)]
             || {
@@ -169,52 +200,61 @@ impl Shard {
                 self.primal.advance::<true>(free, keep, is_last);
                 self.falling.advance(along_chains, keep);
                 self.arc_moves.negate();
+            },
+        ));
+        let rows = self.row_moves.values();
+        self.by_row.multiply(&self.arc_moves, rows);
+        self.links.iter().for_each(|&(line, base)| rows[line as usize] += rows[base as usize]);
+    }
+
+    /// Turns the rows' products into the arcs'.
+    fn move_rows(&mut self, keep: f32, is_last: bool) {
+        pulp::Arch::new().dispatch(once(
+            #[inline(always)]
+            || {
                 let rows = self.row_moves.values();
-                self.by_row.multiply(&self.arc_moves, rows);
-                self.links.iter().for_each(|&(line, base)| rows[line as usize] += rows[base as usize]);
                 self.dual.advance::<false>(rows, keep, is_last);
                 self.links.iter().rev().for_each(|&(line, base)| rows[base as usize] += rows[line as usize]);
                 self.row_moves.negate();
             },
         ));
-        let products = self.arc_moves.values();
-        self.by_arc.multiply(&self.row_moves, products);
-        for (post, &line) in new[self.first_post..].iter().zip(&self.posted) {
-            post.store(products[line as usize].to_bits(), Relaxed);
-        }
+        self.by_arc.multiply(&self.row_moves, self.arc_moves.values());
     }
 }
 
 impl Board {
-    /// Introduces the shards that hold the same arc to each other, if there is room for every such pair.
-    pub fn new(shards: &mut [Shard], arc_count: usize, effort: &mut Effort) -> Option<Self> {
+    /// Introduces the shards that hold the same arc or row to each other, if there is room for every such pair.
+    pub fn new(shards: &mut [Shard], count: usize, effort: &mut Effort) -> Option<Self> {
         if shards.len() < 2 {
             return Some(Self(Default::default()));
         }
-        let (mut holders, mut pairs) = (vec![0u16; arc_count], 0);
-        for (_, arc) in shards.iter().flat_map(Shard::arcs) {
-            pairs += 2 * usize::from(holders[arc]);
-            holders[arc] += 1;
+        let (mut holders, mut pairs) = (vec![0u16; count], 0);
+        for (_, item) in shards.iter().flat_map(Shard::shareable) {
+            pairs += 2 * usize::from(holders[item]);
+            holders[item] += 1;
         }
         search::with_room(pairs * size_of::<(u32, u32)>(), || Self::between(shards, &holders, effort))
     }
 
     fn between(shards: &mut [Shard], holders: &[u16], effort: &mut Effort) -> Self {
         effort.share(&mut *shards, |shard, _| {
-            shard.posted =
-                shard.arcs().filter(|&(_, arc)| holders[arc] > 1).map(|(line, _)| line as u32).collect();
+            shard.posted = shard
+                .shareable()
+                .filter(|&(_, item)| holders[item] > 1)
+                .map(|(line, _)| line as u32)
+                .collect();
         });
-        // For each post, the last before it about the same arc.
+        // For each post, the last before it about the same arc or row.
         let (mut posts, mut latest) = (Vec::new(), vec![NOWHERE; holders.len()]);
         for shard in &mut *shards {
             shard.first_post = posts.len();
-            for arc in shard.posted.iter().map(|&line| shard.arcs[line as usize]) {
-                posts.push(std::mem::replace(&mut latest[arc as usize], posts.len() as u32));
+            for item in shard.posted.iter().map(|&line| shard.shareable_lines()[line as usize]) {
+                posts.push(std::mem::replace(&mut latest[item as usize], posts.len() as u32));
             }
         }
         effort.share(shards, |shard, _| {
             for (own, &line) in (shard.first_post as u32..).zip(&shard.posted) {
-                let mut post = latest[shard.arcs[line as usize] as usize];
+                let mut post = latest[shard.shareable_lines()[line as usize] as usize];
                 while let Some(&before) = posts.get(post as usize) {
                     shard.read.extend((post != own).then_some((line, post)));
                     post = before;
