@@ -50,10 +50,14 @@ pub(crate) const SUPPORT_SHARE: f64 = 0.3;
 pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
 /// The least difference from the tree that puts a street in a window, before the cuts are in and after.
 pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
+/// Each thread multiplies it by one of these. A lone one takes the second after a pass that has gained nothing.
+pub(crate) const PATCH_TOLERANCE_FACTORS: [f64; 3] = [3.0, 1.0, 0.5];
 /// All streets that differ by this much are one more window, wherever they lie.
 pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 /// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
 pub(crate) const PATCH_MOST_STREETS: usize = 600;
+/// At most so many of its sites are tested for being implied, since each few hundred take a pass over it.
+pub(crate) const IMPLIED_MOST_SITES: usize = 30_000;
 /// For each edge of its graph. That pays for a root and a few dives.
 pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
 /// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.

@@ -4,6 +4,7 @@ mod dispute;
 mod dive;
 mod errand;
 mod heuristic;
+mod implied;
 mod patches;
 mod patchwork;
 mod paths;

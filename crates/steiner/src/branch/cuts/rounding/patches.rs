@@ -3,6 +3,7 @@
 //! As one graph, their doubts would multiply. See `journal/patches.md`.
 
 use super::heuristic::{Heuristic, Input};
+use super::implied::without_implied_sites;
 use super::patchwork::Patchwork;
 use crate::branch::cuts::incumbent::Incumbent;
 use crate::effort::Effort;
@@ -12,8 +13,8 @@ use crate::lp::{CutLp, Extent, Window};
 use crate::nested::NewSolver;
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
-    REACH_REGION_SIZE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCE_FACTORS, PATCH_TOLERANCES,
+    PATCH_WORK_PER_EDGE, REACH_REGION_SIZE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -71,9 +72,15 @@ impl Heuristic for Patches {
                 self.passes,
             )
         };
-        let (first, near) =
-            (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
-        let best = self.patch(input, best, near, effort);
+        // A city is one window, whose dives are a matter of luck. So spare threads try wider ones.
+        let tries = if Self::fill_all_threads(relaxation) { 1 } else { effort.threads() };
+        let (first, tolerance) = (best.cost, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]);
+        let mut factors = PATCH_TOLERANCE_FACTORS;
+        factors.rotate_left(self.misses as usize % 2);
+        let patched = effort.share(factors.into_iter().take(tries), |factor, effort| {
+            self.patch(input, best.clone(), windows(&best, factor * tolerance), effort)
+        });
+        let best = patched.into_iter().min_by_key(|tree| tree.cost).unwrap_or(best);
         // The tree may cross a river at one end of the town, and the LP at the other.
         let (second, far) = (best.cost, windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join));
         let best = self.patch(input, best, Vec::from_iter(far), effort);
@@ -112,10 +119,9 @@ impl Patches {
             let take_part = |stop: &AtomicBool| {
                 for index in std::iter::from_fn(|| lock(&queue).next()).take_while(|_| !stop.load(Relaxed)) {
                     let Some(cutting) = patchwork.cut_out(index) else { continue };
-                    let (mut solver, size) = (
-                        solver(&cutting.graph, Cost::MAX, settings, self.passes),
-                        cutting.graph.edges().len() as u64,
-                    );
+                    let graph = without_implied_sites(&cutting.graph, 0);
+                    let (mut solver, size) =
+                        (solver(&graph, Cost::MAX, settings, self.passes), graph.edges().len() as u64);
                     solver.start_from(&cutting.in_tree);
                     solver.run_in_pool(PATCH_WORK_PER_EDGE * size, stop);
                     work += solver.work() + 5 * WORK_PER_VISIT * size;
