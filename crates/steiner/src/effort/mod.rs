@@ -1,10 +1,12 @@
 //! Budgets counted in work, not in time, so that the solver's choices do not depend on the machine's load.
 
+mod agenda;
 mod helpers;
 mod lockstep;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use agenda::Share;
 pub(crate) use lockstep::lockstep;
 
 use crate::tuning::WORK_PER_POLL;

@@ -90,12 +90,21 @@ fn play(seed: u64, (graph, best): &(Graph, Tree)) -> [u64; 2] {
         endgame.aim_at(graph, tree);
         while !endgame.is_over(tree.cost - 1) {
             endgame.pass(tree.cost - 1, effort);
+            let (standing, notes) = (endgame.standing(), notes.copy());
+            relaxation.note_standing(graph, &standing, best.cost, &notes, effort);
+            let shown = relaxation.dual_of(graph, &standing, best.cost).bound();
+            assert!(
+                (shown..=best.cost).contains(&bound_of_notes(graph, &notes, best.cost + 1)),
+                "seed {seed}"
+            );
         }
     }
-    let bound = endgame.evaluate(graph, &mut relaxation, best.cost, &notes, effort).unwrap().bound();
+    let bound =
+        relaxation.evaluate_standing(graph, &endgame.standing(), best.cost, &notes, effort).unwrap().bound();
     assert!(best.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
     let checked = bound_of_notes(graph, &notes, best.cost + 1);
     assert!((bound..=best.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
+    eprintln!("{seed} {} {} rows {}", best.cost - plain, best.cost - bound, relaxation.rows.len()); //SCRATCH
     [plain, bound].map(|bound| best.cost - bound)
 }
 

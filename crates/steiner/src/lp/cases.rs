@@ -61,6 +61,18 @@ impl<Leaf> Case<Leaf> {
     }
 }
 
+/// An endgame's dual: rows for the whole map, and the searches of some places.
+pub struct Standing {
+    pub(super) rows: Vec<Row>,
+    pub(super) places: Vec<std::sync::Arc<Cases>>,
+}
+
+impl Standing {
+    pub(super) fn places(&self) -> Vec<&Cases> {
+        self.places.iter().map(|place| &**place).collect()
+    }
+}
+
 /// One place's search, in the numbers of the whole.
 pub(super) struct Cases {
     pub arcs: Vec<Arc>,

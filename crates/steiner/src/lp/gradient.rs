@@ -32,6 +32,8 @@ use std::sync::OnceLock;
 pub struct Steps {
     pub typical_dual: f64,
     pub dual_share: f64,
+    /// That of an arc that is not in use, against one that is.
+    pub idle_weight: f64,
     places: std::sync::Arc<OnceLock<Places>>,
     /// In a place, what the rows outside add up to on each arc.
     frozen: std::sync::Arc<[Column]>,
@@ -89,7 +91,8 @@ impl Steps {
         let middle = duals.len() / 2;
         let typical_dual =
             if duals.is_empty() { 1.0 } else { *duals.select_nth_unstable_by(middle, f64::total_cmp).1 };
-        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default(), frozen: [].into() }
+        let (dual_share, idle_weight) = (FIRST_DUAL_SHARE, IDLE_ARC_WEIGHT);
+        Self { typical_dual, dual_share, idle_weight, places: Default::default(), frozen: [].into() }
     }
 
     /// For an LP from whose arcs so much is `paid` to rows that do not move.
@@ -302,7 +305,7 @@ impl Steps {
         };
         // An arc that costs nothing stays at 1.
         let plays = |arc: usize| alive[arc] && cost(arc) > 0.0 && !hopeless(arc);
-        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
+        let arc_weight = |arc: usize| (values[arc] + self.idle_weight) / (1.0 + self.idle_weight);
         let build = |lot: &Lot, (index, region, arcs): (u16, Region, Vec<Arc>)| {
             let is_stray = |&arc: &usize| columns[arc].load == 0.0 && values[arc] > 0.0 && plays(arc);
             let strays = (0..if index == 0 && asleep.is_empty() { values.len() } else { 0 }).filter(is_stray);
@@ -319,7 +322,7 @@ impl Steps {
                 discount: ARC_DISCOUNT * size(arc),
             });
             let term = |(&arc, plays): (&Arc, bool)| {
-                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + IDLE_ARC_WEIGHT))
+                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + self.idle_weight))
             };
             let terms = Vec::from_iter(arcs.iter().zip(plays).map(term));
             let add = |(sum, load): (f64, f64), &arc: &u32| {
@@ -329,8 +332,8 @@ impl Steps {
                 let row = &region.rows[*place as usize];
                 let (plus, minus) = region.sides(row);
                 let (plus, minus) = (plus.iter().fold((0.0, 0.0), add), minus.iter().fold((0.0, 0.0), add));
-                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
-                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(IDLE_ARC_WEIGHT);
+                let load = (plus.1 + minus.1) / (1.0 + self.idle_weight);
+                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(self.idle_weight);
                 shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least), step, row.dual);
                 *place = lot.rows[*place as usize];
             }

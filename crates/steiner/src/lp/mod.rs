@@ -42,6 +42,7 @@ mod witness;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;
+pub use cases::Standing;
 pub(crate) use cut_lp::Stretch;
 pub use cut_lp::{CutLp, Endgame, Rivals, threads_for};
 pub use saved::Saved;

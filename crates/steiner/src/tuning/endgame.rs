@@ -20,6 +20,9 @@ pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
 pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
 /// One that has stalled is tried again once the LP's own gap has fallen to this share.
 pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
+/// Its exact bound is shown each time that the gap has fallen to this share, while that is more than the second of the cost.
+pub(crate) const ENDGAME_SHOWN_LEAVES: f64 = 0.7;
+pub(crate) const ENDGAME_SHOWN_GAP: f64 = 1e-6;
 /// Of its flows over the whole map. They go to the sinks near each rival, and to twice so many that it may cut off.
 pub(crate) const ENDGAME_FLOW_CREEP: f64 = 3e-5;
 pub(crate) const ENDGAME_FAR_SINKS: usize = 40;
@@ -45,6 +48,10 @@ pub(crate) const POLISH_ITERATIONS: usize = 120;
 pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
+/// A larger one is cut into cells of at most so many rows.
+pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 60 } else { 12_000 };
+/// There an arc ties its row to its street by how far it is from the best tree, and this much more.
+pub(crate) const CELL_LEAST_TIE: f64 = 0.003;
 /// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
 pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
 /// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.
@@ -56,34 +63,56 @@ pub(crate) const PLACE_LEAST_DUAL_SHARE: f64 = 1e-7;
 pub(crate) const PLACE_DUAL_SHARE_RANGE: f64 = 100.0;
 /// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
 pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
-pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
+/// Among long chains the second is shared among the rows. A smaller creep finds hundreds of needless cuts in each round.
+pub(crate) const PLACE_SCALED_CREEP: [f64; 2] = [1e-3, 0.3];
+/// However large the gap is.
+pub(crate) const PLACE_MOST_DUAL_SHARE: f64 = 0.15;
+/// A split brings idle arcs into use. With the whole LP's weight for those, the bound lags three times as far.
+pub(crate) const PLACE_IDLE_ARC_WEIGHT: f64 = 0.1;
+pub(crate) const PLACE_ITERATIONS: usize = 800;
+/// So many of the largest share the threads leaf by leaf. Each other one is in memory only while a thread is at it.
+pub(crate) const PLACES_AT_ONCE: usize = if cfg!(test) { 2 } else { 12 };
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
-/// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
+/// Nor is it split right after the tree has gained this share of the gap that is left.
+pub(crate) const CASES_RESTLESS_GAIN: f64 = 0.5;
+/// The work of a visit's splits on two threads, for each edge of the whole graph and at least.
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
-pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
+pub(crate) const CASES_LEAST_WORK: u64 = 1_000_000_000;
 /// The checker takes no deeper cases, and each leaf holds an LP.
 pub(crate) const CASES_MOST_DEPTH: u32 = 16;
-pub(crate) const CASES_MOST_LEAVES: usize = 64;
+pub(crate) const CASES_MOST_LEAVES: usize = 128;
 /// A search with so many is given up if its core then grows threefold in vain.
 pub(crate) const CASES_MANY_LEAVES: usize = 12;
 /// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
-pub(crate) const CASES_LEAST_GAIN: f64 = 0.1;
+pub(crate) const CASES_LEAST_GAIN: f64 = 0.05;
 /// A term of the gap counts this much less towards a split, with each junction between them.
 pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 /// A search takes in other doubt that reaches its core, if that has at most this share of its edges.
 pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 /// After so many visits that gain little, a search is merged with one that stands in its way.
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
-/// With more threads than their sides, each LP gets several.
-pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
-/// A visit ends after so many that are not kept.
-pub(crate) const CASES_MOST_FAILURES: u32 = 3;
+/// Beside a leaf that no split helps, only those with this share of its gap are split.
+pub(crate) const CASES_STUCK_SHARE: f64 = 0.5;
+/// A leaf tries so many vertices, and the second if none has gained.
+pub(crate) const TRIAL_COUNTS: [usize; 2] = [4, 6];
+/// It stops sooner once the best merit, times their number, is this.
+pub(crate) const TRIAL_GOOD_MERIT: f64 = 0.4;
+/// A trial is one short run, whose duals move so many times as fast as usual.
+pub(crate) const TRIAL_ITERATIONS: usize = 400;
+pub(crate) const TRIAL_DUAL_FACTOR: f64 = 2.0;
+/// In a large place with a reach it moves only so many of the nearest rows. An edge that is not in doubt counts as so many times longer.
+pub(crate) const TRIAL_ROWS: usize = if cfg!(test) { 30 } else { 5000 };
+pub(crate) const TRIAL_SETTLED_LENGTH: u64 = 4;
+/// It is not repeated in a leaf where its vertex has the same value, to within this.
+pub(crate) const TRIAL_SAME_INFLOW: f64 = 0.04;
 /// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.
-pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [2, 3, 4];
-pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
+pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [1, 1, 2];
+pub(crate) const CASES_MOST_ROUNDS: u32 = 6;
 /// Between those, they stop after one that leaves this share of the LP's own gap.
-pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+pub(crate) const CASES_ROUND_LEAVES: f64 = 0.7;
+/// They also stop at this share of the gap that is worth a split. A later pass may yet upset the leaf.
+pub(crate) const CASES_NEGLIGIBLE: f64 = 0.003;
 /// They begin again if a new row of the whole is violated by this.
 pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
 /// A search's core grows where a leaf differs from the best tree by this.

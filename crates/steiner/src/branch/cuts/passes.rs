@@ -4,9 +4,10 @@ use super::incumbent::Incumbent;
 use super::rounding::Rounding;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::lp::{CutLp, Endgame, Rivals};
-use crate::tuning::{ENDGAME_AWAITED_GAIN, ENDGAME_TREE_FACTOR};
+use crate::lp::{CutLp, Endgame, Rivals, Standing};
+use crate::tuning::{ENDGAME_AWAITED_GAIN, ENDGAME_SHOWN_GAP, ENDGAME_SHOWN_LEAVES, ENDGAME_TREE_FACTOR};
 use search::Cost;
+use std::sync::Arc;
 
 pub(super) struct Passes {
     pub endgame: Endgame,
@@ -14,11 +15,35 @@ pub(super) struct Passes {
     awaits_trees: bool,
     /// Otherwise the last pass's rivals are searched beside the next, with the work that it has earned.
     pending: Option<(Rivals, u64)>,
+    /// The best bound that it has shown, and the dual behind that.
+    pub shown: Option<(Cost, Arc<Standing>)>,
 }
 
 impl Passes {
     pub fn new(relaxation: &CutLp) -> Self {
-        Self { endgame: Endgame::new(relaxation), awaits_trees: true, pending: None }
+        Self { endgame: Endgame::new(relaxation), awaits_trees: true, pending: None, shown: None }
+    }
+
+    /// Raises the bound once much of the gap has gone, which was the `first_gap` when it began.
+    pub fn show(
+        &mut self,
+        graph: &Graph,
+        (original, first_gap): (&CutLp, f64),
+        divisor: Cost,
+        held: &mut dyn Incumbent,
+    ) {
+        let known = self.shown.as_ref().map(|shown| shown.0);
+        let gap = known.map_or(first_gap, |known| held.cutoff().saturating_sub(known) as f64);
+        if self.endgame.gap() < ENDGAME_SHOWN_LEAVES * gap
+            && original.share_of(gap, held.cutoff()) > ENDGAME_SHOWN_GAP
+        {
+            let standing = self.endgame.standing();
+            let bound = original.dual_of(graph, &standing, held.cutoff()).bound();
+            if Some(bound) > known {
+                held.raise_bound(bound.next_multiple_of(divisor).min(held.cutoff().saturating_sub(divisor)));
+                self.shown = Some((bound, standing.into()));
+            }
+        }
     }
 
     pub fn next(
@@ -29,7 +54,8 @@ impl Passes {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
-        let (Self { endgame, awaits_trees, pending }, before, cutoff) = (self, effort.spent(), held.cutoff());
+        let (Self { endgame, awaits_trees, pending, .. }, before, cutoff) =
+            (self, effort.spent(), held.cutoff());
         endgame.aim_at(graph, &held.tree());
         let gap = endgame.gap();
         let mut pass = |effort: &mut Effort| endgame.pass(dearest, effort);

@@ -16,7 +16,7 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
-use crate::lp::{CutLp, Saved};
+use crate::lp::{CutLp, Saved, Standing};
 use crate::part::{Part, Size};
 use crate::tuning::{
     ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_NARROW_GAP, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
@@ -137,6 +137,11 @@ impl BranchAndCut {
     /// The LP of the node of the last jump.
     pub fn top(&self) -> Option<&CutLp> {
         self.path.first().map(|top| &top.relaxation)
+    }
+
+    /// The dual behind its bound, while that is an endgame's.
+    pub fn standing(&self) -> Option<std::sync::Arc<Standing>> {
+        Some(self.path.first()?.endgame.as_ref()?.shown.as_ref()?.1.clone())
     }
 
     /// `None` if the effort runs out. The next call then goes on from there.
@@ -337,10 +342,14 @@ impl BranchAndCut {
         passes.next(graph, dearest(held), &mut self.rounding, held, effort);
         let dearest = dearest(held);
         if effort.interrupted() || !passes.endgame.is_over(dearest) {
+            if !effort.interrupted() {
+                passes.show(graph, (&node.relaxation, node.gap_at_endgame), self.divisor, held);
+            }
             node.endgame = Some(passes);
             return false;
         }
-        let Some(dual) = passes.endgame.evaluate(graph, &mut node.relaxation, dearest, &self.notes, effort)
+        let standing = passes.endgame.standing();
+        let Some(dual) = node.relaxation.evaluate_standing(graph, &standing, dearest, &self.notes, effort)
         else {
             return true;
         };

@@ -4,7 +4,7 @@ use super::CutLp;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::Graph;
-use crate::lp::cases::{Case, Cases};
+use crate::lp::cases::{Case, Cases, Standing};
 use crate::lp::digraph::Arc;
 use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
@@ -66,30 +66,57 @@ impl CutLp {
         witness
     }
 
-    /// As [`CutLp::evaluate`], but with other `rows`, and with the searches of some `places`.
-    pub(super) fn evaluate_with_cases(
+    /// The exact bound of an endgame that was copied from this LP, which has not changed since.
+    pub fn dual_of(&self, graph: &Graph, standing: &Standing, dearest: Cost) -> ExactDual {
+        let own = (&self.digraph, self.chains.as_deref());
+        ExactDual::with_cases(graph, own, &standing.rows, &standing.places(), dearest)
+    }
+
+    /// As [`CutLp::note_dual`], for such an endgame.
+    pub fn note_standing(
+        &self,
+        graph: &Graph,
+        standing: &Standing,
+        dearest: Cost,
+        notes: &Notes,
+        effort: &mut Effort,
+    ) {
+        let (dual, told) = (self.dual_of(graph, standing, dearest), &mut self.inequalities.clone());
+        notes.dual(|| self.witness_of_standing(graph, standing, &dual, told, effort));
+    }
+
+    fn witness_of_standing(
+        &self,
+        graph: &Graph,
+        standing: &Standing,
+        dual: &ExactDual,
+        told: &mut Inequalities,
+        effort: &mut Effort,
+    ) -> Dual {
+        let mut witness = self.witness_of(graph, &standing.rows, (dual.shift, &dual.charges), told, effort);
+        witness.inequalities.extend(self.witnesses_of_cases(graph, &standing.places(), dual, told, effort));
+        witness
+    }
+
+    /// As [`CutLp::evaluate`], for such an endgame.
+    pub fn evaluate_standing(
         &mut self,
         graph: &Graph,
-        (rows, places): (&[Row], &[&Cases]),
+        standing: &Standing,
         dearest: Cost,
         notes: &Notes,
         effort: &mut Effort,
     ) -> Option<ExactDual> {
-        let dual =
-            ExactDual::with_cases(graph, (&self.digraph, self.chains.as_deref()), rows, places, dearest);
+        let dual = self.dual_of(graph, standing, dearest);
         tracing::trace!(
             edges = graph.edges().len(),
-            places = places.len(),
+            places = standing.places.len(),
             left = dearest as f64 - dual.estimate(),
             "cases"
         );
         let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
         let mut told = std::mem::take(&mut self.inequalities);
-        notes.dual(|| {
-            let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), &mut told, effort);
-            witness.inequalities.extend(self.witnesses_of_cases(graph, places, &dual, &told, effort));
-            witness
-        });
+        notes.dual(|| self.witness_of_standing(graph, standing, &dual, &mut told, effort));
         self.inequalities = told;
         if notes.are_wanted() && effort.interrupted() {
             return Some(ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest));

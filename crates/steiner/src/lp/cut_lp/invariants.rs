@@ -6,7 +6,7 @@ use crate::lp::row::{Kind, Row};
 impl CutLp {
     /// It passes over all rows, so it does nothing without debug assertions.
     pub(super) fn assert_invariants(&self) {
-        if !cfg!(debug_assertions) || self.is_place {
+        if !cfg!(debug_assertions) {
             return;
         }
         let digraph = &self.digraph;

@@ -64,8 +64,6 @@ pub struct CutLp {
     abroad: Option<std::sync::Arc<state::Abroad>>,
     /// For each arc, whether the best tree has it. Empty if none has been shown.
     aim: std::sync::Arc<[bool]>,
-    /// Whether it is one place of another LP.
-    is_place: bool,
     inequalities: Inequalities,
     feeds: bool,
     /// The gap when it last looked for arcs to rule out.

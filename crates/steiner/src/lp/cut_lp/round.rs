@@ -72,7 +72,6 @@ impl CutLp {
     /// Says whether the run that has just ended is followed by a focused one.
     fn renew_spell(&mut self) -> bool {
         let is_due = self.creep < FOCUS_CREEP
-            && !self.is_place
             && (self.rows.len() >= FOCUS_FEWEST_ROWS || self.has_focused())
             && !self.digraph.allows_overlaps;
         let Some(spell) = self.spell.as_mut().filter(|spell| is_due && spell.runs < FOCUS_RUNS) else {

@@ -113,7 +113,6 @@ impl CutLp {
             spell: None,
             abroad: None,
             aim: [].into(),
-            is_place: false,
             inequalities: Inequalities::default(),
             feeds,
             last_gap: f64::INFINITY,

@@ -1,102 +1,87 @@
-//! Branch and cut within one place, always at the leaves with the largest gaps.
-//!
-//! Each side of a split gets one thread, since a small LP gains little from more. Where there are more threads than
-//! leaves, a leaf tries several vertices, and keeps the best.
+//! Branch and cut within places. Each thread takes the leaf with the largest gap, whichever place it is in.
 
 use super::tips::{Goal, State, Tip};
-use crate::effort::Effort;
-use crate::graph::Vertex;
+use super::trials::Record;
+use crate::effort::{Effort, Share};
 use crate::lp::cases::Case;
-use crate::tuning::{
-    CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED,
-};
+use crate::share::lock;
+use crate::tuning::{CASES_MOST_DEPTH, CASES_MOST_LEAVES, CASES_STUCK_SHARE, PLACE_WELL_SERVED};
+use std::sync::Mutex;
 
-pub(super) fn deepen(tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) {
-    if let Case::Leaf(tip) = tips {
-        let before = tip.gap;
-        tip.tighten(goal, effort);
-        if tip.gap < PLACE_WELL_SERVED * before {
-            return;
-        }
-    }
-    let (mut spent, mut failures) = (0, 0);
-    while !effort.interrupted() {
-        let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(tips.leaves().len()), vec![]);
-        gather(tips, goal, &mut open);
-        open.sort_by(|a, b| tip(b).urgency().total_cmp(&tip(a).urgency()));
-        let is_loose = |leaf: &Case<Tip>| matches!(tip(leaf).state, State::Loose(_));
-        let Some(worst) = open.first() else { return };
-        if is_loose(worst) {
-            let loose = open.into_iter().filter(|leaf| is_loose(leaf)).take(effort.threads());
-            effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, effort));
-            continue;
-        } else if spent >= goal.budget
-            || failures >= CASES_MOST_FAILURES
-            || tip(worst).depth >= CASES_MOST_DEPTH
-        {
-            return;
-        }
-        let (least, tries) =
-            (tip(worst).urgency() / 3.0, (effort.threads() / 2).clamp(1, CASES_MOST_TRIES_AT_ONCE));
-        let is_due =
-            |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
-        open.retain(|leaf| !is_loose(leaf) && is_due(tip(leaf)));
-        open.truncate(tries.min(room));
-        let before = effort.spent();
-        let Some(has_split) = split(open, tries, goal, effort) else { return };
-        (spent, failures) =
-            (spent + (effort.spent() - before) / tries as u64, failures + u32::from(!has_split));
-    }
+/// What the leaves of one place share during a visit.
+struct Visit {
+    goal: Goal,
+    record: Record,
+    progress: Mutex<Progress>,
 }
 
-/// Shares so many `tries` among the leaves, and says whether the first has been split. `None` if it has none to make.
-fn split(mut leaves: Vec<&mut Case<Tip>>, tries: usize, goal: Goal, effort: &mut Effort) -> Option<bool> {
-    let count = leaves.len();
-    let candidates = effort.share(leaves.iter().enumerate(), |(index, leaf), _| {
-        let vertices = tip(leaf).relaxation.most_at_stake(&tip(leaf).tried, (tries - index).div_ceil(count));
-        Vec::from_iter(vertices.into_iter().map(|vertex| (index, vertex)))
+#[derive(Clone, Copy)]
+struct Progress {
+    leaves: usize,
+    spent: u64,
+    /// The largest gap of a leaf that no split helps. It needs a better tree, or more of the map.
+    stuck_at: f64,
+}
+
+type Task<'a> = (&'a Visit, &'a mut Case<Tip>);
+
+pub(super) fn deepen<'a>(places: impl Iterator<Item = (&'a mut Case<Tip>, Goal)>, effort: &mut Effort) {
+    let begin = |(tips, goal): (&'a mut Case<Tip>, Goal)| {
+        let progress = Progress { leaves: tips.leaves().len(), spent: 0, stuck_at: 0.0 }.into();
+        (Visit { goal, record: Record::default(), progress }, tips)
+    };
+    let ((visits, searches), mut tasks): ((Vec<_>, Vec<_>), _) = (places.map(begin).unzip(), vec![]);
+    visits.iter().zip(searches).for_each(|(visit, tips)| visit.gather(tips, &mut tasks));
+    effort.work_off(tasks, |(visit, leaf), share, effort| {
+        let mut next = vec![];
+        if !effort.interrupted() && visit.advance(leaf, share, effort) {
+            visit.gather(leaf, &mut next);
+        }
+        next
     });
-    candidates.first()?.first()?;
-    let candidates = candidates.concat();
-    let sides = candidates.iter().flat_map(|&candidate| [(candidate, false), (candidate, true)]);
-    let sides = effort
-        .share(sides, |((index, vertex), with), effort| tip(leaves[index]).side(vertex, with, goal, effort));
-    let (mut sides, mut best) =
-        (sides.into_iter(), Vec::from_iter((0..count).map(|_| None::<(f64, Vertex, _)>)));
-    for (index, vertex) in candidates {
-        let (sides, tip) = ([sides.next()?, sides.next()?], tip_mut(leaves[index]));
-        match tip.merit(&sides, goal) {
-            Some(merit) if best[index].as_ref().is_none_or(|best| best.0 < merit) => {
-                best[index] = Some((merit, vertex, sides))
-            }
-            Some(_) => {}
-            None => tip.give_up(vertex, &sides),
+}
+
+impl Visit {
+    /// The leaves that are still open.
+    fn gather<'a>(&'a self, case: &'a mut Case<Tip>, open: &mut Vec<(f64, Task<'a>)>) {
+        match case {
+            Case::Leaf(tip) if tip.gap <= self.goal.little => {}
+            Case::Leaf(tip) => open.push((tip.urgency(), (self, case))),
+            Case::Split(_, sides) => sides.iter_mut().for_each(|side| self.gather(side, open)),
         }
     }
-    let has_split = best[0].is_some();
-    for (leaf, (_, vertex, sides)) in
-        leaves.into_iter().zip(best).filter_map(|(leaf, best)| Some((leaf, best?)))
-    {
+
+    /// Gives a leaf its rounds, or splits it. Says whether there may be more to do.
+    fn advance(&self, leaf: &mut Case<Tip>, share: Share, effort: &mut Effort) -> bool {
+        let Case::Leaf(tip) = leaf else { unreachable!("only leaves are gathered") };
+        if let State::Loose(_) = tip.state {
+            let before = tip.gap;
+            tip.tighten(self.goal, share, effort);
+            let spent = &mut lock(&self.progress).spent;
+            *spent += if *spent > 0 { effort.spent() } else { 0 };
+            return tip.depth > 0 || tip.gap >= PLACE_WELL_SERVED * before;
+        } else if !self.may_split(tip) {
+            return false;
+        }
+        let split = tip.best_split(self.goal, &self.record, share, effort);
+        let mut progress = lock(&self.progress);
+        progress.spent += effort.spent();
+        let Some((vertex, sides)) = split else {
+            (progress.stuck_at, tip.is_stuck) = (progress.stuck_at.max(tip.guess), true);
+            return false;
+        };
+        progress.leaves += 1;
         *leaf = Case::Split(vertex, sides.map(Case::Leaf).into());
+        true
     }
-    Some(has_split)
-}
 
-/// The leaves that are still open.
-fn gather<'a>(case: &'a mut Case<Tip>, goal: Goal, open: &mut Vec<&'a mut Case<Tip>>) {
-    match case {
-        Case::Leaf(tip) if tip.gap <= goal.little => {}
-        Case::Leaf(_) => open.push(case),
-        Case::Split(_, sides) => sides.iter_mut().for_each(|side| gather(side, goal, open)),
+    fn may_split(&self, tip: &Tip) -> bool {
+        let Progress { leaves, spent, stuck_at } = *lock(&self.progress);
+        tip.gap > self.goal.much
+            && !tip.only_lags()
+            && tip.guess > CASES_STUCK_SHARE * stuck_at
+            && tip.depth < CASES_MOST_DEPTH
+            && leaves < CASES_MOST_LEAVES
+            && spent < self.goal.budget
     }
-}
-
-fn tip(leaf: &Case<Tip>) -> &Tip {
-    let Case::Leaf(tip) = leaf else { unreachable!("only leaves are gathered") };
-    tip
-}
-
-fn tip_mut(leaf: &mut Case<Tip>) -> &mut Tip {
-    let Case::Leaf(tip) = leaf else { unreachable!("only leaves are gathered") };
-    tip
 }

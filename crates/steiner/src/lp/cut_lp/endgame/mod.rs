@@ -3,33 +3,36 @@
 //! It has a copy of the LP. What a place's search proves is taken off the costs of that copy, so the rest goes on
 //! beside it, and no doubt multiplies another. See `journal/endgame.md`.
 
+mod cells;
 mod deepen;
 mod districts;
 mod plan;
 mod polish;
+mod rounds;
 mod small;
 mod stakes;
 mod survey;
 mod tips;
+mod trials;
 mod visit;
 mod whole;
 
 use super::CutLp;
 use crate::effort::Effort;
-use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::heuristic::Tree;
-use crate::lp::exact_dual::ExactDual;
+use crate::lp::cases::Standing;
 use crate::tuning::{
-    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
-    ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
+    CASES_LEAST_WORK, CASES_RESTLESS_GAIN, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES,
+    ENDGAME_MOST_IDLE_PASSES, ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL,
+    ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, PLACES_AT_ONCE, POLISH_MOST_RUNS, REACH_REGION_SIZE,
 };
-use plan::{Place, Plan};
+use plan::Plan;
 use search::Cost;
 use small::Small;
 use survey::Survey;
 use tips::Goal;
+use visit::visit;
 pub use whole::Rivals;
 use whole::Whole;
 
@@ -38,6 +41,8 @@ pub struct Endgame {
     /// The cost of the tree that it aims at, and the gap to that after each pass.
     cost: Cost,
     gaps: Vec<f64>,
+    /// What the tree has gained since the last pass.
+    gain: Cost,
 }
 
 impl CutLp {
@@ -66,11 +71,12 @@ impl CutLp {
 
 impl Endgame {
     pub fn new(relaxation: &CutLp) -> Self {
-        Self { whole: Whole::new(relaxation), cost: Cost::MAX, gaps: vec![] }
+        Self { whole: Whole::new(relaxation), cost: Cost::MAX, gaps: vec![], gain: 0 }
     }
 
     /// Shows it the best tree, before the first pass and whenever that may have changed.
     pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
+        self.gain += if self.gaps.is_empty() { 0 } else { self.cost.saturating_sub(tree.cost) };
         if std::mem::replace(&mut self.cost, tree.cost) != tree.cost || self.gaps.is_empty() {
             self.whole.aim_at(graph, tree);
             self.gaps = vec![self.whole.gap()];
@@ -83,27 +89,26 @@ impl Endgame {
         let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
         let (whole, count) = (&self.whole, cores.len().max(1) as f64);
         let ledger = whole.relaxation.ledger();
-        let plan = Plan::new(whole, &ledger, cores);
+        let is_calm = (std::mem::take(&mut self.gain) as f64) < CASES_RESTLESS_GAIN * gap;
+        let plan = Plan::new(whole, &ledger, cores, is_calm);
         let little = allowed / (20.0 + 4.0 * count);
         let budget =
             (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
-        let goal = Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) };
-        let (threads, weight) = (effort.threads(), plan.places.iter().map(Place::weight).sum::<usize>());
-        let outcomes = effort.share(&plan.places, |place, effort| {
-            // The others' threads soon fall idle.
-            let (stop, threads) =
-                (|| effort.interrupted(), (2 * threads * place.weight()).div_ceil(weight).min(threads));
-            let own = &mut Effort::new(u64::MAX, &stop).on_threads(threads);
-            let outcome = (!stop()).then(|| Small::new(whole, &ledger, &plan, place).visit(goal, own));
-            let work = own.spent();
-            effort.spend(work);
-            outcome
-        });
-        let merges = self.whole.merges;
-        let rivals = self.whole.take_in(outcomes.into_iter().flatten(), effort);
+        let visits = u64::from(u32::from(!self.is_wide()) + idle) * effort.threads().div_ceil(2) as u64;
+        let goal = Goal { much, little, budget: budget * visits };
+        let cut_out = |place| Small::new(whole, &ledger, &plan, place);
+        let (large, small) = plan.places.split_at(plan.places.len().min(PLACES_AT_ONCE));
+        let (large, small) = effort.beside(
+            |effort| visit(large, cut_out, goal, effort),
+            |effort| effort.share(small.chunks(1), |place, effort| visit(place, cut_out, goal, effort)),
+        );
+        let (merges, outcomes) =
+            (self.whole.merges, Vec::from_iter(large.into_iter().chain(small.into_iter().flatten())));
+        let busy = outcomes.iter().filter(|outcome| outcome.is_busy).map(|outcome| outcome.gap).sum::<f64>();
+        let rivals = self.whole.take_in(outcomes.into_iter(), effort);
         // A merge first widens the gap.
-        if (merges + 1..=ENDGAME_MOST_MERGES).contains(&self.whole.merges) {
+        if (merges + 1..=ENDGAME_MOST_MERGES).contains(&self.whole.merges) || busy > gap / 2.0 {
             self.gaps.clear();
         }
         self.gaps.push(self.whole.gap());
@@ -162,16 +167,9 @@ impl Endgame {
             || self.idle_passes() >= ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())]
     }
 
-    /// As [`CutLp::evaluate`], for the LP that it was copied from, which has not changed since.
-    pub fn evaluate(
-        &self,
-        graph: &Graph,
-        original: &mut CutLp,
-        dearest: Cost,
-        notes: &Notes,
-        effort: &mut Effort,
-    ) -> Option<ExactDual> {
-        let cases = Vec::from_iter(self.whole.searches.iter().map(|search| &search.cases));
-        original.evaluate_with_cases(graph, (&self.whole.relaxation.rows, &cases), dearest, notes, effort)
+    /// What it has come to so far.
+    pub fn standing(&self) -> Standing {
+        let rows = self.whole.relaxation.rows.iter().filter(|row| row.dual > 0.0).cloned().collect();
+        Standing { rows, places: self.whole.searches.iter().map(|search| search.cases.clone()).collect() }
     }
 }

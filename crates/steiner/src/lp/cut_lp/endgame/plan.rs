@@ -37,7 +37,8 @@ impl Place {
 }
 
 impl Plan {
-    pub fn new(whole: &Whole, ledger: &Ledger, cores: Vec<Core>) -> Self {
+    /// Unless the tree `is_calm`, no new place is ripe.
+    pub fn new(whole: &Whole, ledger: &Ledger, cores: Vec<Core>, is_calm: bool) -> Self {
         let count = ledger.aim.len() / 2;
         let mut plan = Self { places: vec![], homes: vec![NOWHERE; count], claims: vec![0.0; count] };
         for (name, core) in (0..).zip(cores) {
@@ -46,7 +47,8 @@ impl Plan {
                 .for_each(|&edge| plan.homes[edge as usize] = plan.homes[edge as usize].min(name));
             let doubts = || core.edges.iter().filter(|&&edge| ledger.net_deviation(edge) > PLACE_TOLERANCE);
             let is_ripe = core.search.is_some()
-                || 2 * doubts().filter(|&&edge| whole.sought.has(edge)).count() > doubts().count()
+                || is_calm
+                    && 2 * doubts().filter(|&&edge| whole.sought.has(edge)).count() > doubts().count()
                     && !core.edges.iter().any(|&edge| whole.changed.has(edge));
             plan.places.push(Place { name, core, is_ripe, rows: vec![], edges: Set::default() });
         }
@@ -93,7 +95,7 @@ impl Plan {
 }
 
 fn edges_of(whole: &Whole, Place { core, rows, .. }: &Place) -> Set {
-    let (ground, cases) = (whole.ground(), core.search.map(|index| &whole.searches[index].cases));
+    let (ground, cases) = (whole.ground(), core.search.map(|index| &*whole.searches[index].cases));
     let (mut edges, rows) =
         (ground.no_edges(), || rows.iter().map(|row| &whole.relaxation.rows[row.0 as usize]));
     let arcs = rows().flat_map(Row::arcs).chain(cases.iter().flat_map(|cases| &cases.arcs));

@@ -25,7 +25,7 @@ pub(super) struct Small<'a> {
 
 impl<'a> Small<'a> {
     pub fn new(whole: &'a Whole, ledger: &Ledger, plan: &'a Plan, place: &'a Place) -> Self {
-        let (all, cases) = (&whole.relaxation, place.core.search.map(|index| &whole.searches[index].cases));
+        let (all, cases) = (&whole.relaxation, place.core.search.map(|index| &*whole.searches[index].cases));
         let given = Vec::from_iter(place.rows.iter().map(|row| &all.rows[row.0 as usize]));
         let room = room(ledger, plan, place, cases);
         let names = Names::new(whole.ground(), &place.edges, needed(whole, place, (&given, cases), &room));
@@ -45,7 +45,6 @@ impl<'a> Small<'a> {
             creep: all.creep,
             allows_zero_half: all.allows_zero_half,
             random: all.random.clone(),
-            is_place: true,
             ..own
         };
         Self { whole, plan, place, names, blank, given }

@@ -38,7 +38,13 @@ impl CutLp {
     }
 
     /// So many fractional vertices with the dearest edges and the largest zero-half duals around it, near to the gap.
-    pub(super) fn most_at_stake(&self, tried: &FxHashSet<Vertex>, count: usize) -> Vec<Vertex> {
+    /// They are unlike each other and the `known` ones, as far as they can be.
+    pub(super) fn most_at_stake(
+        &self,
+        tried: &FxHashSet<Vertex>,
+        known: &[Vertex],
+        count: usize,
+    ) -> Vec<Vertex> {
         let (digraph, duals, nearness) = (&self.digraph, self.zero_half_duals(), self.nearness_to_gap());
         let is_open = |vertex: &Vertex| {
             !(digraph.required[*vertex as usize]
@@ -57,9 +63,11 @@ impl CutLp {
         let doubt = |vertex: Vertex| (self.inflow(vertex) - 0.5).abs();
         for least in [0.01, 0.0] {
             for &(_, vertex) in &stakes {
-                let is_apart =
-                    |&other: &Vertex| other != vertex && (doubt(vertex) - doubt(other)).abs() >= least;
-                if chosen.len() < count && chosen.iter().all(is_apart) {
+                let is_apart = |&other: &Vertex| (doubt(vertex) - doubt(other)).abs() >= least;
+                if chosen.len() < count
+                    && !chosen.contains(&vertex)
+                    && chosen.iter().chain(known).all(is_apart)
+                {
                     chosen.push(vertex);
                 }
             }

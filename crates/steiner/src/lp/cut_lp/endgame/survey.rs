@@ -1,5 +1,6 @@
 //! Sorts the gap into places of doubt, and scattered spots at which only the duals lag.
 
+use super::cells::cells;
 use super::whole::{Doubt, Search, Whole};
 use crate::lp::place::{Ground, Ledger, Set};
 use crate::tuning::{CASES_MOST_GROWTH, ENDGAME_CLOSED, ENDGAME_SKIPPED_SHARE, PLACE_TOLERANCE};
@@ -83,7 +84,11 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
             });
         match home {
             Some(home) => cores[home as usize].edges.extend(edges),
-            None => cores.push(Core { edges, gap: 0.0, search: None }),
+            None => cores.extend(cells(ledger, edges).into_iter().map(|edges| Core {
+                edges,
+                gap: 0.0,
+                search: None,
+            })),
         }
     }
     for Core { edges, .. } in &mut cores[..whole.searches.len()] {

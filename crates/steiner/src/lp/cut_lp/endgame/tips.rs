@@ -1,12 +1,10 @@
 //! The leaves of a place's search, each with an LP of its own.
 
-use crate::effort::Effort;
+use crate::effort::{Effort, Share};
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
-use crate::lp::place::for_each_chain;
 use crate::tuning::{
-    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP,
-    LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
+    CASES_FEWEST_ROUNDS, CASES_MOST_ROUNDS, CASES_NEGLIGIBLE, CASES_ROUND_LEAVES, PLACE_ITERATIONS,
 };
 use rustc_hash::FxHashSet;
 
@@ -23,6 +21,10 @@ pub(super) struct Tip {
     pub state: State,
     /// Whether a better tree has been sought among its values.
     pub was_rival: bool,
+    /// Whether all its trials in this visit have gained too little.
+    pub is_stuck: bool,
+    /// The edges that its trial has moved, unless that was all. Its first round keeps to those.
+    pub near: Option<Vec<bool>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +42,7 @@ pub(super) struct Goal {
     /// A leaf is split only if its gap is more than this, and is left alone once it is less than that.
     pub much: f64,
     pub little: f64,
-    /// No split is tried once they have taken this work.
+    /// No leaf is split once the visit's splits have taken this work.
     pub budget: u64,
 }
 
@@ -48,7 +50,17 @@ impl Tip {
     pub fn new(relaxation: CutLp, depth: u32) -> Self {
         let ledger = relaxation.ledger();
         let ([gap, guess], state) = (ledger.gaps(), State::Loose(CASES_FEWEST_ROUNDS[1]));
-        Self { gap, guess, relaxation, tried: FxHashSet::default(), depth, state, was_rival: false }
+        Self {
+            gap,
+            guess,
+            relaxation,
+            tried: FxHashSet::default(),
+            depth,
+            state,
+            was_rival: false,
+            is_stuck: false,
+            near: None,
+        }
     }
 
     /// It goes by the LP's own gap, once that is known.
@@ -56,30 +68,12 @@ impl Tip {
         if self.state == State::Settled { self.guess } else { self.gap }
     }
 
-    pub fn side(&self, vertex: Vertex, included: bool, goal: Goal, effort: &mut Effort) -> Self {
-        let mut side = self.relaxation.clone();
-        side.decide(vertex, included);
-        let mut side = Self::new(side, self.depth + 1);
-        side.tighten(goal, effort);
-        side
+    /// Whether its LP would have next to no gap, if it were solved.
+    pub fn only_lags(&self) -> bool {
+        self.guess <= self.gap / 10.0
     }
 
-    /// The product of what the `sides` gain, if either gains enough.
-    pub fn merit(&self, sides: &[Self; 2], goal: Goal) -> Option<f64> {
-        let gain =
-            |side: &Self| if side.gap <= goal.little { 1.0 } else { (self.guess - side.guess) / self.gap };
-        let [one, other] = sides.each_ref().map(|side| gain(side).clamp(CASES_LEAST_GAIN / 2.0, 1.0));
-        (one.max(other) > CASES_LEAST_GAIN).then_some(one * other)
-    }
-
-    /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.
-    pub fn give_up(&mut self, vertex: Vertex, sides: &[Self; 2]) {
-        let [without, with] = sides.each_ref().map(|side| &side.relaxation);
-        let goes_along = |&other: &Vertex| (with.inflow(other) - without.inflow(other)).abs() > 0.8;
-        self.tried.extend(with.digraph.vertices().filter(goes_along).chain([vertex]));
-    }
-
-    pub fn tighten(&mut self, goal: Goal, effort: &mut Effort) {
+    pub fn tighten(&mut self, goal: Goal, share: Share, effort: &mut Effort) {
         let State::Loose(fewest) = self.state else { return };
         let (mut own, mut least, [mut gap, mut guess]) =
             (self.relaxation.clone(), self.gap, [self.gap, self.guess]);
@@ -88,15 +82,12 @@ impl Tip {
             if self.gap <= goal.little || effort.interrupted() {
                 break;
             }
-            let (scale, before) = (least / own.steps.typical_dual, guess);
-            own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
-            let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
-            own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
+            let before = guess;
+            own.pace(least.max(-guess));
             own.wants_zero_half = own.allows_zero_half && guess > gap / 10.0;
-            own.improve(effort);
-            // A flow that is carried from sink to sink might use one up.
-            own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
-            own.move_strays();
+            effort.on_at_most(share(), |effort| {
+                own.round_in_place(self.near.take().as_deref(), PLACE_ITERATIONS, effort)
+            });
             [gap, guess] = own.ledger().gaps();
             least = least.min(gap);
             // New cuts first lower a bound.
@@ -104,34 +95,13 @@ impl Tip {
                 (self.gap, self.relaxation) = (gap, own.clone());
             }
             self.guess = guess.min(least);
-            if round >= fewest && guess > least / 2.0 && guess > CASES_ROUND_LEAVES * before {
+            if round >= fewest && guess > least / 3.0 && guess > CASES_ROUND_LEAVES * before {
                 self.state = State::Settled;
+                break;
+            } else if self.gap < CASES_NEGLIGIBLE * goal.much {
                 break;
             }
         }
         self.relaxation.values = own.values;
-    }
-}
-
-impl CutLp {
-    /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
-    fn move_strays(&mut self) {
-        let mut is_held = vec![false; self.values.len()];
-        self.rows.iter().flat_map(|row| row.arcs()).for_each(|&arc| is_held[arc as usize] = true);
-        let paid = Vec::from_iter(self.steps.frozen_duals());
-        let Self { digraph, chains, aim, values, .. } = self;
-        for_each_chain(chains.as_deref(), paid.len(), |chain| {
-            let arcs = || chain.iter().map(|&arc| arc as usize).take_while(|&arc| digraph.alive[arc]);
-            if arcs().any(|arc| is_held[arc] || digraph.costs[arc / 2] == 0) {
-                return;
-            }
-            let (mut sum, mut least, mut length) = (0.0, 0.0, 0);
-            for (count, arc) in (1..).zip(arcs()) {
-                // A tie goes to the best tree.
-                sum += digraph.costs[arc / 2] as f64 - paid[arc] + if aim[arc] { -1e-4 } else { 1e-4 };
-                (least, length) = if sum < least { (sum, count) } else { (least, length) };
-            }
-            arcs().enumerate().for_each(|(index, arc)| values[arc] = f64::from(index < length));
-        });
     }
 }

@@ -1,6 +1,7 @@
 //! Works on one place, and says what that changes in the whole.
 
 use super::deepen::deepen;
+use super::plan::Place;
 use super::small::Small;
 use super::tips::{Goal, State, Tip};
 use super::whole::{Doubt, Outcome, Search, Start};
@@ -10,7 +11,9 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
-use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE};
+use crate::tuning::{
+    CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, CELL_MOST_ROWS, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE,
+};
 use rustc_hash::FxHashMap;
 
 /// A better tree lies soonest in a cheap leaf with few fractional values. Once all those have had their turn, the
@@ -30,19 +33,45 @@ fn choose_rival(tips: &mut Case<Tip>, much: f64) -> &Tip {
     best
 }
 
-impl Small<'_> {
-    pub fn visit(mut self, goal: Goal, effort: &mut Effort) -> Outcome {
-        let (mut tips, place, before) = (self.tips(), self.place, effort.spent());
+/// What undoes a search, once it has made these further `changes` to the duals of the whole's `rows`.
+fn remains(old: &[Row], rows: &[Row], changes: &[(u32, f64)]) -> Vec<Row> {
+    let mut sums = FxHashMap::from_iter(old.iter().map(|row| (row.fingerprint, row.clone())));
+    for (row, change) in changes.iter().map(|&(index, change)| (&rows[index as usize], change)) {
+        sums.entry(row.fingerprint).or_insert_with(|| row.clone().with_dual(0.0)).dual -= change;
+    }
+    sums.into_values().filter(|row| row.dual != 0.0).collect()
+}
+
+/// Works on some places at once.
+pub(super) fn visit<'a>(
+    places: &'a [Place],
+    cut_out: impl Fn(&'a Place) -> Small<'a> + Sync,
+    goal: Goal,
+    effort: &mut Effort,
+) -> Vec<Outcome> {
+    let begun = effort.share(places, |place, effort| {
+        let mut small = (!effort.interrupted()).then(|| cut_out(place))?;
+        let tips = small.tips();
         let size = |tip: &Tip| 30 * tip.relaxation.size() + 100 * tip.relaxation.values.len();
         effort.spend(tips.leaves().into_iter().map(size).sum::<usize>() as u64);
-        let may_split = goal.budget > 0 && (place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS);
-        deepen(&mut tips, Goal { budget: if may_split { goal.budget } else { 0 }, ..goal }, effort);
+        let may_split = place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS;
+        Some((small, tips, Goal { budget: if may_split { goal.budget } else { 0 }, ..goal }))
+    });
+    let mut begun = Vec::from_iter(begun.into_iter().flatten());
+    deepen(begun.iter_mut().map(|(_, tips, goal)| (tips, *goal)), effort);
+    effort.share(begun, |(small, tips, goal), _| small.outcome(tips, goal))
+}
+
+impl Small<'_> {
+    fn outcome(&self, mut tips: Case<Tip>, goal: Goal) -> Outcome {
+        let (place, may_split) = (self.place, goal.budget > 0);
         let leaves = tips.leaves();
         let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
         if place.core.gap > goal.much {
-            let (rows, work) = (place.rows.len(), effort.spent() - before);
-            tracing::trace!(rows, first = place.core.gap, last = gap, leaves = leaves.len(), work, "place");
+            let rows = place.rows.len();
+            tracing::trace!(rows, first = place.core.gap, last = gap, leaves = leaves.len(), "place");
         }
+        let is_open = gap > goal.much && !leaves.iter().all(|tip| tip.gap <= goal.much || tip.only_lags());
         let rival = self.differences(&choose_rival(&mut tips, goal.much).relaxation);
         let outcome = match &tips {
             Case::Leaf(tip) if may_split && gap > goal.little.max(place.core.gap / 2.0) => {
@@ -51,7 +80,7 @@ impl Small<'_> {
             Case::Leaf(tip) => self.plain(tip),
             Case::Split(..) => self.with_cases(&tips, gap, goal.little),
         };
-        Outcome { rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
+        Outcome { rival: if is_open { rival } else { vec![] }, gap, ..outcome }
     }
 
     fn differences(&self, own: &CutLp) -> Vec<(Arc, f64)> {
@@ -117,38 +146,35 @@ impl Small<'_> {
         let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));
         let values = cases.arcs.iter().filter(|&&arc| plan.is_home(place, arc / 2)).map(of_tree).collect();
         let doubt = self.doubt(tips, gap, little);
-        let worst = tips
-            .leaves()
-            .into_iter()
-            .filter(|tip| tip.gap == gap)
-            .take(1)
-            .flat_map(|tip| &tip.relaxation.rows);
-        let dealt = worst.filter_map(|row| Some((names.given(row, &given[..common.len()])?, row.dual)));
-        let remains = dealt
-            .filter(|&(at, dual)| dual > common[at])
-            .map(|(at, dual)| given[at].clone().with_dual(dual - common[at]));
         let old = place.core.search.map(|index| &self.whole.searches[index]);
-        let count = tips.leaves().len();
+        let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual)));
+        let (changes, count) = (Vec::from_iter(changes), tips.leaves().len());
+        let remains = remains(old.map_or(&[], |old| &old.remains), &all.rows, &changes);
         let same = old.filter(|old| old.starts.leaves().len() == count);
         let earned_size = same.map_or(count * place.core.edges.len(), |old| old.earned_size);
-        let old = old.filter(|old| gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap)));
+        // With a reach, a visit may be too short to split every leaf that has most of the gap.
+        let is_busy = self.blank.has_long_chains()
+            && same.is_none()
+            && !tips.leaves().iter().any(|tip| tip.is_stuck && tip.gap > ENDGAME_IDLE_LEAVES * gap);
+        let old = old.filter(|old| {
+            !is_busy && gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap))
+        });
         let (idle_visits, mut core) = (old.map_or(0, |old| old.idle_visits + 1), place.core.edges.clone());
         core.sort();
         let mut search = Search {
-            cases,
+            cases: cases.into(),
             bound: 0.0,
             starts,
             core,
             doubt,
-            remains: remains.collect(),
+            remains,
             idle_visits,
             last_gap: gap,
             earned_size,
         };
         // What the charges leave has terms too, which are the whole's from now on.
         search.bound = search.gap(&all.aim) - (gap - left.gap());
-        let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual))).collect();
-        Outcome { changes, values, search: Some((place.core.search, search)), ..Outcome::default() }
+        Outcome { changes, values, is_busy, search: Some((place.core.search, search)), ..Outcome::default() }
     }
 
     /// For each of the whole's rows, the dual that it has in every leaf. That much stays with the whole, where others
@@ -209,7 +235,12 @@ impl Small<'_> {
     /// Where the leaves that have much of the `gap` differ from the best tree, or have their terms.
     fn doubt(&self, tips: &Case<Tip>, gap: f64, little: f64) -> Doubt {
         let [mut used, mut turned] = [(); 2].map(|()| self.whole.ground().no_edges());
-        for tip in tips.leaves().into_iter().filter(|tip| tip.gap > little.max(gap / 10.0)) {
+        // A cell would soon take in its neighbours. So while its splits pay, it grows only where they do not.
+        let is_wide_enough = 2 * self.place.rows.len() > CELL_MOST_ROWS
+            && self.blank.has_long_chains()
+            && gap < ENDGAME_IDLE_LEAVES * self.place.core.gap;
+        let wants_more = |tip: &&Tip| tip.gap > little.max(gap / 10.0) && (tip.is_stuck || !is_wide_enough);
+        for tip in tips.leaves().into_iter().filter(wants_more) {
             let (ledger, edges) =
                 (tip.relaxation.ledger(), self.names.arcs().step_by(2).map(|arc| arc as u32 / 2));
             for ((own, edge), term) in (0..).zip(edges).zip(ledger.terms()) {

@@ -27,14 +27,14 @@ pub(super) struct Whole {
 
 /// One place's search, as it is kept between visits.
 pub(super) struct Search {
-    pub cases: Cases,
+    pub cases: std::sync::Arc<Cases>,
     /// Every tree pays at least this, at the charges of the cases.
     pub bound: f64,
     pub starts: Case<Start>,
     /// In order.
     pub core: Vec<u32>,
     pub doubt: Doubt,
-    /// The duals of its worst leaf, as far as their rows hold for all trees. The whole gets those if it is given up.
+    /// What it has taken from the whole's duals, less what it has added. The whole gets that back if it is given up.
     pub remains: Vec<Row>,
     /// How many of its last visits have each left it most of its gap, and that gap.
     pub idle_visits: u32,
@@ -78,6 +78,8 @@ pub(super) struct Outcome {
     /// If it is still open, the values of its cheapest case where they differ from the best tree.
     pub rival: Vec<(Arc, f64)>,
     pub gap: f64,
+    /// Whether its splits still pay, even if the gap has yet to show that.
+    pub is_busy: bool,
     pub stuck: Vec<u32>,
     pub ties: Vec<Vertex>,
 }
@@ -163,7 +165,7 @@ impl Whole {
             (vec![], self.ground().no_edges(), self.ground().no_edges());
         let (relaxation, searches, mut rivals) = (&mut self.relaxation, &mut self.searches, vec![]);
         let mut idle = vec![];
-        for Outcome { changes, new_rows, values, search, rival, gap, stuck, ties } in outcomes {
+        for Outcome { changes, new_rows, values, search, rival, gap, stuck, ties, .. } in outcomes {
             for (row, change) in changes {
                 let dual = &mut relaxation.rows[row as usize].dual;
                 *dual = (*dual + change).max(0.0);
@@ -201,6 +203,7 @@ impl Whole {
             .for_each(|(arc, charge)| paid[arc] += charge);
         relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
         relaxation.purge(effort);
+        relaxation.rows.iter_mut().for_each(|row| row.dual = row.dual.max(0.0));
         let best = rivals.iter().map(|rival| rival.0).max_by(f64::total_cmp)?;
         let from = |least: f64| {
             Vec::from_iter(rivals.iter().filter(|it| it.0 >= least).flat_map(|it| it.1.iter().copied()))
