@@ -104,7 +104,6 @@ fn play(seed: u64, (graph, best): &(Graph, Tree)) -> [u64; 2] {
     assert!(best.edges.iter().all(|&edge| relaxation.digraph.edge_alive(edge as usize)), "seed {seed}");
     let checked = bound_of_notes(graph, &notes, best.cost + 1);
     assert!((bound..=best.cost).contains(&checked), "seed {seed}: {bound}, {checked}");
-    eprintln!("{seed} {} {} rows {}", best.cost - plain, best.cost - bound, relaxation.rows.len()); //SCRATCH
     [plain, bound].map(|bound| best.cost - bound)
 }
 

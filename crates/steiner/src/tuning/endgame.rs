@@ -1,4 +1,6 @@
 //! The cut LP: its endgame. See `journal/endgame.md`.
+//!
+//! Unless a pair says otherwise, its second value is for long chains. See `journal/hard-places.md`.
 
 /// In a smaller graph a round of the whole is hardly longer than one of a place.
 pub(crate) const ENDGAME_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 2000 };
@@ -66,26 +68,26 @@ pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 /// Among long chains the second is shared among the rows. A smaller creep finds hundreds of needless cuts in each round.
 pub(crate) const PLACE_SCALED_CREEP: [f64; 2] = [1e-3, 0.3];
 /// However large the gap is.
-pub(crate) const PLACE_MOST_DUAL_SHARE: f64 = 0.15;
-/// A split brings idle arcs into use. With the whole LP's weight for those, the bound lags three times as far.
+pub(crate) const PLACE_MOST_DUAL_SHARE: [f64; 2] = [1.0, 0.15];
+/// These two are for long chains. A split brings idle arcs into use. With the whole LP's weight for those, the bound lags three times as far.
 pub(crate) const PLACE_IDLE_ARC_WEIGHT: f64 = 0.1;
 pub(crate) const PLACE_ITERATIONS: usize = 800;
 /// So many of the largest share the threads leaf by leaf. Each other one is in memory only while a thread is at it.
 pub(crate) const PLACES_AT_ONCE: usize = if cfg!(test) { 2 } else { 12 };
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
-/// Nor is it split right after the tree has gained this share of the gap that is left.
+/// Among long chains it is not split right after the tree has gained this share of the gap that is left.
 pub(crate) const CASES_RESTLESS_GAIN: f64 = 0.5;
 /// The work of a visit's splits on two threads, for each edge of the whole graph and at least.
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
-pub(crate) const CASES_LEAST_WORK: u64 = 1_000_000_000;
+pub(crate) const CASES_LEAST_WORK: [u64; 2] = [200_000_000, 1_000_000_000];
 /// The checker takes no deeper cases, and each leaf holds an LP.
 pub(crate) const CASES_MOST_DEPTH: u32 = 16;
-pub(crate) const CASES_MOST_LEAVES: usize = 128;
+pub(crate) const CASES_MOST_LEAVES: [usize; 2] = [64, 128];
 /// A search with so many is given up if its core then grows threefold in vain.
 pub(crate) const CASES_MANY_LEAVES: usize = 12;
 /// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
-pub(crate) const CASES_LEAST_GAIN: f64 = 0.05;
+pub(crate) const CASES_LEAST_GAIN: [f64; 2] = [0.1, 0.05];
 /// A term of the gap counts this much less towards a split, with each junction between them.
 pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 /// A search takes in other doubt that reaches its core, if that has at most this share of its edges.
@@ -94,11 +96,11 @@ pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
 /// Beside a leaf that no split helps, only those with this share of its gap are split.
 pub(crate) const CASES_STUCK_SHARE: f64 = 0.5;
-/// A leaf tries so many vertices, and the second if none has gained.
-pub(crate) const TRIAL_COUNTS: [usize; 2] = [4, 6];
+/// A leaf tries so many vertices, and the second pair if none has gained.
+pub(crate) const TRIAL_COUNTS: [[usize; 2]; 2] = [[1, 4], [3, 6]];
 /// It stops sooner once the best merit, times their number, is this.
 pub(crate) const TRIAL_GOOD_MERIT: f64 = 0.4;
-/// A trial is one short run, whose duals move so many times as fast as usual.
+/// Among long chains a trial is one short run, whose duals move so many times as fast as usual.
 pub(crate) const TRIAL_ITERATIONS: usize = 400;
 pub(crate) const TRIAL_DUAL_FACTOR: f64 = 2.0;
 /// In a large place with a reach it moves only so many of the nearest rows. An edge that is not in doubt counts as so many times longer.
@@ -107,12 +109,14 @@ pub(crate) const TRIAL_SETTLED_LENGTH: u64 = 4;
 /// It is not repeated in a leaf where its vertex has the same value, to within this.
 pub(crate) const TRIAL_SAME_INFLOW: f64 = 0.04;
 /// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.
-pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [1, 1, 2];
-pub(crate) const CASES_MOST_ROUNDS: u32 = 6;
+pub(crate) const CASES_FEWEST_ROUNDS: [[u32; 2]; 3] = [[2, 1], [3, 1], [4, 2]];
+pub(crate) const CASES_MOST_ROUNDS: [u32; 2] = [12, 6];
 /// Between those, they stop after one that leaves this share of the LP's own gap.
-pub(crate) const CASES_ROUND_LEAVES: f64 = 0.7;
+pub(crate) const CASES_ROUND_LEAVES: [f64; 2] = [0.85, 0.7];
+/// And only if that is this share of the bound's gap.
+pub(crate) const CASES_SETTLED_SHARE: [f64; 2] = [0.5, 0.33];
 /// They also stop at this share of the gap that is worth a split. A later pass may yet upset the leaf.
-pub(crate) const CASES_NEGLIGIBLE: f64 = 0.003;
+pub(crate) const CASES_NEGLIGIBLE: [f64; 2] = [0.0, 0.003];
 /// They begin again if a new row of the whole is violated by this.
 pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
 /// A search's core grows where a leaf differs from the best tree by this.

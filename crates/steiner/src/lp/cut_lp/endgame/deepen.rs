@@ -81,7 +81,7 @@ impl Visit {
             && !tip.only_lags()
             && tip.guess > CASES_STUCK_SHARE * stuck_at
             && tip.depth < CASES_MOST_DEPTH
-            && leaves < CASES_MOST_LEAVES
+            && leaves < tip.relaxation.pick(CASES_MOST_LEAVES)
             && spent < self.goal.budget
     }
 }

@@ -90,10 +90,10 @@ impl Endgame {
         let (whole, count) = (&self.whole, cores.len().max(1) as f64);
         let ledger = whole.relaxation.ledger();
         let is_calm = (std::mem::take(&mut self.gain) as f64) < CASES_RESTLESS_GAIN * gap;
-        let plan = Plan::new(whole, &ledger, cores, is_calm);
+        let plan = Plan::new(whole, &ledger, cores, whole.relaxation.pick([true, is_calm]));
         let little = allowed / (20.0 + 4.0 * count);
-        let budget =
-            (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
+        let budget = (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64)
+            .max(whole.relaxation.pick(CASES_LEAST_WORK));
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
         let visits = u64::from(u32::from(!self.is_wide()) + idle) * effort.threads().div_ceil(2) as u64;
         let goal = Goal { much, little, budget: budget * visits };

@@ -1,4 +1,4 @@
-//! A round of a place's LP. Its run is long, since the bound's lag falls with the square of that.
+//! A round of a place's LP. Among long chains one long run leaves far less lag than several short ones.
 
 use crate::bound::Direction;
 use crate::effort::Effort;
@@ -9,24 +9,28 @@ use crate::lp::focus::Focus;
 use crate::lp::place::for_each_chain;
 use crate::lp::row::Row;
 use crate::tuning::{
-    LEAST_CREEP, LP_ROUND_WORK_PER_ARC, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_IDLE_ARC_WEIGHT,
-    PLACE_MOST_DUAL_SHARE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, PLACE_TOLERANCE, TRIAL_ROWS,
-    TRIAL_SETTLED_LENGTH,
+    LEAST_CREEP, LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE,
+    PLACE_IDLE_ARC_WEIGHT, PLACE_MOST_DUAL_SHARE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
+    PLACE_TOLERANCE, TRIAL_ROWS, TRIAL_SETTLED_LENGTH,
 };
 
 impl CutLp {
-    /// Makes the creep and the steps so fine that their noise is small beside this `gap`.
-    pub(super) fn pace(&mut self, gap: f64) {
-        let (rows, steps) =
-            (if self.has_long_chains() { self.rows.len().max(1) as f64 } else { 1.0 }, &mut self.steps);
-        let scale = gap / steps.typical_dual;
-        let creep = scale * PLACE_SCALED_CREEP[0].min(PLACE_SCALED_CREEP[1] / rows);
-        self.creep = creep.clamp(LEAST_CREEP, LP_SMALL_CREEP);
-        let most = (PLACE_SCALED_DUAL_SHARE * scale).min(PLACE_MOST_DUAL_SHARE);
-        steps.dual_share = steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
-        steps.idle_weight = PLACE_IDLE_ARC_WEIGHT;
+    /// The one of a pair of constants that holds for it.
+    pub(super) fn pick<T: Copy>(&self, pair: [T; 2]) -> T {
+        pair[usize::from(self.has_long_chains())]
     }
 
+    /// Makes the creep and the steps so fine that their noise is small beside this `gap`.
+    pub(super) fn pace(&mut self, gap: f64) {
+        let scale = gap / self.steps.typical_dual;
+        let creep = self.pick([self.creep, scale * PLACE_SCALED_CREEP[1] / self.rows.len().max(1) as f64]);
+        self.creep = creep.min(scale * PLACE_SCALED_CREEP[0]).clamp(LEAST_CREEP, LP_SMALL_CREEP);
+        let most = (PLACE_SCALED_DUAL_SHARE * scale).min(self.pick(PLACE_MOST_DUAL_SHARE));
+        self.steps.dual_share = self.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
+        self.steps.idle_weight = self.pick([self.steps.idle_weight, PLACE_IDLE_ARC_WEIGHT]);
+    }
+
+    /// Only among long chains does it keep to the `iterations`.
     /// If only some edges are `near`, it leaves alone the sinks and the rows that have none of them.
     pub(super) fn round_in_place(&mut self, near: Option<&[bool]>, iterations: usize, effort: &mut Effort) {
         effort.on_at_most(self.threads(effort), |effort| {
@@ -34,7 +38,11 @@ impl CutLp {
             // A flow that is carried from sink to sink might use one up.
             self.rows.retain(|row| !row.arcs().iter().any(|&arc| self.digraph.is_stand_in(arc)));
             self.purge(effort);
-            effort.spend(LP_ROUND_WORK_PER_ARC * self.values.len() as u64);
+            let passes = LP_ROUND_WORK_PER_ARC * self.values.len() as u64 + 4 * self.size() as u64;
+            effort.spend(passes);
+            let cuts = if let Round::Separated(work) = self.round { work } else { 0 };
+            let earned = (cuts + passes) * if self.has_its_cuts() { LP_LATE_STEPS } else { 1 };
+            let length = self.pick([None, Some(iterations)]);
             let Self { digraph, chains, rows, values, steps, creep, .. } = self;
             let focus = near.map(|near| {
                 let is_near =
@@ -43,8 +51,9 @@ impl CutLp {
                 Focus { awake, asleep }
             });
             let graph = (&*digraph, chains.as_deref());
-            if let Some(mut run) = steps.begin(graph, (rows, focus.as_ref()), values, *creep, 0, effort) {
-                run.set_length(iterations);
+            if let Some(mut run) = steps.begin(graph, (rows, focus.as_ref()), values, *creep, earned, effort)
+            {
+                length.into_iter().for_each(|length| run.set_length(length));
                 run.go_on(u64::MAX, effort);
                 steps.end(run, graph, rows, values);
             }
@@ -55,7 +64,7 @@ impl CutLp {
 
     fn seek_near(&mut self, near: Option<&[bool]>, effort: &mut Effort) {
         let Some(violated) = self.take_violated() else { return };
-        let (digraph, creep) = (&self.digraph, self.creep);
+        let digraph = &self.digraph;
         let is_near = |&sink: &Vertex| {
             near.is_none_or(|near| digraph.links(sink).iter().any(|link| near[link.1 as usize / 2]))
         };
@@ -63,7 +72,7 @@ impl CutLp {
         let sinks = std::mem::replace(&mut self.digraph.sinks, sinks);
         let violated = self.seek(violated, effort);
         self.add(violated);
-        (self.digraph.sinks, self.creep) = (sinks, creep);
+        self.digraph.sinks = sinks;
     }
 
     pub(super) fn is_larger_than_a_trial(&self) -> bool {

@@ -4,7 +4,8 @@ use crate::effort::{Effort, Share};
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
 use crate::tuning::{
-    CASES_FEWEST_ROUNDS, CASES_MOST_ROUNDS, CASES_NEGLIGIBLE, CASES_ROUND_LEAVES, PLACE_ITERATIONS,
+    CASES_FEWEST_ROUNDS, CASES_MOST_ROUNDS, CASES_NEGLIGIBLE, CASES_ROUND_LEAVES, CASES_SETTLED_SHARE,
+    PLACE_ITERATIONS,
 };
 use rustc_hash::FxHashSet;
 
@@ -30,7 +31,7 @@ pub(super) struct Tip {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
     /// It needs at least so many rounds.
-    Loose(u32),
+    Loose([u32; 2]),
     /// More rounds would not close it.
     Settled,
     /// They might, but it has had its share for this visit.
@@ -68,9 +69,9 @@ impl Tip {
         if self.state == State::Settled { self.guess } else { self.gap }
     }
 
-    /// Whether its LP would have next to no gap, if it were solved.
+    /// Whether its LP would have next to no gap, if it were solved. Only long runs can tell.
     pub fn only_lags(&self) -> bool {
-        self.guess <= self.gap / 10.0
+        self.relaxation.has_long_chains() && self.guess <= self.gap / 10.0
     }
 
     pub fn tighten(&mut self, goal: Goal, share: Share, effort: &mut Effort) {
@@ -78,12 +79,12 @@ impl Tip {
         let (mut own, mut least, [mut gap, mut guess]) =
             (self.relaxation.clone(), self.gap, [self.gap, self.guess]);
         self.state = State::Lagging;
-        for round in 1..=CASES_MOST_ROUNDS {
+        for round in 1..=own.pick(CASES_MOST_ROUNDS) {
             if self.gap <= goal.little || effort.interrupted() {
                 break;
             }
             let before = guess;
-            own.pace(least.max(-guess));
+            own.pace(own.pick([least, least.max(-guess)]));
             own.wants_zero_half = own.allows_zero_half && guess > gap / 10.0;
             effort.on_at_most(share(), |effort| {
                 own.round_in_place(self.near.take().as_deref(), PLACE_ITERATIONS, effort)
@@ -95,10 +96,13 @@ impl Tip {
                 (self.gap, self.relaxation) = (gap, own.clone());
             }
             self.guess = guess.min(least);
-            if round >= fewest && guess > least / 3.0 && guess > CASES_ROUND_LEAVES * before {
+            if round >= own.pick(fewest)
+                && guess > own.pick(CASES_SETTLED_SHARE) * least
+                && guess > own.pick(CASES_ROUND_LEAVES) * before
+            {
                 self.state = State::Settled;
                 break;
-            } else if self.gap < CASES_NEGLIGIBLE * goal.much {
+            } else if self.gap < own.pick(CASES_NEGLIGIBLE) * goal.much {
                 break;
             }
         }

@@ -30,7 +30,7 @@ impl Tip {
         share: Share,
         effort: &mut Effort,
     ) -> Option<(Vertex, [Self; 2])> {
-        let candidates = self.candidates(record);
+        let candidates = self.candidates(record, self.relaxation.pick(TRIAL_COUNTS[1]).max(3 * share() / 2));
         self.best_of((&candidates, true), goal, record, share, effort).or_else(|| {
             // The doubt may be wider than a trial.
             let first = candidates.get(..1).filter(|_| self.relaxation.is_larger_than_a_trial())?;
@@ -52,7 +52,7 @@ impl Tip {
             let sides = wave.iter().flat_map(|&vertex| [(vertex, false), (vertex, true)]);
             let sides = effort.on_at_most(share().max(2), |effort| {
                 effort.share(sides, |(vertex, included), effort| {
-                    self.side(vertex, included, stays_near, effort)
+                    self.side(vertex, included, stays_near, goal, effort)
                 })
             });
             let mut sides = sides.into_iter();
@@ -73,7 +73,9 @@ impl Tip {
                 }
             }
             count += wave.len();
-            if best.0 * count as f64 >= TRIAL_GOOD_MERIT || best.0 > 0.0 && count >= TRIAL_COUNTS[0] {
+            if best.0 * count as f64 >= TRIAL_GOOD_MERIT
+                || best.0 > 0.0 && count >= self.relaxation.pick(TRIAL_COUNTS[0])
+            {
                 break;
             }
         }
@@ -81,7 +83,7 @@ impl Tip {
     }
 
     /// The best that is on record comes first, and then some that are unlike all those.
-    fn candidates(&self, record: &Record) -> Vec<Vertex> {
+    fn candidates(&self, record: &Record, count: usize) -> Vec<Vertex> {
         let holds = |trial: &&Trial| {
             (self.relaxation.inflow(trial.vertex) - trial.inflow).abs() < TRIAL_SAME_INFLOW
                 && !self.relaxation.digraph.required[trial.vertex as usize]
@@ -93,14 +95,26 @@ impl Tip {
         let best =
             merits.filter(|it| it.0 > 0.0 && !self.tried.contains(&it.1)).max_by(|a, b| a.0.total_cmp(&b.0));
         let (best, known) = (best.map(|best| best.1), Vec::from_iter(known.iter().map(|trial| trial.vertex)));
-        let others = self.relaxation.most_at_stake(&self.tried, &known, TRIAL_COUNTS[1]);
+        let others = self.relaxation.most_at_stake(&self.tried, &known, count);
         best.into_iter().chain(others.into_iter().filter(|&other| Some(other) != best)).collect()
     }
 
-    fn side(&self, vertex: Vertex, included: bool, stays_near: bool, effort: &mut Effort) -> Self {
+    fn side(
+        &self,
+        vertex: Vertex,
+        included: bool,
+        stays_near: bool,
+        goal: Goal,
+        effort: &mut Effort,
+    ) -> Self {
         let mut side: CutLp = self.relaxation.clone();
         let near = (stays_near && side.is_larger_than_a_trial()).then(|| side.edges_near(vertex));
         side.decide(vertex, included);
+        if !side.has_long_chains() {
+            let mut side = Self::new(side, self.depth + 1);
+            side.tighten(goal, &|| usize::MAX, effort);
+            return side;
+        }
         side.pace(self.gap);
         side.steps.dual_share *= TRIAL_DUAL_FACTOR;
         side.round_in_place(near.as_deref(), TRIAL_ITERATIONS, effort);
@@ -109,8 +123,9 @@ impl Tip {
 
     /// The product of the shares of the gap that its sides gain, or 0 unless either gains enough.
     fn merit(&self, trial: &Trial) -> f64 {
-        let [one, other] = trial.gains.map(|gain| (gain / self.guess).clamp(CASES_LEAST_GAIN / 4.0, 1.0));
-        if one.max(other) * self.guess > CASES_LEAST_GAIN * self.gap { one * other } else { 0.0 }
+        let least = self.relaxation.pick(CASES_LEAST_GAIN);
+        let [one, other] = trial.gains.map(|gain| (gain / self.guess).clamp(least / 4.0, 1.0));
+        if one.max(other) * self.guess > least * self.gap { one * other } else { 0.0 }
     }
 
     /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.

@@ -80,7 +80,7 @@ impl Small<'_> {
             Case::Leaf(tip) => self.plain(tip),
             Case::Split(..) => self.with_cases(&tips, gap, goal.little),
         };
-        Outcome { rival: if is_open { rival } else { vec![] }, gap, ..outcome }
+        Outcome { rival: if is_open { rival } else { vec![] }, gap: self.blank.pick([0.0, gap]), ..outcome }
     }
 
     fn differences(&self, own: &CutLp) -> Vec<(Arc, f64)> {

@@ -77,6 +77,7 @@ pub(super) struct Outcome {
     pub search: Option<(Option<usize>, Search)>,
     /// If it is still open, the values of its cheapest case where they differ from the best tree.
     pub rival: Vec<(Arc, f64)>,
+    /// Only among long chains are rivals ranked by this.
     pub gap: f64,
     /// Whether its splits still pay, even if the gap has yet to show that.
     pub is_busy: bool,
