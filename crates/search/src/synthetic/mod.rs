@@ -6,12 +6,15 @@ mod instance;
 mod tiles;
 
 use crate::{Context, Cost, Cursor, Decision, Expansion, Failure, Plan, Problem, Solution, mix};
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 const MAGIC: &str = "SYNTHETIC";
 const MOST_BOUNDED_LEAVES: u64 = 1000;
+/// A worker that is later than this has been paused.
+const LONGEST_OVERSLEEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Synthetic {
@@ -249,11 +252,21 @@ struct Position {
 }
 
 impl Position {
+    /// A worker stands for a machine of its own, so it makes up for the time that a shared core took to wake it, in
+    /// whatever job. Time in which it had no node to expand stays lost.
     fn pace(&mut self) {
+        thread_local!(static OVERSLEPT: Cell<Duration> = const { Cell::new(Duration::ZERO) });
         let (now, pace) = (Instant::now(), Duration::from_micros(self.tree.pace_us));
+        if let Some(rest) = OVERSLEPT.get().checked_sub(pace) {
+            return OVERSLEPT.set(rest);
+        }
         let due = self.due.filter(|&due| now < due + 4 * pace).unwrap_or(now) + pace;
         thread::sleep(due.saturating_duration_since(now));
-        self.due = Some(due);
+        let late = due.elapsed();
+        self.due = (late < 4 * pace).then_some(due);
+        if self.due.is_none() && late < LONGEST_OVERSLEEP {
+            OVERSLEPT.set(OVERSLEPT.get() + late);
+        }
     }
 }
 
