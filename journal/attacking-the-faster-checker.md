@@ -35,3 +35,9 @@ Windows that took over 0.15 s were left out. Four certificates that 0.3 wrote fo
 
 **Wrong guesses.** Random requests missed even a toll of half of `D`. It took one street that a group would bridge for nothing.
 And a graph built to crowd 42 terminals into one region kept over half of its edges, so it was given up for a test of the traces by themselves.
+
+**Tolls by the radius.** 3,657 maps of up to 9 vertices, with islands, groups, prizes, up to two roots and costs of about 2^50 to 2^56, got 40 dear spurs each to make their tolls lean.
+2,826 were solved to brute force's optimum, with certificates that pass. The other 831 were refused as a cost overflow. No certificate was forged, and the kernel's toll was only argued.
+
+**A rival that seemed to win.** On andorra-revenue SCIP-Jack seemed to prove 5,919,010, against our 7,637,459.66. The guess was lost precision, but the conversion was at fault.
+Its tree is one group with no edge, which pays no toll and still collects its raised prize: 8,887,607 in prizes, less 20,000, less a toll of 2,948,597. On the map it costs 8,887,607.
