@@ -419,3 +419,5 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `the_graph_has_the_optimum_of_the_plans_and_no_optimum_passes_a_leaf` | Its 600 seeds and every check of a result stay. Forty follow, which makes its counts slightly easier to meet |
 | The test in `lp/mesh/tests.rs` | Unchanged, and **still looser**, for both reasons above. They guard speed. Every cut must still part its sink from the root |
 | The rest of `sim/src/tests/turns.rs`, and the unit tests of `protocol` and `expense.rs` | Yes. They were moved, or build their scenes in another way, and lost no assertion |
+
+315e1240 has the second reader's stricter form of `lp/mesh/tests.rs`.

@@ -7,7 +7,7 @@ These are single runs on a crowded Xeon. SCIP-Jack's came an hour before the oth
 
 - With costs in cents it aborted on a "wrong bound", so they are rounded to whole units.
 - On 13 cities it had a tree, 0.08 to 3.6% too dear, and on 15 it printed none. It often stopped itself after 77 to 110 processor seconds.
-- On `andorra-revenue` and `andorra-exchange` it called a cost optimal that is 23% below our checked bound, within 3 s. With a smaller toll the first of them did not end in 60 s. So we suspect the tolls' size.
+- Its results on `andorra-revenue` and `andorra-exchange` are void, by a fault of the script. Its tree was one lone site, which pays no toll, and the script subtracts one all the same. That can happen on any map with prizes whose root is missing or is a site.
 - It aborted on six regions. In the one that we looked at, it reported a lack of memory.
 
 **pcst_fast** gets only each site's cheapest drop. With a reach that throws most of the choice away, so those figures show what a user would get, and not what the method could do.
