@@ -1,6 +1,6 @@
 //! An import: it runs the stages in turn, along roads or between towns.
 
-mod connected;
+mod existing;
 mod request;
 mod roads;
 mod towns;

@@ -1,6 +1,6 @@
 //! A road network and the sites beside it become an instance file.
 
-use super::connected;
+use super::existing;
 use super::request::{Import, Imported};
 use crate::hashing::HashSet;
 use crate::model::legend::Entry;
@@ -46,10 +46,10 @@ impl Import<'_> {
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
         let assumed = ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
-        for existing in &self.existing {
-            let cables = reader.read_near(existing, Purpose::Cables, &region)?;
-            let cables = tags::read_all(cables, existing.file.name, budget)?;
-            connected::mark(&mut sites, existing, &cables, reader)?;
+        let cables = self.existing.iter().map(|file| existing::read(file, &mut sites, reader, &region));
+        let mut cables = cables.collect::<Result<Vec<_>, _>>()?;
+        let assumed = assumed.into_iter().chain(existing::prefer_layers(&mut cables)?);
+        for (existing, cables) in self.existing.iter().zip(cables) {
             let added = ways.add_existing(cables, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }

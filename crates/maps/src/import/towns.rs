@@ -86,7 +86,7 @@ impl Import<'_> {
         ));
         words.notes.extend(all.iter().any(|town| town.prize().is_some()).then(|| FORGONE_NOTE.into()));
         for (town, vertex) in all.iter().zip(1..) {
-            let sure = town.revenue.as_ref().filter(|_| town.prize().is_none());
+            let sure = town.revenue.as_ref().filter(|_| town.prize().is_none() || town.is_unwanted);
             words.legend.extend(sure.and_then(decimal).map(|sure| Entry::Revenue(vertex, sure)));
             words.legend.extend(town.premises.map(|premises| Entry::Premises(vertex, premises)));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));

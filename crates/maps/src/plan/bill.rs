@@ -1,7 +1,7 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
-use super::columns::{FEE, to_centimetres};
+use super::columns::{fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
 use crate::parallel::{in_chunks, in_order};
@@ -135,7 +135,7 @@ impl Customer {
                 .into_iter()
                 .find(|&own| status.as_deref() == Some(own)),
             count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
-            fee: amount(site, FEE),
+            fee: fee(site),
             revenue: amount(site, "revenue"),
             account: Account::of(site),
         })

@@ -1,6 +1,8 @@
 //! The columns of a plan's layers.
 
+use super::items::amount;
 use crate::read::gis::{Fields, RATE};
+use steiner::format::Amount;
 
 /// QGIS takes a property called `id` for the feature's own, so a town's is called `town`, and a site's `site`.
 pub const ROUTE_COLUMNS: &[&str] =
@@ -52,11 +54,16 @@ pub const FEE: &str = "connection_cost";
 /// Ours only in some plans, or a GIS's.
 const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", FEE];
 
+/// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
+pub fn fee(site: &Fields) -> Option<Amount> {
+    amount(site, FEE).filter(|_| site.get("cost_share").is_some())
+}
+
 /// A feature's own attributes go after ours. One that would clash with those gets a prefix.
 pub fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
     for (name, value) in attributes.iter() {
         match ours.iter().chain(RESERVED).any(|ours| ours.eq_ignore_ascii_case(name)) {
-            true => fields.set(&format!("{prefix}_{name}"), value),
+            true => fields.set(&format!("{prefix}{name}"), value),
             false => fields.set(name, value),
         }
     }

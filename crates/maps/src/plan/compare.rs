@@ -1,11 +1,11 @@
 //! What one plan adds to another, and drops from it.
 
 use super::bill::{self, Bill};
-use super::columns::{FEE, to_centimetres};
+use super::columns::{fee, to_centimetres};
 use super::drawing::{Drawing, is_drop};
 use super::figures::{Difference, Figures};
-use super::items::{Item, amount};
-use super::twins;
+use super::items::Item;
+use super::twins::{self, Identity, SAME_METRES};
 use crate::amounts::decimal;
 use crate::earth::{self, Position};
 use crate::join::Crowded;
@@ -19,8 +19,6 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use steiner::format::Amount;
 
-/// Two cables, or two sites, are the same where they are this close. Two surveys of one road differ by about as much.
-const SAME_METRES: f64 = 3.0;
 const TABLE_COLUMNS: &[&str] = &[
     "class",
     "metres_a",
@@ -57,12 +55,7 @@ impl Comparison {
         let served = [a, b].map(Drawing::served);
         let cover = |plan: &Drawing| <[_; 2]>::from(rayon::join(|| plan.cover(false), || plan.cover(true)));
         let ((has_twin, bills), covers) = rayon::join(
-            || {
-                rayon::join(
-                    || twins::find([&served[0], &served[1]], SAME_METRES),
-                    || rayon::join(|| a.bill(), || b.bill()),
-                )
-            },
+            || rayon::join(|| have_twins(&served), || rayon::join(|| a.bill(), || b.bill())),
             || rayon::join(|| cover(b), || cover(a)),
         );
         let (has_twin, bills) = (has_twin?, <[_; 2]>::from(bills));
@@ -120,7 +113,7 @@ impl Comparison {
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
             for side in 0..2 {
                 let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
-                let costs = own.filter_map(|(site, _)| amount(&site.fields, FEE));
+                let costs = own.filter_map(|(site, _)| fee(&site.fields));
                 costs.for_each(|cost| fees.own[side].add(&Item { metres: 0.0, cost }));
             }
         }
@@ -143,7 +136,7 @@ impl Comparison {
             .rows
             .par_iter()
             .filter(|site| site.fields.text(&["change"]).as_deref() == Some(change));
-        changed.filter_map(twins::id).collect()
+        changed.filter_map(|site| twins::id(&site.fields)).collect()
     }
 
     /// The table, and the ids of the sites that only one plan serves.
@@ -168,6 +161,17 @@ impl Comparison {
     pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
         write::geopackage(&[&self.cables, &self.sites, &self.table], true, out)
     }
+}
+
+/// For each plan, which of its sites the other has too.
+fn have_twins(sites: &[Vec<&Row>; 2]) -> Result<[Vec<bool>; 2], Crowded> {
+    let identity = |site: &&Row| Identity::of(&site.fields, site.polyline[0]);
+    let [a, b] = sites.each_ref().map(|own| Vec::from_par_iter(own.par_iter().map(identity)));
+    let mut have = [vec![false; a.len()], vec![false; b.len()]];
+    twins::find(&b, &a)?
+        .into_iter()
+        .for_each(|[later, earlier]| (have[0][earlier], have[1][later]) = (true, true));
+    Ok(have)
 }
 
 fn share_of(whole: &Item, polyline: &[Position]) -> Item {

@@ -23,7 +23,7 @@ mod shares;
 mod skeleton;
 mod start;
 mod tree;
-mod twins;
+pub(crate) mod twins;
 
 pub use atlas::Atlas;
 pub use bill::Bill;

@@ -159,6 +159,6 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("source", site.is_source.then_some(true))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises());
-    let fields = with_attributes(with(fields, of_tree), &site.attributes.fields(), SITE_COLUMNS, "site");
+    let fields = with_attributes(with(fields, of_tree), &site.attributes.fields(), SITE_COLUMNS, "site_");
     Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }
 }

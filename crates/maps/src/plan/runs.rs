@@ -11,7 +11,7 @@ use crate::price::quote::Quote;
 use crate::price::role::Role;
 use crate::price::row::DROP;
 use crate::read::gis::write::Row;
-use crate::read::gis::{Fields, OWN_TRENCH, RATE};
+use crate::read::gis::{Fields, OWN_TRENCH, RATE, ROAD_PREFIX};
 use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
@@ -46,6 +46,8 @@ struct Kind<'a> {
     level: (Level, Option<&'static str>),
     is_own: Option<bool>,
     quote: Quote,
+    /// The attributes of cable that no plan dug. A later tariff may ask rent by any of them.
+    borrowed: Option<&'a str>,
 }
 
 struct Draft {
@@ -87,7 +89,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         }
         Some(Run::new(
             feed,
-            Row { polyline, fields: with_attributes(fields, &attributes, CABLE_COLUMNS, "road") },
+            Row { polyline, fields: with_attributes(fields, &attributes, CABLE_COLUMNS, ROAD_PREFIX) },
             end,
         ))
     };
@@ -109,16 +111,19 @@ fn roads<'a, 'b>(
     let describe = |Stretch(_, role, class, attributes): &'a Stretch| {
         let mut fields = attributes.fields();
         let quote = atlas.recipe.as_ref().map(|recipe| recipe.quote(*role, class, &mut fields));
+        let is_own = fields.flag(OWN_TRENCH);
+        let is_borrowed = matches!(role, Role::Existing | Role::ExistingDrop) && is_own != Some(true);
         let kind = Kind {
             role: *role,
             class,
             name: fields.text(&["name"]),
             level: (Level::of(&fields), structure(&fields)),
-            is_own: fields.flag(OWN_TRENCH),
+            is_own,
+            borrowed: is_borrowed.then(|| attributes.json()),
             quote: quote.unwrap_or_default(),
         };
         // The oldest files do not say what priced their roads.
-        if let Some(recipe) = atlas.recipe.as_ref().filter(|_| !atlas.detail.all_attributes) {
+        if let Some(recipe) = atlas.recipe.as_ref().filter(|_| !atlas.detail.all_attributes && !is_borrowed) {
             fields = recipe.essentials(&fields);
         }
         Box::new(Road { fields, kind })

@@ -1,7 +1,7 @@
 //! Digests of a plan. A GIS can edit its file and keep the head, which would go on saying "optimal".
 
 use super::bill;
-use super::columns::FEE;
+use super::columns::{self, FEE};
 use crate::read::gis::Fields;
 use crate::read::gis::write::Row;
 use rayon::prelude::*;
@@ -22,7 +22,7 @@ pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
     let row = |row: &Row| {
         let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
         // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
-        let fee = number(&row.fields, FEE).filter(|_| row.fields.get("cost_share").is_some());
+        let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
         let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
         format!("{} {:?} {:?}{fee}", place(row), row.fields.text(&["status"]), number(&row.fields, amount))
     };

@@ -1,56 +1,101 @@
-//! Which sites of two plans are the same. An id alone does not say, since it may be only the number of a row.
+//! When two sites are the same, for a comparison and for the fees of a later phase. An id alone does not say, since it may be
+//! only the number of a row.
 
-use crate::earth;
+use crate::earth::{self, Position};
 use crate::hashing::HashMap;
 use crate::join::{Crowded, Index};
-use crate::read::gis::write::Row;
-use rayon::prelude::*;
+use crate::read::gis::Fields;
 
+/// Two cables, or two sites, are the same where they are this close. Two surveys of one differ by about as much.
+pub const SAME_METRES: f64 = 3.0;
 /// A site that keeps an id of its own may have been surveyed anew, or have another outline.
 const MOVED_METRES: f64 = 100.0;
 
-pub fn id(site: &Row) -> Option<String> {
-    site.fields.text(&["site", "town", "id"])
+/// What a site is known by.
+pub struct Identity {
+    pub id: Option<String>,
+    pub name: Option<String>,
+    pub at: Position,
 }
 
-/// For each plan, which of its sites the other has too. Two are the same within so many metres, and none has two twins.
-pub fn find([a, b]: [&[&Row]; 2], metres: f64) -> Result<[Vec<bool>; 2], Crowded> {
-    let mut has_twin = [vec![false; a.len()], vec![false; b.len()]];
-    let ids = Vec::from_par_iter(b.par_iter().map(|site| id(site)));
-    let by_id: HashMap<_, _> = ids.iter().map(Option::as_deref).zip(0..).collect();
-    let namesake = |(own, site): (usize, &&Row)| Some([own, *by_id.get(&Some(id(site)?.as_str()))?]);
-    let namesakes = Vec::from_par_iter(a.par_iter().enumerate().filter_map(namesake));
-    let apart = |[own, other]: [usize; 2]| earth::metres(a[own].polyline[0], b[other].polyline[0]);
-    let join = |has_twin: &mut [Vec<bool>; 2], [own, other]: [usize; 2]| {
-        if !has_twin[0][own] && !has_twin[1][other] {
-            (has_twin[0][own], has_twin[1][other]) = (true, true);
-        }
-    };
-    let near = Vec::from_par_iter(namesakes.par_iter().copied().filter(|&pair| apart(pair) <= metres));
-    near.into_iter().for_each(|pair| join(&mut has_twin, pair));
+pub fn id(site: &Fields) -> Option<String> {
+    site.text(&["site", "town", "id"])
+}
 
-    let left = (0..b.len()).filter(|&other| !has_twin[1][other]);
-    let left = Index::new(left.map(|other| ([b[other].polyline[0]; 2], other))).for_wide_searches();
-    for (own, site) in a.iter().enumerate() {
-        if has_twin[0][own] {
-            continue;
-        }
-        let near = left.around(site.polyline[0], metres)?.into_iter().filter(|&other| !has_twin[1][other]);
-        let nearest = near.map(|other| (apart([own, other]), other)).min_by(|x, y| x.0.total_cmp(&y.0));
-        if let Some((_, other)) = nearest.filter(|nearest| nearest.0 <= metres) {
-            join(&mut has_twin, [own, other]);
-        }
+pub fn may_be_a_rows_number(id: &str) -> bool {
+    id.parse::<u32>().is_ok()
+}
+
+impl Identity {
+    /// Of a plan's site.
+    pub fn of(site: &Fields, at: Position) -> Self {
+        Self { id: id(site), name: site.text(&["name"]), at }
     }
 
-    // A row's number is also its name, unless it was given one.
-    let is_given = |site: &Row| {
-        id(site).is_some_and(|id| id.parse::<u32>().is_err() || site.fields.text(&["name"]) != Some(id))
-    };
-    let has_moved = |&pair: &[usize; 2]| {
-        let names = [a[pair[0]], b[pair[1]]].map(|site| site.fields.text(&["name"]));
-        is_given(a[pair[0]]) && names[0] == names[1] && apart(pair) <= MOVED_METRES
-    };
-    let single = namesakes.into_iter().filter(|&[own, other]| !has_twin[0][own] && !has_twin[1][other]);
-    Vec::from_iter(single.filter(has_moved)).into_iter().for_each(|pair| join(&mut has_twin, pair));
-    Ok(has_twin)
+    /// A row's number is also its name, unless it was given one.
+    fn is_given(&self) -> bool {
+        self.id.as_deref().is_some_and(|id| !may_be_a_rows_number(id) || self.name != self.id)
+    }
+
+    fn millimetres(&self, other: &Self) -> u64 {
+        if self.at == other.at { 0 } else { (1e3 * earth::metres(self.at, other.at)) as u64 }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    Id,
+    Place,
+    GivenName,
+}
+
+/// The surest first, each with how far apart the two may be.
+const SIGNS: [(Sign, f64); 5] = [
+    (Sign::Id, 0.0),
+    (Sign::Place, 0.0),
+    (Sign::Id, SAME_METRES),
+    (Sign::Place, SAME_METRES),
+    (Sign::GivenName, MOVED_METRES),
+];
+
+/// The pairs of a site and an earlier one that are the same. None has two twins, so a fee pays for no neighbour.
+pub fn find(sites: &[Identity], earlier: &[Identity]) -> Result<Vec<[usize; 2]>, Crowded> {
+    let by_id: HashMap<_, _> =
+        earlier.iter().zip(0..).filter_map(|(own, twin)| Some((own.id.as_ref()?, twin))).collect();
+    let (mut left, mut pairs) = (Vec::from_iter(0..sites.len()), Vec::new());
+    let mut is_taken = vec![false; earlier.len()];
+    for (sign, metres) in SIGNS {
+        let mut points = HashMap::<_, Vec<usize>>::default();
+        for twin in (0..earlier.len()).rev().filter(|&twin| sign == Sign::Place && !is_taken[twin]) {
+            points.entry(earth::key(earlier[twin].at)).or_default().push(twin);
+        }
+        let places =
+            Index::new(points.values().map(|all| ([earlier[all[0]].at; 2], all[0]))).for_wide_searches();
+        for number in std::mem::take(&mut left) {
+            let site = &sites[number];
+            let is_near = |twin: &usize| site.millimetres(&earlier[*twin]) as f64 <= 1e3 * metres;
+            let twin = if sign == Sign::Place {
+                let first_free = |one: usize| {
+                    let all = points.get_mut(&earth::key(earlier[one].at))?;
+                    while all.pop_if(|twin| is_taken[*twin]).is_some() {}
+                    all.last().copied()
+                };
+                let near = places.around(site.at, SAME_METRES)?.into_iter().filter(is_near);
+                near.filter_map(first_free).min_by_key(|&twin| (site.millimetres(&earlier[twin]), twin))
+            } else {
+                let fits =
+                    |twin: usize| sign == Sign::Id || (site.is_given() && site.name == earlier[twin].name);
+                let namesake = site.id.as_ref().and_then(|id| by_id.get(id).copied());
+                namesake.filter(|twin| is_near(twin) && !is_taken[*twin] && fits(*twin))
+            };
+            match twin {
+                Some(twin) => {
+                    is_taken[twin] = true;
+                    pairs.push([number, twin]);
+                }
+                None => left.push(number),
+            }
+        }
+    }
+    Ok(pairs)
 }

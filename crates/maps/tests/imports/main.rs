@@ -10,6 +10,7 @@ mod files;
 mod formats;
 mod generate;
 mod joining;
+mod laws;
 mod more;
 mod optima;
 mod places;

@@ -6,6 +6,8 @@ use super::attributes::Fields;
 pub const OWN_TRENCH: &str = "own_trench";
 /// The price of a metre.
 pub const RATE: &str = "rate";
+/// Goes before the name of a road's attribute, if a plan has a column of that name itself.
+pub const ROAD_PREFIX: &str = "road_";
 
 /// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
 pub fn is_of_plan(fields: &Fields) -> bool {
@@ -18,10 +20,18 @@ pub fn is_of_plan(fields: &Fields) -> bool {
     fields.text(marks).is_some()
 }
 
+/// Whether it is a plan's copy of a cable that no plan dug.
+pub fn is_borrowed(fields: &Fields) -> bool {
+    is_of_plan(fields)
+        && fields.text(&["status"]).as_deref() == Some("existing")
+        && fields.flag(OWN_TRENCH) != Some(true)
+}
+
 /// Leaves of a plan's feature only what it had from its road or its site, and whether the plan dug it.
 pub fn strip_plan(fields: &mut Fields) {
     if is_of_plan(fields) {
         fields.set(OWN_TRENCH, (fields.text(&["status"]).as_deref() == Some("new")).then_some(true));
+        let is_cable = fields.text(&["kind"]).as_deref() == Some("cable");
         let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
         // Before 0.4 these could only be its road's or its site's.
         let of_tree: &[_] = match ["premises_beyond", "premises"].map(|mark| fields.get(mark).is_some()) {
@@ -30,5 +40,15 @@ pub fn strip_plan(fields: &mut Fields) {
             _ => &[],
         };
         own.iter().chain(of_tree).for_each(|name| fields.remove(name));
+        // A tariff may ask for these. The longer name stays too, since it may have been the road's own.
+        let is_ours = |name: &&str| {
+            own.iter()
+                .chain(of_tree)
+                .chain(&["id", "fid", "change"])
+                .any(|own| own.eq_ignore_ascii_case(name))
+        };
+        for (name, value) in fields.clone().iter().filter(|_| is_cable) {
+            name.strip_prefix(ROAD_PREFIX).filter(is_ours).iter().for_each(|name| fields.set(name, value));
+        }
     }
 }

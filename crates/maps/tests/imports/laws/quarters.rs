@@ -1,0 +1,67 @@
+//! A plan that is given back as existing cable digs nothing, pays no fee again, and pays the same rent.
+
+use super::village::{site, street};
+use crate::town::{Solved, Town, area, dataset, layer, line};
+use gridwise_maps::gis::Dataset;
+use gridwise_maps::{Budget, Import};
+use serde_json::{Value, json};
+
+const FEES: &str = "class,price\nconnection,500\n*,10";
+
+/// As `--layers` writes it.
+fn layer_of(plan: &Solved, kind: &str) -> Vec<u8> {
+    let (plan, mut file) = (plan.atlas.plan(&plan.answer), Vec::new());
+    plan.write_layer(if kind == "cables" { &plan.cables } else { &plan.sites }, &mut file).unwrap();
+    file
+}
+
+#[test]
+fn a_duct_pays_this_quarters_rent_by_any_of_its_attributes() {
+    let duct = |east: &str| {
+        let part =
+            |from, owner| line(&[[from, 0.0], [from + 500.0, 0.0]], json!({"owner": owner, "kind": owner}));
+        Some(layer([part(0.0, "city"), part(500.0, east)]))
+    };
+    let town = |tariffs| Town { existing: duct("telco"), ..street(tariffs, [site("a", [1000.0, 0.0])]) };
+    for tariffs in ["class,owner,price\nexisting,telco,2\n*,,10", "class,kind,price\nexisting,telco,2\n*,,10"]
+    {
+        for first in [town(tariffs).plan(), town("class,price\n*,10").plan()] {
+            let next = Town { more_existing: Some(first.geopackage), ..town(tariffs) };
+            next.plan().assert_costs(1000.0);
+            Town { existing: None, ..next }.plan().assert_costs(1000.0);
+        }
+        let before_the_sale = Town { existing: duct("city"), ..town(tariffs) }.plan();
+        Town { more_existing: Some(before_the_sale.geojson), ..town(tariffs) }.plan().assert_costs(1000.0);
+    }
+}
+
+#[test]
+fn a_fee_is_paid_once_by_the_same_site_and_not_for_its_namesake() {
+    let hall = || area([300.0, 20.0], [340.0, 60.0], json!({"id": "3"}));
+    let first = street(FEES, [site("2", [100.0, 20.0]), site("H-42", [200.0, 20.0]), hall()]).plan();
+    for existing in [layer_of(&first, "cables"), first.geopackage] {
+        let fees = |sites: &[Value]| {
+            Town { existing: Some(existing.clone()), ..street(FEES, sites.to_vec()) }
+                .plan()
+                .billed("connection", "cost")
+        };
+        assert_eq!(fees(&[site("2", [150.0, 20.0]), site("H-42", [900.0, 20.0])]), 1000.0);
+        assert_eq!(fees(&[site("7", [100.0, 21.0]), site("H-42", [200.0, 24.0]), hall()]), 0.0);
+    }
+}
+
+#[test]
+fn a_plans_geopackage_may_be_given_layer_by_layer() {
+    let town = street(FEES, ["a", "b"].map(|flat| site(flat, [100.0, 20.0])));
+    let first = town.plan();
+    let import = Import {
+        roads: Some(dataset(&town.roads)),
+        sites: Some(dataset(&town.sites)),
+        tariffs: Some(dataset(FEES.as_bytes())),
+        existing: ["cables", "sites"]
+            .map(|own| Dataset { layer: Some(own), ..dataset(&first.geopackage) })
+            .into(),
+        ..Import::default()
+    };
+    Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(0.0);
+}
