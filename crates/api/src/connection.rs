@@ -53,7 +53,8 @@ struct Connection {
 
 impl Connections {
     pub fn new(credential: &Credential, notes: Option<PathBuf>) -> Result<Self, CredentialError> {
-        let damaged = |part: &str| CredentialError(format!("the client credential's {part} is damaged"));
+        let damaged =
+            |part: &str| CredentialError::Wrong(format!("the client credential's {part} is damaged"));
         let tls = trusting(&credential.authority).ok_or_else(|| damaged("authority"))?;
         let mut authorization =
             HeaderValue::try_from(format!("Bearer {}", credential.token)).map_err(|_| damaged("token"))?;

@@ -26,8 +26,12 @@ pub struct Credential {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct CredentialError(pub(crate) String);
+pub enum CredentialError {
+    #[error("{0}")]
+    Wrong(String),
+    #[error("{0}")]
+    Unreadable(String, #[source] std::io::Error),
+}
 
 impl Credential {
     pub fn read(path: &Path) -> Result<Self, CredentialError> {
@@ -45,7 +49,9 @@ pub fn exposure(path: &Path) -> Option<String> {
 
 /// The parser's own errors quote the file, so they are not passed on.
 pub fn parse_secret_toml<T: DeserializeOwned>(path: &Path, expected: &str) -> Result<T, CredentialError> {
-    let fault = |fault: String| CredentialError(format!("{}: {fault}", path.display()));
-    let text = std::fs::read_to_string(path).map_err(|error| fault(error.to_string()))?;
-    toml::from_str(&text).map_err(|_| fault(format!("not {expected} as `gridwise init` writes it")))
+    let name = path.display();
+    let text = std::fs::read_to_string(path)
+        .map_err(|error| CredentialError::Unreadable(name.to_string(), error))?;
+    toml::from_str(&text)
+        .map_err(|_| CredentialError::Wrong(format!("{name}: not {expected} as `gridwise init` writes it")))
 }

@@ -239,24 +239,23 @@ pub fn run(mut options: Options) -> Result<Ending> {
     ending
 }
 
-/// Whether a failure to start or to run is the machine's, and not that of a setting.
+/// Whether a failure to start or to run is the machine's, and not that of a setting. Whatever the system
+/// refuses may pass, unless it says that it was given the wrong thing.
 pub fn may_pass(error: &anyhow::Error) -> bool {
-    use rustix::io::Errno as E;
-    let passing =
-        [E::AGAIN, E::NOMEM, E::NOBUFS, E::MFILE, E::NFILE, E::NOSPC, E::DQUOT, E::IO, E::STALE, E::TIMEDOUT];
-    error
-        .chain()
-        .filter_map(|cause| E::from_io_error(cause.downcast_ref()?))
-        .any(|number| passing.contains(&number))
+    use std::io::ErrorKind as E;
+    let wrong_path = [E::NotFound, E::PermissionDenied, E::AlreadyExists, E::NotADirectory, E::IsADirectory];
+    let wrong_text = [E::InvalidFilename, E::InvalidInput, E::InvalidData];
+    system_errors(error).any(|kind| !wrong_path.contains(&kind) && !wrong_text.contains(&kind))
+}
+
+fn system_errors(error: &anyhow::Error) -> impl Iterator<Item = std::io::ErrorKind> {
+    error.chain().filter_map(|cause| cause.downcast_ref().map(std::io::Error::kind))
 }
 
 /// A peer that starts on a full disk waits, as one does whose disk fills later.
 fn once_there_is_room<T>(open: impl Fn() -> Result<T>) -> Result<T> {
     use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-    let is_full = |error: &anyhow::Error| {
-        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>());
-        causes.any(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded))
-    };
+    let is_full = |error: &_| system_errors(error).any(|kind| matches!(kind, StorageFull | QuotaExceeded));
     let mut has_complained = false;
     loop {
         match open() {

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod booting;
 mod certificates;
 mod crashes;
 mod exporting;
