@@ -229,6 +229,8 @@ in_beats! {
     meeting = 60;
     /// A peer's first rest after a failure. It doubles with each further one.
     first_rest = 1;
+    /// A job at which all live peers fail waits this long for the others, which is longer than a machine takes to reboot.
+    absence = 120;
     /// A peer repeats its setbacks this often, for those that missed them.
     setback_repeat = 5;
     /// Others keep them through three lost repeats.

@@ -1,5 +1,6 @@
 //! What the seeds would not miss, such as what the protocol does to save time and traffic.
 
+mod absences;
 mod batches;
 mod bounds;
 mod catching_up;

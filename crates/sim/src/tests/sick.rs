@@ -277,3 +277,24 @@ fn an_easy_job_is_not_passed_round_peers_that_each_run_a_suspect() {
         assert_eq!(fleet.view(machine, easy).status, Status::Optimal);
     }
 }
+
+#[test]
+fn a_search_that_kills_peers_of_many_threads_is_set_aside() {
+    let mut fleet = fleet(3, 1, &[1 << 24]);
+    for machine in 0..3 {
+        fleet.world.machines[machine].threads = 16;
+        fleet.world.crash(machine, Damage::None);
+        fleet.world.boot(machine);
+    }
+    fleet.wait(5.0);
+    let job = fleet.submit(0, 0..1)[0];
+    // Each time all its threads are at work.
+    for machine in [0, 1, 2, 0, 1, 2] {
+        fleet.wait(10.0);
+        fleet.sicken(&[machine], Symptom::NoMemory, None);
+        fleet.wait(0.3);
+        fleet.world.machines[machine].sickness = None;
+    }
+    fleet.wait(15.0);
+    assert_eq!(fleet.view(0, job).status, Status::Failed);
+}

@@ -71,6 +71,8 @@ pub struct SetbackReport {
     pub identity: Identity,
     pub boot: Holder,
     pub serial: u64,
+    /// For how long the fleet has been looking for a peer that can do the job.
+    pub watched: Duration,
     pub setbacks: Vec<Setback>,
 }
 

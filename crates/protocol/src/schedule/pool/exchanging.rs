@@ -251,7 +251,8 @@ impl Pool {
     fn may_run_tasks(&self, job: &Job, jobs: &Jobs) -> bool {
         let has_rival = job.hints.restrictions.alone && jobs.running().any(|other| other.id != job.id);
         let is_barred = has_rival || self.workers.any(|slot| slot.bars(job));
-        is_presolved(job) && !is_barred && !self.is_leaving
+        let rests = job.hints.restrictions.resting && !self.exchange.dispatches.contains_key(&job.id);
+        is_presolved(job) && !is_barred && !rests && !self.is_leaving
     }
 
     /// The whole threads that the job's weight is due here, if searches have them.

@@ -8,6 +8,7 @@ use crate::overlay::Overlay;
 use crate::truth::Job;
 use crate::{PeerId, Site};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 pub struct Candidates {
     live: Vec<PeerId>,
@@ -15,6 +16,8 @@ pub struct Candidates {
     known: usize,
     /// Whether nothing suggests that a peer is away.
     are_all_here: bool,
+    /// Whether all who are have had their time to come back.
+    has_waited: bool,
     /// The fewest sites that must agree.
     sites: usize,
     /// Until there is a tree to verify or a plan to open, only the peers that are handed the presolve load the file.
@@ -22,7 +25,8 @@ pub struct Candidates {
 }
 
 impl Candidates {
-    pub fn new(job: &Job, overlay: &Overlay, out: &Outbox) -> Self {
+    /// A member that is only remembered from a disk seems long silent, so an absence counts only as far as it was `watched`.
+    pub fn new(job: &Job, watched: Duration, overlay: &Overlay, out: &Outbox) -> Self {
         let mut members = overlay.detector(out).members();
         let live: Vec<PeerId> =
             members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
@@ -40,7 +44,9 @@ impl Candidates {
         let live = members.iter().filter(|member| member.alive).map(|member| member.peer).collect();
         let load_in_turn =
             job.verdict().best.is_none() && job.held_verdict().heard_bound() == 0 && !job.plans.is_awaited();
-        Self { live, known: members.len(), are_all_here, sites, load_in_turn }
+        let absences = members.iter().filter(|member| !member.alive).map(|member| member.silent_for);
+        let has_waited = absences.fold(watched, Duration::min) >= out.timing.absence();
+        Self { live, known: members.len(), are_all_here, has_waited, sites, load_in_turn }
     }
 
     /// Whether no peer is left that might be expected to do the work.
@@ -58,6 +64,7 @@ impl Candidates {
             // A search that kills peers here and there still advances, so it can wait for those that are away.
             (*activity != Activity::Search || self.live.len() == self.known)
                 && 2 * self.live.len() > self.known
+                && self.has_waited
                 && all_failed(TRIES_WHILE_SOME_ARE_AWAY)
         };
         sites_of(failed.keys()).len() >= self.sites && (is_fair_sample || is_unanimous)

@@ -7,21 +7,25 @@ use super::candidates::{Candidates, sites_of};
 use crate::base::activity::Activity;
 use crate::base::holder::Holder;
 use crate::base::message::{Setback, SetbackReport};
-use crate::base::tuning::{MOST_MEMBERS, MOST_SETBACKS};
+use crate::base::tuning::{CLOCK_OFFSET, MOST_MEMBERS, MOST_SETBACKS};
 use crate::truth::Job;
 use crate::{MemberView, PeerId, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Evidence {
     /// Oldest first.
     own: Vec<Setback>,
     heard: BTreeMap<Holder, (SetbackReport, Time)>,
+    /// The first failure that this peer knows of. Reports carry it, since the job may end each boot within seconds.
+    since: Option<Time>,
 }
 
 impl Evidence {
     /// Returns how often this peer has now failed at that work.
-    pub fn add_own(&mut self, mut setback: Setback) -> u8 {
+    pub fn add_own(&mut self, mut setback: Setback, now: Time) -> u8 {
+        self.since.get_or_insert(now);
         if let Some(index) = self.own.iter().position(|known| known.activity == setback.activity) {
             let known = self.own.remove(index);
             setback.times = setback.times.saturating_add(known.times);
@@ -30,7 +34,12 @@ impl Evidence {
         }
         let times = setback.times;
         self.own.push(setback);
-        self.own.drain(..self.own.len().saturating_sub(MOST_SETBACKS));
+        // One death names a subtree for each thread, and those must not crowd out the count for the whole search.
+        let is_narrow =
+            |it: &Setback| matches!(it.activity, Activity::Subtree { .. } | Activity::NextNode { .. });
+        if let Some(oldest) = self.own.iter().position(is_narrow).filter(|_| self.own.len() > MOST_SETBACKS) {
+            self.own.remove(oldest);
+        }
         times
     }
 
@@ -46,9 +55,14 @@ impl Evidence {
         };
         let is_news = is_news && report.setbacks.len() <= MOST_SETBACKS;
         if is_news {
+            self.since = Some(self.since.unwrap_or(now).min(now - report.watched.min(CLOCK_OFFSET)));
             self.heard.insert(report.boot, (report.clone(), now));
         }
         is_news
+    }
+
+    pub fn watched(&self, now: Time) -> Duration {
+        self.since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
     pub fn forget_before(&mut self, moment: Time) {

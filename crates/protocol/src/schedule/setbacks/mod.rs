@@ -16,7 +16,7 @@ use crate::base::activity::Activity;
 use crate::base::holder::Holder;
 use crate::base::message::{Body, Setback, SetbackReport};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{LONGEST_MESSAGE, SMALL_GIFT};
+use crate::base::tuning::{LONGEST_MESSAGE, SMALL_GIFT, TRIES_WHILE_SOME_ARE_AWAY};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs, Restrictions};
 use crate::{Assignment, Death, JobId, Note, PeerId, Time};
@@ -70,15 +70,24 @@ impl Setbacks {
         let failed_at: BTreeSet<_> = during.into_iter().flat_map(|work| work.failed_at(is_death)).collect();
         for (job, activity) in failed_at {
             let case = self.cases.entry(job).or_default();
-            case.failed_to_load = activity == Activity::Load;
+            // A task needs no file, so it does not show that this peer has loaded one.
+            if activity != Activity::Search {
+                case.failed_to_load = activity == Activity::Load;
+            }
             // A job can do without its heuristics.
             let times = u8::from(is_clear && (is_death || activity != Activity::Search));
             let message = message.chars().take(LONGEST_MESSAGE).collect();
-            let times = case.evidence.add_own(Setback { activity, times, was_well, is_death, message });
+            let times =
+                case.evidence.add_own(Setback { activity, times, was_well, is_death, message }, out.now());
             // Suspects come back at different times, so that they are not loaded together again.
             let stretch = if is_clear { 1.0 } else { out.rng.random_range(1.0..1.5) };
-            case.resting_until =
-                case.resting_until.max(out.now() + self.rest.length(times, out).mul_f64(stretch));
+            let rest = self.rest.length(times, out);
+            case.resting_until = if is_death && times >= TRIES_WHILE_SOME_ARE_AWAY {
+                // Peers that die in step would leave none who knows how long they have waited for the absent.
+                out.now() + rest.mul_f64(out.rng.random_range(0.5..1.0))
+            } else {
+                case.resting_until.max(out.now() + rest.mul_f64(stretch))
+            };
             (case.next_report, case.is_fresh) = (Time::ZERO, true);
         }
     }
@@ -154,6 +163,7 @@ impl Setbacks {
                     identity: out.identity(),
                     boot,
                     serial: self.serial,
+                    watched: case.evidence.watched(out.now()),
                     setbacks,
                 };
                 spread(report, None, job, overlay, out);
@@ -179,7 +189,7 @@ impl Setbacks {
     pub fn blame(&mut self, job: &Job, overlay: &Overlay, out: &Outbox) -> Option<String> {
         let evidence = &mut self.cases.get_mut(&job.id)?.evidence;
         evidence.follow_moves(&overlay.detector(out).members());
-        evidence.blame(job, out.me(), &Candidates::new(job, overlay, out))
+        evidence.blame(job, out.me(), &Candidates::new(job, evidence.watched(out.now()), overlay, out))
     }
 
     fn impose_restrictions(&self, jobs: &mut Jobs, out: &mut Outbox) {
