@@ -2,7 +2,7 @@
 //!
 //! Once a beat a busy peer compares its job with one other, and with some chance steals from the one that has too
 //! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
-//! that job anyway.
+//! that job anyway. A peer that alone holds a search cannot do that, so it shares its threads between the two.
 //! A presolve's machine and its helpers are taken from the searches at once, since they cannot wait for the luck of the draw.
 
 use super::Pool;
@@ -15,9 +15,15 @@ use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use search::mix;
 use std::time::Duration;
 
 pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let has_rivals = jobs.running().nth(1).is_some();
+    jobs.for_each_running(|job| {
+        let holders = if has_rivals && job.search().is_some() { job.holders(out) } else { 0 };
+        job.hints.other_holders = holders.saturating_sub(usize::from(pool.holds(job.id)));
+    });
     leave_searches_for_root(pool, jobs, overlay, out);
     if pool.free_threads(out) == 0 && !pool.is_leaving() {
         join_poorer_job(pool, jobs, overlay, out);
@@ -28,9 +34,10 @@ pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mu
 /// A search can use any number of peers, however hopeless it is, and would leave none to help with a root.
 fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
     let is_rich = place_among_helpers(pool, jobs, overlay, out).is_some_and(|(root, place)| {
-        let searches = jobs.running().filter(|job| job.search().is_some());
-        let searchers: f64 = searches.map(|job| job.holders(out) as f64 / job.weight()).sum();
-        searchers * root.weight() > SEARCHERS_PER_HELPER * place as f64
+        let searchers =
+            searches(jobs).map(|job| job.holders(out)).sum::<usize>().min(live_peers(overlay, out));
+        let weight: f64 = searches(jobs).map(Job::weight).sum();
+        searchers as f64 * root.weight() > SEARCHERS_PER_HELPER * place as f64 * weight
     });
     jobs.for_each_running(|job| {
         job.hints.is_left_to_others = is_rich && job.search().is_some();
@@ -39,6 +46,15 @@ fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, 
             other_holder(job, overlay, out).map(|receiver| give(receiver, job, LARGEST_GIFT, pool, out));
         }
     });
+}
+
+fn searches(jobs: &Jobs) -> impl Iterator<Item = &Job> {
+    jobs.running().filter(|job| job.search().is_some())
+}
+
+fn live_peers(overlay: &Overlay, out: &Outbox) -> usize {
+    let detector = overlay.detector(out);
+    overlay.roster.all().filter(|member| detector.is_alive(member)).count().max(1)
 }
 
 /// The root that this peer holds or is asked to help with, and about how many of the fleet would have to go for it to be
@@ -64,7 +80,7 @@ fn place_among_helpers<'a>(
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
     let lacking: Vec<&Job> =
         jobs.running().filter(|job| job.is_worth_asking_about() && !pool.holds(job.id)).collect();
-    let Some(&job) = lacking.choose(&mut out.rng) else { return };
+    let Ok(&job) = lacking.choose_weighted(&mut out.rng, |job| job.weight()) else { return };
     // Only the poorest job held here counts, or every peer would come to hold every job.
     let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
     let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);
@@ -73,25 +89,44 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     // its share, the less of the gap moves.
     let part_missing = peers_to_move / (peers_to_move + theirs);
     let movers = (peers_to_move * part_missing).max(peers_to_move.min(1.0)).min(theirs * THIEVES_PER_HOLDER);
-    if peers_to_move > LEAST_SHARE_GAP
-        && mine > 1.0
-        && out.rng.random_bool((movers / mine).min(1.0))
+    let chance = if is_tied_to(held) {
+        let few = theirs * THIEVES_PER_HOLDER / live_peers(overlay, out) as f64;
+        has_time_for(job, pool, jobs, overlay, out).then_some(few)
+    } else {
+        (peers_to_move > LEAST_SHARE_GAP && mine > 1.0).then_some(movers / mine)
+    };
+    if chance.is_some_and(|chance| out.rng.random_bool(chance.min(1.0)))
         && let Some(victim) = other_holder(job, overlay, out)
     {
         ask(victim, vec![readiness(job)], Duration::ZERO, false, out);
     }
 }
 
+/// Of a job that this peer holds.
+fn is_tied_to(job: &Job) -> bool {
+    job.search().is_some() && job.hints.other_holders == 0
+}
+
+/// A search lays equal parts of its weight on its holders, so each has its share once all peers bear the same. This one
+/// has time if its part of `job` brings it nearer to that.
+fn has_time_for(job: &Job, pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> bool {
+    let part = |job: &Job| job.weight() / (1 + job.hints.other_holders) as f64;
+    let borne: f64 = searches(jobs).filter(|held| held.id != job.id && pool.holds(held.id)).map(part).sum();
+    let even = searches(jobs).map(Job::weight).sum::<f64>() / live_peers(overlay, out) as f64;
+    job.search().is_some() && !pool.has_presolve(jobs, out) && borne + LEAST_SHARE_GAP * part(job) < even
+}
+
 fn shed_richest_job(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
     let held = held_by_wealth(pool, jobs, out);
     let Some(&richest) = held.last().filter(|_| held.len() > out.threads()) else { return };
+    // Work goes only one way between two peers, or those that beat in step would swap it before its turn had come.
+    let order = |peer: PeerId| mix(richest.id.short() ^ peer.rank());
     if pool.workers_on(richest.id) == 0
+        && !(is_tied_to(held[0]) && has_time_for(richest, pool, jobs, overlay, out))
         && let Some(receiver) = other_holder(richest, overlay, out)
+        && order(receiver) < order(out.me())
         && let Some(job) = jobs.wake(richest.id)
-        // Peers that beat in step would swap it for ever, each before its turn had come.
-        && job.hints.shed_at != Some(job.nodes())
     {
-        job.hints.shed_at = Some(job.nodes());
         give(receiver, job, LARGEST_GIFT, pool, out);
     }
 }

@@ -24,8 +24,8 @@ pub struct Hints {
     is_urgent: bool,
     is_disturbed: bool,
     pub service: Service,
-    /// The job's nodes when this peer last passed all of it on, for having too many jobs.
-    pub shed_at: Option<u64>,
+    /// How many other peers held some of its search at the last beat.
+    pub other_holders: usize,
     /// Whether this peer has ever claimed any of it.
     pub was_held: bool,
     /// Who had the file when its presolve was placed here.

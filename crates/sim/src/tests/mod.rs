@@ -10,6 +10,7 @@ mod drafting;
 mod easy_jobs;
 mod ending;
 mod flaws;
+mod fleet_shares;
 mod founding;
 mod handovers;
 mod health;

@@ -132,10 +132,6 @@ fn a_change_is_on_its_peers_own_disk_by_the_reply() {
 
 #[test]
 fn a_lighter_job_gets_on_at_two_peers_that_beat_in_step_and_both_hold_a_heavier() {
-    known::fails("two-peers-swap-a-lighter-job", "beside priority", share_two_peers_after_partitions);
-}
-
-fn share_two_peers_after_partitions() {
     for (priority, seconds_apart) in (2..=4).flat_map(|priority| (20..26).map(move |it| (priority, it))) {
         let subjects = vec![job(900_000, 0), job(900_001, 0)];
         let mut fleet = Stage::new(2, 1, Duration::from_millis(50), subjects);

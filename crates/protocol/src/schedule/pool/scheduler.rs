@@ -52,6 +52,10 @@ impl Pool {
         let able = jobs.running().filter(|job| job.is_ready() && has_work(job)).collect();
         let shut_out = Vec::from_iter(jobs.running().filter(|job| job.fit.admission == Admission::Waiting));
         let mut shares = shares(able, &shut_out, out);
+        // A search gets the rest of its share from its other holders.
+        for (job, share) in &mut shares {
+            *share /= 1.0 + jobs.get(*job).map_or(0, |job| job.hints.other_holders) as f64;
+        }
         // Others wait for the place of a job on trial, so it keeps up with any.
         let largest = shares.iter().map(|&(_, share)| share).fold(0.0, f64::max);
         let is_on_trial =
