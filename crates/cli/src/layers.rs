@@ -54,7 +54,8 @@ impl Opened {
 
     pub fn dataset(&self) -> Dataset<'_> {
         let mut companions: Vec<_> = self.files.iter().map(|(name, bytes)| Source { name, bytes }).collect();
-        Dataset { file: companions.remove(0), companions, layer: self.layer.as_deref() }
+        let path = self.path.is_file().then_some(&*self.path);
+        Dataset { file: companions.remove(0), companions, layer: self.layer.as_deref(), path }
     }
 
     /// Whether it is JSON, and no GeoJSON.

@@ -3,6 +3,7 @@
 /// An error quotes no more of a cell than this.
 const QUOTED_LETTERS: usize = 40;
 const LISTED_FAULTS: usize = 5;
+const LISTED_NAMES: usize = 20;
 
 /// Names the file, and the row and the column or the feature and the property. What a file holds cannot steer a terminal.
 #[derive(Debug, thiserror::Error)]
@@ -36,4 +37,17 @@ pub fn all_or_faults<T>(
     }
     faults.extend((count > LISTED_FAULTS).then(|| format!("In all, {count} cannot be read.")));
     if count == 0 { Ok(all) } else { Err(ImportError(faults.join("\n"))) }
+}
+
+/// The first few, each in quotes.
+pub fn quote_all(texts: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    first_few(texts.into_iter().map(|text| quote(text.as_ref())))
+}
+
+pub fn first_few(mut all: impl Iterator<Item = String>) -> String {
+    let listed = Vec::from_iter(all.by_ref().take(LISTED_NAMES)).join(", ");
+    match all.count() {
+        0 => listed,
+        more => format!("{listed} and {more} more"),
+    }
 }

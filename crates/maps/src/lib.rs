@@ -35,5 +35,6 @@ pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use parallel::drop_aside;
 pub use plan::Atlas;
 pub use read::gis;
+pub use read::given::Given;
 pub use read::table::{DecimalMark, Hints, Renames};
 pub use roads::rules::Rules;

@@ -5,7 +5,7 @@ import { element, find } from "./dom.js";
 import { forPage } from "./wording.js";
 
 const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
-const COLUMNS = "id name premises revenue lat lon x y serve required source from to cost price".split(" ");
+const COLUMNS = "id name premises revenue lat lon x y serve required source from to cost price status class shape".split(" ");
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
@@ -66,6 +66,10 @@ async function imported(fields, name, layers, options, signal) {
   const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
   request.existing = (await Promise.all(existing)).flat();
   request.columns = Object.fromEntries(COLUMNS.map((column) => [column, fields[`column_${column}`].value.trim() || undefined]));
+  request.built = fields.built.value
+    .split(";")
+    .map((status) => status.trim())
+    .filter(Boolean);
   const body = JSON.stringify(request);
   const { file, remarks, warnings, obstacle } = await api.json("import", { method: "POST", body, seconds: 600, signal });
   if (obstacle) throw new Error(forPage(obstacle));

@@ -5,6 +5,9 @@ import { find } from "./dom.js";
 const PHRASES = [
   [/`--round \d+` would fit, and so would `--round auto`/g, "With --round they would fit"],
   [/\. Its --stale-revocations says[^.]*/g, ""],
+  [/--column (\w+)=HEADING/g, "“$1” under “Names of columns”"],
+  [/--column (\w+)=none/g, "“none” for “$1” under “Names of columns”"],
+  [/--built VALUE/g, "--built"],
   [/a larger --memory/g, "more memory"],
   [/--memory/g, "the operator"],
   [/(a new one is|give it as) ID@LAT,LON/g, "give its latitude and longitude under “Its place”"],

@@ -2,8 +2,8 @@ use crate::exit::Exit;
 use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
-use maps::gis::{Crs, Dataset, Fields, write};
-use maps::{Budget, DecimalMark, Hints, Import, Imported, Renames, Rules};
+use maps::gis::{Dataset, Fields, write};
+use maps::{Budget, Hints, Import, Imported, Renames, Rules};
 use std::path::PathBuf;
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
@@ -31,17 +31,25 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     attribution: Option<String>,
 
-    /// The coordinate system of files that do not name their own, and of columns x,y. Such as EPSG:25832
-    #[arg(long)]
-    crs: Option<String>,
+    /// The coordinate system of files that do not name their own, and of columns x,y. Such as EPSG:25832.
+    /// FILE=SYSTEM is for that file alone, whatever it says itself
+    #[arg(long, value_name = "SYSTEM")]
+    crs: Vec<String>,
 
-    /// `point` or `comma`: how to read a number such as 1,200, where the rest of its column does not show
+    /// `point` or `comma`: how to read a number such as 1,200, where the rest of its column does not show.
+    /// FILE=MARK is for that file alone, whatever it shows
     #[arg(long, value_name = "MARK")]
-    decimal_mark: Option<DecimalMark>,
+    decimal_mark: Vec<String>,
 
-    /// What your file calls a column, such as premises=flats, id=REF or cost=EUR
+    /// What your file calls a column, such as premises=flats, id=REF, cost=EUR, status=PHASE, class=KIND or shape=WAY.
+    /// status=none and shape=none say that there is no such column
     #[arg(long, value_name = "COLUMN=HEADING")]
     column: Vec<String>,
+
+    /// A status that means that existing cable is built, such as 8. Other unknown values of that column are then left out.
+    /// It may be given several times
+    #[arg(long, value_name = "VALUE")]
+    built: Vec<String>,
 
     #[command(flatten)]
     roads: Roads,
@@ -154,6 +162,11 @@ pub fn run(args: Args) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
+/// Of a flag that may be given once for each file.
+fn given<T: std::str::FromStr<Err = String>>(values: &[String]) -> Result<Option<T>> {
+    (!values.is_empty()).then(|| values.join(";").parse()).transpose().map_err(anyhow::Error::msg)
+}
+
 impl Args {
     fn import(&self) -> Result<Imported> {
         fn dataset(opened: &Option<Opened>) -> Option<Dataset<'_>> {
@@ -167,12 +180,17 @@ impl Args {
         };
         let existing =
             self.existing.iter().map(|path| plan(Opened::new(path)?)).collect::<Result<Vec<_>>>()?;
-        let crs = self.crs.as_deref().map(str::parse::<Crs>).transpose().map_err(anyhow::Error::msg)?;
+        let (crs, decimal_mark) = (given(&self.crs)?, given(&self.decimal_mark).context("--decimal-mark")?);
         let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
         Ok(Import {
             name: &self.output.file_stem().unwrap_or_default().to_string_lossy(),
             attribution: self.attribution.as_deref(),
-            hints: Hints { crs, decimal_mark: self.decimal_mark, columns: Renames::parse(&self.column)? },
+            hints: Hints {
+                crs,
+                decimal_mark,
+                columns: Renames::parse(&self.column)?,
+                built: self.built.clone(),
+            },
             existing: existing.iter().map(Opened::dataset).collect(),
             avoid: dataset(&open(&self.avoid)?),
             roads: dataset(&open(&self.roads.roads)?),

@@ -8,10 +8,12 @@ use crate::plan::Cover;
 use crate::plan::twins::{self, Identity};
 use crate::price::row::DROP;
 use crate::read::gis::{
-    self, Dataset, Feature, Fields, Geometry, Purpose, Reader, Region, Shape, is_borrowed, is_of_plan,
+    Dataset, Feature, Fields, Geometry, Purpose, Reader, Region, Shape, is_borrowed, is_of_plan, is_same_word,
 };
 use crate::read::place::Place;
 use crate::read::site::Site;
+use crate::read::table::Hints;
+use crate::read::tags::status::{Status, Statuses};
 use crate::read::tags::{self, CLASS};
 use rayon::prelude::*;
 
@@ -26,18 +28,24 @@ pub fn read(
     region: &Region,
 ) -> Result<Cables, ImportError> {
     let has_only_sites = file.layer.is_some_and(|layer| layer.eq_ignore_ascii_case("sites"));
-    let mut customers = Vec::new();
-    if has_only_sites || gis::may_hold_sites_too(file) {
-        // A layer of duct may have any points beside it, or several layers of them.
-        customers
-            .extend(reader.read(file, Purpose::Sites).unwrap_or_default().into_iter().filter_map(customer));
-    }
-    let cables = match has_only_sites && !customers.is_empty() {
-        true => Vec::new(),
-        false => {
-            tags::read_all(reader.read_near(file, Purpose::Cables, region)?, file.file.name, reader.budget)?
-        }
+    // A plan may come without its sites.
+    let read_customers = || {
+        Vec::from_iter(reader.read(file, Purpose::Sites).unwrap_or_default().into_iter().filter_map(customer))
     };
+    let (mut customers, mut cables) =
+        (if has_only_sites { read_customers() } else { Vec::new() }, Vec::new());
+    if customers.is_empty() {
+        cables = reader.read_near(file, Purpose::Cables, region)?;
+        tags::name_classes(
+            cables.iter_mut().map(|(_, cable)| cable),
+            reader.renames,
+            reader.account(file.file),
+        );
+        cables = tags::read_all(cables, file.file.name, reader.budget)?;
+        if cables.is_empty() || cables.iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
+            customers = read_customers();
+        }
+    }
     let (mut earlier, is_served): (Vec<_>, Vec<_>) = customers.into_iter().unzip();
     let mut sites = Vec::from_iter(sites.iter_mut().filter(|site| !site.is_source && site.at.is_some()));
     if earlier.is_empty() {
@@ -51,6 +59,19 @@ pub fn read(
         sites[site].is_connected |= is_served.get(twin) != Some(&false);
     }
     Ok(cables)
+}
+
+/// Of each of a file's cables.
+pub fn statuses(
+    file: &Dataset,
+    cables: &Cables,
+    hints: &Hints,
+    reader: Reader,
+) -> Result<Vec<Status>, ImportError> {
+    let all = cables.iter().map(|(_, cable)| cable.attributes.fields());
+    let statuses = Statuses::read(all, hints, file.layer, reader.account(file.file), reader.budget)?;
+    let of = |own: &Feature| statuses.of(&own.name(Purpose::Cables), &own.attributes.fields(), own.folders());
+    cables.iter().map(|(_, cable)| of(cable)).collect()
 }
 
 /// A site of a plan, and whether it was served.
@@ -91,7 +112,7 @@ fn at_the_ends_of_drops(cables: &Cables, sites: &[&mut Site]) -> Result<Vec<Iden
 /// A plan has a copy of each duct that it uses, as that was then. Where a layer of cable is given too, the layer says whose it
 /// is now, and whether it is still there. Returns a note of how many copies were taken out for that.
 pub fn prefer_layers(files: &mut [Cables]) -> Result<Option<String>, Crowded> {
-    let is_drop = |fields: &Fields| fields.text(CLASS).as_deref() == Some(DROP);
+    let is_drop = |fields: &Fields| fields.text(CLASS).is_some_and(|class| is_same_word(&class, DROP));
     let (mut lines, mut has_copies) = ([Vec::new(), Vec::new()], false);
     for (geometry, cable) in files.iter().flatten() {
         let fields = cable.attributes.fields();

@@ -7,7 +7,11 @@ mod towns;
 
 pub use request::{Import, Imported};
 
-use crate::read::gis;
+use crate::error::quote;
+use crate::read::gis::CRS_FLAG;
+use crate::read::ledger::Ledger;
+use crate::read::sheet::columns::Form;
+use crate::read::tags;
 use crate::roads::rules::Rules;
 use crate::{Budget, ImportError};
 
@@ -18,26 +22,57 @@ impl Import<'_> {
             self.tariffs.is_some() || self.barriers.is_some() || self.rules != Rules::default();
         let is_for_proposals = self.junctions || self.price_per_km.is_some();
         let files = [
-            ("sites", &self.sites),
-            ("towns", &self.towns),
-            ("routes", &self.routes),
-            ("tariffs", &self.tariffs),
+            (Form::SITES, &self.sites),
+            (Form::TOWNS, &self.towns),
+            (Form::ROUTES, &self.routes),
+            (Form::TARIFFS, &self.tariffs),
         ];
-        let files = files.into_iter().filter_map(|(name, file)| file.as_ref().map(|_| name));
-        let existing = self.towns.as_ref().and(self.existing.first()).map(|_| "existing");
-        self.hints.columns.check(&Vec::from_iter(files.chain(existing)))?;
+        let files = files.into_iter().filter_map(|(form, file)| file.as_ref().map(|_| form));
+        let existing = self.towns.as_ref().and(self.existing.first()).map(|_| Form::EXISTING);
+        let (forms, ledger) = (Vec::from_iter(files.chain(existing)), Ledger::default());
+        self.hints.columns.check(&forms)?;
+        self.check_named_files()?;
         let imported = match (&self.roads, &self.sites, &self.towns) {
             (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
-                self.along_roads(roads, sites, budget)
+                self.along_roads(roads, sites, &ledger, budget)
             }
             (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
-                self.between_towns(towns, budget)
+                self.between_towns(towns, &ledger, budget)
             }
             _ => Err(ImportError(
                 "give either `roads` and `sites` or `towns`, with only their own options".into(),
             )),
         };
-        let doubt = self.hints.crs.as_ref().map_or(Ok(()), gis::Crs::check_takers);
-        imported.and_then(|imported| doubt.map(|()| imported))
+        // These are the cause of whatever else went wrong.
+        let is_column = |name: &str| {
+            forms
+                .iter()
+                .flat_map(|form| form.columns)
+                .any(|own| own.contains(&name) && !Form::SITES.keys.concat().contains(own))
+        };
+        ledger
+            .check_columns(|name| is_column(name) || self.hints.columns.names(name) || tags::is_read(name))?;
+        ledger.check_flags()?;
+        let mut imported = imported?;
+        self.hints.columns.check_found(|heading| ledger.has_heading(heading))?;
+        let system = self.hints.crs.as_ref().and_then(|given| given.bare.as_ref());
+        if system.is_some_and(|own| own.is_in_other_degrees()) && !ledger.is_taken(CRS_FLAG) {
+            let fault = "--crs is for no file, since each has its own system, and `lat` and `lon` are in WGS 84. \
+                         Name its file, as --crs FILE=SYSTEM, or leave it out";
+            return Err(ImportError(fault.into()));
+        }
+        imported.remarks.extend(ledger.close()?);
+        Ok(imported)
+    }
+
+    fn check_named_files(&self) -> Result<(), ImportError> {
+        let all =
+            [&self.roads, &self.sites, &self.tariffs, &self.barriers, &self.avoid, &self.towns, &self.routes];
+        let files = Vec::from_iter(all.into_iter().flatten().chain(&self.existing).map(|own| own.file.name));
+        let of_system = self.hints.crs.as_ref().and_then(|given| given.stranger(&files));
+        match of_system.or(self.hints.decimal_mark.as_ref().and_then(|given| given.stranger(&files))) {
+            Some(name) => Err(ImportError(format!("no file of this import is called {}", quote(name)))),
+            None => Ok(()),
+        }
     }
 }

@@ -3,6 +3,7 @@
 use crate::Budget;
 use crate::read::gis::write::Layer;
 use crate::read::gis::{Dataset, Reader};
+use crate::read::ledger::Ledger;
 use crate::read::table::Hints;
 use crate::roads::rules::Rules;
 
@@ -34,8 +35,13 @@ pub struct Import<'a> {
 }
 
 impl Import<'_> {
-    pub(crate) fn reader<'a>(&'a self, budget: &'a Budget) -> Reader<'a> {
-        Reader { crs: self.hints.crs.as_ref(), budget }
+    pub(crate) fn reader<'a>(&'a self, ledger: &'a Ledger, budget: &'a Budget) -> Reader<'a> {
+        Reader {
+            crs: self.hints.crs.as_ref(),
+            renames: &self.hints.columns,
+            ledger: Some(ledger),
+            ..Reader::plain(budget)
+        }
     }
 }
 

@@ -11,11 +11,14 @@ use crate::price::barriers::Barriers;
 use crate::price::ground::Ground;
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::{Dataset, Format, Purpose, Region};
+use crate::read::ledger::Ledger;
 use crate::read::report::{Kind, Report, report_layer};
+use crate::read::sheet::columns::Form;
 use crate::read::site::Site;
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Table};
 use crate::read::tags;
+
 use crate::roads::streets::Streets;
 use crate::roads::ways;
 use crate::{Budget, ImportError, earth};
@@ -27,30 +30,32 @@ impl Import<'_> {
         &self,
         roads: &Dataset,
         sites: &Dataset,
+        ledger: &Ledger,
         budget: &Budget,
     ) -> Result<Imported, ImportError> {
         self.rules.check()?;
-        let (reader, mut report) = (self.reader(budget), Report::default());
+        let (reader, mut report) = (self.reader(ledger, budget), Report::default());
         let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
         let credit = [roads, sites].iter().any(is_osm).then_some(OSM_CREDIT);
-        let mut sites = Sites::read(sites, "sites", Some(roads), &self.hints, budget)?;
+        let sites = Sites::read(sites, Form::SITES, &self.hints, reader)?;
         let has_commas = sites.table.places_have(DecimalMark::Comma);
         let read_tariffs = |dataset| {
-            let table = Table::read(dataset, "tariffs", Purpose::Roads, &self.hints, budget)?;
+            let table = Table::read(dataset, Form::TARIFFS, Purpose::Roads, &self.hints, reader)?;
             Tariffs::read(table.beside_places(has_commas), budget)
         };
         let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
-        let (remark, notes) = (sites.remark.take(), std::mem::take(&mut sites.table.notes));
+
         let mut sites = tidy(sites, &mut report);
         let region = Region::of(sites.iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
-        let assumed = ways.add_roads(roads, reader, &tariffs, &areas, &mut report)?;
+        ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
         let cables = self.existing.iter().map(|file| existing::read(file, &mut sites, reader, &region));
         let mut cables = cables.collect::<Result<Vec<_>, _>>()?;
-        let assumed = assumed.into_iter().chain(existing::prefer_layers(&mut cables)?);
+        let assumed = existing::prefer_layers(&mut cables)?;
         for (existing, cables) in self.existing.iter().zip(cables) {
-            let added = ways.add_existing(cables, &tariffs, &mut report);
+            let statuses = budget.for_now(|| existing::statuses(existing, &cables, &self.hints, reader))?;
+            let added = ways.add_existing(cables, statuses, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }
         let mut barriers = if is_osm(&roads) {
@@ -59,7 +64,12 @@ impl Import<'_> {
             std::mem::take(&mut ways.barriers)
         };
         if let Some(dataset) = &self.barriers {
-            let given = reader.read_near(dataset, Purpose::Barriers, &region)?;
+            let mut given = reader.read_near(dataset, Purpose::Barriers, &region)?;
+            tags::name_classes(
+                given.iter_mut().map(|(_, own)| own),
+                &self.hints.columns,
+                reader.account(dataset.file),
+            );
             barriers.extend(tags::read_all(given, dataset.file.name, budget)?);
         }
         let barriers = Barriers::of(barriers, std::mem::take(&mut ways.closed));
@@ -75,11 +85,11 @@ impl Import<'_> {
             ground,
             rules: self.rules,
             report,
-            notes: credits.chain(notes).chain(assumed).collect(),
+            notes: credits.chain(ledger.notes()).chain(assumed).collect(),
             is_variant: false,
         };
-        let Drafted { draft, mut remarks, warnings } = survey.draft(budget)?;
-        remarks.extend(remark);
+        let Drafted { draft, remarks, warnings } = survey.draft(budget)?;
+
         let warnings = [doubts, warnings].concat();
         let findings = draft
             .legend

@@ -2,15 +2,18 @@
 
 use super::request::{Import, Imported};
 use crate::amounts::decimal;
+use crate::earth;
 use crate::error::quote;
 use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
 use crate::price::avoid::Areas;
-use crate::read::gis::{Dataset, Purpose};
-use crate::read::sheet::columns::SERVE;
+use crate::read::gis::{Dataset, Purpose, Reader};
+use crate::read::ledger::Ledger;
+use crate::read::sheet::columns::{Form, SERVE};
 use crate::read::site::{FORGONE_NOTE, Site};
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Rival, Table};
+use crate::read::tags::status::Statuses;
 use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError};
@@ -19,13 +22,14 @@ use crate::{Budget, ImportError};
 const BYTES_PER_TOWN: usize = 900;
 const BYTES_WITH_JUNCTIONS: usize = 3500;
 const PRICES_PER_KM: std::ops::RangeInclusive<f64> = 1e-18..=1e9;
-const NO_LINE: &str = "expected a line, found a point or an area";
+/// A geocoder leaves what it cannot find this near to 0,0, and the nearest land is this far from there.
+const NOWHERE_KILOMETRES: [f64; 2] = [1.0, 500.0];
 
-/// What is said of the files: in every plan, and only now.
+/// What is said of the files in every plan.
 #[derive(Default)]
 struct Words {
     notes: Vec<String>,
-    remarks: Vec<String>,
+
     /// What a plan shows of a town, and the solver has no use for.
     legend: Vec<Entry>,
 }
@@ -38,21 +42,27 @@ struct Signs {
 }
 
 impl Import<'_> {
-    pub(crate) fn between_towns(&self, towns: &Dataset, budget: &Budget) -> Result<Imported, ImportError> {
-        let mut words = Words::default();
-        let (towns, signs) = budget.for_now(|| self.read_towns(towns, &mut words, budget))?;
+    pub(crate) fn between_towns(
+        &self,
+        towns: &Dataset,
+        ledger: &Ledger,
+        budget: &Budget,
+    ) -> Result<Imported, ImportError> {
+        let (reader, mut words) = (self.reader(ledger, budget), Words::default());
+        let (towns, signs) = budget.for_now(|| self.read_towns(towns, &mut words, reader))?;
         let mut network = Network::new(towns);
         let per_town = if self.junctions { BYTES_WITH_JUNCTIONS } else { BYTES_PER_TOWN };
         budget
             .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
-        self.add_routes(&mut network, &signs, &mut words, budget)?;
-        let areas = Areas::read(self.avoid.as_ref(), self.reader(budget), &network.region())?;
+        self.add_routes(&mut network, &signs, &mut words, reader)?;
+        let areas = Areas::read(self.avoid.as_ref(), reader, &network.region())?;
         words.notes.extend(network.avoid(&areas, budget)?);
         let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
         let is_in_km = has_revenues && self.routes.is_none() && self.price_per_km.is_none();
         let warning =
             "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
-        let remarks = [vec![network.summary()], words.notes.clone(), words.remarks].concat();
+        words.notes.extend(ledger.notes());
+        let remarks = [vec![network.summary()], words.notes.clone()].concat();
         words.notes.extend(self.attribution.map(str::to_owned));
         let mut draft = network.draft(words.notes);
         draft.legend.extend(words.legend);
@@ -69,11 +79,12 @@ impl Import<'_> {
         &self,
         towns: &Dataset,
         words: &mut Words,
-        budget: &Budget,
+        reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
-        let towns = Sites::read(towns, "towns", self.routes.as_ref(), &self.hints, budget)?;
+        let towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
         towns.require_ids()?;
-        let Sites { all, table, remark } = towns;
+        let Sites { all, table } = towns;
+        refuse_nowhere(&all, &table)?;
         table.each(|row| match table.cell(row, SERVE) {
             serve if table.has(SERVE) && serve.text.is_empty() => Err(serve.expected("1 or 0")),
             _ => Ok(()),
@@ -91,8 +102,7 @@ impl Import<'_> {
             words.legend.extend(town.premises.map(|premises| Entry::Premises(vertex, premises)));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
-        words.notes.extend(table.notes.iter().cloned());
-        words.remarks.extend(remark);
+
         let town = |(site, row): (Site, _)| {
             let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
             Ok(Town { demand: site.demand(), id: site.id, name: site.name, position })
@@ -109,17 +119,15 @@ impl Import<'_> {
         network: &mut Network,
         signs: &Signs,
         words: &mut Words,
-        budget: &Budget,
+        reader: Reader,
     ) -> Result<(), ImportError> {
-        let mut drawn = Vec::new();
+        let (budget, mut drawn) = (reader.budget, Vec::new());
         if let Some(given) = &self.routes {
-            let table = Table::read(given, "routes", Purpose::Roads, &self.hints, budget)?
+            let table = Table::read(given, Form::ROUTES, Purpose::Roads, &self.hints, reader)?
                 .beside_places(signs.has_commas);
-            table.refuse_strays(given, self.towns.as_ref(), NO_LINE)?;
-            words.remarks.extend(table.unread(&routes::columns(&table))?);
+
             check_place(&table, network, signs)?;
             drawn.extend(routes::read(&table, network, &mut words.notes)?);
-            words.notes.extend(table.notes);
         } else {
             let price = self.price_per_km.unwrap_or(1.0);
             if !PRICES_PER_KM.contains(&price) {
@@ -131,10 +139,11 @@ impl Import<'_> {
         }
         let mut built = 0;
         for existing in &self.existing {
-            let mut table = Table::read(existing, "existing", Purpose::Cables, &self.hints, budget)?;
-            table.refuse_strays(existing, self.towns.as_ref(), NO_LINE)?;
+            let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
-            words.notes.extend(routes::leave_out_unbuilt(&mut table));
+            let cables = table.rows.iter().map(|row| table.fields(row));
+            let statuses = Statuses::read(cables, &self.hints, existing.layer, table.account, budget)?;
+            words.notes.extend(routes::leave_out_unbuilt(&mut table, &statuses)?);
             drawn.extend(routes::read_existing(&table, network)?);
             built += table.rows.len();
         }
@@ -167,4 +176,19 @@ fn check_place(table: &Table, network: &Network, signs: &Signs) -> Result<(), Im
     }
     let parts = table.rows.iter().flat_map(|row| &row.geometry).flat_map(|geometry| &geometry.parts);
     network.region().check(table.file, parts.map(Vec::as_slice))
+}
+
+/// Along roads such a site is out of reach. Between towns, cable would be laid to it.
+fn refuse_nowhere(towns: &[Site], table: &Table) -> Result<(), ImportError> {
+    let [near, far] = NOWHERE_KILOMETRES;
+    let distances =
+        || towns.iter().map(|town| town.at.map_or(f64::INFINITY, |at| earth::kilometres(at, [0.0; 2])));
+    let nearest_other = || distances().filter(|&own| own > near).reduce(f64::min);
+    match distances().position(|own| own <= near).filter(|_| nearest_other().is_some_and(|own| own > far)) {
+        Some(row) => {
+            Err(table
+                .row_fault(&table.rows[row], "it lies at 0,0, in the sea; give it its place, or remove it"))
+        }
+        None => Ok(()),
+    }
 }

@@ -69,7 +69,7 @@ pub(super) fn is_drop(cable: &Row) -> bool {
 
 /// Its cables and its sites.
 fn layers(dataset: &Dataset, budget: &Budget) -> Result<(Vec<Row>, Vec<Row>), ImportError> {
-    let read = |purpose, budget: &Budget| Reader { crs: None, budget }.read(dataset, purpose);
+    let read = |purpose, budget: &Budget| Reader::plain(budget).read(dataset, purpose);
     let shared = gis::is_one_layer(dataset).then(|| read(Purpose::Cables, budget)).transpose()?;
     let layer = |purpose, amount, budget: &Budget| {
         let is_there =

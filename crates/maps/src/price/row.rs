@@ -3,6 +3,7 @@
 use super::barriers;
 use crate::error::quote;
 use crate::read::gis::{Fields, OWN_TRENCH, is_same_word};
+pub use crate::read::sheet::columns::NEVER;
 use crate::read::table::yes_or_no;
 use crate::read::tags::{CLASS, level};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ pub const DROP: &str = "drop";
 /// What a drop crosses, if anything.
 pub const CROSSES: &str = "crosses";
 pub const EXISTING: &str = "existing";
-pub const NEVER: &[&str] = &["never", "forbidden", "inf", "infinity"];
+
 pub const DEAREST: f64 = 1e9;
 /// A Shapefile cuts an attribute's name to so many.
 pub const SHAPEFILE_LETTERS: usize = 10;

@@ -121,6 +121,11 @@ impl Tariffs {
         self.row_of(line).is_some_and(|row| row.price.is_some() && row.conditions.iter().any(is_it))
     }
 
+    /// Whether some row asks for this attribute.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.rows.iter().flat_map(|row| &row.conditions).any(|own| own.0 == name)
+    }
+
     pub(super) fn sort(&mut self) {
         self.rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
     }

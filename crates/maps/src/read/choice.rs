@@ -1,6 +1,6 @@
 //! Which of a file's layers or sheets is meant.
 
-use crate::error::quote;
+use crate::error::quote_all;
 
 /// The layer or sheet that was asked for, or the only one, or the one with the usual name. Beside `sites (2)`, that one
 /// may be half of them.
@@ -11,9 +11,6 @@ pub fn choose(noun: &str, names: &[String], asked: Option<&str>, usual: &str) ->
     match fitting[..] {
         _ if asked.is_none() && names.len() == 1 => Ok(0),
         [only] if names[only].to_lowercase() == wanted => Ok(only),
-        _ => {
-            let names: Vec<_> = names.iter().take(20).map(|name| quote(name)).collect();
-            Err(format!("choose a {noun}, as FILE:{}, from {}", noun.to_uppercase(), names.join(", ")))
-        }
+        _ => Err(format!("choose a {noun}, as FILE:{}, from {}", noun.to_uppercase(), quote_all(names))),
     }
 }

@@ -1,7 +1,10 @@
 //! A planner's files, in whatever format, as features, tables and sites. This knows nothing of prices or graphs.
 
+mod addresses;
 mod choice;
 pub mod gis;
+pub mod given;
+pub mod ledger;
 pub mod place;
 pub mod report;
 pub mod sheet;
@@ -9,3 +12,4 @@ pub mod site;
 pub mod sites;
 pub mod table;
 pub mod tags;
+pub mod word;

@@ -1,21 +1,20 @@
 //! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
 
-use super::gis::{Dataset, Fields, Format, Geometry, Purpose, Shape, Taker, strip_plan};
+use super::addresses;
+use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
-    Column, ID, LATITUDE, LONGITUDE, NAME, PREMISES, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
+    Form, ID, LATITUDE, LONGITUDE, NAME, PREMISES, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
 };
 use super::site::Site;
-use super::table::{Hints, Numbers, Row, Table, yes_or_no};
+use super::table::{Cell, Hints, Numbers, Row, Table, yes_or_no};
+use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::hashing::HashMap;
-use crate::{Budget, ImportError};
 use geo::Centroid;
 use steiner::format::Amount;
 
-const COLUMNS: [Column; 11] =
-    [ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE];
 /// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
 const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source", "1.000", "1,000"];
 const BYTES_PER_ROW: usize = 800;
@@ -26,13 +25,14 @@ pub struct Sites<'a> {
     /// One for each row.
     pub all: Vec<Site>,
     pub table: Table<'a>,
-    /// Which columns were not read.
-    pub remark: Option<String>,
 }
 
 struct Reading<'a> {
     table: &'a Table<'a>,
+    form: Form,
     hints: &'a Hints,
+    /// Of a sheet's `x` and `y`.
+    system: Option<Crs>,
     is_osm: bool,
     has_sources: bool,
     revenues: Numbers,
@@ -41,23 +41,19 @@ struct Reading<'a> {
 }
 
 impl<'a> Sites<'a> {
-    /// `plural` is what the user calls them. The file may also hold `lines`, if it is theirs too.
     pub fn read(
         dataset: &Dataset<'a>,
-        plural: &str,
-        lines: Option<&Dataset>,
-        hints: &Hints,
-        budget: &Budget,
+        form: Form,
+        hints: &'a Hints,
+        reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
-        let mut table = Table::read(dataset, plural, Purpose::Sites, hints, budget)?;
-        table.refuse_strays(dataset, lines, "expected a point or an area, found a line")?;
+        let (table, plural, budget) =
+            (Table::read(dataset, form, Purpose::Sites, hints, reader)?, form.name, reader.budget);
         if table.rows.is_empty() {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
-        table.require(if table.has(X) && !table.has(LATITUDE) { &[X, Y] } else { &[LATITUDE, LONGITUDE] })?;
-        if let Some(given) = hints.crs.as_ref().filter(|_| !table.is_layer) {
-            given.offer_to(if table.has(LATITUDE) { Taker::Sheet } else { Taker::Needy });
-        }
+        let has_half_a_grid = !table.has(LATITUDE) && table.headings.iter().any(|own| X.contains(&&**own));
+        table.require(if table.has(X) || has_half_a_grid { &[Y, X] } else { &[LATITUDE, LONGITUDE] })?;
         let letters: usize = table.headings.iter().map(String::len).sum();
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
@@ -68,25 +64,35 @@ impl<'a> Sites<'a> {
         let is_flag = |text: &str| yes_or_no(text).is_some() || MARKS.contains(&&*text.to_lowercase());
         let has_sources = sources().next().is_none() || sources().any(is_flag);
         if !has_sources {
-            table.notes.push("The `source` column holds no 1 or 0, so no site is an exchange.".into());
+            table.account.note("has no exchange: its `source` column holds no 1 or 0");
         }
         let reading = Reading {
             table: &table,
+            form,
             hints,
+            system: system(&table, hints)?,
             is_osm,
             has_sources,
             revenues,
             premises: table.numbers(PREMISES),
             axes,
         };
-        let (remark, all) = (table.unread(&COLUMNS)?, table.each_at_once(|row| reading.site(row))?);
-        Ok(Self { all, table, remark })
+        let mut all = table.each_at_once(|row| reading.site(row))?;
+        require_serve(&table, &all)?;
+        addresses::leave_out_non_premises(&table, &hints.columns, &mut all)?;
+        table.say_unread(addresses::read_columns(&table));
+        Ok(Self { all, table })
     }
 
-    /// Each site whose id an earlier one has, and that one.
+    /// Each site whose id an earlier one has, and that one. A row that is no premise comes last.
     pub fn twins(&self) -> Vec<[usize; 2]> {
         let mut firsts = HashMap::default();
         firsts.reserve(self.all.len());
+        for (own, site) in
+            self.all.iter().enumerate().filter(|(_, site)| !site.is_unwanted || site.premises != Some(0))
+        {
+            firsts.entry(&site.id).or_insert(own);
+        }
         let pairs =
             self.all.iter().enumerate().map(|(own, site)| [own, *firsts.entry(&site.id).or_insert(own)]);
         pairs.filter(|[own, first]| own != first).collect()
@@ -114,27 +120,34 @@ impl Reading<'_> {
     fn site(&self, row: &Row) -> Result<Site, ImportError> {
         let cell = |column| self.table.cell(row, column);
         let text = |column| Some(cell(column).text).filter(|text| !text.is_empty()).map(str::to_owned);
-        let mut fields = self.fields(row);
+        let mut fields = self.table.fields(row);
         let id = text(ID).unwrap_or_else(|| row.number.to_string());
         let address =
             || Some(format!("{} {}", fields.text(&["addr:street"])?, fields.text(&["addr:housenumber"])?));
-        let french = || {
-            let parts = [
-                fields.text(&["numero"]),
-                fields.text(&["rep", "suffixe"]),
-                Some(fields.text(&["nom_voie", "voie_nom"])?),
-            ];
-            Some(Vec::from_iter(parts.into_iter().flatten()).join(" "))
-        };
+        let french = || addresses::french_name(&fields);
         let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
         strip_plan(&mut fields);
         let is_source = self.has_sources && cell(SOURCE).flag()? == Some(true);
-        let flag = if self.has_sources && !self.is_osm { SOURCE } else { &[] };
-        // What an address file calls these stays, so that a plan can be joined to that file.
-        [&ID[..3], &NAME[..1], &SERVE[..1], REVENUE, &PREMISES[..1], REQUIRED, flag]
-            .concat()
-            .into_iter()
-            .for_each(|name| fields.remove(name));
+        for &column in
+            self.form.columns.iter().filter(|&&own| own != SOURCE || (self.has_sources && !self.is_osm))
+        {
+            let (name, heading) = (column[0], self.table.heading(column));
+            let is_named = self.hints.columns.of(self.form, column).is_some();
+            let is_place = [LATITUDE, LONGITUDE, X, Y].contains(&column);
+            if is_named && !self.hints.columns.names(name) {
+                fields.set(&format!("own_{name}"), fields.text(&[name]));
+            }
+            // What an address file calls these stays, so that a plan can be joined to that file.
+            let read = heading.filter(|own| is_named || ["town", "site"].contains(own));
+            let usual = if !is_place {
+                &column[..1]
+            } else if self.table.is_layer {
+                &[]
+            } else {
+                column
+            };
+            usual.iter().copied().chain(read).for_each(|name| fields.remove(name));
+        }
         let is_required = cell(REQUIRED).flag()? == Some(true);
         if is_required && cell(SERVE).flag()? == Some(false) {
             return Err(cell(REQUIRED).fault("it is required, but its `serve` is 0"));
@@ -157,17 +170,6 @@ impl Reading<'_> {
             stated_revenue: None,
             stays: false,
         })
-    }
-
-    fn fields(&self, row: &Row) -> Fields {
-        if let Some(attributes) = &row.attributes {
-            return attributes.fields();
-        }
-        let is_place =
-            |heading: &str| [LATITUDE, LONGITUDE, X, Y].iter().any(|column| column.contains(&heading));
-        let cells = self.table.headings.iter().zip(row.cells.iter().map(|cell| cell.text.trim()));
-        let cells = cells.filter(|(heading, text)| !text.is_empty() && !is_place(heading));
-        cells.fold(Fields::default(), |fields, (heading, text)| fields.with(heading, text))
     }
 
     fn revenue(&self, row: &Row) -> Result<Amount, ImportError> {
@@ -198,14 +200,38 @@ impl Reading<'_> {
         }
         let [x, y] = if table.has(LATITUDE) { [LONGITUDE, LATITUDE] } else { [X, Y] }
             .map(|axis| table.cell(row, axis));
-        let Some(crs) = self.hints.crs.as_ref().filter(|_| !table.has(LATITUDE)) else {
+        let Some(crs) = self.system.as_ref() else {
             let latitude = y.degrees("latitude", 90.0)?;
             return Ok(Some([x.degrees("longitude", 180.0)?, latitude]));
         };
-        let number = |axis: usize, cell| {
+        let number = |axis: usize, cell: &Cell| {
+            if !crs.is_projected() {
+                return cell.degrees("coordinate", 400.0);
+            }
             self.axes[axis].read(cell, "a number").map(|text| text.parse().unwrap_or(f64::NAN))
         };
         crs.degrees([number(0, &x)?, number(1, &y)?]).map(Some).map_err(|fault| x.fault(&fault))
+    }
+}
+
+/// `lat` and `lon` are in WGS 84, unless the user says otherwise of this very file.
+fn system(table: &Table, hints: &Hints) -> Result<Option<Crs>, ImportError> {
+    let stated = if table.has(X) { Stated::Nothing } else { Stated::Always84 };
+    let place =
+        |row| [X, Y].map(|axis| table.cell(row, axis).text.replace(',', ".").parse().unwrap_or(f64::NAN));
+    let places = table.rows.iter().filter(|_| table.has(X)).map(place);
+    let given = hints.crs.as_ref().filter(|_| !table.is_layer);
+    stated.resolve(given, places, table.account).map_err(|fault| ImportError::in_file(table.file, fault))
+}
+
+/// A blank is a yes. But a column with a yes and no no can only be there to tell the blanks apart.
+fn require_serve(table: &Table, sites: &[Site]) -> Result<(), ImportError> {
+    let cells = || table.rows.iter().map(|row| table.cell(row, SERVE));
+    let has = |flag| cells().any(|cell| yes_or_no(cell.text) == Some(flag));
+    let is_open = |(cell, site): &(Cell, &Site)| cell.text.is_empty() && !site.is_source && !site.is_required;
+    match (table.has(SERVE) && has(true) && !has(false)).then(|| cells().zip(sites).find(is_open)).flatten() {
+        Some((blank, _)) => Err(blank.expected("1 or 0, since other rows have a 1 and none has a 0")),
+        None => Ok(()),
     }
 }
 

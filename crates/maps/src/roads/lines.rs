@@ -6,7 +6,8 @@ use crate::price::tariffs::{Price, Tariffs};
 use crate::read::gis::{Attributes, Feature, Geometry, Purpose, Shape};
 use crate::read::report::{Kind, Report};
 use crate::read::tags::level::{self, Level};
-use crate::read::tags::status::{self, Saying};
+use crate::read::tags::road_status::RoadStatuses;
+use crate::read::tags::status::Saying;
 use crate::read::tags::{self, CLASS, HIGHWAY, Meaning, Tagged};
 use crate::{Budget, ImportError};
 
@@ -14,6 +15,7 @@ pub struct Sorter<'a> {
     pub is_osm: bool,
     pub has_highways: bool,
     pub tariffs: &'a Tariffs,
+    pub statuses: RoadStatuses<'a>,
 }
 
 /// What one feature is.
@@ -56,10 +58,7 @@ impl Sorter<'_> {
             let (meaning, at) = (line.meaning(self.has_highways), Some(line.geometry.parts[0][0]));
             if !self.is_osm && line.is_barrier(&meaning) {
                 let attributes = line.attributes.clone();
-                barriers.push((
-                    line.geometry.clone(),
-                    Feature { number: 0, id: None, geometry: Ok(None), attributes },
-                ));
+                barriers.push((line.geometry.clone(), Feature::new(0, Ok(None), attributes)));
             }
             if line.is_cut_short && matches!(meaning, Meaning::Road(_)) {
                 report.add(
@@ -108,7 +107,7 @@ impl Sorter<'_> {
             self.tariffs.asks_for(Role::Road, if is_class { word } else { &class }, &plain, (key, word))
                 || (has_own_class && self.tariffs.names(&class, fields))
         };
-        match status::of_road(fields).into_iter().find(|saying| !is_named(saying)) {
+        match self.statuses.of(fields).into_iter().find(|saying| !is_named(saying)) {
             Some(saying) => Err((Kind::Unbuilt, saying)),
             None => Ok(class),
         }
@@ -116,5 +115,6 @@ impl Sorter<'_> {
 }
 
 pub fn unnamed(key: &str, value: &str) -> String {
-    format!("its `{key}` is {}, and no tariff names that", quote(value))
+    let value = if value.is_empty() { "blank".into() } else { quote(value) };
+    format!("its `{key}` is {value}, and no tariff names that")
 }

@@ -3,7 +3,7 @@
 use super::lines::{Road, Sorted, Sorter, unnamed};
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::error::quote;
+use crate::error::{first_few, quote};
 use crate::hashing::HashSet;
 use crate::join::Line;
 use crate::parallel::drop_aside;
@@ -12,11 +12,16 @@ use crate::price::barriers::Barrier;
 use crate::price::role::Role;
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
-use crate::read::gis::{Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, strip_plan};
+use crate::read::gis::{
+    Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, is_same_word, strip_plan,
+};
 use crate::read::report::{Kind, Report};
+use crate::read::table::Hints;
 use crate::read::tags::level::Level;
-use crate::read::tags::status::{self, Status};
+use crate::read::tags::road_status::RoadStatuses;
+use crate::read::tags::status::Status;
 use crate::read::tags::{self, CLASS};
+use indexmap::IndexMap;
 
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;
@@ -58,23 +63,35 @@ pub struct Ways {
 }
 
 impl Ways {
-    /// Returns what was assumed in reading them.
     pub fn add_roads(
         &mut self,
         dataset: &Dataset,
         reader: Reader,
+        hints: &Hints,
         tariffs: &Tariffs,
         areas: &Areas,
         report: &mut Report,
-    ) -> Result<Vec<String>, ImportError> {
-        let (is_osm, layer) = (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.roads(dataset)?);
+    ) -> Result<(), ImportError> {
+        let (is_osm, mut layer) =
+            (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.roads(dataset)?);
         let (mut unpriced, mut words, first) =
             (HashSet::default(), HashSet::default(), report.findings.len());
         let twins: HashSet<_> =
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
         let mut drawn = HashSet::default();
         let has_highways = tags::has_highways(&layer.features);
-        let sorter = &Sorter { is_osm, has_highways, tariffs };
+        let account = reader.account(dataset.file);
+        tags::name_classes(layer.features.iter_mut().filter(|_| !is_osm), &hints.columns, account);
+        let statuses = RoadStatuses::read(
+            &layer.features,
+            is_osm,
+            hints,
+            dataset.layer,
+            |name| tariffs.has_column(name),
+            account,
+        );
+        let statuses = statuses.map_err(|fault| ImportError::in_file(account.file, fault))?;
+        let sorter = &Sorter { is_osm, has_highways, tariffs, statuses };
         for sorted in
             reader.budget.map_spending(&layer.features, |feature, budget| sorter.sort(feature, budget))
         {
@@ -129,28 +146,41 @@ impl Ways {
             }
         }
         drop_aside((layer.features, drawn));
-        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(layer.notes) }
+        if !is_osm {
+            // The rarest first, since a word that is no class is among those.
+            let mut classes = IndexMap::<_, usize>::new();
+            self.ways.iter().for_each(|way| *classes.entry(&way.class).or_default() += 1);
+            let classes = classes.sorted_by(|_, one, _, other| one.cmp(other));
+            let classes = first_few(classes.map(|(class, count)| format!("{} ({count})", quote(class))));
+            account.say(format!("its roads have the classes {classes}"));
+        }
+        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
     }
 
     /// It needs no digging, so it may run through an area to avoid.
     pub fn add_existing(
         &mut self,
         cables: Vec<(Geometry, Feature)>,
+        statuses: Vec<Status>,
         tariffs: &Tariffs,
         report: &mut Report,
     ) -> Result<(), &'static str> {
         let (before, mut has_any, mut words) = (self.ways.len(), false, HashSet::default());
-        for (geometry, feature) in cables {
+        for ((geometry, feature), status) in cables.into_iter().zip(statuses) {
             let (name, mut fields) = (feature.name(Purpose::Cables), feature.attributes.fields());
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
-            let role = if class == DROP { Role::ExistingDrop } else { Role::Existing };
+            let (role, class) = if is_same_word(&class, DROP) {
+                (Role::ExistingDrop, DROP.into())
+            } else {
+                (Role::Existing, class)
+            };
             let at = Some(geometry.parts[0][0]);
-            match status::of_cable(&fields) {
+            match status {
                 Status::Unbuilt((key, value)) if !tariffs.asks_for(role, &class, &fields, (&key, &value)) => {
                     report.add(Kind::UnbuiltCable, &name, unnamed(&key, &value), at);
                     continue;
                 }
-                Status::Unknown((key, value)) if words.insert(value.clone()) => {
+                Status::Assumed((key, value)) if words.insert(value.clone()) => {
                     let detail =
                         format!("{} counts as built, here and elsewhere", quote(&format!("{key}={value}")));
                     report.add(Kind::UnknownStatus, &name, detail, at);

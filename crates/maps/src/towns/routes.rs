@@ -7,11 +7,13 @@ use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::join::Index;
-use crate::read::gis::{Fields, Shape, is_of_plan};
-use crate::read::sheet::columns::{COST, Column, FROM, REVERSE_COST, SOURCE, TARGET, TO};
+use crate::read::gis::{Shape, is_of_plan};
+use crate::read::sheet::columns::{
+    COST, Column, FROM, FROM_NAME, KILOMETRES, REVERSE_COST, SOURCE, TARGET, TO,
+};
 use crate::read::sheet::without_zero;
 use crate::read::table::{Row, Table};
-use crate::read::tags::status::{self, Status};
+use crate::read::tags::status::{Status, Statuses};
 use std::collections::HashMap;
 use steiner::format::Scale;
 
@@ -28,18 +30,20 @@ pub fn ends(table: &Table) -> [Column; 2] {
     if are_named { [SOURCE, TARGET] } else { [FROM, TO] }
 }
 
-/// Those that are read.
-pub fn columns(table: &Table) -> Vec<Column> {
-    ends(table).into_iter().chain([COST]).chain(is_of_edges(table).then_some(REVERSE_COST)).collect()
-}
-
 /// Returns those that are drawn, and have yet to be joined.
 pub fn read(
     table: &Table,
     network: &mut Network,
     notes: &mut Vec<String>,
 ) -> Result<Vec<Drawn>, ImportError> {
-    table.require(&columns(table)[..3])?;
+    table.require(&[&ends(table)[..], &[COST]].concat())?;
+    table.say_unread(&[]);
+    if let Some(heading) = table.heading(REVERSE_COST).filter(|_| !is_of_edges(table)) {
+        table.account.say(format!(
+            "{} changes nothing, since it is for edges from `source` to `target`",
+            quote(heading)
+        ));
+    }
     let (scale, costs) = costs(table)?;
     network.scale = scale;
     let closed = table.rows.iter().zip(&costs).filter(|(_, cost)| cost.is_none());
@@ -52,30 +56,29 @@ pub fn read(
 }
 
 /// Of existing cable. Returns what a reader of the plan should know of it.
-pub fn leave_out_unbuilt(table: &mut Table) -> Vec<String> {
+pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<String>, ImportError> {
     let (before, mut unknown) = (table.rows.len(), None);
-    table.rows.retain(|row| {
-        let cells = table.headings.iter().zip(&row.cells);
-        let of_sheet = || cells.fold(Fields::default(), |fields, (name, cell)| fields.with(name, &cell.text));
-        match status::of_cable(&row.attributes.as_ref().map_or_else(of_sheet, |own| own.fields())) {
-            Status::Unbuilt(_) => return false,
-            Status::Unknown((_, word)) => _ = unknown.get_or_insert(word),
+    for row in std::mem::take(&mut table.rows) {
+        let folders = row.folders.as_deref().map_or(&[][..], |names| names);
+        match statuses.of(&table.row_name(row.number), &table.fields(&row), folders)? {
+            Status::Unbuilt(_) => continue,
+            Status::Assumed((key, value)) => _ = unknown.get_or_insert(format!("{key}={value}")),
             Status::Built => {}
         }
-        true
-    });
+        table.rows.push(row);
+    }
     let skipped = Some(before - table.rows.len()).filter(|&count| count > 0);
     let skipped = skipped
         .map(|count| format!("Cables that are not built or not in service, and were left out: {count}."));
-    let unknown =
-        unknown.map(|word| format!("A status that is not known, such as {}, counts as built.", quote(&word)));
-    skipped.into_iter().chain(unknown).collect()
+    let unknown = unknown
+        .map(|word| format!("Cable with no status, such as that with {}, counts as built.", quote(&word)));
+    Ok(skipped.into_iter().chain(unknown).collect())
 }
 
 pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
     let ends = ends(table);
     table.require(&ends)?;
-    table.unread(&ends)?;
+
     // Only the ids are read, so a last row without its other cells is sure unless one is the start of another.
     let begins_another = |id| network.towns.iter().any(|town| town.id != id && town.id.starts_with(id));
     let mut last_ids = table.rows.last().into_iter().flat_map(|row| ends.map(|end| table.cell(row, end)));
@@ -97,6 +100,9 @@ fn add(
         network.towns.iter().zip(0..).filter_map(|(town, place)| Some((without_zero(&town.id)?, place)));
     let by_id: HashMap<_, _> = floats.chain(by_id).collect();
     let columns = ends(table);
+    table.refuse_titles(columns, |id| {
+        by_id.contains_key(id) || without_zero(id).is_some_and(|id| by_id.contains_key(id))
+    })?;
     let places = Index::new(network.towns.iter().map(|town| ([town.position; 2], town.position)));
     let (mut drawn, is_existing) = (Vec::new(), costs.is_none());
     for (index, row) in table.rows.iter().enumerate() {
@@ -233,9 +239,9 @@ fn check_length(
     [from, to]: [Position; 2],
     is_existing: bool,
 ) -> Result<(), ImportError> {
-    let (cell, apart) = (table.cell(row, &["km"]), earth::metres(from, to));
+    let (cell, apart) = (table.cell(row, KILOMETRES), earth::metres(from, to));
     let is_short = cell.text.parse().is_ok_and(|km: f64| 1.01e3 * km + 2.0 * REACH_METRES < apart);
-    if is_existing && table.has(&["from_name"]) && is_short {
+    if is_existing && table.has(FROM_NAME) && is_short {
         let fault = format!(
             "its towns are now {:.3} km apart; give the plan as a layer, which is matched by place",
             apart / 1e3

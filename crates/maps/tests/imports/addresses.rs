@@ -4,7 +4,7 @@ use crate::town::{Solved, Town, dataset, layer, lines, point};
 use gridwise_maps::{Budget, Hints, Import, Renames};
 use serde_json::{Value, json};
 
-fn hints(columns: &[&str]) -> Hints {
+pub fn hints(columns: &[&str]) -> Hints {
     Hints {
         columns: Renames::parse(&Vec::from_iter(columns.iter().map(ToString::to_string))).unwrap(),
         ..Hints::default()

@@ -1,12 +1,16 @@
 //! From a planner's files to an instance, and from its answer to a plan.
 
+mod accounts;
 mod addresses;
 mod bills;
+mod bindings;
 mod chains;
+mod conventions;
 mod curves;
 mod drops;
 mod fees;
 mod files;
+mod flags;
 mod formats;
 mod generate;
 mod joining;
@@ -22,6 +26,7 @@ mod round_trip;
 mod saved;
 mod schemas;
 mod sheets;
+mod statuses;
 mod stopping;
 mod streets;
 mod tariffs;
@@ -30,4 +35,5 @@ mod town;
 mod towns;
 mod trees;
 mod trenches;
+mod unsaid;
 mod variants;

@@ -71,7 +71,7 @@ fn a_sheet_that_splits_a_number_or_hides_a_row_or_is_cut_short_is_refused() {
 }
 
 /// One layer. Each row has a shape, and values for these columns.
-fn geopackage_of(columns: &str, rows: impl Iterator<Item = (Vec<u8>, &'static str)>) -> Vec<u8> {
+pub fn geopackage_of(columns: &str, rows: impl Iterator<Item = (Vec<u8>, &'static str)>) -> Vec<u8> {
     let mut database = rusqlite::Connection::open_in_memory().unwrap();
     let schema = format!(
         "CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition);
@@ -101,7 +101,7 @@ fn wkb(kind: u32, members: &[Vec<u8>]) -> Vec<u8> {
     [vec![1], [kind, members.len() as u32].map(u32::to_le_bytes).concat(), members.concat()].concat()
 }
 
-fn wkb_line(polyline: &[Metres]) -> Vec<u8> {
+pub fn wkb_line(polyline: &[Metres]) -> Vec<u8> {
     wkb(2, &Vec::from_iter(polyline.iter().map(|&at| degrees(at).map(f64::to_le_bytes).concat())))
 }
 

@@ -8,20 +8,20 @@ use gridwise_maps::{Budget, Hints, Import};
 use proptest::prelude::*;
 use serde_json::json;
 
-const DIRECT: [Metres; 2] = [[0.0, 0.0], [100.0, 0.0]];
-const ROUND: [Metres; 4] = [DIRECT[0], [0.0, 100.0], [100.0, 100.0], DIRECT[1]];
-const TOWNS: &str = "id,lat,lon\n1,48,9\n2,48,9.1\n3,48.1,9.1\n";
+pub const DIRECT: [Metres; 2] = [[0.0, 0.0], [100.0, 0.0]];
+pub const ROUND: [Metres; 4] = [DIRECT[0], [0.0, 100.0], [100.0, 100.0], DIRECT[1]];
+pub const TOWNS: &str = "id,lat,lon\n1,48,9\n2,48,9.1\n3,48.1,9.1\n";
 
-fn block() -> Town {
+pub fn block() -> Town {
     Town { roads: lines(&[&DIRECT, &ROUND]), ..town(sites(&DIRECT)) }
 }
 
-fn square(half: f64) -> [Metres; 5] {
+pub fn square(half: f64) -> [Metres; 5] {
     [[-1.0, -1.0], [1.0, -1.0], [1.0, 1.0], [-1.0, 1.0], [-1.0, -1.0]]
         .map(|[x, y]| [50.0 + half * x, half * y])
 }
 
-fn between_towns(towns: &str, routes: impl AsRef<[u8]>) -> Result<f64, String> {
+pub fn between_towns(towns: &str, routes: impl AsRef<[u8]>) -> Result<f64, String> {
     let [towns, routes] = [towns.as_bytes(), routes.as_ref()].map(|bytes| Some(dataset(bytes)));
     let imported = Import { towns, routes, ..Import::default() }.run(&Budget::unlimited());
     imported.map(|imported| Solved::new(imported.file).cost).map_err(|error| error.to_string())
@@ -104,7 +104,7 @@ fn positions(polyline: &[Metres], within: &str, between: &str, height: &str) -> 
     Vec::from_iter(polyline.iter().map(position)).join(between)
 }
 
-fn wkt(polyline: &[Metres]) -> String {
+pub fn wkt(polyline: &[Metres]) -> String {
     format!("({})", positions(polyline, " ", ",", ""))
 }
 
@@ -168,10 +168,10 @@ fn well_known_text_is_read_in_every_dialect() {
 }
 
 #[test]
-fn routes_that_name_their_towns_do_without_shapes_that_cannot_be_placed() {
+fn routes_that_name_their_towns_do_not_lose_shapes_that_cannot_be_placed() {
     let routes =
         "from;to;cost;geometry\n1;2;5;LINESTRING(5e5 5e6,6e5 5e6)\n2;3;7;LINESTRING(6e5 5e6,6e5 6e6)\n";
-    assert_eq!(between_towns(TOWNS, routes), Ok(12.0));
+    assert!(between_towns(TOWNS, routes).unwrap_err().contains("name its system with --crs"));
     assert_eq!(between_towns(TOWNS, "cost;wkt\n12;LINESTRING(9 48,9.1 48,9.1 48.1)\n"), Ok(12.0));
     assert!(
         between_towns(TOWNS, "cost;wkt\n1.200;LINESTRING(9 48,9.1 48)\n")
@@ -180,19 +180,19 @@ fn routes_that_name_their_towns_do_without_shapes_that_cannot_be_placed() {
     );
 }
 
-fn kml(body: &str) -> Vec<u8> {
+pub fn kml(body: &str) -> Vec<u8> {
     format!(r#"<?xml version="1.0"?><kml xmlns="http://www.opengis.net/kml/2.2"><Document>{body}</Document></kml>"#).into()
 }
 
-fn shape(tag: &str, polyline: &[Metres]) -> String {
+pub fn shape(tag: &str, polyline: &[Metres]) -> String {
     format!("<{tag}><coordinates>\n\t{}\n</coordinates></{tag}>", positions(polyline, ", ", " ", ",0"))
 }
 
-fn placemark(shape: &str, more: &str) -> String {
+pub fn placemark(shape: &str, more: &str) -> String {
     format!("<Placemark>{more}{shape}</Placemark>")
 }
 
-fn folder(name: &str, body: &str) -> String {
+pub fn folder(name: &str, body: &str) -> String {
     format!("<Folder><name>{name}</name>{body}</Folder>")
 }
 

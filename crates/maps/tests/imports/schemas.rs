@@ -133,7 +133,7 @@ fn only_cable_that_is_built_is_free() {
         assert_cost(&with(&tags), 0.0, &tags);
         assert!(with(&tags).plan().found("unknown_status").is_empty(), "{tags}");
     }
-    assert_eq!(with(&json!({"status": "B7"})).plan().found("unknown_status"), ["cable 1"]);
+    assert!(with(&json!({"status": "B7"})).fault().contains("cable 1: it is not known"));
     let tariffs = Some("class,status,price\nexisting,planned,0.25\n*,,1");
     Town { tariffs, ..with(&json!({"status": "planned"})) }.plan().assert_costs(250.0);
 }

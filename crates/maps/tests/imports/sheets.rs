@@ -46,10 +46,10 @@ fn every_way_of_saving_a_sheet_gives_the_same_sites() {
 
 #[test]
 fn a_number_is_read_only_if_it_is_sure() {
-    let sheet = |revenues: &[&str], decimal_mark| {
+    let sheet = |revenues: &[&str], mark: Option<DecimalMark>| {
         let rows = revenues.iter().map(|revenue| format!("\n48,9,\"{revenue}\""));
         Town {
-            hints: Hints { decimal_mark, ..Hints::default() },
+            hints: Hints { decimal_mark: mark.map(Into::into), ..Hints::default() },
             ..town(format!("lat,lon,revenue{}", rows.collect::<String>()))
         }
     };

@@ -12,7 +12,7 @@ fn proposing_routes_stops_when_its_grant_is_withdrawn() {
         let left = std::cell::Cell::new(grants);
         let grant = |_| left.replace(left.get().saturating_sub(1)) > 0;
         let file = Source { name: "towns.csv", bytes: sheet.as_bytes() };
-        let towns = Dataset { file, companions: Vec::new(), layer: None };
+        let towns = Dataset::from(file);
         let import = Import { name: "twins", towns: Some(towns), ..Import::default() };
         import.run(&Budget::new(&grant))
     };

@@ -90,6 +90,12 @@ impl Town {
         self.import(&Budget::unlimited()).err().expect("it was imported")
     }
 
+    /// All that it prints.
+    pub fn said(&self) -> String {
+        let Imported { remarks, warnings, .. } = self.import(&Budget::unlimited()).unwrap();
+        [remarks, warnings].concat().join("\n")
+    }
+
     pub fn plan(&self) -> Solved {
         Solved::new(self.import(&Budget::unlimited()).unwrap().file)
     }

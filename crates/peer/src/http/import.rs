@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
-use maps::{Budget, DecimalMark, Hints, Import, Imported, Renames, Rules};
+use maps::{Budget, Hints, Import, Imported, Renames, Rules};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -35,10 +35,13 @@ pub struct ImportRequest {
     snap: Option<f64>,
     #[serde(default)]
     transit: bool,
+    /// For files that name none. `FILE=SYSTEM` is for one file, and semicolons stand between several.
     crs: Option<String>,
-    /// `point` or `comma`.
-    #[schema(value_type = Option<String>)]
-    decimal_mark: Option<DecimalMark>,
+    /// `point` or `comma`, in the same way.
+    decimal_mark: Option<String>,
+    /// The statuses that mean that existing cable is built.
+    #[serde(default)]
+    built: Vec<String>,
     /// What the files call each, such as `{"premises": "flats"}`.
     #[serde(default)]
     columns: BTreeMap<String, String>,
@@ -118,6 +121,7 @@ impl File {
             file: Source { name: &self.name, bytes },
             companions: companions.collect(),
             layer: self.layer.as_deref(),
+            path: None,
         }
     }
 }
@@ -129,11 +133,17 @@ impl ImportRequest {
         let columns =
             Vec::from_iter(self.columns.iter().map(|(column, heading)| format!("{column}={heading}")));
         let columns = Renames::parse(&columns).map_err(|error| bad_input(error).0)?;
+        let decimal_mark = self
+            .decimal_mark
+            .as_deref()
+            .map(str::parse)
+            .transpose()
+            .map_err(|error: String| bad_input(error).0)?;
         let usual = Rules::default();
         let import = Import {
             name: &self.name,
             attribution: self.attribution.as_deref(),
-            hints: Hints { crs, decimal_mark: self.decimal_mark, columns },
+            hints: Hints { crs, decimal_mark, columns, built: self.built.clone() },
             existing: self.existing.iter().map(File::dataset).collect(),
             avoid: self.avoid.as_ref().map(File::dataset),
             roads: self.roads.as_ref().map(File::dataset),

@@ -162,7 +162,8 @@ impl Fields {
 
     /// One of ours, which a GeoPackage holds as a number.
     pub fn flag(&self, name: &str) -> Option<bool> {
-        self.text(&[name]).map(|text| text == "true" || text == "1")
+        self.text(&[name])
+            .map(|text| ["true", "t", "1", "1.0"].iter().any(|yes| text.eq_ignore_ascii_case(yes)))
     }
 
     /// A string without its quotes, and anything else as JSON has it.

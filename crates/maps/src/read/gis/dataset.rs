@@ -1,9 +1,11 @@
 //! A file that is to be read, and the features that it gives.
 
 use super::attributes::Attributes;
-use super::geometry::Geometry;
+use super::geometry::{Geometry, Shape};
 use super::purpose::Purpose;
 use crate::earth::Position;
+use std::path::Path;
+use std::sync::Arc;
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
@@ -26,11 +28,13 @@ pub struct Dataset<'a> {
     pub companions: Vec<Source<'a>>,
     /// Needed only if several would do.
     pub layer: Option<&'a str>,
+    /// Where the file lies, if it is the user's own. SQLite reads a very large GeoPackage only from there.
+    pub path: Option<&'a Path>,
 }
 
 impl<'a> From<Source<'a>> for Dataset<'a> {
     fn from(file: Source<'a>) -> Self {
-        Self { file, companions: Vec::new(), layer: None }
+        Self { file, companions: Vec::new(), layer: None, path: None }
     }
 }
 
@@ -41,9 +45,23 @@ pub struct Feature {
     /// Or why it cannot be read.
     pub geometry: Result<Option<Geometry>, String>,
     pub attributes: Attributes,
+    /// The names of its layer or its folders, from the outermost.
+    pub folders: Option<Arc<Vec<String>>>,
 }
 
 impl Feature {
+    pub fn new(number: i64, geometry: Result<Option<Geometry>, String>, attributes: Attributes) -> Self {
+        Self { number, id: None, geometry, attributes, folders: None }
+    }
+
+    pub fn folders(&self) -> &[String] {
+        self.folders.as_deref().map_or(&[], |names| names)
+    }
+
+    pub fn shape(&self) -> Option<Shape> {
+        Some(self.geometry.as_ref().ok()?.as_ref()?.shape)
+    }
+
     /// For a reader of the report.
     pub fn name(&self, purpose: Purpose) -> String {
         let id =
@@ -57,8 +75,6 @@ pub struct Contents {
     pub features: Vec<Feature>,
     /// Where a file that numbers its nodes has more than one.
     pub twins: Vec<Position>,
-    /// What was assumed, or could not be read.
-    pub notes: Vec<String>,
 }
 
 /// Why a whole file cannot be read.

@@ -2,6 +2,7 @@
 
 use super::dataset::Feature;
 use super::geometry::{Geometry, Shape};
+use crate::read::word::is_blank;
 
 pub const GDAL_LINES: &str = "lines";
 pub const GEOFABRIK_ROADS: &str = "gis_osm_roads";
@@ -27,4 +28,15 @@ pub fn closed_way(feature: Feature) -> Option<Feature> {
     let geometry = Geometry { shape: Shape::Line, ..feature.geometry.ok()?? };
     let attributes = fields.with("osm_id", &id).into();
     Some(Feature { id: Some(format!("way/{id}")), geometry: Ok(Some(geometry)), attributes, ..feature })
+}
+
+/// Other exporters do so in the layer of roads itself, with a roundabout too.
+pub fn is_closed_road(feature: &Feature) -> bool {
+    let is_tagged = || {
+        let fields = feature.attributes.fields();
+        let packed = fields.text(&["other_tags", "all_tags", "tags"]).unwrap_or_default();
+        fields.text(&["highway", "junction"]).is_some_and(|class| !is_blank(&class))
+            || packed.contains("\"highway\"")
+    };
+    feature.shape() == Some(Shape::Area) && is_tagged()
 }

@@ -5,6 +5,8 @@ use super::dataset::BYTE_ORDER_MARK;
 use crate::read::sheet;
 use crate::{Budget, ImportError};
 
+pub const GZIP: &[u8] = b"\x1f\x8b";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
     GeoJson,
@@ -35,6 +37,9 @@ impl Format {
 }
 
 pub(crate) fn is_sheet(bytes: &[u8], budget: &Budget) -> Result<bool, ImportError> {
+    if bytes.starts_with(GZIP) {
+        return Ok(false);
+    }
     Format::of(bytes).map_or(Ok(true), |format| Ok(format == Format::Zip && sheet::is_one(bytes, budget)?))
 }
 

@@ -1,14 +1,17 @@
 //! What a format's reader fills, and the memory that it is charged.
 
 use super::attributes::is_same_word;
-use super::crs::{self, Crs, Taker};
+use super::crs::{self, Crs};
 use super::dataset::{Fault, Feature};
 use super::exports;
 use super::purpose::Purpose;
+use super::system::Stated;
 use crate::Budget;
 use crate::earth::Position;
 use crate::error::quote;
 use crate::read::choice::choose;
+use crate::read::given::Given;
+use crate::read::ledger::Account;
 use std::cell::OnceCell;
 
 /// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
@@ -19,27 +22,24 @@ const BYTES_PER_LETTER: usize = 4;
 /// What a format's reader fills.
 pub struct Found<'a> {
     pub(super) budget: &'a Budget<'a>,
-    /// For a file that does not say, or whose word is not understood.
-    pub(super) given_crs: Option<&'a Crs>,
+    pub(super) account: Account<'a>,
+    /// It picks the layer, and the members of a collection. No feature of a layer is dropped for it.
     pub(super) purpose: Purpose,
     pub(super) layer: Option<&'a str>,
     pub(super) chosen: &'a OnceCell<String>,
-    /// `None` for longitudes and latitudes.
-    pub(super) crs: Option<Crs>,
+    /// All that the file has.
+    pub(super) layers: Vec<String>,
+    pub(super) stated: Stated,
     pub(super) features: Vec<Feature>,
     pub(super) twins: Vec<Position>,
-    pub(super) notes: Vec<String>,
 }
 
 impl Found<'_> {
     /// `stated` is `None` if the file does not say.
     pub(super) fn set_crs(&mut self, stated: Option<Result<Crs, String>>) -> Result<(), Fault> {
         self.budget.spend(if stated.is_some() { crs::REGISTRY_BYTES } else { 0 })?;
-        self.crs = match (stated, self.given_crs) {
-            (Some(Ok(stated)), _) => Some(stated),
-            (Some(Err(fault)), None) => Err(format!("{fault}; name its system with --crs"))?,
-            (_, given) => given.inspect(|given| given.offer_to(Taker::Needy)).cloned(),
-        };
+        self.stated =
+            stated.map_or(Stated::Nothing, |own| own.map_or_else(Stated::NotUnderstood, Stated::Known));
         Ok(())
     }
 
@@ -74,34 +74,23 @@ impl Found<'_> {
         Ok(())
     }
 
-    /// For a file that names no system, once it is read. A system that was given is meant for another file, if it cannot be this one's.
-    pub(super) fn take_given_crs(&mut self, is_plan: bool, taker: Taker) {
-        if let Some(given) = self.given_crs
-            && !((is_plan || given.is_projected()) && self.fits_degrees())
-        {
-            given.offer_to(taker);
-            self.crs = Some(given.clone());
-        }
-    }
-
-    /// Whether every position could be a longitude and a latitude as it stands.
-    fn fits_degrees(&self) -> bool {
-        let geometries = self.features.iter().flat_map(|feature| feature.geometry.iter().flatten());
-        geometries.flat_map(|geometry| geometry.parts.iter().flatten()).all(|&at| crs::is_in_degrees(at))
-    }
-
     /// Brings all features to longitude and latitude.
-    pub(super) fn place(&mut self) {
+    pub(super) fn place(&mut self, given: Option<&Given<Crs>>) -> Result<(), Fault> {
+        let geometries = self.features.iter().flat_map(|feature| feature.geometry.iter().flatten());
+        let positions = geometries.flat_map(|geometry| geometry.parts.iter().flatten().copied());
+        let system =
+            std::mem::replace(&mut self.stated, Stated::Nothing).resolve(given, positions, self.account)?;
         for feature in &mut self.features {
             let Ok(Some(geometry)) = &mut feature.geometry else { continue };
             geometry.parts.retain(|part| !part.is_empty());
             let to_degrees =
-                |at: &mut Position| crs::degrees(self.crs.as_ref(), *at).map(|degrees| *at = degrees);
+                |at: &mut Position| crs::degrees(system.as_ref(), *at).map(|degrees| *at = degrees);
             match geometry.parts.iter_mut().flatten().try_for_each(to_degrees) {
                 Ok(()) if geometry.parts.is_empty() => feature.geometry = Ok(None),
                 Ok(()) => {}
                 Err(fault) => feature.geometry = Err(fault),
             }
         }
+        Ok(())
     }
 }

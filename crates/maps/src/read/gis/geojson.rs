@@ -1,12 +1,14 @@
 //! GeoJSON, one feature at a time, so that a bad one does not fail the rest.
 
 use super::attributes::Fields;
-use super::crs::Taker;
+use super::crs::epsg;
 use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
 use super::found::Found;
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
+use super::system::Stated;
 use crate::Budget;
+use crate::error::quote;
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -57,32 +59,45 @@ pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fau
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
     found.budget.borrow(LIST_GROWTH * 2 * memchr::memchr_iter(b',', bytes).count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
-    let object: Object = serde_json::from_slice(bytes).map_err(not_geojson)?;
+    let mut objects = serde_json::Deserializer::from_slice(bytes).into_iter::<Object>();
+    let object = objects.next().ok_or("it is empty")?.map_err(not_geojson)?;
+    if objects.next().transpose().map_err(not_geojson)?.is_some() {
+        Err(
+            "it is a sequence of objects, such as a feature on each line; `ogr2ogr` makes one FeatureCollection of it",
+        )?;
+    }
     found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;
-    let (is_stated, is_plan) = (object.crs.is_some(), object.geographic.is_some());
-    if let Some(stated) = &object.crs {
-        found.set_crs(Some(stated.properties.name.parse()))?;
-    }
-    add_features(bytes, object, found)?;
     // By RFC 7946 it is in WGS 84.
-    if !is_stated {
-        found.take_given_crs(is_plan, Taker::GeoJson);
+    found.stated = if object.geographic.is_some() { Stated::Always84 } else { Stated::Usually84 };
+    match add_features(bytes, object, found)? {
+        Some(stated) => found.set_crs(Some(stated.parse())),
+        None => Ok(()),
     }
-    Ok(())
 }
 
-fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<(), Fault> {
+/// PostGIS names it in each shape.
+fn own_system(feature: &str) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Part {
+        crs: Option<NamedCrs>,
+        geometry: Option<Box<Part>>,
+    }
+    let Part { crs, geometry } =
+        feature.contains("\"crs\"").then(|| serde_json::from_str(feature).ok())??;
+    Some(geometry.and_then(|shape| shape.crs).or(crs)?.properties.name)
+}
+
+/// Returns the system that they are said to be in.
+fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Option<String>, Fault> {
+    let of_all = object.crs.map(|crs| crs.properties.name);
     let whole = || serde_json::from_slice::<&RawValue>(bytes);
     let features = match object.features {
         Some(features) => features,
         None if object.geometry.is_some() => vec![whole()?],
         None if object.coordinates.is_some() => {
             found.budget.borrow(FEATURE_GROWTH * bytes.len())?;
-            return found.add(feature(
-                1,
-                found.purpose,
-                Ok(Unparsed { geometry: Some(whole()?), ..Unparsed::default() }),
-            ));
+            let shape = Unparsed { geometry: Some(whole()?), ..Unparsed::default() };
+            return found.add(feature(1, found.purpose, Ok(shape))).map(|()| of_all);
         }
         None => Err("not a GeoJSON FeatureCollection: it has no `features`")?,
     };
@@ -90,12 +105,26 @@ fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<(), F
     budget.spend(LIST_GROWTH * features.capacity())?;
     let parse = |text: &&RawValue, budget: &Budget| {
         budget.borrow(FEATURE_GROWTH * text.get().len())?;
-        Ok(feature(0, purpose, serde_json::from_str(text.get())))
+        Ok((feature(0, purpose, serde_json::from_str(text.get())), own_system(text.get())))
     };
-    for (feature, number) in budget.map_spending(&features, parse).zip(1..) {
-        found.add(Feature { number, ..feature? })?;
+    let mut first = None;
+    for (parsed, number) in budget.map_spending(&features, parse).zip(1..) {
+        let (feature, own) = parsed?;
+        if feature.shape().is_some() {
+            let own = own.or_else(|| of_all.clone());
+            let [one, other] = [&*first.get_or_insert_with(|| own.clone()), &own]
+                .map(|name| name.as_deref().unwrap_or("EPSG:4326"));
+            if one != other && (epsg(one).is_none() || epsg(one) != epsg(other)) {
+                Err(format!(
+                    "feature {number} is in the coordinate system {}, and others in {}",
+                    quote(other),
+                    quote(one)
+                ))?;
+            }
+        }
+        found.add(Feature { number, ..feature })?;
     }
-    Ok(())
+    Ok(first.unwrap_or(of_all))
 }
 
 pub fn facts(bytes: &[u8], names: &[&str]) -> Option<Fields> {
@@ -116,6 +145,7 @@ fn feature(number: i64, purpose: Purpose, parsed: serde_json::Result<Unparsed>) 
         id: id.map(Fields::plain),
         geometry: fault.map_or(geometry.transpose(), Err),
         attributes: properties.unwrap_or_default().into(),
+        folders: None,
     }
 }
 

@@ -1,6 +1,6 @@
-//! GeoPackage, read by an SQLite that is compiled in, from memory.
+//! GeoPackage, read by an SQLite that is compiled in.
 
-use super::attributes::{Fields, is_same_word};
+use super::attributes::Fields;
 use super::crs::Crs;
 use super::dataset::{Fault, Feature, UNREADABLE};
 use super::found::Found;
@@ -12,8 +12,9 @@ use crate::Budget;
 use crate::error::quote;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use std::io::Read;
+use std::path::Path;
 
 /// A table may be a view that never ends. Reading a real one takes under one step for each byte.
 const STEPS_PER_BYTE: usize = 20;
@@ -21,9 +22,8 @@ const STEPS_PER_LOOK: usize = 1000;
 /// A database, with its schema parsed, over its size.
 const GROWTH: usize = 3;
 const MOST_LAYERS: usize = 1000;
-/// The attributes that an import reads, with or without tariffs.
-const DECISIVE: &str = "id town site name serve revenue source from to cost class highway fclass link_type road_class road_type \
-                        type bridge tunnel layer waterway railway";
+/// SQLite allocates no more at a time.
+const MOST_IN_MEMORY: usize = 0x7fff_fe00;
 /// The first word that a layer's type has says what it holds.
 const KINDS: [(&str, Shape); 5] = [
     ("POINT", Shape::Point),
@@ -39,9 +39,9 @@ struct Layer {
     crs: Option<Result<Crs, String>>,
 }
 
-pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
+pub fn read(bytes: &[u8], path: Option<&Path>, found: &mut Found) -> Result<(), Fault> {
     found.budget.spend(GROWTH * bytes.len())?;
-    let database = open(bytes)?;
+    let database = open(bytes, path)?;
     let Layer { table, column, crs } = layer(&database, found)?;
     found.set_crs(crs)?;
     // A view, or a column that is computed as it is read, could make any amount of anything.
@@ -54,15 +54,16 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     {
         match found_column? {
             (name, is_key, false) => columns.push((name, is_key)),
-            (name, ..)
-                if name.eq_ignore_ascii_case(&column)
-                    || DECISIVE.split_whitespace().any(|own| is_same_word(own, &name)) =>
-            {
+            (name, ..) if name.eq_ignore_ascii_case(&column) => {
                 Err(format!("its column {} is computed and not stored; export the layer", quote(&name)))?
             }
-            (name, ..) => found
-                .notes
-                .push(format!("The column {} is computed and not stored, so it was not read.", quote(&name))),
+            (name, ..) => {
+                found.account.computed(&name);
+                found.account.note(format!(
+                    "was read without one column: {} is computed and not stored",
+                    quote(&name)
+                ));
+            }
         }
     }
     if columns.is_empty() {
@@ -90,7 +91,7 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
 }
 
 pub fn facts(bytes: &[u8], names: &[&str]) -> Result<Fields, Fault> {
-    let (database, mut facts) = (open(bytes)?, Fields::default());
+    let (database, mut facts) = (open(bytes, None)?, Fields::default());
     let mut query = database.prepare("SELECT value FROM about WHERE about = ?1")?;
     for name in names {
         facts.set(name, query.query_row([name], |row| row.get::<_, String>(0)).optional()?);
@@ -102,15 +103,27 @@ pub fn facts(bytes: &[u8], names: &[&str]) -> Result<Fields, Fault> {
 pub fn has_sites(bytes: &[u8]) -> bool {
     let any = "SELECT count(*) > 0 FROM gpkg_geometry_columns \
                WHERE table_name LIKE 'sites' OR (geometry_type_name LIKE '%POINT%' AND table_name <> 'report')";
-    open(bytes).ok().and_then(|database| database.query_row(any, [], |row| row.get(0)).ok()).unwrap_or(true)
+    open(bytes, None)
+        .ok()
+        .and_then(|database| database.query_row(any, [], |row| row.get(0)).ok())
+        .unwrap_or(true)
 }
 
-fn open(bytes: &[u8]) -> Result<Connection, Fault> {
+fn connect(bytes: &[u8], path: Option<&Path>) -> Result<Connection, Fault> {
+    if bytes.len() > MOST_IN_MEMORY {
+        let path = path.ok_or("over 2 GiB is too large, except for a file on disk; export the layer")?;
+        return Ok(Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?);
+    }
     // A database in memory cannot have a write-ahead log, which these two bytes would ask for.
     let (head, tail) = (bytes.get(..18), bytes.get(20..));
     let patched = head.zip(tail).map(|(head, tail)| head.chain(&[1, 1][..]).chain(tail));
     let mut database = Connection::open_in_memory()?;
     database.deserialize_read_exact("main", patched.ok_or("the file is cut short")?, bytes.len(), true)?;
+    Ok(database)
+}
+
+fn open(bytes: &[u8], path: Option<&Path>) -> Result<Connection, Fault> {
+    let mut database = connect(bytes, path)?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, bytes.len().try_into().unwrap_or(i32::MAX))?;
     database.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, 100_000)?;
     let mut looks_left = STEPS_PER_BYTE * bytes.len() / STEPS_PER_LOOK;
@@ -130,7 +143,7 @@ fn open(bytes: &[u8]) -> Result<Connection, Fault> {
     Ok(database)
 }
 
-fn layer(database: &Connection, found: &Found) -> Result<Layer, Fault> {
+fn layer(database: &Connection, found: &mut Found) -> Result<Layer, Fault> {
     let not_one = |error| format!("not a GeoPackage: {error}");
     let listing =
         "SELECT table_name, column_name, upper(geometry_type_name), srs_id FROM gpkg_geometry_columns";
@@ -139,7 +152,8 @@ fn layer(database: &Connection, found: &Found) -> Result<Layer, Fault> {
     let (mut tables, mut details) = (Vec::new(), Vec::new());
     while let Some(row) = rows.next()?.filter(|_| tables.len() < MOST_LAYERS) {
         let (table, column, kind): (String, String, String) = (row.get(0)?, row.get(1)?, row.get(2)?);
-        found.budget.spend(table.len() + column.len())?;
+        found.budget.spend(100 + 2 * table.len() + column.len())?;
+        found.layers.push(table.clone());
         if KINDS
             .iter()
             .find(|(word, _)| kind.contains(word))
@@ -191,5 +205,5 @@ fn feature<'a>(
             ValueRef::Null => {}
         }
     }
-    Feature { number, id: None, geometry, attributes: fields.into() }
+    Feature::new(number, geometry, fields.into())
 }

@@ -1,6 +1,6 @@
 //! KML and KMZ, as Google Earth, ArcGIS and GDAL write them. They are always in WGS 84.
 //!
-//! A file holds shapes of all kinds in folders. What is read is the shapes that suit the purpose, in the folders that do.
+//! Every placemark is read, with its folders. `folders.rs` picks those that a flag takes.
 
 use super::archive;
 use super::attributes::{Fields, is_same_word};
@@ -8,23 +8,22 @@ use super::dataset::{Fault, Feature};
 use super::found::Found;
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
+use super::system::Stated;
 use super::xml::{self, Element};
 use crate::earth::Position;
-use crate::error::quote;
-use std::collections::{BTreeSet, HashSet};
-use std::rc::Rc;
+use crate::error::{quote, quote_all};
+use indexmap::{IndexMap, IndexSet};
+use std::collections::HashSet;
+use std::sync::Arc;
 
 const NUMBERS: [&str; 6] = ["int", "uint", "short", "ushort", "float", "double"];
-const PURPOSES: [Purpose; 5] =
-    [Purpose::Roads, Purpose::Cables, Purpose::Sites, Purpose::Areas, Purpose::Barriers];
-/// In a folder's name, these may mean that its lines are not there.
-const UNBUILT: [&str; 6] = ["planned", "proposed", "future", "decommissioned", "geplant", "projet"];
+
 const NOT_KML: &str = "this is XML, but no KML. For OpenStreetMap, `osmium cat` makes an .osm.pbf of it";
 
 #[derive(Default)]
 struct Placemarks {
-    /// For each feature that was found, the names of the folders that it lies in, from the outermost.
-    folders: Vec<Rc<[String]>>,
+    /// What the member that is being read links to.
+    links: Vec<String>,
     /// The fields that a schema calls numbers.
     numbers: HashSet<String>,
     count: i64,
@@ -36,28 +35,62 @@ pub fn is_one(name: &str) -> bool {
 
 pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     let mut placemarks = Placemarks::default();
-    placemarks.add(bytes, None, &[], found)?;
-    placemarks.choose(found)
+    placemarks.add(bytes, None, found)?;
+    placemarks.links.first().map_or(Ok(()), |link| Err(missing(link)))
 }
 
-/// GDAL puts each layer in a member of its own, and links to it from the first.
+fn missing(link: &str) -> Fault {
+    format!("it links to {}, which is not in it; save it with that as one KMZ", quote(link)).into()
+}
+
+/// A KMZ is its main member and what that links to, as GDAL does to each layer.
 pub fn read_zipped(mut archive: archive::Archive, found: &mut Found) -> Result<(), Fault> {
     let (names, mut placemarks) = (archive.names.clone(), Placemarks::default());
-    for (index, name) in names.iter().enumerate().filter(|(_, name)| is_one(name)) {
-        let own = archive::stem_and_extension(name).0.rsplit('/').next();
-        placemarks.add(&archive.unpack(index, found.budget)?, own, &names, found)?;
+    let members: IndexMap<_, _> =
+        names.iter().map(String::as_str).zip(0..).filter(|(name, _)| is_one(name)).collect();
+    let mut linked = IndexSet::from([main_member(Vec::from_iter(members.keys().copied()), found.layer)?]);
+    let mut done = 0;
+    while let Some(&name) = linked.get_index(done) {
+        placemarks.add(&archive.unpack(members[name], found.budget)?, Some(stem(name)), found)?;
+        for link in std::mem::take(&mut placemarks.links) {
+            let (folder, link) =
+                (&name[..name.rfind('/').map_or(0, |at| at + 1)], link.trim_start_matches("./"));
+            let member = members.get_key_value(&*format!("{folder}{link}")).or(members.get_key_value(link));
+            linked.insert(member.ok_or_else(|| missing(link))?.0);
+        }
+        done += 1;
     }
-    placemarks.choose(found)
+    let others = quote_all(members.keys().filter(|name| !linked.contains(*name)));
+    if !others.is_empty() {
+        found.account.say(format!("left out, since {} does not link to them: {others}", quote(linked[0])));
+    }
+    Ok(())
+}
+
+fn stem(member: &str) -> &str {
+    archive::stem_and_extension(member).0.rsplit('/').next().unwrap_or_default()
+}
+
+/// The one that was asked for, or of the outermost the only one or `doc.kml`.
+fn main_member<'a>(mut members: Vec<&'a str>, asked: Option<&str>) -> Result<&'a str, Fault> {
+    let called =
+        |members: &[&'a str], name| members.iter().copied().find(|own| is_same_word(stem(own), name));
+    let (asked, depth) =
+        (asked.and_then(|name| called(&members, name)), |name: &&str| name.matches('/').count());
+    let least = members.iter().map(depth).min();
+    members.retain(|name| Some(depth(name)) == least);
+    match (asked.or(called(&members, "doc")), &members[..]) {
+        (Some(main), _) | (None, &[main]) => Ok(main),
+        _ => Err(format!(
+            "choose a member, as FILE:MEMBER, from {}",
+            quote_all(members.into_iter().map(stem))
+        ))?,
+    }
 }
 
 impl Placemarks {
-    fn add(
-        &mut self,
-        bytes: &[u8],
-        name: Option<&str>,
-        members: &[String],
-        found: &mut Found,
-    ) -> Result<(), Fault> {
+    fn add(&mut self, bytes: &[u8], name: Option<&str>, found: &mut Found) -> Result<(), Fault> {
+        found.stated = Stated::Always84;
         xml::read(bytes, found.budget, |element, above| {
             if !["kml", "Document", "Folder", "Placemark"].contains(&&*above.first().unwrap_or(element).tag) {
                 Err(NOT_KML)?;
@@ -74,13 +107,8 @@ impl Placemarks {
                 "NetworkLink" => {
                     let link =
                         element.children.iter().find_map(|link| link.text_of("href")).unwrap_or_default();
-                    if !members.iter().any(|member| is_one(member) && member == link.trim_start_matches("./"))
-                    {
-                        Err(format!(
-                            "it links to {}, which is not in it; save it with that as one KMZ",
-                            quote(link)
-                        ))?;
-                    }
+                    found.budget.spend(50 + link.len())?;
+                    self.links.push(link.into());
                 }
                 _ => {
                     let is_needed = element.tag == "name"
@@ -100,34 +128,22 @@ impl Placemarks {
     ) -> Result<(), Fault> {
         self.count += 1;
         let geometry = shapes(placemark, found.purpose);
-        // A path that is closed may be meant as an area, and must then not be lost.
-        let is_ring = |own: &Geometry| {
-            own.shape == Shape::Line && own.parts.iter().all(|part| part.first() == part.last())
-        };
-        let suits = |own: &Geometry| {
-            found.purpose.takes(own.shape) || (found.purpose == Purpose::Areas && is_ring(own))
-        };
-        if !geometry.iter().flatten().all(suits) {
-            return Ok(());
-        }
-        let same = self.folders.last().filter(|last| last.iter().eq(&folders)).cloned();
-        found.budget.spend(if same.is_some() {
-            0
-        } else {
-            folders.iter().map(|name| 50 + name.len()).sum()
-        })?;
-        self.folders.push(same.unwrap_or_else(|| folders.into_iter().map(str::to_owned).collect()));
-        let id = placemark.text_of("name").map(str::to_owned);
-        found.add(Feature { number: self.count, id, geometry, attributes: self.fields(placemark).into() })
+        let last = found.features.last().filter(|last| last.folders().iter().eq(&folders));
+        let same = last.and_then(|last| last.folders.clone());
+        found.budget.spend(folders.iter().filter(|_| same.is_none()).map(|name| 50 + name.len()).sum())?;
+        let folders = same.or_else(|| Some(Arc::new(folders.into_iter().map(str::to_owned).collect())));
+        let (id, attributes) = (placemark.text_of("name").map(str::to_owned), self.fields(placemark).into());
+        found.add(Feature { number: self.count, id, geometry, attributes, folders })
     }
 
     fn fields(&self, placemark: &Element) -> Fields {
         let (mut fields, description) = (Fields::default(), placemark.text_of("description"));
         let data = || placemark.all("ExtendedData").flat_map(|data| &data.children);
         fields.set("name", placemark.text_of("name"));
-        fields.set("description", description.filter(|text| !text.contains('<')));
-        // ArcGIS writes the attributes only there, as a table.
-        for [name, value] in xml::pairs(description.filter(|_| data().next().is_none()).unwrap_or_default()) {
+        let (pairs, text) = xml::pairs_and_text(description.unwrap_or_default());
+        fields.set("description", Some(text).filter(|text| !text.is_empty()));
+        // ArcGIS writes the attributes only there, as a table. Data of the same name wins.
+        for [name, value] in pairs {
             fields.set(name.trim(), Some(value.trim()).filter(|value| !["", "<Null>"].contains(value)));
         }
         for own in data().flat_map(|own| own.all("SimpleData").chain([own])) {
@@ -140,55 +156,6 @@ impl Placemarks {
             }
         }
         fields
-    }
-
-    /// The folder that was asked for, or those named for the purpose, or all that are named for no other.
-    fn choose(self, found: &mut Found) -> Result<(), Fault> {
-        let lies_in = |folders: &[String], name: &str| folders.iter().any(|own| is_same_word(own, name));
-        let is_for = |folders: &[String], purpose: Purpose| {
-            let innermost =
-                folders.iter().rev().find_map(|own| PURPOSES.into_iter().find(|it| it.is_layer(own)));
-            innermost.map(|own| own == purpose)
-        };
-        let any = |verdict| self.folders.iter().any(|folders| is_for(folders, found.purpose) == verdict);
-        let wanted = [Some(true), None, Some(false)].into_iter().find(|&verdict| any(verdict)).flatten();
-        let is_chosen = |folders: &[String]| match found.layer {
-            Some(asked) => lies_in(folders, asked),
-            None => is_for(folders, found.purpose) == wanted,
-        };
-        let chosen = Vec::from_iter(self.folders.iter().map(|folders| is_chosen(folders)));
-        let kinds = |shape| {
-            let is_one = |at: &usize| {
-                chosen[*at] && found.features[*at].geometry.iter().flatten().any(|own| own.shape == shape)
-            };
-            BTreeSet::from_iter((0..chosen.len()).filter(is_one).map(|at| &self.folders[at]))
-        };
-        // Areas in folders of their own may be buildings, or the bounds of the project.
-        let [points, areas] = [Shape::Point, Shape::Area].map(kinds);
-        let is_mixed = found.layer.is_none() && !points.is_empty() && !areas.is_subset(&points);
-        let is_unbuilt = |folders: &[String]| {
-            let mut words =
-                folders.iter().flat_map(|name| name.split(|letter: char| !letter.is_alphabetic()));
-            words.any(|word| UNBUILT.iter().any(|own| is_same_word(own, word)))
-        };
-        let states =
-            BTreeSet::from_iter(self.folders.iter().filter(|own| is_chosen(own)).map(|own| is_unbuilt(own)));
-        let is_partly_built = found.purpose == Purpose::Cables && states.len() > 1;
-        if chosen.is_empty() {
-            Err(format!("no placemark has the right shape for {}", found.purpose.usual_layer()))?;
-        } else if is_mixed || is_partly_built || !chosen.contains(&true) {
-            let names = BTreeSet::from_iter(self.folders.iter().flat_map(|folders| folders.iter()));
-            let names = Vec::from_iter(names.into_iter().take(20).map(|name| quote(name)));
-            Err(format!("choose a folder, as FILE:FOLDER, from {}", names.join(", ")))?;
-        }
-        let mut chosen = chosen.into_iter();
-        found.features.retain(|_| chosen.next() == Some(true));
-        // A name serves as an id only if each has its own.
-        let names: HashSet<_> = found.features.iter().filter_map(|feature| feature.id.as_ref()).collect();
-        if names.len() < found.features.len() {
-            found.features.iter_mut().for_each(|feature| feature.id = None);
-        }
-        Ok(())
     }
 }
 

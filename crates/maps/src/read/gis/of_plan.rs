@@ -11,8 +11,14 @@ pub const ROAD_PREFIX: &str = "road_";
 
 /// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
 pub fn is_of_plan(fields: &Fields) -> bool {
+    // Between towns, an early release wrote no status.
+    let status = || fields.text(&["status"]).map(|status| ["new", "existing"].contains(&&*status));
     let marks: &[_] = match fields.text(&["kind"]).as_deref() {
-        Some("cable") => &["metres", "from_name"],
+        Some("cable") => match status() {
+            Some(true) if fields.text(&["metres"]).is_some() => &["class", "cost"],
+            Some(false) => &[],
+            _ => &["from_name"],
+        },
         Some("site") => &["served"],
         Some("town") => &["connected"],
         _ => &[],

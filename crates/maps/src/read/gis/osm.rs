@@ -8,8 +8,10 @@ use super::found::{BYTES_PER_FEATURE, Found};
 use super::geometry::{Geometry, Shape};
 use super::pbf::{HISTORY, Pbf};
 use super::purpose::Purpose;
+use super::system::Stated;
 use crate::Budget;
 use crate::earth::{self, Position};
+use crate::error::quote_all;
 use crate::hashing::{HashMap, HashSet};
 use osmpbf::{Element, RelMemberType};
 use std::collections::BTreeSet;
@@ -43,9 +45,10 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         Purpose::Cables | Purpose::Areas => Err("OpenStreetMap files give only roads and buildings")?,
     };
     found.choose_all("buildings")?;
+    found.stated = Stated::Always84;
     let budget = found.budget;
     let (mut file, mut places) = (Pbf::new(bytes, budget)?, Places::default());
-    let wanted = ways(&mut file, &mut places, found.purpose, budget)?;
+    let wanted = ways(&mut file, &mut places, found)?;
     let mut points = Vec::<(Wanted, _)>::new();
     file.each(|element| {
         // A building that nobody has outlined is a node.
@@ -91,21 +94,22 @@ pub fn read(bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
             && found.purpose == Purpose::Roads
         {
             let geometry = Err("some of its nodes are not in the file; the rest of it is used".into());
-            found.add(Feature { number, id: Some(id.clone()), geometry, attributes: Default::default() })?;
+            found.add(Feature {
+                id: Some(id.clone()),
+                ..Feature::new(number, geometry, Default::default())
+            })?;
         }
         let parts: Vec<_> = runs.into_iter().filter(|run| run.len() > 1).collect();
         if !parts.is_empty() || shape == Shape::Area {
             found.add(Feature {
-                number,
                 id: Some(id),
-                geometry: Ok(Some(Geometry { shape, parts })),
-                attributes,
+                ..Feature::new(number, Ok(Some(Geometry { shape, parts })), attributes)
             })?;
         }
     }
     points.into_iter().try_for_each(|(Wanted { number, id, fields, .. }, at)| {
         let geometry = Ok(Some(Geometry { shape, parts: vec![vec![at]] }));
-        found.add(Feature { number, id: Some(id), geometry, attributes: fields.into() })
+        found.add(Feature { id: Some(id), ..Feature::new(number, geometry, fields.into()) })
     })
 }
 
@@ -113,15 +117,13 @@ fn degrees(nanos: [i64; 2]) -> Position {
     nanos.map(|nano| nano as f64 / 1e9)
 }
 
-fn ways(
-    file: &mut Pbf,
-    places: &mut Places,
-    purpose: Purpose,
-    budget: &Budget,
-) -> Result<Vec<Wanted>, Fault> {
+fn ways(file: &mut Pbf, places: &mut Places, found: &Found) -> Result<Vec<Wanted>, Fault> {
+    let Found { purpose, budget, account, .. } = *found;
     let mut wanted = Vec::new();
     // The buildings that each way is an outline of.
     let mut outlines: HashMap<i64, Vec<usize>> = HashMap::default();
+    // The building that each way is an outer wall of, and those ways that are tagged as one too.
+    let (mut walls, mut twice) = (HashMap::default(), Vec::new());
     // Two extracts that were put together both have what is on their border.
     let (mut relations, mut digests) = (HashSet::default(), std::collections::HashMap::new());
     if purpose == Purpose::Sites {
@@ -137,6 +139,7 @@ fn ways(
             for member in relation.members().filter(|member| member.member_type == RelMemberType::Way) {
                 budget.spend(2 * BYTES_PER_NODE)?;
                 outlines.entry(member.member_id).or_default().push(wanted.len());
+                walls.extend((member.role()? != "inner").then_some((member.member_id, wanted.len())));
             }
             wanted.push(building);
             Ok(())
@@ -153,9 +156,17 @@ fn ways(
         }
         let own = pick("way", way.id(), way.tags(), purpose, budget)?;
         digests.extend(own.is_some().then(digest).map(|digest| (way.id(), digest)));
-        let own = own.map(|own| {
-            wanted.push(own);
-            wanted.len() - 1
+        let own = own.and_then(|own| {
+            let Some(&whole) = walls.get(&way.id()) else {
+                wanted.push(own);
+                return Some(wanted.len() - 1);
+            };
+            let whole = &mut wanted[whole].fields;
+            for (key, value) in own.fields.iter() {
+                whole.set(key, whole.get(key).is_none().then_some(value));
+            }
+            twice.push(own.id);
+            None
         });
         for owner in outlines.remove(&way.id()).into_iter().flatten().chain(own) {
             budget.spend(BYTES_PER_NODE * way.raw_refs().len())?;
@@ -172,6 +183,10 @@ fn ways(
         }
         Ok(())
     })?;
+    if !twice.is_empty() {
+        account
+            .say(format!("these are a relation's outer walls, and no second building: {}", quote_all(twice)));
+    }
     Ok(wanted)
 }
 

@@ -4,29 +4,61 @@ use super::archive::Archive;
 use super::attributes::Fields;
 use super::crs::Crs;
 use super::dataset::{Contents, Dataset, Fault, Feature, NO_LAYER, Source};
-use super::exports::{GDAL_LINES, GEOFABRIK_ROADS, closed_way};
-use super::format::{Format, is_sheet};
+use super::exports::{GDAL_LINES, GEOFABRIK_ROADS, closed_way, is_closed_road};
+use super::format::{Format, GZIP, is_sheet};
 use super::found::Found;
-use super::geometry::Geometry;
+use super::geometry::{Geometry, Shape};
 use super::osm::{self, RAILS, WATERS};
 use super::purpose::Purpose;
-use super::{geojson, geopackage, kml, shapefile, wkt};
-use crate::error::all_or_faults;
-use crate::read::sheet::Sheet;
+use super::system::Stated;
+use super::{folders, geojson, geopackage, kml, shapefile, wkt};
+use crate::error::{all_or_faults, quote_all};
+
+use crate::read::given::Given;
+use crate::read::ledger::{Account, Ledger, Left};
+use crate::read::sheet::columns::Form;
+use crate::read::sheet::renames::{NO_RENAMES, Renames};
+use crate::read::sheet::{Expected, Sheet};
 use crate::{Budget, ImportError};
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
-impl Reader<'_> {
+/// What all the files of one import share.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub crs: Option<&'a Given<Crs>>,
+    pub renames: &'a Renames,
+    pub ledger: Option<&'a Ledger>,
+    pub budget: &'a Budget<'a>,
+    /// Whether a layer may hold both places and the lines between them. Some other flag must then take the rest.
+    pub shares: bool,
+}
+
+impl<'a> Reader<'a> {
+    /// For a file of our own.
+    pub fn plain(budget: &'a Budget) -> Self {
+        Self { crs: None, renames: &NO_RENAMES, ledger: None, budget, shares: false }
+    }
+
+    pub fn account(self, file: Source<'a>) -> Account<'a> {
+        Account { file: file.name, size: file.bytes.len(), ledger: self.ledger }
+    }
+
     /// With the lines that belong to them in the file's other layers.
     pub(crate) fn roads(self, dataset: &Dataset) -> Result<Contents, ImportError> {
-        let (chosen, roads) = self.chosen_layer(dataset, Purpose::Roads);
-        let (chosen, mut roads) = (chosen.unwrap_or_default(), roads?);
-        let beside = |name: &str, purpose| match self
-            .chosen_layer(&Dataset { layer: Some(name), ..dataset.clone() }, purpose)
-        {
-            (Some(_), contents) => contents.map(|contents| contents.features),
-            (None, _) => Ok(Vec::new()),
+        let chosen = OnceCell::new();
+        let mut roads = self.contents(dataset, Purpose::Roads, &chosen)?;
+        for feature in roads.features.iter_mut().filter(|own| is_closed_road(own)) {
+            feature.geometry.iter_mut().flatten().for_each(|ring| ring.shape = Shape::Line);
+        }
+        let chosen = chosen.into_inner().unwrap_or_default();
+        let beside = |name: &str, purpose| {
+            let chosen = OnceCell::new();
+            let contents = self.contents(&Dataset { layer: Some(name), ..dataset.clone() }, purpose, &chosen);
+
+            chosen.get().map_or(Ok(Vec::new()), |_| contents.map(|contents| contents.features))
         };
         if chosen == GDAL_LINES {
             roads
@@ -45,39 +77,16 @@ impl Reader<'_> {
                 roads.features.extend(features.into_iter().filter(is_barrier));
             }
         }
+
         Ok(roads)
     }
-}
 
-/// What all the files of one import share.
-#[derive(Clone, Copy)]
-pub struct Reader<'a> {
-    /// For a file that does not say, or whose word is not understood.
-    pub crs: Option<&'a Crs>,
-    pub budget: &'a Budget<'a>,
-}
-
-impl Reader<'_> {
     /// A feature that cannot be read is still listed, with the reason.
     pub fn read(self, dataset: &Dataset, purpose: Purpose) -> Result<Vec<Feature>, ImportError> {
-        Ok(self.layer(dataset, purpose)?.features)
+        Ok(self.contents(dataset, purpose, &OnceCell::new())?.features)
     }
 
-    pub fn layer(self, dataset: &Dataset, purpose: Purpose) -> Result<Contents, ImportError> {
-        self.chosen_layer(dataset, purpose).1
-    }
-
-    /// With its name, if it was picked from a list.
-    fn chosen_layer(
-        self,
-        dataset: &Dataset,
-        purpose: Purpose,
-    ) -> (Option<String>, Result<Contents, ImportError>) {
-        let chosen = OnceCell::new();
-        let contents = self.contents(dataset, purpose, &chosen);
-        (chosen.into_inner(), contents)
-    }
-
+    /// `chosen` gets the layer's name, if it is picked from a list.
     fn contents(
         self,
         dataset: &Dataset,
@@ -86,50 +95,96 @@ impl Reader<'_> {
     ) -> Result<Contents, ImportError> {
         let Source { name, bytes } = dataset.file;
         if is_sheet(bytes, self.budget)? {
-            let sheet = Sheet::read(name, bytes, dataset.layer, purpose.usual_layer(), self.budget);
+            let expected = Expected { form: Form::of_shapes(purpose.usual_layer()), renames: self.renames };
+            let sheet = Sheet::read(self.account(dataset.file), bytes, dataset.layer, expected, self.budget);
             // Any file passes for a damaged sheet. Only one with shapes is worth mending.
-            let is_other = |_: &ImportError| Format::of(bytes).is_none() && !wkt::is_mentioned(bytes);
-            let sheet = sheet
-                .map_err(|fault| if is_other(&fault) { ImportError::in_file(name, NO_LAYER) } else { fault });
-            return self.sheet(&sheet?, purpose);
+            let is_other = || Format::of(bytes).is_none() && !wkt::is_mentioned(bytes);
+            let no_layer = || ImportError::in_file(name, NO_LAYER);
+            let sheet = sheet.map_err(|fault| if is_other() { no_layer() } else { fault })?;
+            return self.sheet(dataset, &sheet, purpose)?.ok_or_else(no_layer);
         }
-        self.fill(name, dataset.layer, chosen, purpose, |found| match Format::of(bytes) {
-            Some(Format::GeoJson) => geojson::read(dataset.file, found),
-            Some(Format::GeoPackage) => geopackage::read(bytes, found),
-            Some(Format::Osm) => osm::read(bytes, found),
-            Some(Format::Shapefile) => shapefile::read(dataset.file, &dataset.companions, found),
+        self.fill(dataset, chosen, purpose, |found| match Format::of(bytes) {
+            Some(Format::GeoJson) => geojson::read(dataset.file, found).map(|()| Unit::Feature),
+            Some(Format::GeoPackage) => geopackage::read(bytes, dataset.path, found).map(|()| Unit::Feature),
+            Some(Format::Osm) => osm::read(bytes, found).map(|()| Unit::Feature),
+            Some(Format::Shapefile) => {
+                shapefile::read(dataset.file, &dataset.companions, found).map(|()| Unit::Feature)
+            }
             Some(Format::Zip) => match Archive::open(bytes, self.budget)? {
-                archive if archive.has("kml") && !archive.has("shp") => kml::read_zipped(archive, found),
-                archive => shapefile::read_zipped(archive, found),
+                archive if archive.has("shp") => {
+                    shapefile::read_zipped(archive, found).map(|()| Unit::Feature)
+                }
+                archive if archive.has("kml") => kml::read_zipped(archive, found).map(|()| Unit::Placemark),
+                archive => {
+                    let advice = "unpack it first, or save a spreadsheet as .xlsx";
+                    Err(format!(
+                        "this archive holds no Shapefile or KML, but {}; {advice}",
+                        quote_all(&archive.names)
+                    ))?
+                }
             },
-            Some(Format::Xml) => kml::read(bytes, found),
+            Some(Format::Xml) => kml::read(bytes, found).map(|()| Unit::Placemark),
+            None if bytes.starts_with(GZIP) => Err("it is packed with gzip; unpack it first".into()),
             None => Err(NO_LAYER.into()),
         })
     }
 
-    /// One feature for each row, with that row's number.
-    pub(crate) fn sheet(self, sheet: &Sheet, purpose: Purpose) -> Result<Contents, ImportError> {
-        self.fill(sheet.file, None, &OnceCell::new(), purpose, |found| wkt::read(sheet, found))
+    /// One feature for each row, with that row's number. `None` if it has no shapes.
+    pub(crate) fn sheet(
+        self,
+        dataset: &Dataset,
+        sheet: &Sheet,
+        purpose: Purpose,
+    ) -> Result<Option<Contents>, ImportError> {
+        let column =
+            wkt::column(sheet, self.renames).map_err(|fault| ImportError::in_file(sheet.file, fault))?;
+        let chosen = sheet.name.clone().map_or_else(OnceCell::new, OnceCell::from);
+        let fill = |column| {
+            self.fill(dataset, &chosen, purpose, |found| wkt::read(sheet, column, found).map(|()| Unit::Row))
+        };
+        column.map(fill).transpose()
     }
 
+    /// Every layer passes through here. Its features are handed on, or else entered in the ledger.
     fn fill(
         self,
-        file: &str,
-        layer: Option<&str>,
+        dataset: &Dataset,
         chosen: &OnceCell<String>,
         purpose: Purpose,
-        read: impl FnOnce(&mut Found) -> Result<(), Fault>,
+        read: impl FnOnce(&mut Found) -> Result<Unit, Fault>,
     ) -> Result<Contents, ImportError> {
-        let (crs, features, twins, notes) = Default::default();
-        let Self { crs: given_crs, budget } = self;
-        let mut found = Found { budget, given_crs, purpose, layer, chosen, crs, features, twins, notes };
-        let read = || read(&mut found);
+        let (layers, features, twins) = Default::default();
+        let (account, layer, budget) = (self.account(dataset.file), dataset.layer, self.budget);
+        let mut found = Found {
+            budget,
+            account,
+            purpose,
+            layer,
+            chosen,
+            layers,
+            stated: Stated::Nothing,
+            features,
+            twins,
+        };
+        let read = || {
+            let unit = read(&mut found)?;
+            found.place(self.crs)?;
+            Ok(match unit {
+                Unit::Placemark => folders::choose(&mut found.features, purpose, layer)?,
+                _ if !self.shares => BTreeMap::new(),
+                Unit::Feature => strays(&mut found.features, purpose, "feature"),
+                Unit::Row => strays(&mut found.features, purpose, "row"),
+            })
+        };
         // The decoders are other people's, and none of them promises never to panic.
-        let outcome =
-            catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
-        outcome.map_err(|fault| ImportError::in_file(file, fault))?;
-        found.place();
-        Ok(Contents { features: found.features, twins: found.twins, notes: found.notes })
+        let left = catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
+        let left = left.map_err(|fault: Fault| ImportError::in_file(account.file, fault))?;
+        account.claim(dataset.file.bytes, chosen.get().map_or("", |name| name), left);
+        if let Some(folders) = chosen.get().map(|name| Arc::new(vec![name.clone()])) {
+            account.pick(&found.layers, &folders[0]);
+            found.features.iter_mut().for_each(|feature| feature.folders = Some(folders.clone()));
+        }
+        Ok(Contents { features: found.features, twins: found.twins })
     }
 
     /// For a file of which no feature may be missed, since a plan would then be wrong.
@@ -150,6 +205,24 @@ impl Reader<'_> {
         };
         all_or_faults(self.read(dataset, purpose)?.into_iter().filter_map(whole))
     }
+}
+
+/// What a format has for a feature.
+enum Unit {
+    Feature,
+    Row,
+    Placemark,
+}
+
+/// Takes out the lines among places, or the places among lines.
+fn strays(features: &mut Vec<Feature>, purpose: Purpose, unit: &str) -> BTreeMap<i64, Left> {
+    let fault = match purpose {
+        Purpose::Sites => "expected a point or an area, found a line",
+        _ => "expected a line, found a point or an area",
+    };
+    let others = features.extract_if(.., |own| own.shape().is_some_and(|shape| !purpose.takes(shape)));
+    let strays = others.filter(|own| !purpose.passes_over(&own.attributes));
+    strays.map(|own| (own.number, Left::Fault(format!("{unit} {}: {fault}", own.number)))).collect()
 }
 
 /// What a plan's file says of its answer under these names.

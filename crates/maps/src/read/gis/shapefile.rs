@@ -5,6 +5,7 @@ use super::dataset::{Fault, Feature, Source};
 use super::dbf::Dbf;
 use super::found::Found;
 use super::geometry::{Geometry, Shape};
+use crate::read::ledger::Account;
 use shapefile::{ReadableShape, Shape as Record};
 use std::io::Cursor;
 
@@ -23,6 +24,7 @@ pub fn read_zipped(mut archive: Archive, found: &mut Found) -> Result<(), Fault>
     let stems: Vec<_> = members.filter(|(_, extension)| extension == "shp").map(|(stem, _)| stem).collect();
     let layers: Vec<_> = stems.iter().filter_map(|stem| stem.rsplit('/').next()).map(str::to_owned).collect();
     let chosen = stems[found.choose(&layers)?];
+    found.layers = layers;
     let mut files = Vec::new();
     for extension in ["shp", "dbf", "shx", "prj", "cpg"] {
         let is_it = |name: &String| stem_and_extension(name) == (chosen, extension.into());
@@ -41,8 +43,7 @@ pub fn read(shapes: Source, companions: &[Source], found: &mut Found) -> Result<
     found.set_crs(text("prj").map(|text| text.parse()))?;
     let table = companion("dbf").ok_or("its .dbf file is missing")?;
     let table = Dbf::open(table, text("cpg").as_deref())?;
-    let name = shapes.name.rsplit('/').next().unwrap_or_default();
-    found.notes.extend(table.note().map(|note| format!("{name} {note}.")));
+    table.note().into_iter().for_each(|note| Account { file: shapes.name, ..found.account }.note(note));
     let indexed = companion("shx").and_then(|index| by_index(shapes.bytes, index));
     let records = indexed.filter(|records| records.len() == table.row_count());
     let records = records.map_or_else(|| in_order(shapes.bytes, table.row_count()), Ok)?;
@@ -50,7 +51,7 @@ pub fn read(shapes: Source, companions: &[Source], found: &mut Found) -> Result<
         found.budget.borrow(GROWTH * content.len())?;
         let Some(fields) = table.row(row) else { continue };
         let (number, geometry) = (row as i64 + 1, geometry(content));
-        found.add(Feature { number, id: None, geometry, attributes: fields.into() })?;
+        found.add(Feature::new(number, geometry, fields.into()))?;
     }
     Ok(())
 }

@@ -1,35 +1,48 @@
 //! A sheet with a shape in each row, as well-known text, or as PostGIS writes it in hexadecimal.
 
 use super::attributes::Fields;
-use super::crs::Taker;
-use super::dataset::{Fault, Feature, NO_LAYER};
+use super::dataset::{Fault, Feature};
 use super::found::Found;
 use super::geometry::Geometry;
 use super::purpose::Purpose;
 use super::shapes::{MOST_DEPTH, Parts, refusal};
+use super::system::Stated;
 use crate::error::quote;
 use crate::read::sheet::columns::SHAPE;
-use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Sheet, WORK_IT_OUT};
+use crate::read::sheet::renames::Renames;
+use crate::read::sheet::{CUT_SHORT, FEWEST_DIGITS, Line, NOT_WORKED_OUT, Sheet, WORK_IT_OUT, no_title};
+use crate::read::word::is_blank;
 use geozero::error::Result as Processed;
 use geozero::{GeomProcessor, GeozeroGeometry};
 
 const KINDS: &str = "POINT LINESTRING POLYGON MULTIPOINT MULTILINESTRING MULTIPOLYGON GEOMETRYCOLLECTION \
                      CIRCULARSTRING COMPOUNDCURVE MULTICURVE CURVEPOLYGON MULTISURFACE";
-/// That of a point.
-const FEWEST_DIGITS: usize = 42;
+
 /// The most that parsing takes for each byte of a shape.
 const GROWTH: usize = 100;
 
-/// The column of shapes, by what it holds. Of several, the one with a usual heading.
-pub fn column(sheet: &Sheet) -> Result<Option<usize>, String> {
+fn is_shape(text: &str) -> bool {
+    let is_text = Text::of(without_system(text).1).is_some_and(|own| !own.kind.is_empty());
+    (is_text && text.contains(|letter: char| letter.is_ascii_digit()))
+        || (binary(text).is_some() && shape(text, Purpose::Roads).is_ok())
+}
+
+/// The column of shapes: the one that was named, or else by what it holds. Of several, the one with a usual heading.
+pub fn column(sheet: &Sheet, renames: &Renames) -> Result<Option<usize>, String> {
+    let at = |name: &str| sheet.headings.iter().position(|own| own == name);
+    if let Some(named) = renames.choice(SHAPE[0], |name| at(name).is_some()) {
+        return Ok(named.and_then(at));
+    }
+    // One that is cut short still shows what its column is for.
+    let begins_one = |text: &str| {
+        let start = text.split_once([',', ')']).map_or(text, |parts| parts.0);
+        start.contains('(') && is_shape(&format!("{start})"))
+    };
     let has_shapes = |&column: &usize| {
-        let mut cells = sheet.rows.iter().map(|row| row.text(column)).filter(|text| !text.is_empty());
-        let is_shape = |text| Text::of(without_system(text).1).is_some_and(|own| !own.kind.is_empty());
+        let mut cells = sheet.rows.iter().map(|row| row.text(column)).filter(|text| !is_blank(text));
         match SHAPE.contains(&&*sheet.headings[column]) {
-            true => cells.any(|text| is_shape(text) || binary(text).is_some()),
-            false => cells
-                .next()
-                .is_some_and(|text| is_shape(text) && text.contains(|it: char| it.is_ascii_digit())),
+            true => cells.any(|text| begins_one(text) || is_shape(text) || binary(text).is_some()),
+            false => cells.next().is_some_and(|text| begins_one(text) || is_shape(text)),
         }
     };
     let mut all = Vec::from_iter((0..sheet.headings.len()).filter(has_shapes));
@@ -40,7 +53,7 @@ pub fn column(sheet: &Sheet) -> Result<Option<usize>, String> {
         [one, other, ..] => {
             let [one, other] = [one, other].map(|column| quote(&sheet.headings[column]));
             Err(format!(
-                "the columns {one} and {other} both hold shapes; head only the one that counts `wkt`"
+                "the columns {one} and {other} both hold shapes; name the one that counts, as --column shape=HEADING"
             ))
         }
         _ => Ok(all.pop()),
@@ -52,8 +65,18 @@ pub fn is_mentioned(bytes: &[u8]) -> bool {
     KINDS.split_whitespace().any(|kind| head.contains(kind))
 }
 
-pub fn read(sheet: &Sheet, found: &mut Found) -> Result<(), Fault> {
-    let column = column(sheet)?.ok_or(NO_LAYER)?;
+pub fn read(sheet: &Sheet, column: usize, found: &mut Found) -> Result<(), Fault> {
+    if is_shape(&sheet.headings[column]) {
+        Err(format!(
+            "row {} has a shape where the headings are expected; put those first",
+            sheet.heading_row
+        ))?;
+    }
+    if let Some(title) = sheet.titles.iter().find(|row| is_shape(row.text(column))) {
+        Err(no_title(title.number, sheet.heading_row))?;
+    }
+    found.account.has_named(&sheet.headings[column]);
+    found.stated = Stated::Usually84;
     let mut stated = sheet.rows.iter().filter_map(|row| system(row.text(column)));
     let first = stated.next();
     if let Some((one, other)) = first.zip(stated.find(|&code| Some(code) != first)) {
@@ -66,15 +89,12 @@ pub fn read(sheet: &Sheet, found: &mut Found) -> Result<(), Fault> {
         found.budget.borrow(GROWTH * row.text(column).len())?;
         let (geometry, attributes) =
             (shape(row.text(column), found.purpose), fields(sheet, row, column)?.into());
-        found.add(Feature { number: row.number as i64, id: None, geometry, attributes })?;
+        found.add(Feature::new(row.number as i64, geometry, attributes))?;
     }
     if let Some(last) = sheet.rows.last().filter(|_| sheet.may_be_cut_short) {
         Err(format!("row {}: {}", last.number, CUT_SHORT))?;
     }
-    if first.is_none() {
-        found.take_given_crs(false, Taker::Needy);
-    }
-    found.notes.extend(sheet.notes.iter().cloned());
+
     Ok(())
 }
 
@@ -120,8 +140,13 @@ fn binary(text: &str) -> Option<Vec<u8>> {
 
 fn shape(text: &str, purpose: Purpose) -> Result<Option<Geometry>, String> {
     match binary(text) {
-        _ if text.is_empty() => Ok(None),
-        Some(bytes) => Parts::of(purpose, |parts| geozero::wkb::process_ewkb_geom(&mut &bytes[..], parts)),
+        _ if is_blank(text) => Ok(None),
+        // PostGIS marks heights in its own way, or in ISO's.
+        Some(bytes) => Parts::of(purpose, |parts| geozero::wkb::process_ewkb_geom(&mut &bytes[..], parts))
+            .or_else(|fault| {
+                Parts::of(purpose, |parts| geozero::wkb::process_wkb_geom(&mut &bytes[..], parts))
+                    .map_err(|_| fault)
+            }),
         None => Parts::of(purpose, |parts| walk(without_system(text).1, "", 0, 0, parts)),
     }
 }

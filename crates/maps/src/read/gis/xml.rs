@@ -3,8 +3,8 @@
 use super::dataset::Fault;
 use crate::Budget;
 use quick_xml::encoding::DecodingReader;
-use quick_xml::escape::resolve_predefined_entity;
-use quick_xml::events::{BytesStart, Event};
+use quick_xml::escape::resolve_html5_entity;
+use quick_xml::events::{BytesRef, BytesStart, Event};
 
 /// Those who walk a tree recurse.
 const MOST_DEPTH: usize = 100;
@@ -81,11 +81,7 @@ pub fn read(
             }
             Event::Text(text) => add(&text.xml10_content()),
             Event::CData(text) => add(&text.xml10_content()),
-            Event::GeneralRef(entity) => match entity.resolve_char_ref()? {
-                Some(letter) => add(letter.encode_utf8(&mut [0; 4])),
-                // HTML's own, such as `&nbsp;`, stand only in descriptions.
-                None => add(resolve_predefined_entity(&entity.xml10_content()).unwrap_or(" ")),
-            },
+            Event::GeneralRef(entity) => add(&letter(&entity)),
             Event::Eof if marks.is_empty() => return Ok(()),
             Event::Eof => Err("the file is cut short")?,
             _ => {}
@@ -93,29 +89,43 @@ pub fn read(
     }
 }
 
-/// The rows of an HTML table that have two cells each.
-pub fn pairs(html: &str) -> Vec<[String; 2]> {
+/// One that is not known stays as it is written.
+fn letter(entity: &BytesRef) -> String {
+    let name = entity.html_content();
+    let numbered = entity.resolve_char_ref().ok().flatten().map(String::from);
+    let letter = numbered.or_else(|| resolve_html5_entity(&name).map(str::to_owned));
+    letter.map_or_else(|| format!("&{name};"), |letter| letter.replace('\u{a0}', " "))
+}
+
+/// The rows of an HTML table that have two cells each, and the text that stands outside its tables.
+pub fn pairs_and_text(html: &str) -> (Vec<[String; 2]>, String) {
     let mut reader = quick_xml::Reader::from_str(html);
     let config = reader.config_mut();
     (config.check_end_names, config.allow_unmatched_ends, config.allow_dangling_amp) = (false, true, true);
-    let (mut pairs, mut cells) = (Vec::new(), Vec::<String>::new());
+    let (mut pairs, mut cells, mut rest, mut is_code) =
+        (Vec::new(), Vec::<String>::new(), String::new(), false);
     loop {
-        let mut add = |text: &str| cells.last_mut().into_iter().for_each(|cell| cell.push_str(text));
-        match reader.read_event() {
-            Ok(Event::Start(start)) => match &*start.name().as_ref().to_lowercase() {
-                "tr" => cells.clear(),
-                "td" | "th" => cells.push(String::new()),
-                _ => {}
-            },
-            Ok(Event::End(end)) if end.name().as_ref().eq_ignore_ascii_case("tr") => {
-                pairs.extend(<[String; 2]>::try_from(std::mem::take(&mut cells)).ok());
+        let mut add = |text: &str| cells.last_mut().unwrap_or(&mut rest).push_str(text);
+        let (tag, is_start) = match reader.read_event() {
+            Ok(Event::Start(start) | Event::Empty(start)) => (start.name().as_ref().to_lowercase(), true),
+            Ok(Event::End(end)) => (end.name().as_ref().to_lowercase(), false),
+            Ok(Event::Eof) | Err(_) => return (pairs, rest.trim().into()),
+            Ok(other) => {
+                match other {
+                    Event::Text(text) if !is_code => add(&text.html_content()),
+                    Event::GeneralRef(entity) => add(&letter(&entity)),
+                    _ => {}
+                }
+                continue;
             }
-            Ok(Event::Text(text)) => add(&text.html_content()),
-            Ok(Event::GeneralRef(entity)) => {
-                add(resolve_predefined_entity(&entity.html_content()).unwrap_or(" "))
-            }
-            Ok(Event::Eof) | Err(_) => return pairs,
-            Ok(_) => {}
+        };
+        match &*tag {
+            // HTML may leave out the end of a row.
+            "tr" | "table" => pairs.extend(<[String; 2]>::try_from(std::mem::take(&mut cells)).ok()),
+            "td" | "th" if is_start => cells.push(String::new()),
+            "br" | "p" | "div" | "li" if is_start => add("\n"),
+            "script" | "style" => is_code = is_start,
+            _ => {}
         }
     }
 }

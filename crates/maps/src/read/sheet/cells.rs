@@ -24,10 +24,6 @@ impl Line {
     pub(super) fn filled(&self) -> usize {
         self.cells.iter().filter(|cell| !cell.text.trim().is_empty()).count()
     }
-
-    pub(super) fn has_number(&self) -> bool {
-        self.cells.iter().any(|cell| is_number(&cell.text))
-    }
 }
 
 pub fn is_number(text: &str) -> bool {

@@ -3,11 +3,15 @@
 /// A column's name, then the other headings that it is known by.
 pub type Column = &'static [&'static str];
 
-/// The last are those of Great Britain's addresses, the FCC's fabric, and France's local address bases.
-pub const ID: Column = &["id", "town", "site", "uprn", "location_id", "cle_interop"];
+/// Of several, the first counts. A site's `town` may be only where it lies.
+pub const ID: Column = &["id", "uprn", "location_id", "cle_interop", "site", "town"];
+pub const TOWN_ID: Column = &["id", "town", "site", "uprn", "location_id", "cle_interop"];
+/// Those of Great Britain's addresses, the FCC's fabric, and France's local address bases.
+pub const ADDRESS_IDS: &[&str] = &["uprn", "location_id", "cle_interop"];
 pub const NAME: Column = &["name", "address_primary"];
 pub const LATITUDE: Column = &["lat", "latitude"];
 pub const LONGITUDE: Column = &["lon", "longitude", "lng", "long"];
+/// These two pair up in their order.
 pub const X: Column = &["x", "easting", "x_coordinate", "gridgb1e"];
 pub const Y: Column = &["y", "northing", "y_coordinate", "gridgb1n"];
 pub const SERVE: Column = &["serve", "bsl_flag"];
@@ -25,6 +29,7 @@ pub const REVERSE_COST: Column = &["reverse_cost", "reverse_co"];
 
 /// Well-known text, as GDAL, QGIS, GeoPandas and PostGIS head it.
 pub const SHAPE: Column = &[
+    "shape",
     "wkt",
     "geometry",
     "geom",
@@ -34,7 +39,6 @@ pub const SHAPE: Column = &[
     "wkb_geometry",
     "st_astext",
     "st_asewkt",
-    "shape",
 ];
 
 /// Of a tariff.
@@ -52,3 +56,50 @@ pub const PRICE: Column = &[
     "tariff",
     "rate",
 ];
+/// What a price may be, besides an amount.
+pub const NEVER: &[&str] = &["never", "forbidden", "inf", "infinity"];
+/// Free text.
+pub const REMARKS: &[&str] = &["comment", "comments", "note", "notes", "remark", "remarks", "description"];
+
+/// Of a plan's own sheet of routes.
+pub const KILOMETRES: Column = &["km"];
+pub const FROM_NAME: Column = &["from_name"];
+
+/// What a file is for.
+#[derive(Clone, Copy)]
+pub struct Form {
+    /// What the user calls it.
+    pub name: &'static str,
+    pub columns: &'static [Column],
+    /// Its row of headings has one of these sets.
+    pub keys: &'static [&'static [Column]],
+}
+
+impl Form {
+    pub const SITES: Self = Self {
+        name: "sites",
+        columns: &[ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE],
+        keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]],
+    };
+    pub const TOWNS: Self = Self {
+        name: "towns",
+        columns: &[TOWN_ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE],
+        ..Self::SITES
+    };
+    pub const ROUTES: Self = Self {
+        name: "routes",
+        columns: &[FROM, TO, COST, SOURCE, TARGET, REVERSE_COST],
+        keys: &[&[FROM, TO], &[SOURCE, TARGET], &[SHAPE]],
+    };
+    /// Between towns.
+    pub const EXISTING: Self = Self {
+        name: "existing",
+        columns: &[FROM, TO, SOURCE, TARGET, KILOMETRES, FROM_NAME],
+        ..Self::ROUTES
+    };
+    pub const TARIFFS: Self = Self { name: "tariffs", columns: &[PRICE], keys: &[&[PRICE]] };
+
+    pub fn of_shapes(name: &'static str) -> Self {
+        Self { name, columns: &[], keys: &[&[SHAPE]] }
+    }
+}

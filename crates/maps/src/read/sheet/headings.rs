@@ -1,73 +1,91 @@
 //! Which row holds a sheet's headings. A title, a date or a few remarks may stand above it.
 
-use super::cells::{Line, is_number};
-use super::columns::{Column, FROM, LATITUDE, LONGITUDE, PRICE, SHAPE, SOURCE, TARGET, TO, X, Y};
+use super::cells::Line;
+use super::columns::{Column, FROM, Form, NEVER, PRICE, SHAPE, SOURCE};
+use super::decimal_mark::DecimalMark;
+use super::renames::Renames;
 
 /// No title is longer.
 pub const MOST_ROWS: usize = 100;
-/// Every sheet that an import reads has one of these sets of columns.
-const KEYS: [&[Column]; 6] =
-    [&[LATITUDE, LONGITUDE], &[X, Y], &[FROM, TO], &[SOURCE, TARGET], &[SHAPE], &[PRICE]];
+/// Of a point, in PostGIS's hexadecimal.
+pub const FEWEST_DIGITS: usize = 42;
+
+/// The headings that a sheet is expected to have.
+#[derive(Clone, Copy)]
+pub struct Expected<'a> {
+    pub form: Form,
+    pub renames: &'a Renames,
+}
 
 /// A row that could be the headings.
-struct Candidate<'a> {
+struct Candidate {
     place: usize,
-    line: &'a Line,
-    /// Where its key columns are.
+    /// The first of its key columns, and where they all are.
+    kind: Column,
     keys: Vec<usize>,
-    /// Whether they hold towns' ids, which may be any text.
-    names_ends: bool,
 }
 
-impl<'a> Candidate<'a> {
-    fn of((place, line): (usize, &'a Line)) -> Option<Self> {
-        let find = |column: &Column| {
-            line.cells
-                .iter()
-                .position(|cell| column.iter().any(|name| cell.text.trim().eq_ignore_ascii_case(name)))
-        };
-        let found =
-            |columns: &&[Column]| Some((columns[0], columns.iter().map(find).collect::<Option<_>>()?));
-        let (first, keys) = KEYS.iter().find_map(found)?;
-        Some(Self { place, line, keys, names_ends: [FROM, SOURCE].contains(&first) })
-    }
-
-    /// Whether this row reads as one of its table.
+impl Candidate {
+    /// Whether this row could be one of its table. An amount is whatever the table takes for one.
     fn heads(&self, line: &Line) -> bool {
-        let has_digit = |&key: &usize| line.text(key).contains(|letter: char| letter.is_ascii_digit());
-        let is_value =
-            |&key: &usize| is_number(line.text(key)) || line.text(key).ends_with(')') && has_digit(&key);
-        let is_route = self.names_ends
-            && (self.keys.len() + 1..=self.line.filled()).contains(&line.filled())
-            && line.has_number();
-        self.keys.iter().all(is_value)
-            || (is_route && self.keys.iter().all(|&key| !line.text(key).is_empty()))
+        self.keys.iter().map(|&key| line.text(key)).all(|text| match self.kind {
+            FROM | SOURCE => !text.is_empty(),
+            SHAPE => {
+                let is_text = text.contains('(') && text.contains(|letter: char| letter.is_ascii_digit());
+                is_text
+                    || (text.len() >= FEWEST_DIGITS
+                        && text.bytes().skip(2).all(|digit| digit.is_ascii_hexdigit()))
+            }
+            _ => {
+                DecimalMark::BOTH.iter().any(|mark| mark.read(text).is_some())
+                    || NEVER.contains(&&*text.to_lowercase())
+            }
+        })
     }
 }
 
-/// Its place among these rows, of which none is blank. `None` if no row has the columns of any sheet.
-pub fn find(lines: &[Line]) -> Option<usize> {
-    let mut candidates = lines.iter().take(MOST_ROWS).enumerate().filter_map(Candidate::of).peekable();
-    // A title may be the word `Tariff`, but then no prices stand under it.
-    let is_title = |own: &Candidate, later: &Candidate| {
-        let is_alone = own.line.filled() == 1 && later.line.filled() > 1;
-        is_alone || !lines[own.place + 1..=later.place].iter().any(|line| own.heads(line))
-    };
-    loop {
-        let own = candidates.next()?;
-        if !candidates.peek().is_some_and(|later| is_title(&own, later)) {
-            return Some(own.place);
+impl Expected<'_> {
+    fn candidate(self, place: usize, line: &Line) -> Option<Candidate> {
+        let at = |name: &str| line.cells.iter().position(|cell| cell.text.trim().to_lowercase() == name);
+        let find = |column: &Column| self.renames.all(column[0]).chain(column.iter().copied()).find_map(at);
+        self.form.keys.iter().find_map(|columns| {
+            Some(Candidate {
+                place,
+                kind: columns[0],
+                keys: columns.iter().map(find).collect::<Option<_>>()?,
+            })
+        })
+    }
+
+    /// Their place among these rows, of which none is blank. `None` if no row has the key columns.
+    pub(super) fn find(self, lines: &[Line]) -> Option<usize> {
+        let rows = lines.iter().take(MOST_ROWS).enumerate();
+        let mut candidates = rows.filter_map(|(place, line)| self.candidate(place, line)).peekable();
+        // A title may be the word `Tariff`, but then no prices stand under it.
+        let is_title = |own: &Candidate, later: &Candidate| {
+            let is_alone = lines[own.place].filled() == 1 && lines[later.place].filled() > 1;
+            is_alone || !lines[own.place + 1..later.place].iter().any(|line| own.heads(line))
+        };
+        loop {
+            let own = candidates.next()?;
+            if !candidates.peek().is_some_and(|later| is_title(&own, later)) {
+                return Some(own.place);
+            }
         }
     }
-}
 
-/// A row above the headings that may be no title, as after a sort that took them along.
-pub fn stray(lines: &[Line], place: usize) -> Option<&Line> {
-    let headings = Candidate::of((place, &lines[place]))?;
-    // `Version, 3` reads as a tariff, unless a blank row sets it apart, or it is wider than the table.
-    let is_apart = |above: usize| {
-        let has_gap = lines[place].number - lines[above].number > place - above;
-        headings.keys.len() == 1 && (has_gap || lines[above].filled() > lines[place].cells.len())
-    };
-    (0..place).find(|&above| headings.heads(&lines[above]) && !is_apart(above)).map(|above| &lines[above])
+    /// A row above the headings that may be no title, as after a sort that took them along. Any words may be the ends of a route,
+    /// so only the towns can tell that.
+    pub(super) fn stray(self, lines: &[Line], place: usize) -> Option<&Line> {
+        let headings =
+            self.candidate(place, &lines[place]).filter(|own| ![FROM, SOURCE].contains(&own.kind))?;
+        // `Version, 3` reads as a tariff, unless it is wider than the table, or a blank row sets it apart and it has no currency.
+        let is_apart = |above: usize| {
+            let has_gap = lines[place].number - lines[above].number > place - above;
+            let is_plain = lines[above].text(headings.keys[0]).parse().is_ok_and(f64::is_finite);
+            headings.kind == PRICE
+                && ((has_gap && is_plain) || lines[above].filled() > lines[place].cells.len())
+        };
+        (0..place).find(|&above| headings.heads(&lines[above]) && !is_apart(above)).map(|above| &lines[above])
+    }
 }

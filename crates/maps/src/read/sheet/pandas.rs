@@ -1,7 +1,7 @@
 //! What pandas adds to a sheet that it has read and written, taken out again.
 
 use super::cells::Value;
-use super::columns::ID;
+
 use super::rows::Sheet;
 
 /// How it writes a blank, if it is not left so. `NA` and `None` may be names, or mean nought.
@@ -38,12 +38,4 @@ pub fn undo(sheet: &mut Sheet) {
             .for_each(|cell| *cell = Value::default());
     }
     sheet.rows.retain(|row| row.filled() > 0);
-
-    // Beside `1.1`, `1.0` is an id of its own.
-    let Some(ids) = sheet.find(ID) else { return };
-    if sheet.rows.iter().map(|row| row.text(ids)).all(|id| id.is_empty() || without_zero(id).is_some()) {
-        for cell in sheet.rows.iter_mut().filter_map(|row| row.cells.get_mut(ids)) {
-            cell.text = without_zero(cell.text.trim()).unwrap_or_default().to_owned();
-        }
-    }
 }

@@ -1,17 +1,22 @@
 //! Headings, and the rows beneath them.
 
 use super::cells::{Line, Value};
-use super::columns::Column;
-use super::headings;
+use super::headings::{self, Expected};
 use crate::ImportError;
-use crate::error::quote;
+use crate::error::{first_few, quote};
+use crate::read::ledger::Account;
 
 pub const CUT_SHORT: &str =
     "it has fewer cells than others and no line ending, so the file may be cut short; if not, end the line";
 
-#[derive(Default)]
 pub struct Sheet<'a> {
     pub file: &'a str,
+    pub(super) account: Account<'a>,
+    pub(super) expected: Expected<'a>,
+    /// In its workbook.
+    pub name: Option<String>,
+    /// The rows above the headings.
+    pub titles: Vec<Line>,
     /// In lower case.
     pub headings: Vec<String>,
     pub heading_row: usize,
@@ -20,8 +25,6 @@ pub struct Sheet<'a> {
     pub has_commas: bool,
     /// Whether its last row has fewer cells than others, and no line ending.
     pub may_be_cut_short: bool,
-    /// What was assumed in reading it.
-    pub notes: Vec<String>,
 }
 
 impl<'a> Sheet<'a> {
@@ -34,25 +37,78 @@ impl<'a> Sheet<'a> {
     /// Once all rows are there. If none has the headings that are needed, the first that is no mere title is the one to mend.
     pub(super) fn take_headings(&mut self) -> Result<(), String> {
         let widest = || self.rows.iter().take(headings::MOST_ROWS).position(|row| row.filled() > 1);
-        let place = headings::find(&self.rows).or_else(widest).unwrap_or(0);
+        let place = self.expected.find(&self.rows).or_else(widest).unwrap_or(0);
         let Some(own) = self.rows.get(place) else { return Ok(()) };
-        if let Some(Line { number, .. }) = headings::stray(&self.rows, place) {
-            return Err(format!(
-                "row {number} reads like a row of the table, whose headings are in row {}; move it below them, or remove it",
-                own.number
-            ));
+        if let Some(stray) = self.expected.stray(&self.rows, place) {
+            return Err(no_title(stray.number, own.number));
         }
         self.headings = own.cells.iter().map(|heading| heading.text.trim().to_lowercase()).collect();
         self.heading_row = own.number;
-        self.rows.drain(..=place);
+        self.titles = self.rows.drain(..=place).take(place).collect();
+        self.drop_repeated_headings();
+        self.lower_headings();
+        if !self.titles.is_empty() {
+            let title = |row: &Line| {
+                let cells =
+                    (0..row.cells.len()).map(|column| row.text(column)).filter(|text| !text.is_empty());
+                format!("row {} ({})", row.number, quote(&Vec::from_iter(cells).join(",")))
+            };
+            let titles = first_few(self.titles.iter().map(title));
+            self.account.say(format!(
+                "the headings are in row {}, and this is no row of the table: {titles}",
+                self.heading_row
+            ));
+        }
         Ok(())
     }
 
-    pub fn find(&self, column: Column) -> Option<usize> {
-        column.iter().find_map(|name| self.headings.iter().position(|heading| heading == name))
+    /// Of blocks, or of files that were put together.
+    fn drop_repeated_headings(&mut self) {
+        let headings = &self.headings;
+        let is_repeat = |row: &mut Line| {
+            let is_same = |column| {
+                row.text(column)
+                    .chars()
+                    .flat_map(char::to_lowercase)
+                    .eq(headings.get(column).map_or("", |own| own).chars())
+            };
+            (0..row.cells.len().max(headings.len())).all(is_same)
+        };
+        let repeats = first_few(self.rows.extract_if(.., is_repeat).map(|row| row.number.to_string()));
+        if !repeats.is_empty() {
+            self.account.say(format!("the headings are repeated in row {repeats}"));
+        }
+    }
+
+    /// Where headings take several rows, one that is merged over them stands only in the first.
+    fn lower_headings(&mut self) {
+        let above = self.titles.iter().rev().zip((1..self.heading_row).rev());
+        for (row, _) in above.take_while(|(row, number)| row.number == *number && row.filled() > 1) {
+            let mut is_filled = vec![false; row.cells.len()];
+            for line in &self.rows {
+                is_filled
+                    .iter_mut()
+                    .zip(&line.cells)
+                    .for_each(|(own, cell)| *own |= !cell.text.trim().is_empty());
+            }
+            for column in
+                (0..row.cells.len()).filter(|&column| is_filled[column] && !row.text(column).is_empty())
+            {
+                self.headings.resize(self.headings.len().max(column + 1), String::new());
+                if self.headings[column].is_empty() {
+                    self.headings[column] = row.text(column).to_lowercase();
+                }
+            }
+        }
     }
 
     pub fn fault(&self, row: usize, heading: &str, fault: &str) -> ImportError {
         ImportError::in_file(self.file, format!("row {row}, column {}: {fault}", quote(heading)))
     }
+}
+
+pub fn no_title(row: usize, headings: usize) -> String {
+    format!(
+        "row {row} reads like a row of the table, whose headings are in row {headings}; move it below them, or remove it"
+    )
 }

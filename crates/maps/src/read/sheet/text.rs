@@ -27,11 +27,9 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     let encoding = encoding(bytes);
     let (text, is_damaged) = encoding.decode_with_bom_removal(bytes);
     if encoding == WINDOWS_1252 {
-        // Notes travel with a job, and the file's folders are nobody else's business.
-        let name = sheet.file.rsplit('/').next().unwrap_or_default();
-        sheet.notes.push(format!("{name} is not Unicode, and was read as Windows-1252."));
+        sheet.account.note("is not Unicode, and was read as Windows-1252");
     }
-    let (delimiter, text) = delimiter(&text);
+    let (delimiter, text) = delimiter(&text, sheet.expected);
     sheet.has_commas = delimiter == b',';
     let mut reader = reader(text, delimiter);
     let mut number = 0;
@@ -105,14 +103,14 @@ fn encoding(bytes: &[u8]) -> &'static Encoding {
 }
 
 /// The one that Excel's first line names, or that gives the most headings, or else the commonest in the first line that has any. The rest of the text follows it.
-fn delimiter(text: &str) -> (u8, &str) {
+fn delimiter<'a>(text: &'a str, expected: headings::Expected) -> (u8, &'a str) {
     if let [b's', b'e', b'p', b'=', named @ (b',' | b';' | b'\t'), b'\r' | b'\n', ..] = text.as_bytes() {
         return (*named, text[5..].trim_start_matches(['\r', '\n']));
     }
     let width = |delimiter: u8| {
         let records = reader(text, delimiter).into_records().take(headings::MOST_ROWS).map_while(Result::ok);
         let lines = Vec::from_iter(records.map(|record| Line { number: 0, cells: cells(&record) }));
-        headings::find(&lines).map(|place| lines[place].cells.len())
+        expected.find(&lines).map(|place| lines[place].cells.len())
     };
     let first = text
         .trim_start()
@@ -160,7 +158,9 @@ impl Checker<'_> {
     }
 
     fn is_amount(&self, index: usize) -> bool {
-        let mut names = [COST, REVENUE, PRICE, LATITUDE, LONGITUDE, X, Y].into_iter().flatten();
+        let columns = [COST, REVENUE, PRICE, LATITUDE, LONGITUDE, X, Y].into_iter();
+        let mut names =
+            columns.flat_map(|own| self.sheet.expected.renames.all(own[0]).chain(own.iter().copied()));
         self.sheet.headings.get(index).is_some_and(|heading| names.any(|name| name == heading))
     }
 

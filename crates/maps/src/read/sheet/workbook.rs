@@ -28,7 +28,6 @@ pub fn is_one(bytes: &[u8], budget: &Budget) -> Result<bool, ImportError> {
 pub fn read(
     bytes: &[u8],
     asked: Option<&str>,
-    usual: &str,
     table: &mut Sheet,
     budget: &Budget,
 ) -> Result<(), ImportError> {
@@ -36,7 +35,8 @@ pub fn read(
     let read = || {
         budget.spend(GROWTH * (bytes.len() + unpacked_size(bytes)?))?;
         let mut workbook = Xlsx::new(Cursor::new(bytes))?;
-        let sheet = choose(&mut workbook, asked, usual)?;
+        let sheet = choose(&mut workbook, asked, table)?;
+        table.name = Some(sheet.clone());
         let awaits = match awaits_calculation(bytes)? {
             Some(awaits) => awaits,
             None => !has_a_result(&mut workbook, &sheet, budget)?,
@@ -66,7 +66,7 @@ fn unpacked_size(bytes: &[u8]) -> Result<usize, Fault> {
 }
 
 /// Of those that are not known to be empty.
-fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<String, Fault> {
+fn choose(workbook: &mut Workbook, asked: Option<&str>, table: &Sheet) -> Result<String, Fault> {
     let mut sheets = workbook.sheet_names();
     sheets.retain(|sheet| {
         !workbook.worksheet_cells_reader(sheet).is_ok_and(|mut cells| matches!(cells.next_cell(), Ok(None)))
@@ -74,7 +74,8 @@ fn choose(workbook: &mut Workbook, asked: Option<&str>, usual: &str) -> Result<S
     if sheets.is_empty() {
         Err("its sheets are empty")?;
     }
-    let chosen = choice::choose("sheet", &sheets, asked, usual)?;
+    let chosen = choice::choose("sheet", &sheets, asked, table.expected.form.name)?;
+    table.account.pick(&sheets, &sheets[chosen]);
     Ok(sheets.swap_remove(chosen))
 }
 

@@ -3,78 +3,67 @@
 //! Nothing is guessed here. A row that cannot be read for sure fails the import, since a plan without it would still be
 //! called optimal (rule 12).
 
-mod decimal_mark;
+mod binding;
 mod features;
 mod flags;
 mod numbers;
-mod renames;
 mod rivals;
 mod rows;
 
-pub use decimal_mark::DecimalMark;
+pub use super::sheet::decimal_mark::DecimalMark;
+pub use super::sheet::renames::Renames;
 pub use flags::yes_or_no;
 pub use numbers::Numbers;
-pub use renames::Renames;
 pub use rivals::Rival;
-pub use rows::{Row, Table};
+pub use rows::{Cell, Row, Table};
 
 use super::gis::{self, Crs, Dataset, Format, Purpose, Reader};
-use super::sheet::Sheet;
-use super::sheet::columns::{FROM, LATITUDE, SOURCE, TARGET, X};
-use crate::{Budget, ImportError};
+use super::given::Given;
+use super::sheet::columns::{Column, Form, ID, LATITUDE, LONGITUDE, X, Y};
+use super::sheet::{Expected, Sheet, without_zero};
+use crate::ImportError;
 
 /// What a file may leave unsaid.
 #[derive(Clone, Default)]
 pub struct Hints {
     /// For files that do not name their own.
-    pub crs: Option<Crs>,
+    pub crs: Option<Given<Crs>>,
     /// For numbers such as `1,200`, in a column that does not show what it means.
-    pub decimal_mark: Option<DecimalMark>,
+    pub decimal_mark: Option<Given<DecimalMark>>,
     pub columns: Renames,
+    /// Statuses, folders and names of lines that are there to be used.
+    pub built: Vec<String>,
 }
 
 impl<'a> Table<'a> {
-    /// `name` picks a workbook's sheet, and `purpose` a GIS file's layer.
+    /// The `form` picks a workbook's sheet, and the `purpose` a GIS file's layer.
     pub fn read(
         dataset: &Dataset<'a>,
-        name: &str,
+        form: Form,
         purpose: Purpose,
-        hints: &Hints,
-        budget: &Budget,
+        hints: &'a Hints,
+        reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
-        let mut table = Self {
-            file: dataset.file.name,
-            is_layer: false,
-            heading_row: None,
-            headings: Vec::new(),
-            other_headings: Vec::new(),
-            rows: Vec::new(),
-            stray: None,
-            may_be_cut_short: false,
-            has_rival_ids: false,
-            notes: Vec::new(),
-            given_mark: hints.decimal_mark,
-            usual_mark: None,
-        };
-        let (reader, bytes) = (Reader { crs: hints.crs.as_ref(), budget }, dataset.file.bytes);
-        // Existing cable is often a plan, or is drawn, and then has no such columns.
-        let (renames, must) = (hints.columns.of(name), (name != "existing").then_some(table.file));
+        let (bytes, budget, account) = (dataset.file.bytes, reader.budget, reader.account(dataset.file));
+        let (reader, expected) =
+            (Reader { shares: true, ..reader }, Expected { form, renames: &hints.columns });
+        let mut table = Self::empty(account, hints.decimal_mark.as_ref());
         if !gis::is_sheet(bytes, budget)? {
             let is_osm = Format::of(bytes) == Some(Format::Osm);
-            let mut contents = reader.layer(dataset, purpose)?;
-            let has = |name: &str| {
-                contents.features.iter().any(|own| own.attributes.fields().text(&[name]).is_some())
-            };
-            renames.that_fit(has, must)?.in_layer(&mut contents.features);
-            features::fill(contents, is_osm, purpose, budget, &mut table)?;
+            features::fill(reader.read(dataset, purpose)?, is_osm, expected, budget, &mut table)?;
             return Ok(table);
         }
-        let mut sheet = Sheet::read(table.file, bytes, dataset.layer, name, budget)?;
-        renames.that_fit(|name| sheet.headings.iter().any(|own| own == name), must)?.in_sheet(&mut sheet);
+        let sheet = Sheet::read(account, bytes, dataset.layer, expected, budget)?;
         table.heading_row = Some(sheet.heading_row);
-        let usual_mark = sheet.has_commas.then_some(DecimalMark::Point);
-        match shapes(&sheet, purpose, reader)? {
-            Some(contents) => features::fill(contents, false, purpose, budget, &mut table)?,
+        table.usual_mark = sheet.has_commas.then_some(DecimalMark::Point);
+        // Sites go by their coordinates, unless their shapes are named.
+        let is_there = |name: &str| sheet.headings.iter().any(|own| own == name);
+        let has = |axis: &Column| hints.columns.all(axis[0]).chain(axis.iter().copied()).any(is_there);
+        let has_places = purpose == Purpose::Sites
+            && [[LATITUDE, LONGITUDE], [X, Y]].iter().any(|pair| pair.iter().all(has))
+            && !hints.columns.all("shape").any(is_there);
+        match if has_places { None } else { reader.sheet(dataset, &sheet, purpose)? } {
+            Some(contents) => features::fill(contents.features, false, expected, budget, &mut table)?,
             None => {
                 let rows = sheet.rows.into_iter().map(|row| Row {
                     number: row.number,
@@ -82,21 +71,22 @@ impl<'a> Table<'a> {
                     ..Row::default()
                 });
                 (table.headings, table.rows) = (sheet.headings, rows.collect());
-                (table.notes, table.may_be_cut_short) = (sheet.notes, sheet.may_be_cut_short);
+                table.may_be_cut_short = sheet.may_be_cut_short;
+                table.bind(expected)?;
             }
         }
-        Ok(Self { usual_mark, ..table })
+        table.titles = sheet.titles;
+        table.make_ids_whole();
+        Ok(table)
     }
-}
 
-/// `None` if it has none, or has no need of them. Sites go by their coordinates, and routes that name their ends can do without.
-fn shapes(sheet: &Sheet, purpose: Purpose, reader: Reader) -> Result<Option<gis::Contents>, ImportError> {
-    let has = |column| sheet.find(column).is_some();
-    if (purpose == Purpose::Sites && (has(LATITUDE) || has(X))) || gis::column_of_shapes(sheet) == Ok(None) {
-        return Ok(None);
+    /// As they were before pandas wrote them. Beside `1.1`, `1.0` is an id of its own.
+    fn make_ids_whole(&mut self) {
+        let Some(&ids) = self.places_of(ID).first() else { return };
+        if self.rows.iter().map(|row| row.text(ids)).all(|id| id.is_empty() || without_zero(id).is_some()) {
+            for cell in self.rows.iter_mut().filter_map(|row| row.cells.get_mut(ids)) {
+                cell.text = without_zero(cell.text.trim()).unwrap_or_default().to_owned();
+            }
+        }
     }
-    let contents = reader.sheet(sheet, purpose);
-    let is_whole = contents.as_ref().is_ok_and(|all| all.features.iter().all(|own| own.geometry.is_ok()));
-    let names_ends = purpose != Purpose::Sites && (has(FROM) || (has(SOURCE) && has(TARGET)));
-    if names_ends && !is_whole { Ok(None) } else { contents.map(Some) }
 }

@@ -1,12 +1,12 @@
 //! Numbers as people write them. `1,200` is twelve hundred in London and a little over one in Berlin, so it is read only
 //! where its column, or the user, shows which.
 
-use super::decimal_mark::{CURRENCIES, DecimalMark};
 use super::rows::{Cell, Table};
 use crate::ImportError;
 use crate::error::quote;
 use crate::parallel::in_order;
 use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
+use crate::read::sheet::decimal_mark::{CURRENCIES, DecimalMark};
 use rayon::prelude::*;
 
 impl DecimalMark {
@@ -25,8 +25,12 @@ pub struct Numbers {
     /// That one of them has it, and that one of those also has the other between its thousands.
     is_used: [bool; 2],
     has_thousands: [bool; 2],
+    /// What the user says of this very file, and of all that do not show it.
+    named: Option<DecimalMark>,
     given: Option<DecimalMark>,
     usual: Option<DecimalMark>,
+    /// Whether another file speaks against that.
+    is_doubted: bool,
     /// The first that the column has.
     currency: Option<char>,
 }
@@ -40,7 +44,7 @@ impl Table<'_> {
 
     /// For a sheet of costs, which has no places. Some spreadsheets put commas between the cells in every country.
     pub fn beside_places(mut self, have_commas: bool) -> Self {
-        self.usual_mark.take_if(|_| have_commas);
+        self.is_beside_commas = have_commas;
         self
     }
 
@@ -64,8 +68,10 @@ impl Table<'_> {
         let mut numbers = Numbers {
             is_used: [false; 2],
             has_thousands: [false; 2],
-            given: self.given_mark,
+            named: self.given_mark.and_then(|given| given.named(self.file)).copied(),
+            given: self.given_mark.and_then(|given| given.bare),
             usual,
+            is_doubted: self.is_beside_commas,
             currency: None,
         };
         let signs = |row| {
@@ -78,6 +84,16 @@ impl Table<'_> {
             if let Some((mark, has_thousands)) = mark {
                 numbers.is_used[mark as usize] = true;
                 numbers.has_thousands[mark as usize] |= has_thousands;
+            }
+        }
+        if numbers.named.is_none() && numbers.given.is_some() {
+            let cells = self.rows.iter().map(|row| self.cell(row, column));
+            let unsure = cells.filter(|cell| readings(cell).is_some() && numbers.shown(cell.text).is_none());
+            // It changes nothing for a file that suggests the same.
+            let suggested =
+                unsure.map(|cell| numbers.suggested(cell.text)).filter(|&own| own != numbers.given);
+            if let Some(own) = suggested.max_by_key(Option::is_some) {
+                self.account.take("--decimal-mark", own.map(|_| "this file, which suggests the other mark"));
             }
         }
         numbers
@@ -95,8 +111,8 @@ impl Numbers {
         {
             return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
         }
-        match DecimalMark::BOTH.map(|mark| mark.read(cell.text)) {
-            [Some(point), Some(comma)] if point != comma && !cell.is_number => match self.mark_of(cell.text) {
+        match readings(cell) {
+Some([point, comma]) => match self.named.or(self.shown(cell.text)).or(self.given).or(self.suggested(cell.text).filter(|_| !self.is_doubted)) {
                 Some(mark) => Ok([point, comma][mark as usize].clone()),
                 None => Err(cell.fault(&format!(
                     "{} is {point} if the decimal mark is a point, and {comma} if it is a comma; say which with \
@@ -104,18 +120,37 @@ impl Numbers {
                     quote(cell.text)
                 ))),
             },
-            [point, comma] => point.or(comma).ok_or_else(|| cell.expected(what)),
+            None => DecimalMark::BOTH.iter().find_map(|mark| mark.read(cell.text)).ok_or_else(|| cell.expected(what)),
         }
     }
 
-    /// For a number with one separator, and three digits after it.
-    fn mark_of(&self, text: &str) -> Option<DecimalMark> {
-        let own = if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma };
-        let [is_used, is_other_used] = [own, own.other()].map(|mark| self.is_used[mark as usize]);
-        // Most who count in euros put points between their thousands.
-        let is_usual = self.usual == Some(own) && !(own == DecimalMark::Point && text.contains('€'));
-        let is_decimal = !is_other_used && (is_used || is_usual);
-        let marks_thousands = !is_used && self.has_thousands[own.other() as usize];
-        self.given.or(is_decimal.then_some(own)).or(marks_thousands.then_some(own.other()))
+    /// By the rest of its column.
+    fn shown(&self, text: &str) -> Option<DecimalMark> {
+        let own = separator(text);
+        match [own, own.other()].map(|mark| self.is_used[mark as usize]) {
+            [true, false] => Some(own),
+            [false, true] if self.has_thousands[own.other() as usize] => Some(own.other()),
+            _ => None,
+        }
     }
+
+    /// By the rest of its file.
+    fn suggested(&self, text: &str) -> Option<DecimalMark> {
+        // Most who count in euros put points between their thousands.
+        let fits = |&own: &DecimalMark| {
+            !(self.is_used[own.other() as usize] || own == DecimalMark::Point && text.contains('€'))
+        };
+        self.usual.filter(|&own| own == separator(text)).filter(fits)
+    }
+}
+
+/// Both, of a number with one separator and three digits after it.
+fn readings(cell: &Cell) -> Option<[String; 2]> {
+    (!cell.is_number && cell.text.contains(['.', ','])).then_some(())?;
+    let [point, comma] = DecimalMark::BOTH.map(|mark| mark.read(cell.text));
+    Some([point?, comma?]).filter(|[point, comma]| point != comma)
+}
+
+fn separator(text: &str) -> DecimalMark {
+    if text.contains('.') { DecimalMark::Point } else { DecimalMark::Comma }
 }

@@ -28,7 +28,7 @@ impl Table<'_> {
             }
             Some(Rival { name: name.clone(), numbers })
         };
-        let has_ids = self.rows.iter().any(|row| text(row, ID).is_some());
+        let has_ids = self.heading(ID).is_some();
         let is_order = |name: &str| name.rsplit(['_', ' ']).next().is_some_and(|word| ORDERS.contains(&word));
         self.other_headings.iter().filter(|name| !has_ids && !is_order(name)).filter_map(rival).collect()
     }

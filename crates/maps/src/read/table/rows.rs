@@ -1,13 +1,16 @@
 //! Cells by the names of their columns, and errors that point at one.
 
-use super::decimal_mark::DecimalMark;
 use super::flags::yes_or_no;
 use crate::ImportError;
-use crate::error::{all_or_faults, quote};
+use crate::error::{all_or_faults, first_few, quote};
 use crate::parallel::in_order;
-use crate::read::gis::{Attributes, Dataset, Geometry};
+use crate::read::gis::{Attributes, Fields, Geometry};
+use crate::read::given::Given;
+use crate::read::ledger::Account;
 use crate::read::sheet::columns::Column;
-use crate::read::sheet::{CUT_SHORT, NOT_WORKED_OUT, Value, WORK_IT_OUT};
+use crate::read::sheet::decimal_mark::DecimalMark;
+use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Value, WORK_IT_OUT, no_title};
+use std::sync::Arc;
 
 pub struct Table<'a> {
     pub file: &'a str,
@@ -20,17 +23,20 @@ pub struct Table<'a> {
     /// A layer's attributes that have no cells.
     pub(super) other_headings: Vec<String>,
     pub rows: Vec<Row>,
-    /// The first feature that is no row: a line among places, or a place among lines.
-    pub(super) stray: Option<usize>,
+    /// Each column that is read, and the places of its cells. The first that is filled counts.
+    pub(super) bound: Vec<(&'static str, Vec<usize>)>,
+    /// The rows above a sheet's headings.
+    pub(super) titles: Vec<Line>,
     /// Whether a reference to an id could mean either of two features.
     pub has_rival_ids: bool,
     /// Whether its last row has fewer cells than others, and no line ending.
     pub(super) may_be_cut_short: bool,
-    /// What was assumed in reading it.
-    pub notes: Vec<String>,
+    pub account: Account<'a>,
     /// What the user says that it is, and what the kind of file suggests.
-    pub(super) given_mark: Option<DecimalMark>,
+    pub(super) given_mark: Option<&'a Given<DecimalMark>>,
     pub(super) usual_mark: Option<DecimalMark>,
+    /// Whether the places that it goes with have decimal commas.
+    pub(super) is_beside_commas: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +47,13 @@ pub struct Row {
     /// Only a feature has these.
     pub geometry: Option<Geometry>,
     pub attributes: Option<Attributes>,
+    pub folders: Option<Arc<Vec<String>>>,
+}
+
+impl Row {
+    pub fn text(&self, place: usize) -> &str {
+        self.cells.get(place).map_or("", |cell| cell.text.trim())
+    }
 }
 
 pub struct Cell<'a> {
@@ -53,12 +66,70 @@ pub struct Cell<'a> {
 }
 
 impl<'a> Table<'a> {
-    fn find(&self, column: Column) -> Option<usize> {
-        column.iter().find_map(|name| self.headings.iter().position(|heading| heading == name))
+    pub(super) fn empty(account: Account<'a>, given_mark: Option<&'a Given<DecimalMark>>) -> Self {
+        Self {
+            file: account.file,
+            is_layer: false,
+            heading_row: None,
+            headings: Vec::new(),
+            other_headings: Vec::new(),
+            rows: Vec::new(),
+            bound: Vec::new(),
+            titles: Vec::new(),
+            has_rival_ids: false,
+            may_be_cut_short: false,
+            account,
+            given_mark,
+            usual_mark: None,
+            is_beside_commas: false,
+        }
+    }
+
+    pub(super) fn places_of(&self, column: Column) -> &[usize] {
+        self.bound.iter().find(|(name, _)| *name == column[0]).map_or(&[], |(_, places)| places)
+    }
+
+    pub fn is_bound(&self, place: usize) -> bool {
+        self.bound.iter().any(|(_, places)| places.contains(&place))
     }
 
     pub fn has(&self, column: Column) -> bool {
-        self.find(column).is_some()
+        !self.places_of(column).is_empty()
+    }
+
+    pub fn has_heading(&self, name: &str) -> bool {
+        self.headings.iter().chain(&self.other_headings).any(|own| own == name)
+    }
+
+    /// What the file calls it.
+    pub fn heading(&self, column: Column) -> Option<&str> {
+        self.headings.get(*self.places_of(column).first()?).map(String::as_str)
+    }
+
+    /// All that a row has.
+    pub fn fields(&self, row: &Row) -> Fields {
+        let cells = self.headings.iter().zip(0..).map(|(heading, place)| (heading, row.text(place)));
+        let of_sheet = || {
+            cells
+                .filter(|(_, text)| !text.is_empty())
+                .fold(Fields::default(), |all, (name, text)| all.with(name, text))
+        };
+        row.attributes.as_ref().map_or_else(of_sheet, Attributes::fields)
+    }
+
+    /// Fails if a row above the headings has cells in these columns that each pass for a value.
+    pub fn refuse_titles(
+        &self,
+        columns: [Column; 2],
+        is_value: impl Fn(&str) -> bool,
+    ) -> Result<(), ImportError> {
+        let fits = |row: &&Line| {
+            columns.iter().all(|column| self.places_of(column).iter().any(|&place| is_value(row.text(place))))
+        };
+        match self.titles.iter().find(fits).zip(self.heading_row) {
+            Some((row, headings)) => Err(ImportError::in_file(self.file, no_title(row.number, headings))),
+            None => Ok(()),
+        }
     }
 
     /// A feature that lacks a property is caught at its cell instead.
@@ -69,55 +140,54 @@ impl<'a> Table<'a> {
                 Err(self.fault(
                     self.heading_row.unwrap_or(1),
                     column[0],
-                    &format!("there is no such heading, only {found}"),
+                    &format!(
+                        "there is no such heading, only {found}; name it as --column {}=HEADING",
+                        column[0]
+                    ),
                 ))
             }
             None => Ok(()),
         }
     }
 
-    /// Unless its file is also read for the `other` shapes, they would be lost.
-    pub fn refuse_strays(
-        &self,
-        own: &Dataset,
-        other: Option<&Dataset>,
-        fault: &str,
-    ) -> Result<(), ImportError> {
-        match self.stray.filter(|_| other.is_none_or(|other| other.file.bytes != own.file.bytes)) {
-            Some(stray) => Err(ImportError::in_file(self.file, format!("{}: {fault}", self.row_name(stray)))),
-            None => Ok(()),
-        }
-    }
-
-    /// Says which headings are none of `read`, since one may be a misspelling. One that is read must be there only once.
-    pub fn unread(&self, read: &[Column]) -> Result<Option<String>, ImportError> {
-        let used: Vec<_> =
-            read.iter().filter_map(|column| Some(&self.headings[self.find(column)?])).collect();
-        if let Some(twice) =
-            used.iter().find(|used| self.headings.iter().filter(|own| own == *used).count() > 1)
-        {
-            return Err(self.fault(self.heading_row.unwrap_or(1), twice, "two columns have this heading"));
-        }
-        self.require_values(|heading| used.contains(&heading))?;
-        let unread = self.headings.iter().filter(|heading| !heading.is_empty() && !used.contains(heading));
-        let mut unread: Vec<_> = unread.filter(|_| !self.is_layer).chain(&self.other_headings).collect();
+    /// Names the columns that are not read, since one may be a misspelling. `others` are read elsewhere.
+    pub fn say_unread(&self, others: &[&str]) {
+        let unread = (0..self.headings.len()).filter(|&place| !self.is_bound(place));
+        let (unheaded, headed): (Vec<_>, Vec<_>) = unread.partition(|&place| self.headings[place].is_empty());
+        let headed = headed.into_iter().map(|place| &self.headings[place]).chain(&self.other_headings);
+        let mut headed = Vec::from_iter(headed.filter(|heading| !others.contains(&heading.as_str())));
         // Those that begin like one that is read must not be cut off.
-        unread.sort_by_key(|heading| {
-            !read.iter().any(|column| heading.starts_with(column[0].get(..3).unwrap_or(column[0])))
+        headed.sort_by_key(|heading| {
+            !self.bound.iter().any(|(name, _)| heading.starts_with(name.get(..3).unwrap_or(name)))
         });
-        let names: Vec<_> = unread.into_iter().take(20).map(|heading| quote(heading)).collect();
-        let remark =
-            || format!("{}: these columns change nothing in the plan: {}.", self.file, names.join(", "));
-        Ok((!names.is_empty()).then(remark))
+        let mut is_filled = vec![false; self.headings.len()];
+        for row in self
+            .rows
+            .iter()
+            .filter(|row| !self.is_layer && (!unheaded.is_empty() || row.cells.len() > self.headings.len()))
+        {
+            is_filled.resize(is_filled.len().max(row.cells.len()), false);
+            (0..row.cells.len()).for_each(|place| is_filled[place] |= !row.text(place).is_empty());
+        }
+        let unheaded = unheaded
+            .iter()
+            .copied()
+            .chain(self.headings.len()..is_filled.len())
+            .filter(|&place| is_filled[place]);
+        let unheaded = unheaded.map(|place| format!("column {}, which has no heading", place + 1));
+        let names = first_few(unheaded.chain(headed.into_iter().map(|heading| quote(heading))));
+        if !names.is_empty() {
+            self.account.say(format!("these columns change nothing in the plan: {names}"));
+        }
     }
 
     /// In the columns that are read. As a name, an id or a class, any text would pass.
-    pub fn require_values(&self, is_read: impl Fn(&String) -> bool) -> Result<(), ImportError> {
+    pub fn require_values(&self, is_read: impl Fn(usize) -> bool) -> Result<(), ImportError> {
         let fault = WORK_IT_OUT;
         let check = |row: &Row| {
-            let mut cells = self.headings.iter().zip(&row.cells);
-            let unknown = cells.find(|(heading, cell)| cell.text == NOT_WORKED_OUT && is_read(heading));
-            unknown.map_or(Ok(()), |(heading, _)| Err(self.fault(row.number, heading, fault)))
+            let mut cells = self.headings.iter().zip(&row.cells).enumerate();
+            let unknown = cells.find(|(place, (_, cell))| cell.text == NOT_WORKED_OUT && is_read(*place));
+            unknown.map_or(Ok(()), |(_, (heading, _))| Err(self.fault(row.number, heading, fault)))
         };
         match self.headings.iter().position(|heading| heading == NOT_WORKED_OUT) {
             Some(column) => Err(self.fault(self.heading_row.unwrap_or(1), &(column + 1).to_string(), fault)),
@@ -149,12 +219,13 @@ impl<'a> Table<'a> {
     }
 
     pub fn cell(&'a self, row: &'a Row, column: Column) -> Cell<'a> {
-        let index = self.find(column);
+        let places = self.places_of(column);
+        let index = places.iter().find(|&&place| !row.text(place).is_empty()).or(places.first()).copied();
         let value = index.and_then(|index| row.cells.get(index));
         Cell {
             table: self,
             row: row.number,
-            heading: index.map_or(column[0], |index| &self.headings[index]),
+            heading: index.and_then(|index| self.headings.get(index)).map_or(column[0], |heading| heading),
             text: value.map_or("", |value| value.text.trim()),
             is_number: value.is_some_and(|value| value.is_number),
         }

@@ -2,6 +2,7 @@
 
 use crate::read::gis::Fields;
 use crate::read::table::yes_or_no;
+use crate::read::word::is_blank;
 
 pub const BRIDGE: &str = "bridge";
 pub const TUNNEL: &str = "tunnel";
@@ -25,7 +26,7 @@ const KINDS: &[&str] = &[
     TUNNEL,
     "viaduct",
 ];
-const NOTHING: &[&str] = &["", "-", "building_passage", "n/a", "nan", "<na>", "none", "null", "passage"];
+const NOTHING: &[&str] = &["building_passage", "passage"];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Level {
@@ -75,8 +76,8 @@ pub fn says_no(word: &str) -> bool {
 }
 
 fn meaning(word: &str) -> Option<bool> {
-    let word = word.trim().to_lowercase();
+    let (is_nothing, word) = (is_blank(word.trim()), word.trim().to_lowercase());
     yes_or_no(&word)
         .or(KINDS.contains(&&*word).then_some(true))
-        .or(NOTHING.contains(&&*word).then_some(false))
+        .or((is_nothing || NOTHING.contains(&&*word)).then_some(false))
 }

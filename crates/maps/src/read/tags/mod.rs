@@ -4,16 +4,21 @@
 pub mod level;
 mod overture;
 mod packed;
+pub mod road_status;
 pub mod status;
+mod status_words;
 mod words;
 
 pub use words::{CLASS, HIGHWAY};
 
 use super::gis::{Attributes, Feature, Fields, Geometry, RAILS, WATERS, is_barrier, is_of_plan};
+use super::ledger::Account;
+use super::sheet::renames::Renames;
 use super::table::yes_or_no;
+use super::word::{bare, is_bare};
 use crate::{Budget, ImportError};
 use rayon::prelude::*;
-use words::{RAILWAY, UNCLASSED, WATERWAY, bare, is_bare, said};
+use words::{RAILWAY, UNCLASSED, WATERWAY, said};
 
 /// With no class beside it, each of these says that a line is no road.
 const OTHER_KEYS: &[&str] = &[WATERWAY, RAILWAY, "power", "aerialway", "aeroway"];
@@ -80,6 +85,33 @@ pub fn has_highways(features: &[Feature]) -> bool {
     })
 }
 
+/// Whether an attribute of this name can change what a line is.
+pub fn is_read(name: &str) -> bool {
+    let lists =
+        [CLASS, OTHER_KEYS, packed::COLUMNS, &[level::BRIDGE, level::TUNNEL, "layer", "kind", "subtype"]];
+    lists.iter().any(|list| list.contains(&name))
+        || status_words::Heading::of(name) != status_words::Heading::Other
+}
+
+/// Gives each line the class that stands in the column that the user named.
+pub fn name_classes<'a>(
+    features: impl Iterator<Item = &'a mut Feature>,
+    renames: &Renames,
+    account: Account,
+) {
+    let headings = Vec::from_iter(renames.all(CLASS[0]));
+    for feature in features.filter(|_| !headings.is_empty()) {
+        let mut fields = feature.attributes.fields();
+        if let Some((heading, class)) = headings.iter().find_map(|own| Some((own, fields.text(&[own])?))) {
+            account.has_named(heading);
+            if !is_of_plan(&fields) {
+                fields.remove(CLASS[0]);
+                feature.attributes = fields.with(CLASS[0], class).into();
+            }
+        }
+    }
+}
+
 /// The inner error says why this one feature cannot be read.
 pub fn read(
     geometry: Geometry,
@@ -116,10 +148,13 @@ pub fn read_all(
     budget: &Budget,
 ) -> Result<Vec<(Geometry, Feature)>, ImportError> {
     let mut all = Vec::new();
-    for (geometry, Feature { number, id, attributes, .. }) in features {
+    for (geometry, Feature { number, id, attributes, folders, .. }) in features {
         let fault = |fault| ImportError::in_file(file, format!("feature {number}: {fault}"));
         for Tagged { geometry, attributes, .. } in read(geometry, attributes, budget)?.map_err(fault)? {
-            all.push((geometry, Feature { number, id: id.clone(), geometry: Ok(None), attributes }));
+            all.push((
+                geometry,
+                Feature { number, id: id.clone(), geometry: Ok(None), attributes, folders: folders.clone() },
+            ));
         }
     }
     Ok(all)
@@ -152,16 +187,19 @@ impl Tagged {
     /// `has_highways` is of its layer.
     pub fn meaning(&self, has_highways: bool) -> Meaning {
         let highway = said(&self.fields, &[HIGHWAY]);
-        if let Some(class) = self.class.clone().or(highway.clone()) {
-            let is_other = |class: &&str| {
-                let word = bare(class);
-                let mut others = [RAILS, WATERS, OTHER_CLASSES, &[RAILWAY, WATERWAY, "railroad"]].into_iter();
-                others.any(|classes| classes.iter().any(|other| is_bare(other, &word)))
-            };
-            return match Some(&*class).filter(|_| highway.is_none()).filter(is_other) {
-                Some(_) => Meaning::Other(CLASS[0], class),
-                None => Meaning::Road(class),
-            };
+        let by_class = |class: String| {
+            let word = bare(&class);
+            let mut others =
+                [RAILS, WATERS, OTHER_CLASSES, &[RAILWAY, WATERWAY, "railroad"]].into_iter().flatten();
+            match highway.is_none() && others.any(|other| is_bare(other, &word)) {
+                true => Meaning::Other(CLASS[0], class),
+                false => Meaning::Road(class),
+            }
+        };
+        // In a layer of OpenStreetMap the tags decide. A `type` there is `way` or `route`, or that of a planner's own line.
+        let is_only_typed = has_highways && said(&self.fields, &CLASS[..CLASS.len() - 1]).is_none();
+        if let Some(class) = self.class.clone().or(highway.clone()).filter(|_| !is_only_typed) {
+            return by_class(class);
         }
         let is_of_osm = has_highways || self.is_of_any_kind;
         let tag = |key: &&'static str| {
@@ -175,9 +213,10 @@ impl Tagged {
         let keys = OTHER_KEYS.iter().chain(OTHER_OSM_KEYS.iter().filter(|_| is_of_osm));
         keys.chain(is_ferry.then_some(&"route")).find_map(tag).unwrap_or_else(|| {
             // One that a planner has drawn into such a layer has no id.
-            match has_highways && (self.is_of_any_kind || self.has_osm_nodes()) {
+            let is_element = self.class.as_deref().is_some_and(|own| ["way", "relation"].contains(&own));
+            match has_highways && (self.is_of_any_kind || self.has_osm_nodes() || is_element) {
                 true => Meaning::Other(HIGHWAY, "empty".into()),
-                false => Meaning::Road(UNCLASSED.into()),
+                false => by_class(self.class.clone().unwrap_or(UNCLASSED.into())),
             }
         })
     }

@@ -3,7 +3,7 @@
 use super::words::{RAILWAY, said};
 use crate::read::gis::Fields;
 
-const COLUMNS: &[&str] = &["other_tags", "all_tags", "tags"];
+pub const COLUMNS: &[&str] = &["other_tags", "all_tags", "tags"];
 pub const Z_ORDER: &str = "z_order";
 
 /// Gives each tag its own field. `None` if there are none, or else whether all are there: a Shapefile keeps 254 bytes.

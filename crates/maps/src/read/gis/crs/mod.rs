@@ -4,13 +4,11 @@
 mod code;
 mod datum;
 mod definition;
-mod doubt;
-mod takers;
 mod text;
 
-pub use takers::Taker;
+pub use code::epsg;
 
-use crate::earth::Position;
+use crate::earth::{self, Position};
 use crate::error::quote;
 use datum::{MODERN_RADIUS, Shifts};
 use definition::{Definition, Projection, shifted, unshifted};
@@ -18,10 +16,12 @@ use proj_core::Transform;
 use proj4rs::Proj;
 use std::str::FromStr;
 use std::sync::Arc;
-use takers::Takers;
 
 /// What EPSG's registry takes, once it is opened.
 pub const REGISTRY_BYTES: usize = 16 << 20;
+
+/// A datum that moves a place less than this is as good as WGS 84.
+const SAME_METRES: f64 = 3.0;
 
 #[derive(Clone)]
 pub struct Crs(Arc<Steps>);
@@ -32,7 +32,6 @@ struct Steps {
     shifts: Shifts,
     /// All the way, where none of the shifts holds.
     whole: Option<Step>,
-    takers: Takers,
 }
 
 enum Step {
@@ -77,7 +76,7 @@ impl FromStr for Crs {
                 "has a datum whose place is not known, and may be hundreds of metres off; a PROJ string with +towgs84 can say it",
             ));
         }
-        Ok(Self(Arc::new(Steps { own, shifts, whole, takers: Takers::default() })))
+        Ok(Self(Arc::new(Steps { own, shifts, whole })))
     }
 }
 
@@ -172,6 +171,13 @@ impl Crs {
             Step::Proj(ends, _) => !ends[0].is_latlong(),
             Step::Registry(transform) => transform.source_crs().is_projected(),
         }
+    }
+
+    /// Degrees on an old datum look like those of WGS 84, and lie a hundred metres from them, so nothing later would show a mistake.
+    pub(crate) fn is_in_other_degrees(&self) -> bool {
+        let is_same = |at| self.degrees(at).is_ok_and(|moved| earth::metres(at, moved) < SAME_METRES);
+        let is_wgs_84 = self.0.shifts.is_empty() && [[0.0, 0.0], [90.0, 45.0]].into_iter().all(is_same);
+        !(self.is_projected() || is_wgs_84)
     }
 
     pub fn degrees(&self, position: Position) -> Result<Position, String> {

@@ -1,13 +1,10 @@
 //! A number with a point for its decimal mark, or a comma.
 
-use serde::Deserialize;
-
 pub const CURRENCIES: [char; 4] = ['€', '$', '£', '¥'];
 /// These only ever stand between thousands.
 const SPACES: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum DecimalMark {
     Point,
     Comma,
@@ -26,18 +23,18 @@ impl std::str::FromStr for DecimalMark {
 }
 
 impl DecimalMark {
-    pub(super) const BOTH: [Self; 2] = [Self::Point, Self::Comma];
+    pub(crate) const BOTH: [Self; 2] = [Self::Point, Self::Comma];
 
-    pub(super) fn letter(self) -> char {
+    pub(crate) fn letter(self) -> char {
         ['.', ','][self as usize]
     }
 
-    pub(super) fn other(self) -> Self {
+    pub(crate) fn other(self) -> Self {
         Self::BOTH[1 - self as usize]
     }
 
     /// As a program would write it, if it is a number with this mark.
-    pub(super) fn read(self, text: &str) -> Option<String> {
+    pub(crate) fn read(self, text: &str) -> Option<String> {
         let text = text.trim_matches(CURRENCIES).trim();
         let (whole, fraction) = text.split_once(self.letter()).map_or((text, None), |(a, b)| (a, Some(b)));
         let is_between = |letter| letter == self.other().letter() || SPACES.contains(&letter);

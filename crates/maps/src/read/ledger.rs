@@ -1,0 +1,189 @@
+//! One account of all that goes into an import (rule 12). Readers write here what they took each file to mean and what they
+//! passed over, so no caller can lose it. What only all files together can show is checked once, at the end.
+
+use crate::ImportError;
+use crate::error::{all_or_faults, first_few, quote, quote_all};
+use indexmap::{IndexMap, IndexSet};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Files of one length that begin with the same so many bytes are one file.
+const COMPARED_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Ledger(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    remarks: IndexSet<String>,
+    notes: IndexSet<String>,
+    /// Each file's layers or sheets, and whether some flag has read each.
+    parts: IndexMap<(String, usize), IndexMap<String, bool>>,
+    /// Of each layer that was read, its file's name and the features that no flag has taken so far.
+    left: IndexMap<blake3::Hash, (String, BTreeMap<i64, Left>)>,
+    /// A flag that names no file, a file that took it, and what that file would have meant without it.
+    takers: IndexSet<(&'static str, (String, usize), Option<String>)>,
+    /// Files, and their columns that could not be read.
+    computed: IndexSet<(String, String)>,
+    /// Those that the user named, and some file has.
+    headings: IndexSet<String>,
+    /// The attributes that tariffs ask for.
+    priced: IndexSet<String>,
+}
+
+/// A feature that one flag passed over.
+pub enum Left {
+    /// It may well be meant for that flag. Unless another takes it, the import fails with this.
+    Fault(String),
+    /// It is counted under these words.
+    Among(String),
+}
+
+/// One file's part of a ledger. A plan that is only looked at has none.
+#[derive(Clone, Copy)]
+pub struct Account<'a> {
+    pub file: &'a str,
+    /// Over HTTP, files may have one name, or none.
+    pub size: usize,
+    pub ledger: Option<&'a Ledger>,
+}
+
+impl Account<'_> {
+    fn enter<T>(self, write: impl FnOnce(&mut Entries) -> T) {
+        self.ledger.map(|ledger| write(&mut ledger.entries()));
+    }
+
+    /// For whoever imports it.
+    pub fn say(self, words: impl Display) {
+        self.enter(|all| all.remarks.insert(format!("{}: {words}.", self.file)));
+    }
+
+    /// For every reader of the plan too. Notes travel with a job, and the file's folders are nobody else's business.
+    pub fn note(self, words: impl Display) {
+        let name = self.file.rsplit('/').next().unwrap_or_default();
+        self.enter(|all| all.notes.insert(format!("{name} {words}.")));
+    }
+
+    /// A flag reads one of its layers or sheets.
+    pub fn pick(self, parts: &[String], chosen: &str) {
+        self.enter(|all| {
+            let known = all.parts.entry((self.file.into(), self.size)).or_default();
+            parts.iter().for_each(|name| *known.entry(name.clone()).or_default() |= name == chosen);
+        });
+    }
+
+    /// A flag has taken all features of this layer but those that are `left`.
+    pub fn claim(self, bytes: &[u8], layer: &str, mut left: BTreeMap<i64, Left>) {
+        self.enter(|all| {
+            let mut key = blake3::Hasher::new();
+            key.update(&bytes.len().to_le_bytes()).update(&bytes[..bytes.len().min(COMPARED_BYTES)]);
+            let key = key.update(layer.as_bytes()).finalize();
+            let Some((_, earlier)) = all.left.get_mut(&key) else {
+                all.left.insert(key, (self.file.into(), left));
+                return;
+            };
+            earlier.retain(|number, own| match left.remove(number) {
+                Some(fault @ Left::Fault(_)) => {
+                    *own = fault;
+                    true
+                }
+                other => other.is_some(),
+            });
+        });
+    }
+
+    /// It took a flag that names no file. `otherwise` is what it suggests by itself, if anything.
+    pub fn take(self, flag: &'static str, otherwise: Option<&str>) {
+        self.enter(|all| {
+            all.takers.insert((flag, (self.file.into(), self.size), otherwise.map(str::to_owned)))
+        });
+    }
+
+    pub fn computed(self, column: &str) {
+        self.enter(|all| all.computed.insert((self.file.into(), column.into())));
+    }
+
+    pub fn prices_by(self, attribute: &str) {
+        self.enter(|all| all.priced.insert(attribute.into()));
+    }
+
+    pub fn has_named(self, heading: &str) {
+        self.enter(|all| all.headings.insert(heading.into()));
+    }
+}
+
+impl Ledger {
+    fn entries(&self) -> MutexGuard<'_, Entries> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn notes(&self) -> Vec<String> {
+        self.entries().notes.iter().cloned().collect()
+    }
+
+    /// A column that could not be read must be of no use.
+    pub fn check_columns(&self, is_read: impl Fn(&str) -> bool) -> Result<(), ImportError> {
+        let all = self.entries();
+        let is_needed = |name: String| is_read(&name) || all.priced.contains(&name);
+        let Some((file, name)) = all.computed.iter().find(|(_, name)| is_needed(name.trim().to_lowercase()))
+        else {
+            return Ok(());
+        };
+        Err(ImportError::in_file(
+            file,
+            format!("its column {} is computed and not stored; export the layer", quote(name)),
+        ))
+    }
+
+    pub fn has_heading(&self, heading: &str) -> bool {
+        self.entries().headings.contains(heading)
+    }
+
+    pub fn is_taken(&self, flag: &str) -> bool {
+        self.entries().takers.iter().any(|taker| taker.0 == flag)
+    }
+
+    /// A flag that one file needs must not change what another means.
+    pub fn check_flags(&self) -> Result<(), ImportError> {
+        let takers = &self.entries().takers;
+        for (flag, file, otherwise) in takers {
+            let other =
+                takers.iter().find(|other| other.0 == *flag && other.1 != *file && other.2 != *otherwise);
+            if let Some((otherwise, (_, (other, _), _))) = otherwise.as_ref().zip(other) {
+                let fault = format!(
+                    "{flag} is taken for {other}, and may or may not be for {otherwise}. Name each file that it is for, as {flag} FILE=VALUE"
+                );
+                return Err(ImportError::in_file(&file.0, fault));
+            }
+        }
+        Ok(())
+    }
+
+    /// Every feature was taken, or is named among these remarks, or fails the import.
+    pub fn close(self) -> Result<Vec<String>, ImportError> {
+        let Entries { mut remarks, parts, left, .. } = std::mem::take(&mut *self.entries());
+        for ((file, _), parts) in parts {
+            let unread = quote_all(parts.iter().filter(|(_, is_read)| !**is_read).map(|(name, _)| name));
+            remarks.extend(
+                (!unread.is_empty())
+                    .then(|| format!("{file}: these layers or sheets are not read: {unread}.")),
+            );
+        }
+        for (file, features) in left.into_values() {
+            let mut counts = IndexMap::<_, usize>::new();
+            all_or_faults(features.into_values().map(|feature| match feature {
+                Left::Fault(fault) => Err(ImportError::in_file(&file, fault)),
+                Left::Among(words) => {
+                    *counts.entry(words).or_default() += 1;
+                    Ok(())
+                }
+            }))?;
+            if !counts.is_empty() {
+                let counts = first_few(counts.iter().map(|(words, count)| format!("{words} ({count})")));
+                remarks.insert(format!("{file}: left out, since no flag takes them: {counts}."));
+            }
+        }
+        Ok(remarks.into_iter().collect())
+    }
+}

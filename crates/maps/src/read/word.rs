@@ -1,0 +1,22 @@
+//! Words, however they are spelt.
+
+/// How programs write an empty cell, as in `NaN`, `<Null>` or `#N/A`.
+const BLANKS: [&str; 5] = ["na", "nan", "nat", "none", "null"];
+
+fn letters(text: &str) -> impl Iterator<Item = char> {
+    text.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase)
+}
+
+/// `underConstruction`, `Under construction` and `UNDER_CONSTRUCTION` are one word.
+pub fn bare(text: &str) -> String {
+    letters(text).collect()
+}
+
+pub fn is_bare(text: &str, word: &str) -> bool {
+    letters(text).eq(word.chars())
+}
+
+/// Of a tag, a class or a status. As a name or an amount, `NA` and `None` may mean something.
+pub fn is_blank(text: &str) -> bool {
+    ["", "-", "–", ".", "\\N"].contains(&text) || BLANKS.iter().any(|blank| is_bare(text, blank))
+}

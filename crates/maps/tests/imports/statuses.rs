@@ -1,0 +1,138 @@
+//! Cable whose status is not understood is not free, and a road that is not there is not dug.
+
+use crate::saved::{DIRECT, ROUND, block, folder, kml, placemark, shape};
+use crate::sheets::{assert_refused, town};
+use crate::town::{Town, layer, line, point};
+use serde_json::{Value, json};
+
+/// The plan costs 0 if the first is built, and else 100.
+pub fn cables(all: &[Value]) -> Town {
+    let courses = [&DIRECT[..]].into_iter().chain(std::iter::repeat(&ROUND[..2]));
+    Town { existing: Some(layer(courses.zip(all).map(|(course, own)| line(course, own.clone())))), ..block() }
+}
+
+/// The plan costs 100 if it is there, and else 300.
+pub fn road(own: Value) -> Town {
+    Town {
+        roads: layer([line(&DIRECT, own), line(&ROUND, json!({}))]),
+        tariffs: Some("class,price\ndrop,50\n*,1"),
+        ..block()
+    }
+}
+
+#[test]
+fn a_status_is_found_however_its_heading_is_cut_or_joined() {
+    for heading in ["fibre_stat", "CableStatu", "status_1", "Status_Desc", "bauzustand", "state"] {
+        cables(&[json!({heading: "Planned 2027"})]).plan().assert_costs(100.0);
+    }
+    for own in [
+        json!({"project_st": "planned"}),
+        json!({"name": "Planned route"}),
+        json!({"description": "24 fibres\nstatus: planned"}),
+    ] {
+        assert_refused(cables(&[own]), "may not be built");
+    }
+}
+
+#[test]
+fn a_status_that_is_not_understood_is_refused() {
+    for status in [json!(1), json!("B7"), json!("not installed"), json!("Planned - not built"), json!("new")]
+    {
+        assert_refused(cables(&[json!({"status": status})]), "--built");
+    }
+    assert_refused(
+        cables(&[json!({"stage": "tendered"}), json!({"stage": "built"})]),
+        "`tendered` (1), `built` (1)",
+    );
+}
+
+#[test]
+fn two_statuses_that_disagree_are_refused() {
+    assert_refused(
+        cables(&[json!({"status": "operational", "maintenance_status": "planned"})]),
+        "--column status=",
+    );
+}
+
+#[test]
+fn what_is_no_status_takes_no_cable_away() {
+    for own in [
+        json!({"state": "Texas", "location": "building", "source": "plan", "installed": 2019}),
+        json!({"comment": "an upgrade is planned", "name": "Building 7 to Design Centre"}),
+        json!({"status": "live", "owner_status": "leased", "status_date": "2020-01-01", "upgrade": "planned"}),
+    ] {
+        cables(&[own]).plan().assert_costs(0.0);
+    }
+    assert!(cables(&[json!({"tila": "suunniteltu"})]).said().contains("`tila` (`suunniteltu`)"));
+    assert_eq!(cables(&[json!({}), json!({"status": "live"})]).plan().found("unknown_status"), ["cable 1"]);
+}
+
+#[test]
+fn a_blank_beside_ones_is_no_yes() {
+    cables(&[json!({}), json!({"existing": 1})]).plan().assert_costs(100.0);
+    cables(&[json!({}), json!({"planned": 1})]).plan().assert_costs(0.0);
+    assert_refused(town("lat,lon,serve\n48,9,1\n48,9.001,\n"), "row 3, column `serve`");
+}
+
+#[test]
+fn a_folder_of_lines_that_may_not_be_there_is_asked_about() {
+    let [direct, round] = [&DIRECT[..], &ROUND].map(|own| placemark(&shape("LineString", own), ""));
+    let with = |body: &str| Town { existing: Some(kml(body)), ..block() };
+    for name in ["Planned", "Under construction", "Abandoned ducts", "Design"] {
+        assert_refused(with(&folder("Built and planned", &folder(name, &direct))), "choose a folder");
+    }
+    for body in [folder("Built and planned", &folder("Built", &direct)), folder("Network plan", &direct)] {
+        with(&body).plan().assert_costs(0.0);
+    }
+    assert_refused(
+        Town { roads: kml(&(folder("Proposed", &direct) + &round)), ..block() },
+        "may not be there",
+    );
+    Town { roads: kml(&folder("Proposed", &direct)), ..block() }.plan().assert_costs(100.0);
+}
+
+#[test]
+fn a_roads_status_is_heeded_or_named() {
+    for heading in ["road_status", "lifecycle_"] {
+        road(json!({heading: "proposed"})).plan().assert_costs(300.0);
+    }
+    assert_refused(road(json!({"status_1": "proposed"})), "may not be there");
+    let resurfaced = road(json!({"resurfacing": "planned"}));
+    resurfaced.plan().assert_costs(100.0);
+    assert!(resurfaced.said().contains("`resurfacing=planned`"));
+}
+
+#[test]
+fn a_layer_with_a_plans_headings_is_no_plan() {
+    cables(&[json!({"kind": "cable", "metres": 100, "cost": 5, "status": "planned"})])
+        .plan()
+        .assert_costs(100.0);
+}
+
+#[test]
+fn a_stream_is_no_road_whatever_stands_for_its_class() {
+    road(json!({"highway": "track"})).plan().assert_costs(100.0);
+    let blanks = ["NA", "<Null>", "\\N", "#N/A"].map(|blank| json!({"highway": blank, "waterway": "stream"}));
+    for own in blanks
+        .into_iter()
+        .chain([json!({"type": "way", "tags": {"waterway": "stream"}}), json!({"type": "way"})])
+    {
+        let roads = layer([line(&DIRECT, own), line(&ROUND, json!({"highway": "track"}))]);
+        Town { roads, ..road(json!({})) }.plan().assert_costs(300.0);
+    }
+}
+
+#[test]
+fn a_built_drop_is_one_in_any_case() {
+    let cost = |class: &str| {
+        let sites = layer([[0.0, 0.0], [50.0, -80.0], [65.0, -78.0]].map(|at| point(at, json!({}))));
+        Town {
+            sites,
+            existing: Some(layer([line(&[[50.0, 0.0], [50.0, -80.0]], json!({"type": class}))])),
+            ..block()
+        }
+        .plan()
+        .cost
+    };
+    assert!(cost("Drop") == cost("drop") && cost("drop") > cost("feeder"));
+}
