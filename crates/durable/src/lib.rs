@@ -39,13 +39,26 @@ impl Draft {
 
     /// On success the contents survive a power cut.
     pub fn commit(&mut self) -> io::Result<()> {
-        self.put_in_place()?;
+        self.commit_by(|rename| rename())
+    }
+
+    /// For a caller with other names to change in the folder. It is handed the rename, and one sync covers them all.
+    pub fn commit_by(
+        &mut self,
+        around: impl FnOnce(&mut dyn FnMut() -> io::Result<()>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.file.sync_all()?;
+        around(&mut || self.rename())?;
         sync_folder(folder_of(&self.path))
     }
 
     /// Until the folder is next synced, a power cut may bring the old contents back.
     pub fn put_in_place(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
+        self.rename()
+    }
+
+    fn rename(&mut self) -> io::Result<()> {
         self.own.iter().try_for_each(|own| fs::rename(own, &self.path))?;
         self.own = None;
         Ok(())

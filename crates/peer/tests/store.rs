@@ -218,33 +218,13 @@ fn a_plain_copy_of_what_an_older_release_wrote_is_told_from_the_original() {
 }
 
 #[test]
-fn a_record_that_is_gone_beside_its_ledgers_counts_as_damaged_once() {
-    let (home, job) = (tempfile::tempdir().unwrap(), protocol::Digest([1; 16]));
-    let write = |key| {
-        // A file's times move in steps of some milliseconds.
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        Store::open(home.path(), "ours").unwrap().0.write(key, b"any").unwrap()
-    };
-    [Key::Identities, Key::Ledgers(job)].into_iter().for_each(write);
-    assert!(recovered(home.path())[&Key::Job(job)].is_empty());
-    write(Key::Identities);
-    assert!(!recovered(home.path()).contains_key(&Key::Job(job)));
-}
-
-#[test]
-fn a_record_that_is_gone_beside_its_file_counts_as_damaged_unless_it_was_never_stored() {
+fn a_record_that_is_gone_beside_what_an_older_release_left_counts_as_damaged() {
     let job = Digest([1; 16]);
-    let (record, file) = (Key::Job(job), Key::File(job));
-    for keys in [&[record, file][..], &[file, record], &[file]] {
+    for (name, mode, is_damaged) in [("ledgers", "-t", true), ("file", "+t", true), ("file", "-t", false)] {
         let home = tempfile::tempdir().unwrap();
-        let write = |&key: &Key| {
-            std::thread::sleep(std::time::Duration::from_millis(50));
-            Store::open(home.path(), "ours").unwrap().0.write(key, b"any").unwrap()
-        };
-        [Key::Identities].iter().chain(keys).for_each(write);
-        let was_stored = fs::remove_file(home.path().join(record.to_string())).is_ok();
-        assert_eq!(recovered(home.path()).contains_key(&record), was_stored, "{keys:?}");
-        write(&Key::Identities);
-        assert!(!recovered(home.path()).contains_key(&record));
+        let script = format!("touch identities; sleep 0.05; touch {job}.{name}; chmod {mode} {job}.{name}");
+        assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
+        assert_eq!(recovered(home.path()).contains_key(&Key::Job(job)), is_damaged, "{name} {mode}");
+        assert!(!recovered(home.path()).contains_key(&Key::Job(job)));
     }
 }

@@ -1,7 +1,7 @@
 //! `authority.toml`: the keys that no peer needs, and a list of all that they have issued.
 
 use super::certificates::{self, Name, Pem};
-use super::eras::Step;
+use super::eras::{LAST_CREDENTIAL, Step};
 use super::fleet_file::check_fleet;
 use super::key_folder::KeyFolder;
 use super::revocations::OF_A_MACHINE;
@@ -203,7 +203,7 @@ impl Authority {
     /// `expires` is in seconds since 1970.
     pub fn add_user(&mut self, name: &str, role: Role, expires: Option<u64>) -> Result<Credential> {
         check_new_name(name)?;
-        let user = User { name: name.to_owned(), role, serial: self.next_number(Kind::User, name), expires };
+        let user = User { name: name.to_owned(), role, serial: self.next_number(Kind::User, name)?, expires };
         self.issued.push(Issued { role: Some(role), expires, ..Issued::to(user.holder()) });
         self.credential(self.signer()?.token(&user))
     }
@@ -229,7 +229,7 @@ impl Authority {
         hosts: Vec<String>,
     ) -> Result<FleetFile> {
         let (number, all_hosts) = (
-            self.next_number(Kind::Machine, name),
+            self.next_number(Kind::Machine, name)?,
             [&hosts[..], &[certificates::peer_name(&self.sites)]].concat(),
         );
         let Pem { certificate, key } =
@@ -299,10 +299,14 @@ impl Authority {
     }
 
     /// It says which revocation the credential follows, and nothing of when it was issued.
-    fn next_number(&self, kind: Kind, name: &str) -> Serial {
+    fn next_number(&self, kind: Kind, name: &str) -> Result<Serial> {
         let ended = self.ended();
         let least = ended.last(kind, name).map_or_else(|| rand::random_range(FIRST_NUMBERS), |last| last + 1);
-        self.unused(least, &ended)
+        ensure!(
+            least <= LAST_CREDENTIAL,
+            "{name} has been revoked too often to be used again: choose another name"
+        );
+        Ok(self.unused(least, &ended))
     }
 
     fn unused(&self, mut number: u64, ended: &Ended) -> Serial {
@@ -323,7 +327,7 @@ impl Authority {
 impl Authority {
     /// The first line ends all that was issued in that name, unless that follows a revocation which this file has yet
     /// to [learn](Self::learn). A short step also repeats the revocation before it, by which a peer sees that it has missed
-    /// that. And it names each credential that it knows, oldest first, which is all that a peer of 0.2 can go by.
+    /// that.
     pub fn revoke(&mut self, kind: Kind, name: &str, step: Step) -> Result<Vec<String>> {
         check_name(name)?;
         let (ended, holder) = (self.ended(), |serial| Holder { kind, name: name.into(), serial });
@@ -331,7 +335,6 @@ impl Authority {
         let mut holders = vec![holder(self.unused(step.after(last), &ended))];
         if step == Step::Short {
             holders.extend(ended.last(kind, name).map(Serial).map(holder));
-            holders.extend(self.issued_to(kind, name).map(|one| one.holder.clone()));
         }
         holders.into_iter().map(|holder| self.record(&Statement::Revoked(holder))).collect()
     }
@@ -384,11 +387,15 @@ impl Authority {
 
     /// Takes in lines that a copy of this authority has signed. Returns whether any was new.
     pub fn learn(&mut self, lines: &[String]) -> Result<bool> {
-        let (verifier, known) = (self.signer()?.verifier(), self.lines()?.len());
-        for statement in lines.iter().filter_map(|line| verifier.statement(line)) {
-            self.record(&statement)?;
+        let (verifier, known) = (self.signer()?.verifier(), self.statements.len());
+        for line in lines {
+            if !self.statements.contains(line)
+                && let Some(statement) = verifier.statement(line)
+            {
+                self.record(&statement)?;
+            }
         }
-        Ok(self.lines()?.len() > known)
+        Ok(self.statements.len() > known)
     }
 
     fn ended(&self) -> Ended {
@@ -409,8 +416,11 @@ impl Authority {
 
     /// A file from 0.2 only marks what it has revoked.
     fn lines(&self) -> Result<Vec<String>> {
-        let signer = self.signer()?;
-        let marked = self.revoked().map(|holder| signer.statement(&Statement::Revoked(holder.clone())));
+        let (signer, ended) = (self.signer()?, self.ended());
+        let is_only_marked =
+            |one: &&Issued| one.revoked && !ended.covers(&one.holder, one.number().unwrap_or(0));
+        let marked = self.issued.iter().filter(is_only_marked);
+        let marked = marked.map(|one| signer.statement(&Statement::Revoked(one.holder.clone())));
         Ok(Vec::from_iter(marked.chain(self.statements.iter().cloned()).collect::<BTreeSet<_>>()))
     }
 

@@ -12,6 +12,9 @@ const LENGTH: u64 = 1 << 26;
 /// That clears what a lost copy has issued since the same revocation, and two copies hardly draw the same.
 const SHORT_STEP: Range<u64> = 1 << 10..1 << 16;
 
+/// No credential is numbered above this, so that a thousand eras are left to revoke it in.
+pub const LAST_CREDENTIAL: u64 = 2 * FIRST - 1000 * LENGTH;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Step {
     Short,

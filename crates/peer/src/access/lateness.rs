@@ -46,7 +46,9 @@ impl Lateness {
         }
         for (name, serials) in names {
             let opens_era = |number: &u64| era(Some(*number)) > era(ended.last(Kind::Machine, name));
-            match serials.iter().filter_map(|serial| serial.number()).filter(opens_era).min() {
+            // A damaged disk may have lost the lines, and not that they came in time.
+            let is_news = |number: &u64| opens_era(number) && !self.seen.contains_key(number);
+            match serials.iter().filter_map(|serial| serial.number()).filter(is_news).min() {
                 Some(number) if serials.len() > 1 => _ = self.missed.insert(number),
                 Some(number) => _ = self.seen.insert(number, crate::since_1970().as_millis() as u64),
                 None => {}

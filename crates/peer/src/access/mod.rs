@@ -14,6 +14,7 @@ mod rekey;
 mod revocations;
 mod sites;
 mod statement;
+mod stored;
 
 pub use api::{Holder, Kind};
 pub use authority::{Authority, Issued};
@@ -24,3 +25,5 @@ pub use rekey::{Rekeyed, rekey};
 pub use revocations::{Fingerprint, Revocations};
 pub use sites::Sites;
 pub use statement::{SHARED, Statement, User, check_name};
+pub use stored::Stored;
+pub(crate) use stored::looks_whole;

@@ -3,23 +3,22 @@
 //! Changes of the sites are in the same set, since no news may overtake those either.
 //!
 //! A peer is **late** if it learns of a machine's revocation only after that has succeeded. No other peer takes its word
-//! until `http/late.rs` has seen to what it may have had from that machine.
+//! until `late.rs` has seen to what it may have had from that machine.
 
 use super::lateness::Lateness;
 use super::statement::{Statement, User, Verifier};
-use super::{FleetFile, Sites, files};
+use super::stored::{Save, Stored, unsigned};
+use super::{FleetFile, Sites};
 use crate::lock;
 use api::{Ended, Holder, Kind, RevokedMachines, Serial, Subject};
 use rustls::pki_types::CertificateDer;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 
-const FILE: &str = "revocations";
 pub(super) const OF_A_MACHINE: &str = "revoked-machine.";
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
 /// Forgetting that a set is held costs only a question.
@@ -34,9 +33,9 @@ pub struct Revocations {
     /// As they were when this was opened. A process keeps to them.
     pub sites: Sites,
     held: watch::Sender<Held>,
-    path: Option<PathBuf>,
+    save: Save,
     /// How many are on the disk, with what it says of lateness. It is locked for the whole of a write.
-    saved: Mutex<(usize, Lateness)>,
+    saved: Mutex<Option<(usize, Lateness)>>,
     /// A peer with no jobs has been told nothing, and is never late.
     pub has_jobs: AtomicBool,
 }
@@ -86,18 +85,23 @@ impl Held {
 
 impl Revocations {
     /// Starts from the file's and the disk's. A damaged line is left out, and comes back from other peers.
-    pub fn open(fleet: &FleetFile, data: Option<&Path>, has_jobs: bool) -> Arc<Self> {
-        let path = data.map(|data| data.join(FILE));
-        let stored = path.as_deref().and_then(crate::reading::read_at_start).unwrap_or_default();
-        let stored = String::from_utf8_lossy(&stored);
-        let held = watch::Sender::new(Held { lateness: Lateness::read(&stored), ..Held::default() });
+    pub fn open(fleet: &FleetFile, stored: Option<Stored>, has_jobs: bool) -> Arc<Self> {
+        let Stored { text, is_whole, save } = stored.unwrap_or_default();
+        let held = watch::Sender::new(Held { lateness: Lateness::read(&text), ..Held::default() });
         let (verifier, first_sites) = (fleet.verifier.clone(), fleet.sites.clone());
         let (sites, saved) = Default::default();
         let mut revocations =
-            Self { verifier, first_sites, sites, held, path, saved, has_jobs: false.into() };
+            Self { verifier, first_sites, sites, held, save, saved, has_jobs: false.into() };
         revocations.merge("");
-        revocations.merge(&stored);
-        revocations.saved = Mutex::new(revocations.held.borrow().state());
+        // What is left of a damaged file may lack that it was missed.
+        revocations.has_jobs = (has_jobs && !is_whole).into();
+        revocations.merge(&text);
+        revocations.saved = Mutex::new(is_whole.then(|| revocations.held.borrow().state()));
+        // After new keys the file has the disk's statements under other signatures. Those are no news.
+        let known = BTreeSet::from_iter(text.lines().filter_map(unsigned));
+        let mut lines = fleet.revocations.clone();
+        lines.retain(|line| unsigned(line).is_some_and(|statement| known.contains(statement)));
+        revocations.merge(&lines.join("\n"));
         revocations.has_jobs = has_jobs.into();
         revocations.merge(&fleet.revocations.join("\n"));
         revocations.sites = revocations.held.borrow().sites.clone();
@@ -274,12 +278,12 @@ impl Revocations {
         let (state, text) = {
             let held = self.held.borrow();
             let lines = String::from_iter(held.lines.iter().flat_map(|line| [line, "\n"]));
-            (held.state(), lines + &held.lateness.text())
+            (held.state(), held.lateness.text() + &lines)
         };
-        if let Some(path) = self.path.as_ref().filter(|_| *saved != state) {
-            files::replace(path, &text, files::PRIVATE)?;
+        if saved.as_ref() != Some(&state) {
+            (self.save)(&text)?;
         }
-        *saved = state;
+        *saved = Some(state);
         Ok(())
     }
 
@@ -332,16 +336,58 @@ mod tests {
         assert_eq!((one.fingerprint(), one.count()), (other.fingerprint(), 2));
     }
 
+    fn stored(text: String) -> Option<Stored> {
+        Some(Stored { text, ..Stored::default() })
+    }
+
     #[test]
     fn damage_to_the_disk_costs_one_line() {
-        let ((fleet, lines), data) = (revoked(["ann", "bob"]), tempfile::tempdir().unwrap());
-        let open = || Revocations::open(&fleet, Some(data.path()), true);
-        let revocations = open();
-        revocations.learn(&lines.join("\n"));
-        revocations.save().unwrap();
-        assert_eq!(open().count(), 2);
-        std::fs::write(data.path().join(FILE), [b"\xff", &revocations.text().as_bytes()[1..]].concat())
-            .unwrap();
-        assert_eq!(open().text().trim(), lines[1]);
+        let (fleet, lines) = revoked(["ann", "bob"]);
+        let text = lines.join("\n");
+        assert_eq!(Revocations::open(&fleet, stored(text.clone()), true).count(), 2);
+        assert_eq!(
+            Revocations::open(&fleet, stored(format!("?{}", &text[1..])), true).text().trim(),
+            lines[1]
+        );
+    }
+
+    #[test]
+    fn new_keys_make_only_those_peers_late_that_had_missed_a_revocation() {
+        let keys = tempfile::tempdir().unwrap();
+        let read = || FleetFile::read(&keys.path().join("fleet.toml")).unwrap();
+        Authority::init(keys.path(), vec!["a".into()], &[]).unwrap();
+        for step in [Step::Short, Step::Long, Step::Long] {
+            Authority::change(keys.path(), |authority| authority.revoke(Kind::Machine, "old", step)).unwrap();
+        }
+        let text = read().revocations.join("\n");
+        crate::access::rekey(keys.path(), &[]).unwrap();
+        let is_late = |text| Revocations::open(&read(), stored(text), true).is_late();
+        assert_eq!([text, String::new()].map(is_late), [false, true]);
+    }
+
+    #[test]
+    fn a_revocation_is_short_and_ends_every_credential_whatever_the_history_of_its_name() {
+        let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
+        let revocations = Revocations::open(&fleet, None, false);
+        for _ in 0..2 {
+            let issue = |_| authority.add_user("ann", api::Role::Admin, None).unwrap().token;
+            let tokens = Vec::from_iter((0..150).map(issue));
+            let lines = authority.revoke(Kind::User, "ann", Step::Short).unwrap();
+            assert!(lines.len() <= 2, "{} lines", lines.len());
+            revocations.learn(&lines.join("\n"));
+            for user in tokens.iter().map(|token| fleet.user(token).unwrap()) {
+                revocations.meet_user(&user);
+                assert!(revocations.holder(user.serial).is_some());
+            }
+        }
+        assert_eq!(authority.add_machine("n1", None, Vec::new()).unwrap().revocations.len(), 2);
+    }
+
+    #[test]
+    fn a_name_gets_no_credential_that_no_number_is_left_to_revoke() {
+        let (mut authority, ..) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
+        let last = Holder { kind: Kind::User, name: "ann".into(), serial: Serial((1 << 43) - 9) };
+        authority.record(&Statement::Revoked(last)).unwrap();
+        assert!(authority.add_user("ann", api::Role::Admin, None).is_err());
     }
 }

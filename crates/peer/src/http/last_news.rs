@@ -17,7 +17,7 @@ pub struct News {
 
 impl News {
     pub fn open(data: &Path, allowance: Duration) -> Self {
-        let path = data.join("in-touch");
+        let path = data.join(crate::store::IN_TOUCH);
         let last = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
         Self {
             pauses_made_good: 0.into(),

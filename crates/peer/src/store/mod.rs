@@ -2,25 +2,38 @@
 //!
 //! The protocol checks whatever it reads back, so damage to one file costs that record and no other.
 
-mod copies;
+mod earlier;
+mod inquest;
+mod origin;
 mod queue;
 mod spare_room;
-mod vanished;
+#[cfg(test)]
+mod tests;
 mod vouched;
+mod witnesses;
 
 pub(crate) use queue::{MOST_THREADS, Operation, Queue};
 pub(crate) use vouched::Note;
 
+use crate::access::Stored;
 use crate::reading::{self, read_at_start};
 use anyhow::{Context, Result, bail};
-use copies::{OWNER, Provenance};
+use earlier::OWNER;
+use origin::{Origins, Times};
 use protocol::{Bytes, DISK_FORMAT, Key, ONLY_SPARE_ROOM, check_format};
 use rustix::fs::{FlockOperation, flock};
 use spare_room::SpareRoom;
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::ErrorKind::{AlreadyExists, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use witnesses::{Subject, Witnesses};
+
+/// When this peer was last sure that it had every revocation.
+pub(crate) const IN_TOUCH: &str = "in-touch";
 
 /// An empty file with this prefix names the directory's site. What it has vouched for counts for that site, so it cannot serve in another.
 const SITE: &str = "site-";
@@ -41,20 +54,36 @@ pub struct Store {
     directory: File,
     spare_room: SpareRoom,
     set_aside: Vec<PathBuf>,
+    witnesses: Arc<Witnesses>,
+    has_whole_revocations: bool,
 }
 
 impl Store {
     /// Also returns the records that a peer boots from. Those of jobs may be [abridged](protocol::abridge), so never write one back.
     pub fn open(path: &Path, fleet_id: &str) -> Result<(Self, Vec<(Key, Bytes)>)> {
-        Self::open_in(path, fleet_id).with_context(|| format!("cannot use {} for data", path.display()))
+        Self::open_in(path, fleet_id, Times::of)
+            .with_context(|| format!("cannot use {} for data", path.display()))
     }
 
-    fn open_in(path: &Path, fleet_id: &str) -> Result<(Self, Vec<(Key, Bytes)>)> {
+    fn open_in(
+        path: &Path,
+        fleet_id: &str,
+        times: fn(&Metadata) -> Times,
+    ) -> Result<(Self, Vec<(Key, Bytes)>)> {
         durable::create_folder(path, 0o700)?;
         let directory = File::open(path)?;
         lock(&directory)?;
         let spare_room = SpareRoom::open(path);
-        let mut store = Self { path: path.to_owned(), directory, spare_room, set_aside: Vec::new() };
+        let witnesses = Arc::new(Witnesses::new(path, Origins::within(&directory.metadata()?, times)));
+        let (set_aside, has_whole_revocations) = Default::default();
+        let mut store = Self {
+            path: path.to_owned(),
+            directory,
+            spare_room,
+            set_aside,
+            witnesses,
+            has_whole_revocations,
+        };
         let names: Vec<_> = fs::read_dir(path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<_>>()?;
@@ -68,7 +97,11 @@ impl Store {
         }
         // The last process may have died between a rename and its sync, and what is read now counts as stored.
         if !names.is_empty() {
-            store.directory.sync_all()?;
+            match store.directory.sync_all() {
+                // A peer that cannot write vouches for nothing.
+                Err(error) if error.kind() == ReadOnlyFilesystem => {}
+                outcome => outcome?,
+            }
         }
 
         let mut keys: Vec<Key> = names.iter().filter_map(|name| name.parse().ok()).collect();
@@ -76,10 +109,12 @@ impl Store {
         keys.sort_by_cached_key(|&key| {
             (store.file(key).metadata().and_then(|file| file.modified()).ok(), key)
         });
-        let mut taken = 0;
+        let (mut taken, mut contents) = (0, BTreeMap::new());
         let read = |key| {
             let record = read_at_start(&store.file(key))?;
             taken += record.len();
+            let subject = Subject::of(key).filter(|_| protocol::is_intact(&record));
+            contents.extend(subject.map(|subject| (subject, blake3::hash(&record))));
             let abridged = (taken > WHOLE_AT_BOOT && record.len() > SHORT_RECORD)
                 .then(|| protocol::abridge(key, &record));
             Some((key, abridged.flatten().unwrap_or_else(|| record.into())))
@@ -90,26 +125,21 @@ impl Store {
                 "{other}. Upgrade one release at a time, or fetch its jobs with the release that wrote it and give this one an empty directory"
             );
         }
-        if store.note_if_copied(&names, &records) {
-            records.push((Key::Copied, Bytes::default()));
-        }
-        records.extend(store.vanished_records(&names).into_iter().map(|key| (key, Bytes::default())));
+        store.hold_inquest(&names, contents, &mut records);
         Ok((store, records))
     }
 
-    /// A full disk must not keep its peer from searching, so what cannot be noted now is found again at the next start.
-    fn note_if_copied(&self, names: &[String], records: &[(Key, Bytes)]) -> bool {
-        let provenance = copies::provenance(&self.path, names, records);
-        let is_copy = provenance == Provenance::Copied;
-        if is_copy {
-            tracing::warn!(
-                "the data directory is a copy, and may be old: it counts only once it has caught up"
-            );
+    pub fn revocations(&self) -> Stored {
+        let (path, witnesses) = (self.path.join(Subject::Revocations.file_name()), self.witnesses.clone());
+        Stored {
+            text: String::from_utf8_lossy(&read_at_start(&path).unwrap_or_default()).into(),
+            is_whole: self.has_whole_revocations,
+            save: Box::new(move |text| {
+                let mut draft = durable::Draft::new(&path, 0o600)?;
+                draft.write_all(text.as_bytes())?;
+                draft.commit_by(|rename| witnesses.replace(Subject::Revocations, text.as_bytes(), rename))
+            }),
         }
-        if provenance == Provenance::Unanchored || (is_copy && self.write(Key::Copied, &[]).is_ok()) {
-            let _ = copies::anchor(&self.path, names);
-        }
-        is_copy
     }
 
     /// Rewrites what is in an earlier format.
@@ -161,9 +191,9 @@ impl Store {
                 self.path.display()
             );
         }
-        // A full disk must not keep its peer from searching. Its records will name the site.
-        match File::create(mark(site)) {
-            Err(error) if error.kind() != io::ErrorKind::StorageFull => {
+        // A disk that is full or read-only must not keep its peer from searching. Its records will name the site.
+        match File::create_new(mark(site)) {
+            Err(error) if !is_full(&error) && !matches!(error.kind(), AlreadyExists | ReadOnlyFilesystem) => {
                 Err(error).context("cannot mark the disk")
             }
             _ => Ok(()),
@@ -212,11 +242,10 @@ impl Store {
         let replace = || {
             let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
             draft.write_all(value)?;
-            copies::stamp(draft.file());
-            draft.commit().map(|()| self.note_if_paired(key))
-        };
-        let is_full = |error: &io::Error| {
-            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            draft.commit_by(|rename| match Subject::of(key) {
+                Some(subject) => self.witnesses.replace(subject, value, rename),
+                None => rename(),
+            })
         };
         let is_small = matches!(key, Key::Job(_)) || key.job().is_none();
         match replace() {
@@ -241,9 +270,17 @@ impl Store {
                 self.set_aside.iter().for_each(|folder| drop(fs::remove_file(folder.join(&copy))));
             }
         }
-        let outcome = fs::remove_file(self.file(key)).map(|()| self.spare_room.refill());
-        outcome.err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound)
+        self.remove(key).inspect(|()| self.spare_room.refill()).is_ok()
     }
+
+    fn remove(&self, key: Key) -> io::Result<()> {
+        Subject::of(key).into_iter().try_for_each(|subject| self.witnesses.release(subject))?;
+        witnesses::remove(&self.file(key))
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
 fn lock(directory: &File) -> Result<()> {

@@ -1,14 +1,15 @@
-//! Carries what a quorum holds over a restart, at which nothing else writes to the disk. `http/late.rs` says why.
+//! Carries what a quorum holds over a restart, at which nothing else writes to the disk. `late.rs` says why.
 
 use super::Store;
+use super::witnesses::remove;
 use crate::access::Revocations;
 use crate::reading::read_at_start;
 use protocol::{Bytes, Key};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
+use std::io;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{fs, io};
 
 const FILE: &str = "vouched";
 /// The clock that dates files may lag by so much.
@@ -25,7 +26,13 @@ pub struct Note {
 
 impl Note {
     pub fn write(&self, data: &Path) -> io::Result<()> {
-        durable::replace(&data.join(FILE), &postcard::to_stdvec(self).map_err(io::Error::other)?, 0o600)
+        let note = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        durable::replace(&data.join(FILE), &[&note[..], blake3::hash(&note).as_bytes()].concat(), 0o600)
+    }
+
+    pub(super) fn read(bytes: &[u8]) -> Option<Self> {
+        let (note, checksum) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        postcard::from_bytes(note).ok().filter(|_| blake3::hash(note) == *checksum)
     }
 }
 
@@ -40,10 +47,9 @@ impl Store {
         let Some(note) = read_at_start(&path) else { return Ok(()) };
         // Some are written again, so none may be abridged.
         for (key, record) in records.iter_mut().filter(|(key, _)| key.job().is_some()) {
-            *record = read_at_start(&self.file(*key)).unwrap_or_default().into();
+            read_at_start(&self.file(*key)).into_iter().for_each(|whole| *record = whole.into());
         }
-        let note =
-            postcard::from_bytes::<Note>(&note).ok().filter(|it| it.missed == revocations.lateness().missed);
+        let note = Note::read(&note).filter(|it| it.missed == revocations.lateness().missed);
         let changes = note.and_then(|Note { since, vouched, .. }| {
             let is_new = |key| match self.file(key).metadata().and_then(|file| file.modified()) {
                 Ok(written) => {
@@ -57,7 +63,7 @@ impl Store {
             for (key, record) in &changes {
                 match record {
                     Some(record) => self.write(*key, record)?,
-                    None => remove(&self.file(*key))?,
+                    None => self.remove(*key)?,
                 }
             }
             remove(&self.path.join(crate::machines::FILE))?;
@@ -76,9 +82,4 @@ impl Store {
         remove(&path)?;
         self.directory.sync_all()
     }
-}
-
-fn remove(path: &Path) -> io::Result<()> {
-    fs::remove_file(path)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
