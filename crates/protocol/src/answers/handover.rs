@@ -273,9 +273,7 @@ impl Handover {
         let (mut trust, mut lost) = (Trust::default(), BTreeSet::new());
         for epoch in self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper))) {
             let is_heard = |keeper: &Process| done.iter().any(|one| disks.has_disk_of(one, keeper));
-            lost.extend(
-                disks.seal(epoch, &done, |job| self.wanted.get(job).is_some_and(Mark::is_unbeatable))?,
-            );
+            lost.extend(disks.seal(epoch, &done, |job| self.wanted.get(job))?);
             for &keeper in epoch.keepers().iter().filter(|keeper| !self.is_done(keeper)) {
                 if is_heard(&keeper) { &mut trust.restarted } else { &mut trust.unheard }.insert(keeper);
             }

@@ -36,7 +36,7 @@ impl Identities {
         let stored = record(Key::Identities).and_then(|bytes| unseal::<(Identity, Vec<Former>)>(bytes));
         let is_copy = record(Key::Copied).is_some();
         let damaged = || records.iter().filter(|(key, _)| key.job().is_some_and(|job| !jobs.knows(job)));
-        let lost: BTreeSet<JobId> = damaged().filter_map(|(key, _)| key.job()).collect();
+        let mut lost: BTreeSet<JobId> = damaged().filter_map(|(key, _)| key.job()).collect();
         let (noted, mut formers) = stored.clone().map_or((None, Vec::new()), |(one, all)| (Some(one), all));
         // The last boot may have given it up, and then have written the damaged record again.
         let is_given_up = |identity: &Identity| formers.iter().any(|former| former.identity == *identity);
@@ -48,6 +48,10 @@ impl Identities {
             let is_new = |identity: &Identity| formers.iter().all(|former| former.identity != *identity);
             let former = |identity| Former { identity, is_doubted, lost: BTreeSet::new() };
             formers.extend(identity.filter(is_new).map(former));
+        }
+        // And its floors, which may have been all that told of a job that it lost before.
+        if last.is_none() {
+            lost.extend(formers.iter().flat_map(|former| &former.lost).filter(|&&job| !jobs.knows(job)));
         }
         for former in &mut formers {
             former.is_doubted |= is_copy || last.is_none();

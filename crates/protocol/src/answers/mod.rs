@@ -29,6 +29,7 @@ mod margin;
 #[cfg(test)]
 mod model;
 mod orders;
+mod outsiders;
 mod pages;
 mod poll;
 mod record;
@@ -50,7 +51,7 @@ pub use register::Waiter;
 pub use seal::DiskPast;
 pub use stocktaking::Stocktaking;
 
-use crate::base::message::{Change, Keep, Page, Question, Vote};
+use crate::base::message::{Body, Change, Keep, Page, Question, Vote};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Verdict;
 use crate::overlay::Overlay;
@@ -63,6 +64,7 @@ use canvasses::Canvasses;
 use founders::{Founders, Hindrance};
 use keepers::Keepers;
 use orders::Orders;
+use outsiders::Outsiders;
 use pages::Pages;
 use register::Register;
 use seal::Disks;
@@ -78,6 +80,7 @@ pub struct Answers {
     founders: Founders,
     upkeep: Upkeep,
     orders: Orders,
+    outsiders: Outsiders,
     tombstones: Tombstones,
     /// Only for jobs that run, or that someone is waiting for.
     registers: BTreeMap<JobId, Register>,
@@ -105,6 +108,13 @@ impl Answers {
     pub fn on_change(&mut self, from: PeerId, change: Change, overlay: &mut Overlay, out: &mut Outbox) {
         match change {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
+            Change::WhoKeeps(asked) => {
+                out.send(from, Body::Change(Change::TheseKeep(asked, self.keepers.epochs().clone())))
+            }
+            Change::TheseKeep(asked, epochs) => {
+                self.keepers.learn(&epochs, out);
+                self.outsiders.on_answer(asked);
+            }
             Change::Ping(ping) => {
                 overlay.on_ping(out);
                 self.upkeep.send_pong(from, Some(&ping), &self.keepers, overlay, out);
@@ -235,6 +245,9 @@ impl Answers {
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.keepers.arrears.has_caught_up = has_caught_up;
+        let Keepers { disks, epochs, .. } = &mut self.keepers;
+        disks.silent_outsider =
+            disks.doubt_any_of(epochs).then(|| self.outsiders.ask(epochs, overlay, out)).flatten();
         let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
         if has_word && self.keepers.foundings_with(jobs).is_empty() {
             self.found_for_operators(overlay, out);
@@ -315,6 +328,7 @@ impl Answers {
 
     pub fn would_suffice(&self, all: &[DiskPast], founding: Founding, jobs: &Jobs) -> bool {
         let mut disks = Disks::default();
+        disks.silent_outsider.clone_from(&self.keepers.disks.silent_outsider);
         all.iter().for_each(|DiskPast(process, formers)| disks.hear(*process, formers));
         let present: Vec<Process> = all.iter().map(|one| one.0).collect();
         disks.can_take_over(&self.keepers.epochs().chain(founding), &present, jobs)

@@ -3,6 +3,7 @@
 use super::keepers::Keepers;
 use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
+use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
 use crate::{Founding, Health, Obstacle, Process, Reply};
 
@@ -86,6 +87,11 @@ pub fn no_quorum(chain: &[&Epoch], keepers: &Keepers, overlay: &Overlay, out: &O
             why += &format!(". These {in_words}: {those:?}");
         }
     }
+    if let Some(outsider) = &keepers.disks.silent_outsider {
+        why += &format!(
+            ". Some disks are copies or damaged, and `{outsider}`, which may know of later keepers, is silent"
+        );
+    }
     why += &own_disk(out);
     format!("{why}. {advice}")
 }
@@ -98,7 +104,7 @@ fn may_be_lost(chain: &[&Epoch], keepers: &Keepers, overlay: &Overlay, out: &Out
         Vec::from_iter(overlay.roster.all().filter(|one| detector.is_alive(one)).map(|one| one.process()));
     let lives = |epoch: &&Epoch| {
         epoch.is_quorum(|keeper: &Process| live.contains(keeper))
-            || keepers.disks.seal(epoch, &live, |_| true).is_some()
+            || keepers.disks.seal(epoch, &live, |_| Some(Mark::of_forgotten_job())).is_some()
     };
     keepers.has_listened(overlay, out) && (chain.is_empty() || !chain.iter().all(lives))
 }

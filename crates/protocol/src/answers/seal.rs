@@ -2,10 +2,12 @@
 //!
 //! A disk that a snapshot has rolled back looks like one whose peer was merely down, however long one waits for the
 //! others. So a restarted disk is never believed alone, and one that is known to be a copy is not believed at all
-//! while a keeper that might know better is unheard.
+//! while a keeper or an [outsider](super::outsiders) that might know better is unheard.
 
 use crate::base::epoch::Epoch;
+use crate::base::epochs::Epochs;
 use crate::base::message::{Former, Pong};
+use crate::base::verdict::Mark;
 use crate::truth::Jobs;
 use crate::{JobId, PeerId, Process, Site};
 use search::flaws::{Flaw, is_planted};
@@ -17,6 +19,7 @@ pub struct Disks {
     pasts: BTreeMap<Process, Vec<Former>>,
     /// An operator has said that these sites are gone for good.
     retired: Vec<Site>,
+    pub silent_outsider: Option<String>,
 }
 
 /// A running peer and its disk's past, for an onlooker that asks whether some peers would make a quorum.
@@ -35,7 +38,7 @@ enum Evidence {
 
 impl Disks {
     pub fn new(retired: &[Site]) -> Self {
-        Self { pasts: BTreeMap::new(), retired: retired.to_vec() }
+        Self { retired: retired.to_vec(), ..Self::default() }
     }
 
     pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
@@ -57,35 +60,46 @@ impl Disks {
         }
     }
 
+    pub fn doubt_any_of(&self, epochs: &Epochs) -> bool {
+        let mut doubted = self.pasts.values().flatten().filter(|former| former.is_doubted);
+        doubted.any(|former| epochs.all().flat_map(Epoch::keepers).any(|one| one.identity == former.identity))
+    }
+
     /// Whether this peer has that keeper's disk, in whatever state.
     pub fn has_disk_of(&self, one: &Process, keeper: &Process) -> bool {
         one.identity == keeper.identity || self.formers(one).any(|former| former.identity == keeper.identity)
     }
 
     /// `Some` if these peers hold all that the epoch acknowledged, and no other peers could say the same. A damaged
-    /// record counts against its own job alone, and not at all if the job's verdict `is_final` elsewhere.
+    /// record counts against its own job alone, and only if it may have said more than is `held` elsewhere.
     ///
     /// It names the jobs that too many disks have lost. There are none while a keeper is unheard who may hold them.
     pub fn seal(
         &self,
         epoch: &Epoch,
         present: &[Process],
-        is_final: impl Fn(JobId) -> bool,
+        held: impl Fn(JobId) -> Option<Mark>,
     ) -> Option<BTreeSet<JobId>> {
         let lost = present.iter().flat_map(|one| self.formers(one)).flat_map(|former| &former.lost);
-        let mut lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_final(job)).collect();
+        let is_covered = |job| match held(job) {
+            Some(mark) if mark.is_forgotten() => true,
+            Some(mark) if mark.is_unbeatable() => self.would_know_of_deletion(epoch, present, job),
+            _ => false,
+        };
+        let mut lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_covered(job)).collect();
         lost.retain(|&job| {
             self.believed(epoch, present, Some(job)).is_none() && !self.are_all(epoch, present, Some(job))
         });
-        let holds = (self.outvote_any_disk(epoch, present) || self.are_all(epoch, present, None))
+        let are_all = self.are_all(epoch, present, None) && !self.may_be_outgrown(epoch, present);
+        let holds = (self.outvote_any_disk(epoch, present) || are_all)
             && (lost.is_empty() || self.leave_none_unheard(epoch, present));
         if is_planted(Flaw::SealsWithoutQuorum) { Some(BTreeSet::new()) } else { holds.then_some(lost) }
     }
 
     /// The same for each epoch of a chain, by the verdicts that this peer has.
     pub fn can_take_over(&self, chain: &[&Epoch], present: &[Process], jobs: &Jobs) -> bool {
-        let is_final = |job| jobs.mark(job).is_some_and(|mark| mark.is_unbeatable());
-        !chain.is_empty() && chain.iter().all(|epoch| self.seal(epoch, present, is_final).is_some())
+        !chain.is_empty()
+            && chain.iter().all(|epoch| self.seal(epoch, present, |job| jobs.mark(job)).is_some())
     }
 
     /// Whether the epoch cannot have acknowledged a verdict of the job that these peers lack.
@@ -95,6 +109,22 @@ impl Disks {
 
     pub fn leave_none_unheard(&self, epoch: &Epoch, present: &[Process]) -> bool {
         epoch.keepers().iter().all(|keeper| self.evidence(keeper, epoch, present, None) > Evidence::None)
+    }
+
+    /// Only that beats a proof. If every keeper is heard, it is on their disks or on none.
+    fn would_know_of_deletion(&self, epoch: &Epoch, present: &[Process], job: JobId) -> bool {
+        self.leave_none_unheard(epoch, present)
+            || epoch.meets_every_quorum(|one| {
+                self.evidence(one, epoch, present, Some(job)) >= Evidence::Restarted
+            })
+    }
+
+    /// Whether a later epoch may have taken over, unknown to all but an outsider, from keepers that are now copies.
+    fn may_be_outgrown(&self, epoch: &Epoch, present: &[Process]) -> bool {
+        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, None);
+        self.silent_outsider.is_some()
+            && epoch.keepers().iter().any(|keeper| evidence(keeper) == Evidence::Doubted)
+            && !epoch.meets_every_quorum(|keeper| evidence(keeper) >= Evidence::Restarted)
     }
 
     fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process]) -> bool {
@@ -185,7 +215,7 @@ mod tests {
                 _ => Some(renamed),
             });
         }
-        disks.seal(&epoch, &present, |_| is_final)
+        disks.seal(&epoch, &present, |_| is_final.then(Mark::of_forgotten_job))
     }
 
     /// For every job.

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 #[derive(Default)]
 pub struct Seeds {
     /// Each entry, with the addresses that it has now.
-    pub(super) entries: BTreeMap<String, Vec<SocketAddr>>,
+    pub entries: BTreeMap<String, Vec<SocketAddr>>,
     empty: BTreeSet<SocketAddr>,
     /// This peer, or one that it has met, was once ready. So it knows the fleet, whatever has become of the seeds.
     pub are_moot: bool,

@@ -20,9 +20,10 @@ impl Peer {
                 self.receive(from, body);
             }
             // One of its seeds is another of its own addresses.
-            Some(Envelope { from, body: body @ Body::IsDiskEmpty(_) }) if from == self.out.me() => {
-                self.receive(from, body)
-            }
+            Some(Envelope {
+                from,
+                body: body @ (Body::IsDiskEmpty(_) | Body::Change(Change::WhoKeeps(_))),
+            }) if from == self.out.me() => self.receive(from, body),
             _ => self.out.stats.messages_refused += 1,
         }
     }

@@ -74,13 +74,16 @@ impl Kept {
         self.stage == Stage::Released
     }
 
-    pub(super) fn keep(&mut self, Progress { ledgers, plan }: Progress, out: &Outbox) {
+    pub(super) fn keep(&mut self, Progress { mut ledgers, plan }: Progress, out: &Outbox) {
         if self.is_released() {
             return;
         }
+        let id = ledgers.plan.id;
+        if let Some(waiting) = self.planless.take_if(|waiting| waiting.plan.id == id) {
+            ledgers.merge(*waiting);
+        }
         match &mut self.progress {
             Some(held) => {
-                let id = ledgers.plan.id;
                 held.ledgers.merge(ledgers);
                 if held.ledgers.plan.id == id {
                     held.plan = plan;
@@ -269,5 +272,15 @@ mod tests {
         let mut kept = Kept { stage: Stage::InMemory, ..Kept::default() };
         [2, 1].into_iter().for_each(|work| kept.on_ledgers(ledgers(work), &Outbox::for_test(0, 0)));
         assert_eq!(kept.wanted_plan(), Some(ledgers(1).plan.id));
+    }
+
+    #[test]
+    fn ledgers_whose_plan_was_torn_are_kept_when_it_comes_back_with_older_ones() {
+        let (id, out) = (BlobId::of(b"plan"), Outbox::for_test(0, 0));
+        let ledgers = |work| Snapshot::of(PlanOffer { work, id, serial: None }, [].into_iter());
+        let mut kept = Kept { stage: Stage::InMemory, ..Kept::default() };
+        kept.on_ledgers(ledgers(2), &out);
+        kept.keep(Progress { ledgers: ledgers(1), plan: b"plan"[..].into() }, &out);
+        assert_eq!(kept.unsaved().map(|(_, progress)| progress.ledgers.plan.work), Some(2));
     }
 }

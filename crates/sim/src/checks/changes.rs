@@ -26,6 +26,8 @@ pub(crate) struct Changes {
     booted: BTreeMap<usize, Time>,
     /// The disks that have stored each job as forgotten. Only damage takes one out, so a peer that drops it is not excused.
     deletions: BTreeMap<JobId, BTreeSet<usize>>,
+    /// Jobs that were deleted anew after damage had left no such disk. Only a new acknowledgement binds the fleet to that.
+    deleted_anew: BTreeSet<JobId>,
 }
 
 impl Changes {
@@ -35,6 +37,7 @@ impl Changes {
 
     pub fn synced(&mut self, machine: usize, job: JobId, world: &World) {
         if holds_deletion(machine, job, world) {
+            self.deleted_anew.extend(self.deletions.get(&job).filter(|disks| disks.is_empty()).map(|_| job));
             self.deletions.entry(job).or_default().insert(machine);
         }
     }
@@ -56,6 +59,10 @@ impl Changes {
         lost: &LostDisks,
         world: &World,
     ) -> Checked {
+        let anew = std::mem::take(&mut self.deleted_anew);
+        self.told.retain(|&(job, fact), _| {
+            fact != Fact::Forgotten || jobs[job].id.is_none_or(|id| !anew.contains(&id))
+        });
         // Whether a client had been told it by then, and no lost disk can have taken it along.
         let is_known = |job: usize, fact: Fact, then: Time| {
             self.told.get(&(job, fact)).is_some_and(|&(asked, given)| {

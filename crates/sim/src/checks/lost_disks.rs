@@ -2,7 +2,7 @@
 //!
 //! A lost disk excuses nothing until an operator has given up on it, and then only what no live disk held. Old disks
 //! excuse nothing unless a change of keepers relied on them, and then only if snapshots had rolled back two of them, or
-//! every keeper that went unheard had lost something too.
+//! every keeper that went unheard had lost something too. A sole keeper's copy is excused only if no seed could know better.
 
 use super::durability::held;
 use crate::clients::Job;
@@ -21,6 +21,9 @@ pub(crate) struct LostDisks {
     snapshots: BTreeSet<Incarnation>,
     /// The peers that have been a fleet's only keeper.
     sole_keepers: BTreeSet<PeerId>,
+    /// All that have been keepers, and each boot's address and seeds.
+    keepers: BTreeSet<PeerId>,
+    places: BTreeMap<Incarnation, (PeerId, Vec<usize>)>,
     losses: Vec<Loss>,
 }
 
@@ -43,7 +46,9 @@ impl LostDisks {
     }
 
     pub fn booted(&mut self, machine: usize, world: &World) {
-        self.boots.entry(machine).or_default().push(world.machines[machine].incarnation);
+        let booted = &world.machines[machine];
+        self.boots.entry(machine).or_default().push(booted.incarnation);
+        self.places.insert(booted.incarnation, (booted.id, booted.join.clone()));
     }
 
     pub fn damaged(&mut self, machine: usize, damage: Damage) {
@@ -55,12 +60,17 @@ impl LostDisks {
 
     pub fn noted(&mut self, note: &Note) {
         match note {
-            Note::Keepers { keepers, .. } if keepers.len() == 1 => self.sole_keepers.extend(keepers),
+            Note::Keepers { keepers, .. } => {
+                self.sole_keepers.extend(keepers.iter().filter(|_| keepers.len() == 1));
+                self.keepers.extend(keepers);
+            }
             Note::TrustedDisks { restarted, unheard, .. } => {
                 let count = |keepers: &[Process], boots: &BTreeSet<Incarnation>| {
                     keepers.iter().filter(|keeper| boots.contains(&keeper.incarnation)).count()
                 };
-                let is_sole = restarted.iter().any(|keeper| self.sole_keepers.contains(&keeper.peer));
+                let is_sole = restarted.iter().any(|keeper| {
+                    self.sole_keepers.contains(&keeper.peer) && self.cannot_know_better(keeper)
+                });
                 let may_have_no_holder = count(restarted, &self.undone) > 0
                     && count(unheard, &self.harmed) == unheard.len()
                     && (count(restarted, &self.harmed) + unheard.len() > 1 || is_sole);
@@ -70,6 +80,15 @@ impl LostDisks {
             }
             _ => {}
         }
+    }
+
+    /// Its disk shows no sign, or none of its seeds has been a keeper and kept its own disk.
+    fn cannot_know_better(&self, keeper: &Process) -> bool {
+        let seeds = self.places.get(&keeper.incarnation).into_iter().flat_map(|(_, seeds)| seeds);
+        let mut first_boots = seeds.filter_map(|seed| self.boots.get(seed)?.first());
+        self.snapshots.contains(&keeper.incarnation)
+            || first_boots
+                .all(|boot| self.harmed.contains(boot) || !self.keepers.contains(&self.places[boot].0))
     }
 
     /// Call it only once the faults are over, when every live disk is within reach.

@@ -37,6 +37,7 @@ mod rolling;
 mod rooms;
 mod shares;
 mod sick;
+mod spoilt_disks;
 mod stage;
 mod starting;
 mod starved;

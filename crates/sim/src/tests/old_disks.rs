@@ -6,21 +6,21 @@ use crate::world::Damage;
 use protocol::{Bytes, JobId, Key, Reply, Request, Status};
 use std::time::Duration;
 
-fn status(fleet: &mut Stage, machine: usize, job: JobId) -> Option<Status> {
+pub fn status(fleet: &mut Stage, machine: usize, job: JobId) -> Option<Status> {
     match fleet.ask(machine, Request::Status { job, seen: None }) {
         Reply::Job(view) => Some(view.status),
         _ => None,
     }
 }
 
-fn flip_a_bit(fleet: &mut Stage, machine: usize, key: Key) {
+pub fn flip_a_bit(fleet: &mut Stage, machine: usize, key: Key) {
     let disk = &mut fleet.world.machines[machine].disk;
     let mut record = disk.get(key).unwrap().to_vec();
     record[5] ^= 1;
     disk.set(key, Some(record.into()));
 }
 
-fn black_out(trial: &mut Trial, meanwhile: impl FnOnce(&mut Stage), dark: &[usize]) {
+pub fn black_out(trial: &mut Trial, meanwhile: impl FnOnce(&mut Stage), dark: &[usize]) {
     assert!(trial.is_readable_at(0));
     let fleet = &mut trial.fleet;
     let all = 0..fleet.world.machines.len();
@@ -67,12 +67,12 @@ fn a_cancel_is_not_taken_back(size: usize, harm: impl Fn(&mut Stage, usize, JobI
     assert_eq!(status(&mut fleet, 0, job), Some(Status::Cancelled));
 }
 
-fn roll_back(fleet: &mut Stage, machine: usize, _: JobId, backup: Vec<(Key, Bytes)>) {
+pub fn roll_back(fleet: &mut Stage, machine: usize, _: JobId, backup: Vec<(Key, Bytes)>) {
     fleet.world.crash(machine, Damage::Wiped);
     backup.into_iter().for_each(|(key, bytes)| _ = fleet.world.machines[machine].disk.set(key, Some(bytes)));
 }
 
-fn mark_as_copy(fleet: &mut Stage, machine: usize) {
+pub fn mark_as_copy(fleet: &mut Stage, machine: usize) {
     fleet.world.machines[machine].disk.set(Key::Copied, Some(Bytes::default()));
 }
 

@@ -75,6 +75,9 @@ pub enum Change {
     Epochs(Epochs),
     Ping(Ping),
     Pong(Pong),
+    /// With the address that it was sent to, which the answer repeats.
+    WhoKeeps(SocketAddr),
+    TheseKeep(SocketAddr, Epochs),
 }
 
 /// A probe of the failure detector. It goes mostly to keepers, and so carries news of them.
