@@ -7,7 +7,7 @@ If the record was deleted on every disk, the job was gone without a word, and `e
 
 **Cause.** A missing record counted as damaged only beside its ledgers. A proved job has none, nor has one in its first second. The job's file was no sign, since a crash between a new job's first two writes leaves one alone.
 
-**Fix.** The store marks a job's file once the record is there too, with the sticky bit. A marked file with no record counts as a damaged record (`peer/store/vanished.rs`).
+**Fix.** [Witnesses](../witnesses.md) have since replaced this. The store marks a job's file once the record is there too, with the sticky bit. A marked file with no record counts as a damaged record (`peer/store/vanished.rs`).
 
 **Test.** `a_record_that_is_gone_beside_its_file_counts_as_damaged_unless_it_was_never_stored`, in `peer/tests/store.rs`.
 

@@ -1,7 +1,13 @@
-# A job whose every record is torn may drop out of the list of lost jobs
+# A job whose every record was torn dropped out of the list of lost jobs
 
-Class 5. Open.
+Class 2. Fixed.
 
-**Seen.** Seed 7100386665, at a2b56a41. The only two records of an acknowledged job were torn at 4.07 s, and deleted at the next boot. The fleet still listed the job as lost at 21.9 s. Then all three disks were torn at least twice more, and at 38.95 s the list was empty.
+**Seen.** In the simulator's seed 7100386665, at a2b56a41. The only two records of an acknowledged job were torn, and the fleet listed it as lost. Then all three disks were torn at least twice more, and the list was empty.
 
-**Cause.** No disk had the job's record after 5.2 s. Whether an intact record of the keepers still named the job is not known, so the fault may be the fleet's or the check's.
+**Cause.** Once the torn records are deleted, only floors tell of the job. Just a quorum has those, in its records of the keepers. If those are torn too, the next seal hears of no loss. A scene shows this. The seed itself was not played again, so it may have taken more.
+
+**Fix.** A disk that has lost its record of the keepers says again which jobs it had lost before and still lacks. Its record of identities has them (`answers/identity.rs`). If that is torn too wherever it named the job, nothing is left to tell of it.
+
+**Test.** `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too`, in the simulator's `tests::spoilt_disks`.
+
+**Cost.** After such damage, a job that `recover` had given up may be named as lost once more.

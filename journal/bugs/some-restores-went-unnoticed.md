@@ -11,7 +11,7 @@ Class 2. Fixed.
 
 **Cause.** The first leaves the anchor alone, and no file younger than its contents. The second has no anchor. And only a record that was there could count as damaged. A link is the same file, with the same birth.
 
-**Fix.** The store stamps each record as changed a microsecond before its own birth, which no copy keeps, with or without its times. In a directory with no anchor, a copy shows by a job's file that is older than the fleet's mark, or by all files being born within a tenth of a second (`peer/store/copies.rs`).
+**Fix.** [Witnesses](../witnesses.md) have since replaced this. The store stamps each record as changed a microsecond before its own birth, which no copy keeps, with or without its times. In a directory with no anchor, a copy shows by a job's file that is older than the fleet's mark, or by all files being born within a tenth of a second (`peer/store/copies.rs`).
 A record that is missing beside its ledgers counts as damaged. A record that has a second link, and whose links have changed since the last record was born, makes its disk a copy: a peer goes on writing after a backup.
 
 Some restores still leave no sign, and count as snapshots: hard links that are put back into the same directory if the backup is then gone, a slow plain copy from 0.2 that begins with the fleet's mark, and a job that is deleted [with all that would tell of it](a-deleted-record-took-a-proved-job-off-the-list.md). No one such disk takes an answer back.

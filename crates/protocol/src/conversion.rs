@@ -69,3 +69,8 @@ pub fn sites_of_writer(records: &[(Key, Bytes)]) -> Vec<Site> {
     let roster = unseal::<Vec<(PeerId, Identity)>>(record(Key::Roster)).unwrap_or_default();
     roster.into_iter().filter(|&(_, identity)| Some(identity) == me).map(|(peer, _)| peer.site).collect()
 }
+
+/// Whether it is the intact record of a forgotten job.
+pub fn is_tombstone(record: &[u8]) -> bool {
+    unseal::<JobRecord>(record).is_some_and(|record| record.verdict.mark().is_forgotten())
+}

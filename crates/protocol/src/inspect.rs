@@ -158,3 +158,12 @@ fn gossip(gossip: &JobGossip) -> String {
         gossip.parts.iter().map(|part| part.claims.len()).sum::<usize>() + gossip.presolve_claims.len();
     format!("{nodes} nodes, {claims} claims")
 }
+
+/// The record of some forgotten job.
+pub fn tombstone() -> crate::Bytes {
+    let ticket = crate::Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
+    let spec = crate::Spec { ticket, options: Default::default(), file: crate::BlobId::of(&[]) };
+    let (settled, priority, unread, upload) = Default::default();
+    let verdict = Verdict { end: Some(bare_end(Status::Forgotten)), ..Verdict::default() };
+    seal(&JobRecord { spec, verdict, settled, priority, unread, upload })
+}

@@ -59,7 +59,9 @@ pub use base::units::{Bytes, Mib, RequestId, Time, WorkerId, WriteId};
 pub use base::verdict::{Status, Verified};
 pub use base::wire::WIRE_VERSION;
 pub use base::writes::ONLY_SPARE_ROOM;
-pub use conversion::{abridge, convert, record_of_sites, sites_named, sites_of_record, sites_of_writer};
+pub use conversion::{
+    abridge, convert, is_tombstone, record_of_sites, sites_named, sites_of_record, sites_of_writer,
+};
 pub use lone::{Found, Lone};
 pub use peer::Peer;
 pub use schedule::worker::Worker;

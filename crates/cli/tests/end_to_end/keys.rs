@@ -89,6 +89,17 @@ fn adding_a_user_again_ends_the_old_token() {
 }
 
 #[test]
+fn adding_a_user_again_ends_a_token_that_only_the_authority_takes_for_expired() {
+    let fleet = Fleet::of("ab");
+    run(&fleet, "user add ann --role admin --expires 1h -o old.toml").exits(0);
+    fleet
+        .desk
+        .write("authority.toml", fleet.desk.read("authority.toml").replace("expires = ", "expires = 1 # "));
+    tell(&fleet, "user add ann --role reader -o new.toml").exits(0);
+    assert_eq!(["old", "new"].map(|user| list_as(&fleet, user, 1)), [401, 200]);
+}
+
+#[test]
 fn a_token_expires_and_its_long_poll_ends() {
     let fleet = Fleet::of("ab");
     let job = fleet.submit(ENDLESS);

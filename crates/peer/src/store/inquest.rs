@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const GONE: &[u8] = b"gone";
 
 impl Store {
-    /// `contents` are the hashes of the intact `records`. A full disk must not keep its peer from searching, so what
-    /// cannot be noted now is found again at the next start.
+    /// `contents` are the hashes of the intact `records`, but for tombstones. A full disk must not keep its peer from
+    /// searching, so what cannot be noted now is found again at the next start.
     pub(super) fn hold_inquest(
         &mut self,
         names: &[String],
@@ -35,10 +35,12 @@ impl Store {
         };
         self.has_whole_revocations = is_own(Subject::Revocations)
             && (!is_earlier || revocations.as_deref().is_none_or(crate::access::looks_whole));
+        let subjects = records.iter().filter_map(|&(key, _)| Subject::of(key));
+        let bare = subjects.filter(|subject| !found.has(*subject) && !contents.contains_key(subject)).count();
         // Every change rests on a quorum's revocations, so their loss counts against the whole disk.
         let is_doubted = !(self.has_whole_revocations
             && contents.keys().copied().all(is_own)
-            && (is_original || witnesses.are_all_there(&found)));
+            && (is_original || witnesses.are_all_there(&found, bare)));
 
         let mut gone = BTreeSet::from_iter(found.subjects().filter_map(|subject| match subject {
             Subject::Job(job) => Some(Key::Job(job)),
@@ -56,12 +58,13 @@ impl Store {
             let _ = remove(&self.path.join(super::IN_TOUCH));
         }
         // The next write of a record syncs this.
-        if (!is_doubted || self.write(Key::Copied, &[]).is_ok()) && witnesses.adopt(&found, &contents).is_ok()
+        if (!is_doubted || self.write(Key::Copied, &[]).is_ok())
+            && witnesses.adopt(&found, &contents, bare).is_ok()
         {
             let anchors = names.iter().filter(|name| name.starts_with(ANCHOR));
             anchors.for_each(|anchor| drop(remove(&self.path.join(anchor))));
             if revocations.is_none() {
-                let _ = witnesses.release(Subject::Revocations);
+                let _ = witnesses.delete(Subject::Revocations);
             }
         }
     }

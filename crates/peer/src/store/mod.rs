@@ -113,7 +113,8 @@ impl Store {
         let read = |key| {
             let record = read_at_start(&store.file(key))?;
             taken += record.len();
-            let subject = Subject::of(key).filter(|_| protocol::is_intact(&record));
+            let subject =
+                Subject::of(key).filter(|_| protocol::is_intact(&record) && !protocol::is_tombstone(&record));
             contents.extend(subject.map(|subject| (subject, blake3::hash(&record))));
             let abridged = (taken > WHOLE_AT_BOOT && record.len() > SHORT_RECORD)
                 .then(|| protocol::abridge(key, &record));
@@ -274,8 +275,8 @@ impl Store {
     }
 
     fn remove(&self, key: Key) -> io::Result<()> {
-        Subject::of(key).into_iter().try_for_each(|subject| self.witnesses.release(subject))?;
-        witnesses::remove(&self.file(key))
+        Subject::of(key)
+            .map_or_else(|| witnesses::remove(&self.file(key)), |subject| self.witnesses.delete(subject))
     }
 }
 

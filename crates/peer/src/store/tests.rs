@@ -167,6 +167,22 @@ fn a_deleted_job_counts_as_damaged_until_the_peer_has_taken_note_even_after_a_mo
 }
 
 #[test]
+fn a_tombstone_keeps_no_witness_and_yet_cannot_go_or_be_rolled_back_unnoticed() {
+    for harm in [format!("rm data/{JOB}.job"), format!("cp backup/{JOB}.job data")] {
+        let machine = Machine::new(Times::of);
+        machine.write_all("old");
+        machine.run("cp -a data backup");
+        let files = machine.names().len();
+        for _ in 0..2 {
+            machine.boot().0.write(Key::Job(JOB), &protocol::inspect::tombstone()).unwrap();
+            assert!(machine.names().len() == files - 1 && !machine.is_doubted());
+        }
+        machine.run(&harm);
+        assert!(machine.is_doubted(), "{harm}");
+    }
+}
+
+#[test]
 fn a_death_in_the_middle_of_a_write_is_no_damage() {
     for (job, is_renamed) in [JOB, Digest([2; 16])].into_iter().flat_map(|job| [(job, false), (job, true)]) {
         let (machine, key) = (Machine::new(Times::of), Key::Job(job));

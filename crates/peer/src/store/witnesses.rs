@@ -5,7 +5,8 @@
 //! covers it. No time is compared with another, so their grain does not matter.
 //!
 //! A record may go together with its witness, as when a backup is mirrored back. So one more empty file, the tally, is
-//! made anew whenever the number of records changes, and its witness has that number for contents.
+//! made anew whenever the number of records changes, and its witness has that number for contents. That is all that
+//! a **tombstone** needs: a forgotten job's record stays for good, and cannot be old.
 
 use super::origin::Origins;
 use crate::lock;
@@ -71,7 +72,20 @@ pub struct Witnesses {
     folder: PathBuf,
     pub origins: Origins,
     /// Locked while a record changes, so that the tally never counts more than there are.
-    current: Mutex<HashMap<Subject, u64>>,
+    current: Mutex<Current>,
+}
+
+#[derive(Default)]
+struct Current {
+    hashes: HashMap<Subject, u64>,
+    /// How many records have no witness. They are tombstones, or damaged.
+    bare: usize,
+}
+
+impl Current {
+    fn count(&self) -> usize {
+        self.bare + self.hashes.len() - usize::from(self.hashes.contains_key(&Subject::Tally))
+    }
 }
 
 /// The witnesses that a start finds. A crash may have left several for one record.
@@ -113,26 +127,36 @@ impl Witnesses {
         })
     }
 
-    /// Whether no record has gone together with its witness. A crash may have left the tally behind.
-    pub fn are_all_there(&self, found: &Found) -> bool {
-        (0..=found.subjects().count()).rev().any(|count| self.bear_out(found, Subject::Tally, &tally(count)))
+    /// Whether no record has gone without a trace. So many are there `bare`. A crash may have left the tally behind.
+    pub fn are_all_there(&self, found: &Found, bare: usize) -> bool {
+        (0..=found.subjects().count() + bare)
+            .rev()
+            .any(|count| self.bear_out(found, Subject::Tally, &tally(count)))
     }
 
     /// From now on these records are the originals. The witnesses of any others stay, as evidence.
-    pub fn adopt(&self, found: &Found, records: &BTreeMap<Subject, blake3::Hash>) -> io::Result<()> {
+    pub fn adopt(
+        &self,
+        found: &Found,
+        records: &BTreeMap<Subject, blake3::Hash>,
+        bare: usize,
+    ) -> io::Result<()> {
         let mut current = lock(&self.current);
+        current.bare = bare;
         for &subject in found.0.keys() {
-            current.extend(found.hashes(subject).find(|&hash| !is_advance(hash)).map(|hash| (subject, hash)));
+            current
+                .hashes
+                .extend(found.hashes(subject).find(|&hash| !is_advance(hash)).map(|hash| (subject, hash)));
         }
         records.iter().try_for_each(|(&subject, contents)| self.renew(&mut current, subject, contents))?;
-        let count = count(&current);
+        let count = current.count();
         if self.bear_out(found, Subject::Tally, &tally(count)) {
             self.renew(&mut current, Subject::Tally, &tally(count))?;
         } else {
             self.recount(&mut current, count)?;
         }
         for (&subject, hashes) in &found.0 {
-            let mut stale = hashes.iter().filter(|hash| current.get(&subject) != Some(hash));
+            let mut stale = hashes.iter().filter(|hash| current.hashes.get(&subject) != Some(hash));
             stale.try_for_each(|&hash| self.retire(subject, hash))?;
         }
         Ok(())
@@ -145,27 +169,43 @@ impl Witnesses {
         contents: &[u8],
         put_in_place: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let (contents, mut current) = (blake3::hash(contents), lock(&self.current));
-        let before = count(&current);
+        let (is_tombstone, contents) = (protocol::is_tombstone(contents), blake3::hash(contents));
+        let mut current = lock(&self.current);
+        let (before, was_bare) = (current.count(), self.is_bare(&current, subject));
         self.change(&mut current, subject, &contents, put_in_place)?;
-        match count(&current) {
-            count if count == before && current.contains_key(&Subject::Tally) => Ok(()),
+        current.bare -= usize::from(was_bare);
+        if is_tombstone && let Some(hash) = current.hashes.remove(&subject) {
+            current.bare += 1;
+            self.retire(subject, hash)?;
+        }
+        match current.count() {
+            count if count == before && current.hashes.contains_key(&Subject::Tally) => Ok(()),
             count => self.recount(&mut current, count),
         }
     }
 
-    /// Before the record is deleted.
-    pub fn release(&self, subject: Subject) -> io::Result<()> {
+    /// Deletes the record too.
+    pub fn delete(&self, subject: Subject) -> io::Result<()> {
         let mut current = lock(&self.current);
-        let Some(&hash) = current.get(&subject) else { return Ok(()) };
-        let left = count(&current) - 1;
-        self.recount(&mut current, left)?;
-        self.retire(subject, hash)?;
-        current.remove(&subject);
+        let (hash, is_bare) = (current.hashes.get(&subject).copied(), self.is_bare(&current, subject));
+        if hash.is_some() || is_bare {
+            let left = current.count() - 1;
+            self.recount(&mut current, left)?;
+        }
+        hash.into_iter().try_for_each(|hash| self.retire(subject, hash))?;
+        remove(&self.folder.join(subject.file_name()))?;
+        current.hashes.remove(&subject);
+        current.bare -= usize::from(is_bare);
         Ok(())
     }
 
-    fn recount(&self, current: &mut HashMap<Subject, u64>, count: usize) -> io::Result<()> {
+    fn is_bare(&self, current: &Current, subject: Subject) -> bool {
+        current.bare > 0
+            && !current.hashes.contains_key(&subject)
+            && self.folder.join(subject.file_name()).exists()
+    }
+
+    fn recount(&self, current: &mut Current, count: usize) -> io::Result<()> {
         self.change(current, Subject::Tally, &tally(count), || {
             let path = self.folder.join(Subject::Tally.file_name());
             File::create(path.with_extension("draft"))?;
@@ -175,7 +215,7 @@ impl Witnesses {
 
     fn change(
         &self,
-        current: &mut HashMap<Subject, u64>,
+        current: &mut Current,
         subject: Subject,
         contents: &blake3::Hash,
         put_in_place: impl FnOnce() -> io::Result<()>,
@@ -188,17 +228,16 @@ impl Witnesses {
         self.retire(subject, advance)
     }
 
-    fn renew(
-        &self,
-        current: &mut HashMap<Subject, u64>,
-        subject: Subject,
-        contents: &blake3::Hash,
-    ) -> io::Result<()> {
+    fn renew(&self, current: &mut Current, subject: Subject, contents: &blake3::Hash) -> io::Result<()> {
         let new = self.hash_in_place(subject, contents)?;
         if !self.path(subject, new).metadata().is_ok_and(|it| it.len() == 0) {
             File::create(self.path(subject, new))?;
         }
-        current.insert(subject, new).filter(|&old| old != new).map_or(Ok(()), |old| self.retire(subject, old))
+        current
+            .hashes
+            .insert(subject, new)
+            .filter(|&old| old != new)
+            .map_or(Ok(()), |old| self.retire(subject, old))
     }
 
     /// A backup of hard links shares the file, and would bring it back with its record. So it is left with a byte in it.
@@ -234,10 +273,6 @@ fn is_advance(hash: u64) -> bool {
 
 fn tally(count: usize) -> blake3::Hash {
     blake3::hash(&(count as u64).to_le_bytes())
-}
-
-fn count(current: &HashMap<Subject, u64>) -> usize {
-    current.len() - usize::from(current.contains_key(&Subject::Tally))
 }
 
 /// It need not be there.

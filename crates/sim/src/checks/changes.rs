@@ -37,8 +37,18 @@ impl Changes {
 
     pub fn synced(&mut self, machine: usize, job: JobId, world: &World) {
         if holds_deletion(machine, job, world) {
-            self.deleted_anew.extend(self.deletions.get(&job).filter(|disks| disks.is_empty()).map(|_| job));
-            self.deletions.entry(job).or_default().insert(machine);
+            self.stored_deletion(machine, job);
+        }
+    }
+
+    fn stored_deletion(&mut self, machine: usize, job: JobId) {
+        self.deleted_anew.extend(self.deletions.get(&job).filter(|disks| disks.is_empty()).map(|_| job));
+        self.deletions.entry(job).or_default().insert(machine);
+    }
+
+    fn release_from_lost_deletions(&mut self, id_of: impl Fn(usize) -> Option<JobId>) {
+        for anew in std::mem::take(&mut self.deleted_anew) {
+            self.told.retain(|&(job, fact), _| fact != Fact::Forgotten || id_of(job) != Some(anew));
         }
     }
 
@@ -59,10 +69,7 @@ impl Changes {
         lost: &LostDisks,
         world: &World,
     ) -> Checked {
-        let anew = std::mem::take(&mut self.deleted_anew);
-        self.told.retain(|&(job, fact), _| {
-            fact != Fact::Forgotten || jobs[job].id.is_none_or(|id| !anew.contains(&id))
-        });
+        self.release_from_lost_deletions(|job| jobs[job].id);
         // Whether a client had been told it by then, and no lost disk can have taken it along.
         let is_known = |job: usize, fact: Fact, then: Time| {
             self.told.get(&(job, fact)).is_some_and(|&(asked, given)| {
@@ -139,5 +146,17 @@ impl Fact {
             Self::Ended => stored.end.is_some(),
             Self::Forgotten => stored.end == Some(Status::Forgotten),
         }
+    }
+}
+
+#[test]
+fn only_a_new_acknowledgement_binds_once_no_disk_has_the_deletion() {
+    for (disks_left, binds) in [(vec![0], true), (vec![], false)] {
+        let (job, mut changes) = (protocol::Digest([1; 16]), Changes::default());
+        changes.told.insert((0, Fact::Forgotten), Default::default());
+        changes.deletions.insert(job, disks_left.into_iter().collect());
+        changes.stored_deletion(1, job);
+        changes.release_from_lost_deletions(|_| Some(job));
+        assert_eq!(changes.told.contains_key(&(0, Fact::Forgotten)), binds);
     }
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 pub(super) const OF_A_MACHINE: &str = "revoked-machine.";
+const ADDED_SITE: &str = "added-site.";
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(1);
 /// Forgetting that a set is held costs only a question.
 const MOST_SUBSETS: usize = 1024;
@@ -38,6 +39,7 @@ pub struct Revocations {
     saved: Mutex<Option<(usize, Lateness)>>,
     /// A peer with no jobs has been told nothing, and is never late.
     pub has_jobs: AtomicBool,
+    has_refused_a_site: AtomicBool,
 }
 
 #[derive(Default)]
@@ -89,9 +91,17 @@ impl Revocations {
         let Stored { text, is_whole, save } = stored.unwrap_or_default();
         let held = watch::Sender::new(Held { lateness: Lateness::read(&text), ..Held::default() });
         let (verifier, first_sites) = (fleet.verifier.clone(), fleet.sites.clone());
-        let (sites, saved) = Default::default();
-        let mut revocations =
-            Self { verifier, first_sites, sites, held, save, saved, has_jobs: false.into() };
+        let (sites, saved, has_refused_a_site) = Default::default();
+        let mut revocations = Self {
+            verifier,
+            first_sites,
+            sites,
+            held,
+            save,
+            saved,
+            has_refused_a_site,
+            has_jobs: false.into(),
+        };
         revocations.merge("");
         // What is left of a damaged file may lack that it was missed.
         revocations.has_jobs = (has_jobs && !is_whole).into();
@@ -224,7 +234,8 @@ impl Revocations {
 
     /// Takes those that the authority has signed. They hold at once, before they are on the disk.
     pub fn learn(&self, text: &str) {
-        for statement in self.merge(text) {
+        let lines = Vec::from_iter(text.lines().filter(|line| !self.would_move_a_site(line)));
+        for statement in self.merge(&lines.join("\n")) {
             match statement {
                 Statement::Revoked(Holder { kind, name, serial }) => {
                     tracing::info!(kind = kind.word(), name, %serial, "credential revoked")
@@ -233,6 +244,23 @@ impl Revocations {
                 Statement::SiteRetired(site) => tracing::info!(site, "site retired"),
             }
         }
+    }
+
+    /// Lost keys may have added a site before one that is now in use. Disks go by the sites' places, so that line is not
+    /// taken, and its holders stay unheard.
+    fn would_move_a_site(&self, line: &str) -> bool {
+        let is_new = line.starts_with(ADDED_SITE) && !self.holds(line);
+        let Some(added) = is_new.then(|| self.verify(line)).flatten() else { return false };
+        let held = self.held.borrow();
+        let sites = Sites::new(&self.first_sites, held.site_changes.iter().chain([&added]).cloned());
+        let moves = !sites.names.starts_with(&held.sites.names);
+        if moves && !self.has_refused_a_site.swap(true, Ordering::Relaxed) {
+            tracing::error!(
+                "a peer is left out, since its sites begin otherwise than {}: it has the {added} from another copy of the keys",
+                held.sites
+            );
+        }
+        moves
     }
 
     /// Returns those that are new.
@@ -310,84 +338,4 @@ fn fingerprint<'a>(sorted: impl Iterator<Item = &'a str>) -> Fingerprint {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::access::{Authority, Kind, Step};
-
-    fn revoked(names: [&str; 2]) -> (FleetFile, [String; 2]) {
-        let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
-        let lines = names.map(|name| {
-            authority.add_user(name, api::Role::Reader, None).unwrap();
-            authority.revoke(Kind::User, name, Step::Short).unwrap().remove(0)
-        });
-        (fleet, lines)
-    }
-
-    #[test]
-    fn sets_merge_in_any_order_and_take_nothing_from_another_authority() {
-        let ((fleet, [ann, bob]), (_, [forged, _])) = (revoked(["ann", "bob"]), revoked(["cy", "di"]));
-        let [one, other] = [(); 2].map(|()| Revocations::open(&fleet, None, true));
-        one.learn(&ann);
-        other.learn(&format!("{bob}\n{forged}\n"));
-        assert!(other.count() == 1 && !one.includes(other.fingerprint()));
-        one.learn(&other.text());
-        assert!(one.includes(other.fingerprint()) && !other.includes(one.fingerprint()));
-        other.learn(&one.text());
-        assert_eq!((one.fingerprint(), one.count()), (other.fingerprint(), 2));
-    }
-
-    fn stored(text: String) -> Option<Stored> {
-        Some(Stored { text, ..Stored::default() })
-    }
-
-    #[test]
-    fn damage_to_the_disk_costs_one_line() {
-        let (fleet, lines) = revoked(["ann", "bob"]);
-        let text = lines.join("\n");
-        assert_eq!(Revocations::open(&fleet, stored(text.clone()), true).count(), 2);
-        assert_eq!(
-            Revocations::open(&fleet, stored(format!("?{}", &text[1..])), true).text().trim(),
-            lines[1]
-        );
-    }
-
-    #[test]
-    fn new_keys_make_only_those_peers_late_that_had_missed_a_revocation() {
-        let keys = tempfile::tempdir().unwrap();
-        let read = || FleetFile::read(&keys.path().join("fleet.toml")).unwrap();
-        Authority::init(keys.path(), vec!["a".into()], &[]).unwrap();
-        for step in [Step::Short, Step::Long, Step::Long] {
-            Authority::change(keys.path(), |authority| authority.revoke(Kind::Machine, "old", step)).unwrap();
-        }
-        let text = read().revocations.join("\n");
-        crate::access::rekey(keys.path(), &[]).unwrap();
-        let is_late = |text| Revocations::open(&read(), stored(text), true).is_late();
-        assert_eq!([text, String::new()].map(is_late), [false, true]);
-    }
-
-    #[test]
-    fn a_revocation_is_short_and_ends_every_credential_whatever_the_history_of_its_name() {
-        let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
-        let revocations = Revocations::open(&fleet, None, false);
-        for _ in 0..2 {
-            let issue = |_| authority.add_user("ann", api::Role::Admin, None).unwrap().token;
-            let tokens = Vec::from_iter((0..150).map(issue));
-            let lines = authority.revoke(Kind::User, "ann", Step::Short).unwrap();
-            assert!(lines.len() <= 2, "{} lines", lines.len());
-            revocations.learn(&lines.join("\n"));
-            for user in tokens.iter().map(|token| fleet.user(token).unwrap()) {
-                revocations.meet_user(&user);
-                assert!(revocations.holder(user.serial).is_some());
-            }
-        }
-        assert_eq!(authority.add_machine("n1", None, Vec::new()).unwrap().revocations.len(), 2);
-    }
-
-    #[test]
-    fn a_name_gets_no_credential_that_no_number_is_left_to_revoke() {
-        let (mut authority, ..) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
-        let last = Holder { kind: Kind::User, name: "ann".into(), serial: Serial((1 << 43) - 9) };
-        authority.record(&Statement::Revoked(last)).unwrap();
-        assert!(authority.add_user("ann", api::Role::Admin, None).is_err());
-    }
-}
+mod tests;
