@@ -74,6 +74,7 @@ impl Answer<'_> {
             rounded_cost.is_none_or(|cost| cost == optimum),
             "the rounded cost is not the optimum of the rounded costs"
         );
+        let named = rivals[0].map(|pairs| prices.dearest(pairs, decimals));
         let rivals = rivals.into_iter().flatten().map(|pairs| prices.dearest(pairs, decimals));
         let will_do = |plan| {
             Ok(prices.cost_of(&plan, Some(decimals))? == optimum && cost <= prices.cost_of(&plan, None)?)
@@ -84,6 +85,12 @@ impl Answer<'_> {
                 .chain(rivals)
                 .any(|plan| plan.and_then(will_do) == Ok(true)),
             "the tree is not optimal for the rounded costs, and costs more than the certificate's, which is"
+        );
+        ensure!(
+            named.is_none_or(|plan| plan
+                .and_then(|plan| prices.cost_of(&plan, Some(decimals)))
+                .is_ok_and(|own| own == optimum)),
+            "the rounded tree is not optimal for the rounded costs"
         );
         Ok(cost == optimum)
     }

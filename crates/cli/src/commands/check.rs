@@ -2,11 +2,15 @@ use crate::exit::Exit;
 use crate::input::{self, Input, Threads};
 use crate::show;
 use anyhow::{Context, Result, bail, ensure};
-use api::{Decimal, Edge, Rounded, Status};
+use api::{Decimal, Edge, Rounded, Start, Status};
 use peer::loader::Loaded;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
+use steiner::format::Amount;
+
+/// Another solver may print its gap to six decimals.
+const GAP_SLACK: f64 = 1e-6;
 
 /// Check that an answer is a tree of the file, joins its terminals and costs what it says
 ///
@@ -60,14 +64,17 @@ struct Claim {
     lower_bound: Option<Decimal>,
     edges: Option<Vec<Edge>>,
     rounded: Option<Rounded>,
+    gap: Option<f64>,
+    start: Option<Start>,
+    instance: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::use_huge_pages();
     // The solver's reader only names what is wrong with a file. All numbers are the checker's.
     let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
-    let ensure_graph = || match Loaded::parse(&bytes, input::any_rounding())? {
-        Loaded::Steiner(_) => Ok(()),
+    let hash = || match Loaded::parse(&bytes, input::any_rounding())? {
+        Loaded::Steiner(instance) => Ok(instance.hash().to_owned()),
         _ => bail!("a synthetic tree has no edges to check"),
     };
     let check = || {
@@ -77,14 +84,19 @@ pub fn run(args: Args) -> Result<Exit> {
         let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
         let proof = args.certificate.as_ref().map(open).transpose()?;
         let proof = proof.map(|proof| (BufReader::new(proof), args.threads.count()));
-        anyhow::Ok(match claim.status {
+        let judged = match claim.status {
             Some(Status::Infeasible) => judge_infeasible(bytes, &claim, proof),
             _ => judge(bytes, &claim, proof),
-        })
+        };
+        anyhow::Ok((judged.and_then(|found| claim.ensure_consistent().map(|()| found)), claim.instance))
     };
-    let (graph, checked) = rayon::join(ensure_graph, check);
-    graph.with_context(|| args.file.display().to_string())?;
-    let (verdict, message) = checked?.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
+    let (hash, checked) = rayon::join(hash, check);
+    let (hash, (judged, named)) = (hash.with_context(|| args.file.display().to_string())?, checked?);
+    let (verdict, mut message) = judged.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
+    // Other line endings are enough for that, and take nothing from what was shown of this file.
+    if named.is_some_and(|named| named != hash) {
+        message += ". The answer's `instance` is the hash of another file, or of another version of this one";
+    }
     match verdict {
         Outcome::Wrong => eprintln!("wrong: {message}"),
         _ if args.json => {}
@@ -98,6 +110,44 @@ pub fn run(args: Args) -> Result<Exit> {
         show::json(&Finding { verdict, optimality_checked, message })?;
     }
     Ok(if verdict == Outcome::Wrong { Exit::CheckFailed } else { Exit::Done })
+}
+
+impl Claim {
+    /// Holds its other figures against its cost and its bound.
+    fn ensure_consistent(&self) -> Result<()> {
+        let amount = |stated: Option<&Decimal>| Amount::parse(stated?.as_str());
+        let (cost, bound) = (amount(self.cost.as_ref()), amount(self.lower_bound.as_ref()));
+        let rounded = self.rounded.as_ref().and_then(|rounded| rounded.cost.as_ref());
+        if self.status == Some(Status::Infeasible) {
+            let has_tree = self.edges.iter().flatten().next().is_some()
+                || self.rounded.as_ref().is_some_and(|own| own.tree.is_some());
+            ensure!(!has_tree && self.start.is_none(), "the answer says infeasible, but has a tree");
+            ensure!(
+                rounded.is_none() && self.gap.is_none(),
+                "the answer says infeasible, but has a cost or a gap"
+            );
+        }
+        ensure!(
+            self.status != Some(Status::OptimalRounded) || self.rounded.is_some(),
+            "it says optimal_rounded, but not how the costs were rounded"
+        );
+        let Some(cost) = cost else { return Ok(()) };
+        if let Some(gap) = self.gap {
+            let bound = bound.as_ref().or((self.status == Some(Status::Optimal)).then_some(&cost));
+            let right = cost.share_above(bound.context("it has a gap, but no lower bound")?);
+            ensure!((gap - right).abs() <= GAP_SLACK, "the gap is {right}, not {gap}");
+        }
+        let is_between = |rounded: Amount| rounded <= cost && bound.is_none_or(|bound| bound <= rounded);
+        ensure!(
+            rounded.is_none() || amount(rounded).is_some_and(is_between),
+            "the rounded cost is not between the lower bound and the cost"
+        );
+        ensure!(
+            self.start.as_ref().is_none_or(|start| amount(Some(&start.cost)) >= Some(cost)),
+            "the tree costs more than its start"
+        );
+        Ok(())
+    }
 }
 
 /// With the threads to check it on.

@@ -59,6 +59,33 @@ fn the_check_catches_wrong_answers() {
 }
 
 #[test]
+fn the_check_takes_no_figure_of_an_answer_on_trust() {
+    let desk = Desk::new();
+    desk.write("path.gr", PATH_OF_THREE.replace("0.35", "0.29"));
+    desk.write("apart.gr", PATH_OF_THREE.replace("Nodes 3", "Nodes 4").replace("T 3", "T 4"));
+    let check = |file: &str, name: &str, value| {
+        let mut answer = desk.run(&format!("solve {file}.gr --round 1 --json --certificate proof")).answer();
+        answer[name] = value;
+        desk.write("answer.json", answer.to_string());
+        desk.run(&format!("check {file}.gr answer.json --certificate proof"))
+    };
+    for (file, name, value, fault) in [
+        ("path", "gap", json!(0), "the gap is 0.31"),
+        ("path", "gap", json!(-5), "the gap is 0.31"),
+        ("path", "start", json!({"cost": 0.1, "missing_edges": 0, "added_edges": 0}), "its start"),
+        ("path", "rounded", json!({"decimals": 1, "cost": 0.2, "tree": [[1, 2]]}), "the rounded tree"),
+        ("apart", "edges", json!([[1, 4, 7]]), "has a tree"),
+        ("apart", "gap", json!(0), "a gap"),
+    ] {
+        check(file, name, value).complains(1, fault);
+    }
+    for file in ["path", "apart"] {
+        assert!(!check(file, "nodes", json!(1)).exits(0).stdout.contains("another file"));
+        assert!(check(file, "instance", json!("0")).exits(0).stdout.contains("another file"));
+    }
+}
+
+#[test]
 fn the_check_says_what_it_has_not_checked() {
     let desk = Desk::new();
     desk.write("path.gr", PATH_OF_THREE);
