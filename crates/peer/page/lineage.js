@@ -33,6 +33,17 @@ export async function findParent(job, plan, jobs) {
   return null;
 }
 
+/** The same jobs, with the best answer to the first one's instance in front. A job that was stopped may have been resumed. */
+export async function withBestFirst(jobs) {
+  const isProved = (job) => job.answer.status === "optimal";
+  const better = (one, other) => isProved(other) - isProved(one) || Number(one.answer.cost) - Number(other.answer.cost);
+  for (const each of relatives(jobs[0], jobs).toSorted(better)) {
+    if (each === jobs[0]) break;
+    if ((await hashesOf(each))[0] === (await hashesOf(jobs[0]))[0]) return [each, ...jobs.filter((job) => job !== each)];
+  }
+  return jobs;
+}
+
 /** Those that have the same original as this job. */
 export async function family(job, jobs) {
   const [first, members] = [(await hashesOf(job)).at(-1), []];

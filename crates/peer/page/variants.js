@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { element, find, save, write } from "./dom.js";
 import * as format from "./format.js";
-import { family, origin, relatives } from "./lineage.js";
+import { family, origin, relatives, withBestFirst } from "./lineage.js";
 
 const dialog = find("#variants");
 const everyJob = find("#every-job");
@@ -44,7 +44,7 @@ export async function showVariants(job, jobs) {
   try {
     // The others are held against the first.
     const members = everyJob.checked ? planned : await family(job, own);
-    const listed = members.toSorted((one, other) => !!origin(one) - !!origin(other));
+    const listed = await withBestFirst(members.toSorted((one, other) => !!origin(one) - !!origin(other)));
     const table = await api.json(`watch/variants?jobs=${listed.map((each) => each.job)}`, { seconds: 600 });
     if (asked !== subject) return;
     [latest, loaded] = [table, version];
