@@ -38,7 +38,7 @@ class Plan:
     cost: Amount
     lower_bound: Amount
     sites: int
-    sites_served: int
+    sites_served: int | None
     spent: Amount
     per_site_served: Amount
     revenue_won: Amount
@@ -49,7 +49,7 @@ class Plan:
     # Only in a study of a graph. An edge that was repriced has its new weight.
     tree: nx.Graph[Any] | None
     premises: int
-    premises_served: int
+    premises_served: int | None
     per_premise_served: Amount
 
 
@@ -196,9 +196,9 @@ class Study:
             name=name,
             status=row["status"],
             sites=row["sites"],
-            sites_served=row["sites_served"],
+            sites_served=row.get("sites_served"),
             premises=row["premises"],
-            premises_served=row["premises_served"],
+            premises_served=row.get("premises_served"),
             per_premise_served=row.get("per_premise_served"),
             proved=row["proved"],
             tree=self._graph.plan(answer, forced, tariffs) if self._graph and answer["edges"] is not None else None,

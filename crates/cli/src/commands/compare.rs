@@ -71,6 +71,12 @@ pub fn run(args: Args) -> Result<Exit> {
 
 fn tabulate(files: &[Opened], args: &Args) -> Result<()> {
     let plans = files.iter().map(Opened::figures).collect::<Result<Vec<_>>>()?.concat();
+    for plan in plans.iter().filter(|plan| plan.lacks_its_instance()) {
+        let name = plan.name.replace(char::is_control, " ");
+        eprintln!(
+            "warning: no {name}.stp that fits its answer is beside that or here, so its sites and its spend are blank"
+        );
+    }
     let table = Figures::table(&plans);
     args.csv.iter().try_for_each(|path| output::write(path, |out| write::csv(&table, out)))?;
     args.plot

@@ -47,7 +47,8 @@ struct ChangeFlags {
     #[arg(long, value_name = "A:B|LAT,LON", allow_hyphen_values = true)]
     force: Vec<String>,
 
-    /// Keep off this route. Along roads, no cable passes the place, or runs along the line 'LAT,LON;LAT,LON;...'
+    /// Keep off this route. Along roads, no cable passes the place, or runs along the line 'LAT,LON;LAT,LON;...'.
+    /// With ID@ before either, it is only that site's drop
     #[arg(long, value_name = "A:B|LAT,LON", allow_hyphen_values = true)]
     ban: Vec<String>,
 
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> Result<Exit> {
         let answer = start.as_ref()?.own_answer(&input)?;
         Some((draw(&input, &answer), answer))
     };
-    let (variant, own) = rayon::join(|| args.change.apply(&input, output), own_plan);
+    let (variant, own) = rayon::join(|| args.change.apply(&input, output, Vec::new()), own_plan);
     let (mut variant, (plan, own)) = (variant?, own.unzip());
     let (imported, words) = (&variant.imported, variant.words.replace(char::is_control, " "));
     eprintln!("{}: {}, {words}.", output.display(), variant.origin);
@@ -97,6 +98,10 @@ pub fn run(args: Args) -> Result<Exit> {
     let (old, old_saves) =
         own.map_or_else(|| old_answer(original, &input, start, solves), |own| Ok((own, None)))?;
     let plan = plan.or_else(|| (solves || old.edges.is_some()).then(|| draw(&input, &old))).transpose()?;
+    if let Some((atlas, _)) = plan.as_ref().filter(|_| variant.rests_on_the_plan) {
+        drop(variant);
+        variant = args.change.apply(&input, output, atlas.laid_edges(&old))?;
+    }
     let (status, mut plan) = (old.status, plan.map(|(_, plan)| plan));
     plan.iter().zip(&old.edges).try_for_each(|(plan, edges)| variant.start_from(plan, edges))?;
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
@@ -152,7 +157,7 @@ fn old_answer(
 }
 
 impl ChangeFlags {
-    fn apply(&self, input: &Input, output: &Path) -> Result<Variant> {
+    fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant> {
         let Loaded::Steiner(instance) = &input.loaded else { bail!("a synthetic tree has no routes") };
         let [force, ban, tariff, site] = [&self.force, &self.ban, &self.tariff, &self.site].map(Vec::clone);
         let change = Change {
@@ -163,6 +168,7 @@ impl ChangeFlags {
             reach: self.reach,
             revenue_factor: self.revenue_factor,
             per_premise: self.per_premise.clone(),
+            laid,
         };
         let name = output.file_stem().unwrap_or_default().to_string_lossy();
         Ok(change.apply(&input.bytes, instance, [&input.name, &name], &Budget::unlimited())?)

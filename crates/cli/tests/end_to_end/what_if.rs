@@ -137,3 +137,31 @@ fn a_table_has_every_answer_of_a_file_or_fails() {
     desk.write("all.json", desk.read("q.json") + &all[..40]);
     desk.run("compare all.json").complains(2, "all.json");
 }
+
+#[test]
+fn a_table_leaves_blank_what_only_a_missing_instance_could_tell() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    desk.write("q.stp", "");
+    let table = desk.run("compare q.json --json").exits(0);
+    assert!(table.answer()["sites_served"].is_null() && table.stderr.contains("no q.stp"));
+}
+
+/// Two houses share a corner, and so have the same line for a drop. Only the second pays.
+#[test]
+fn of_two_drops_on_one_line_the_plans_own_is_forced() {
+    let desk = Desk::new();
+    let house = |east| format!("\"POLYGON((9.001 48.0001,{east} 48.0002,9.001 48.0003,9.001 48.0001))\"");
+    desk.write("roads.csv", "wkt,class\n\"LINESTRING(9 48,9.002 48)\",lane\n");
+    desk.write(
+        "sites.csv",
+        format!(
+            "id,wkt,source,revenue\nx,POINT(9 48),1,\na,{},0,1\nb,{},0,900\n",
+            house(9.0009),
+            house(9.0011)
+        ),
+    );
+    desk.run("import --roads roads.csv --sites sites.csv -o q.stp").exits(0);
+    let said = desk.run("what-if q.stp --force 48.00005,9.001 -o v.stp --solve").exits(0).stdout;
+    assert!(said.contains("costs the same as q, and that is proved"), "{said}");
+}

@@ -15,11 +15,12 @@ pub use target::Target;
 
 use crate::amounts::decimal;
 use crate::error::quote;
+use crate::hashing::HashMap;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::plan::{Atlas, Joint, Skeleton};
 use crate::variant::{Change, pricing, strip};
-use crate::{Budget, ImportError};
+use crate::{Budget, ImportError, earth};
 use api::{Answer, Status};
 use bigdecimal::BigDecimal;
 use std::collections::BTreeSet;
@@ -85,6 +86,11 @@ fn parse(file: &[u8]) -> Result<Arc<Instance>, ImportError> {
 }
 
 impl Trial {
+    /// Whether somebody cancelled or deleted its solve.
+    pub fn was_ended(&self) -> bool {
+        matches!(self.answer.status, Status::Cancelled | Status::Forgotten)
+    }
+
     /// Any plan that serves at least `premises` spends at least this.
     fn bound(&self, premises: u64) -> Option<BigDecimal> {
         let (tree, gap) = (
@@ -192,21 +198,26 @@ impl<'a> Curve<'a> {
     /// Of an answer to a [variant](Self::variant), with the file of that.
     pub fn trial(&self, file: &[u8], answer: Answer) -> Result<Trial, ImportError> {
         let (atlas, price) = self.atlas_of(file, parse(file)?, &answer.name)?;
+        Ok(self.trial_of(&atlas, price, answer))
+    }
+
+    fn trial_of(&self, atlas: &Atlas, price: Price, answer: Answer) -> Trial {
         let tree = answer.edges.as_deref().map(|edges| atlas.skeleton(edges));
-        Ok(Trial { price, answer, tree, parts: vec![OnceLock::new(); self.targets.len()] })
+        Trial { price, answer, tree, parts: vec![OnceLock::new(); self.targets.len()] }
     }
 
     /// Of shortest paths to all sites, which is what a start with no edges is mended into.
-    fn quick_tree(&self, budget: &Budget) -> Result<Skeleton, ImportError> {
+    fn quick_trial(&self, budget: &Budget) -> Result<Trial, ImportError> {
         let file = [start::write([].into_iter()), self.priced(&Price::All, budget)?].concat();
         let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
         settings.rounding = Some(steiner::format::Rounding::Auto);
         let instance =
             Arc::new(Instance::parse(&file, settings).map_err(|error| ImportError(error.to_string()))?);
         let (atlas, _) = self.atlas_of(&file, instance.clone(), self.name)?;
-        let edges = instance.stated_edges_of_start().unwrap_or_default().into_iter();
-        let edges = edges.filter_map(|(from, to, cost)| Some((from, to, decimal(&cost)?)));
-        Ok(atlas.skeleton(&Vec::from_iter(edges)))
+        let edge = |(from, to, cost)| Some((from, to, decimal(&cost)?));
+        let edges =
+            instance.stated_edges_of_start().map(|all| Vec::from_iter(all.into_iter().filter_map(edge)));
+        Ok(self.trial_of(&atlas, Price::All, Answer { edges, ..Answer::default() }))
     }
 
     pub fn add(&mut self, trials: impl IntoIterator<Item = Trial>) {
@@ -247,6 +258,19 @@ impl<'a> Curve<'a> {
             premises: joint.premises,
             is_fixed: joint.is_needed || (joint.is_terminal && !self.options.contains(&joint.vertex)),
         };
-        tree.joints.iter().map(twig).collect()
+        let (mut twigs, mut points) = (Vec::from_iter(tree.joints.iter().map(twig)), HashMap::default());
+        // Revenues divide the sites at one place into parties, and must not steer a plan. So those are kept or cut together: as a
+        // chain that has all their cost at its start, and all their premises at its end.
+        for (number, joint) in tree.joints.iter().enumerate() {
+            let is_party = !twigs[number].is_fixed && self.draft.fees.contains_key(&joint.vertex);
+            let Some(at) = self.instance.coordinates(joint.vertex).filter(|_| is_party) else { continue };
+            let [first, last] = points.entry((joint.parent, earth::key(at))).or_insert([number; 2]);
+            if *last != number {
+                twigs[*first].cost += std::mem::take(&mut twigs[number].cost);
+                twigs[number].premises += std::mem::take(&mut twigs[*last].premises);
+                twigs[number].parent = Some(std::mem::replace(last, number));
+            }
+        }
+        twigs
     }
 }

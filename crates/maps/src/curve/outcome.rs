@@ -50,14 +50,14 @@ impl Curve<'_> {
         }
     }
 
-    fn choose<'a>(&'a self, target: &Target) -> Option<Choice<'a>> {
+    /// `trees` are in the order of their premises.
+    fn choose<'a>(&self, target: &Target, trees: Vec<Corner<'a>>) -> Option<Choice<'a>> {
         let goal = self.goal(target);
         let is_above = |tree: &Skeleton| match target {
             Target::Coverage(_) => matches!(goal, Goal::Premises(count) if tree.premises >= count),
             Target::Budget(most) => tree.spend > *most,
         };
-        let (above, below): (Vec<_>, Vec<_>) =
-            self.frontier().into_iter().partition(|(_, tree)| is_above(tree));
+        let (above, below): (Vec<_>, Vec<_>) = trees.into_iter().partition(|(_, tree)| is_above(tree));
         let mut joints = 0;
         let above = above.into_iter().enumerate().take_while(|(place, (_, tree))| {
             joints += tree.joints.len();
@@ -116,7 +116,7 @@ impl Curve<'_> {
     }
 
     pub(super) fn is_settled(&self, target: &Target) -> bool {
-        let Some(choice) = self.choose(target) else { return true };
+        let Some(choice) = self.choose(target, self.frontier()) else { return true };
         let ratio = match (target, self.goal(target)) {
             (Target::Budget(most), _) => {
                 self.most_premises(most).map(|most| choice.premises as f64 / most as f64)
@@ -131,12 +131,18 @@ impl Curve<'_> {
 
     /// For one of its [targets](Self::targets).
     pub fn outcome(&self, target: &Target, detail: Detail, budget: &Budget) -> Result<Outcome, ImportError> {
-        let draw = |Choice { trial, is_kept, .. }| {
+        let draw = |Choice { trial, is_kept, .. }: Choice| {
             let file = self.priced(&trial.price, budget)?;
             let (atlas, _) = self.atlas_of(&file, parse(&file)?, self.name)?;
-            Ok::<_, ImportError>(atlas.in_detail(detail).plan_of_part(&trial.answer, &is_kept))
+            Ok::<_, ImportError>(atlas.in_detail(detail.clone()).plan_of_part(&trial.answer, &is_kept))
         };
-        let mut plan = self.choose(target).map(draw).transpose()?;
+        let mut plan = self.choose(target, self.frontier()).map(draw).transpose()?;
+        if plan.is_none() && !self.is_infeasible() {
+            // The solves that would have met it may have been stopped, or be yet to come.
+            let quick = self.quick_trial(budget)?;
+            let trees = quick.tree.iter().map(|tree| (&quick, tree)).collect();
+            plan = self.choose(target, trees).map(draw).transpose()?;
+        }
         let (totals, aim) = (plan.as_ref().map(Plan::totals), target.words());
         let (mut least, mut most) = (None, None);
         match (target, self.goal(target)) {

@@ -28,17 +28,23 @@ const DIGITS: i64 = 4;
 /// What a file's prizes and costs may come to, in its finest unit and times its sites, with room to spare.
 const MOST_UNITS: f64 = 1e16;
 
+fn ends() -> [Price; 2] {
+    [Price::Each(Amount::default()), Price::All]
+}
+
 impl Curve<'_> {
     /// None once it is done. It goes only by the trials that it has, so it can be asked anew from those.
     pub fn next_prices(&self, budget: &Budget) -> Result<Vec<Price>, ImportError> {
-        let mut prices =
-            if self.trials.is_empty() { self.first_prices(budget)? } else { self.later_prices() };
+        // Later prices lie between two that were tried, so the first round goes on until both ends have been.
+        let has_ends = ends().iter().all(|price| self.has_tried(price));
+        let mut prices = if has_ends { self.later_prices() } else { self.first_prices(budget)? };
         prices.retain(|price| !self.has_tried(price));
         Ok(prices.into_iter().collect())
     }
 
+    /// A solve that ran out of time would do so again. One that somebody ended would not.
     fn has_tried(&self, price: &Price) -> bool {
-        self.trials.iter().any(|trial| trial.price == *price)
+        self.trials.iter().any(|trial| trial.price == *price && !trial.was_ended())
     }
 
     fn is_small(&self) -> bool {
@@ -46,8 +52,8 @@ impl Curve<'_> {
     }
 
     fn first_prices(&self, budget: &Budget) -> Result<BTreeSet<Price>, ImportError> {
-        let mut prices = BTreeSet::from([Price::Each(Amount::default()), Price::All]);
-        let tree = self.quick_tree(budget)?;
+        let mut prices = BTreeSet::from(ends());
+        let tree = self.quick_trial(budget)?.tree.unwrap_or_default();
         let (twigs, mut sums) = (self.twigs(&tree), (0.0, 0.0));
         let steps = Vec::from_iter(trim::ranked(&twigs).into_iter().map(|(twig, price)| {
             sums = (sums.0 + twigs[twig].cost, sums.1 + twigs[twig].premises as f64);

@@ -12,9 +12,19 @@ pub enum Target {
     Budget(Amount),
 }
 
+fn may_have_a_decimal_comma(list: &str) -> bool {
+    !list.contains('.')
+        && list.as_bytes().windows(3).any(|own| matches!(own, [b'0'..=b'9', b',', b'0'..=b'9']))
+}
+
 impl Target {
     /// Each is a list, with commas between. A coverage is such as `90%` or `0.9`.
     pub fn parse(coverages: Option<&str>, budgets: Option<&str>) -> Result<Vec<Self>, ImportError> {
+        if let Some(list) = coverages.filter(|list| may_have_a_decimal_comma(list)) {
+            let advice =
+                "write a coverage with a decimal point, and several with a comma and a space between";
+            return Err(ImportError(format!("{}: {advice}", quote(list))));
+        }
         let hundred = Amount::default().plus(100);
         let coverage = |text: &str| {
             let share = text

@@ -26,6 +26,19 @@ impl Draft {
         self.demands.keys().copied().filter(|site| !is_housed[*site] && !no_sites.contains(site)).collect()
     }
 
+    /// Whether every plan lies on the same part of the graph, so that no plan serves what is [cut off](Self::cut_off).
+    pub fn has_one_mainland(&self) -> bool {
+        let ((homes, of_roots), mut sizes) = (self.homes(), BTreeMap::<usize, usize>::new());
+        let anchor = self.anchor();
+        let required = Vec::from_iter(self.those(&Demand::Required).filter(|&site| Some(site) != anchor));
+        let (is_required, count) = (self.marks(required.iter().copied()), required.len());
+        homes
+            .iter()
+            .filter(|home| is_required[home.0])
+            .for_each(|home| *sizes.entry(home.1).or_default() += 1);
+        of_roots.is_some() || (count > 0 && sizes.values().filter(|&&size| size == count).count() <= 1)
+    }
+
     /// Each site, with each part of the graph that it can be served from. Also the part that has the exchanges.
     fn homes(&self) -> (Vec<(usize, usize)>, Option<usize>) {
         let (is_group, mut parts) =

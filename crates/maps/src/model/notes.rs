@@ -2,6 +2,9 @@
 
 use super::legend::read_notes;
 
+/// In a note of every variant at a price for each premise.
+pub const AT_A_PRICE: &str = "The cost includes a price for each premise left unserved.";
+
 /// Brief notes travel with every read of a job, and a file may hold any number.
 const MOST_BRIEF_NOTES: usize = 8;
 const BRIEF_CHARACTERS: usize = 200;

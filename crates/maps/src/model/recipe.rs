@@ -2,7 +2,9 @@
 //! files that it came from.
 
 use super::spare::Spare;
-use crate::price::avoid::Rings;
+use crate::ImportError;
+use crate::earth::Position;
+use crate::price::avoid::{Areas, Rings};
 use crate::price::barriers::Barrier;
 use crate::price::quote::Quote;
 use crate::price::role::Role;
@@ -36,6 +38,9 @@ pub struct Recipe {
     /// Of the rules by which its drops and links were found.
     #[serde(default)]
     pub(super) edition: u32,
+    /// Whether a road through a building may end at any of its walls. Up to 0.4 only one would do.
+    #[serde(default)]
+    pub(super) taps_every_wall: bool,
     pub(super) notes: Vec<String>,
 }
 
@@ -51,6 +56,16 @@ impl Recipe {
 
     pub(super) fn tracing(&self) -> Tracing {
         if self.edition < edition(Tracing::ByShape) { Tracing::ByFeature } else { Tracing::ByShape }
+    }
+
+    /// The polylines of those that are forbidden, or on islands.
+    pub fn absent_roads(&self) -> impl Iterator<Item = Vec<Position>> {
+        let forbidden = self.barriers.iter().rev().take(self.forbidden).map(|(_, polyline)| polyline.clone());
+        forbidden.chain(self.spare.iter().flat_map(Spare::polylines))
+    }
+
+    pub fn avoids(&self, at: Position) -> Result<bool, ImportError> {
+        Ok(Areas::new(self.areas.clone())?.surround(at)?)
     }
 
     pub fn quote(&self, role: Role, class: &str, fields: &mut Fields) -> Quote {

@@ -107,7 +107,9 @@ impl Recipe {
             all.extend(measured.into_iter().map(|piece| Piece { way: ways.len(), ..piece }));
             ways.push(Way { name, role, class, price, level, attributes });
         }
-        Some(Streets::new(ways, nodes, all, self.tracing()))
+        let mut streets = Streets::new(ways, nodes, all, self.tracing());
+        streets.taps_every_wall = self.taps_every_wall;
+        Some(streets)
     }
 
     /// Those that the draft has edges for.

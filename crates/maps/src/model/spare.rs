@@ -49,6 +49,12 @@ impl Spare {
         spare
     }
 
+    pub fn polylines(&self) -> impl Iterator<Item = Vec<Position>> {
+        self.roads.iter().flat_map(|road| &road.pieces).map(|([from, to], bends)| {
+            self.nodes.get(*from).into_iter().chain(bends).chain(self.nodes.get(*to)).copied().collect()
+        })
+    }
+
     /// Puts its nodes after these. `None` if it is damaged.
     pub fn restore(mut self, nodes: &mut Vec<Position>) -> Option<Vec<Road>> {
         let ends = self.roads.iter_mut().flat_map(|road| &mut road.pieces).flat_map(|piece| &mut piece.0);

@@ -117,7 +117,7 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let (spare, tracing) = (Some(Spare::of(&streets)), streets.tracing);
+        let (spare, &Streets { tracing, taps_every_wall, .. }) = (Some(Spare::of(&streets)), &streets);
         drop(straights);
         drop_aside((streets, points, access));
         if draft.positions.is_empty() {
@@ -152,6 +152,7 @@ impl Survey {
             barriers: barriers.all,
             forbidden: barriers.roads,
             edition: edition(tracing),
+            taps_every_wall,
             notes: own_notes,
         };
         let head = [Entry::Geographic]

@@ -76,6 +76,8 @@ pub(super) struct Laid {
     pub edge: usize,
     pub ends: [u32; 2],
     pub cost: Amount,
+    /// Whether both its ends are known to be fed by other edges.
+    pub closes_a_ring: bool,
 }
 
 impl Atlas {
@@ -113,7 +115,7 @@ impl Atlas {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
             let edge = self.instance.find_edge(from, to, &stated)? as usize + 1;
-            Some(Laid { edge, ends: self.ends(edge)?, cost })
+            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring: false })
         };
         edges.par_iter().filter_map(laid).collect()
     }
@@ -122,12 +124,12 @@ impl Atlas {
     pub(super) fn as_built(&self, found: Vec<Laid>) -> Vec<Laid> {
         let forced: HashSet<_> = self.forced.values().collect();
         let fees = site::fees(&self.sites);
-        let built = |Laid { edge, ends, mut cost }| {
+        let built = |Laid { edge, ends, mut cost, closes_a_ring }| {
             if let Some(fee) = fees.get(&ends[0]) {
                 cost = Amount::parse(&cost.change_from(fee)).unwrap_or_default();
             }
             let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
-            Some(Laid { edge, ends: self.ends(edge)?, cost })
+            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring })
         };
         found.into_par_iter().filter_map(built).collect()
     }

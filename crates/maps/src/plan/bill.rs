@@ -37,6 +37,7 @@ const COLUMNS: &[&str] = &[
 pub struct Bill {
     /// The answer's status, if it has no tree. Such a bill has no amounts.
     lack: Option<String>,
+    pub(super) has_sites: bool,
     items: BTreeMap<Heading, Item>,
     /// The fixed costs of connections.
     pub(super) fees: Part,
@@ -51,6 +52,8 @@ pub struct Bill {
     /// Of the sites that have a revenue.
     pub(super) won: Takings,
     pub(super) forgone: Takings,
+    /// The answer's, if it has a price for each premise in place of the revenues.
+    pub(super) cost_at_a_price: Option<Amount>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -180,7 +183,7 @@ pub fn class(cable: &Fields) -> String {
 
 impl Bill {
     pub(super) fn of(cables: &[Row], sites: &[Row], lack: Option<String>) -> Self {
-        let mut bill = Self { lack, ..Self::default() };
+        let mut bill = Self { lack, has_sites: !sites.is_empty(), ..Self::default() };
         in_order(sites, Customer::of).flatten().for_each(|site| bill.add_site(site));
         in_chunks(cables, Cables::of).for_each(|cables| bill.add_cables(cables));
         bill
@@ -290,8 +293,9 @@ impl Bill {
 
     fn rows(&self) -> Vec<Fields> {
         let Part { spent, served } = &self.total;
+        let has_metres = spent.metres > 0.0 || self.items.keys().any(|heading| heading.rate.is_some());
         let priced = |fields: Fields, item: &Item| {
-            let metres = (spent.metres > 0.0).then(|| to_centimetres(item.metres));
+            let metres = has_metres.then(|| to_centimetres(item.metres));
             fields.with("metres", metres).with("cost", decimal(&item.cost))
         };
         let part = |class: &str, part: &Part| part.served.onto(priced(row(class), &part.spent));
@@ -316,6 +320,9 @@ impl Bill {
         for (class, takings) in takings.into_iter().filter(|_| self.has_revenues()) {
             rows.push(takings.count.onto(row(class)).with("revenue", decimal(&takings.revenue)));
         }
+        let unserved =
+            self.cost_at_a_price.as_ref().and_then(|cost| Amount::parse(&cost.change_from(&spent.cost)));
+        rows.extend(unserved.map(|amount| row("forgone at the price").with("revenue", decimal(&amount))));
         rows.extend((self.left_out.sites > 0).then(|| self.left_out.onto(row("left out"))));
         let exchanges = self.by_exchange.iter().filter(|_| self.by_exchange.len() > 1);
         rows.extend(exchanges.map(|(id, own)| part(&format!("exchange {id}"), own)));

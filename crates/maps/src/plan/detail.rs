@@ -40,18 +40,24 @@ impl Detail {
     }
 }
 
-/// A list with commas between. One that could as well be a single amount, such as `1,500`, is refused.
+/// Whether a comma with no space after it may be a decimal mark, or part thousands or lakhs.
+fn may_be_one_amount(text: &str) -> bool {
+    let groups = Vec::from_iter(text.trim().split(','));
+    let (first, rest) = (groups[0], &groups[1..]);
+    let digits = |group: &&str| group.split('.').next().unwrap_or_default().len();
+    let is_in_thousands = first.len() <= 3 && !first.contains('.') && rest.iter().all(|own| digits(own) == 3);
+    let is_short = |group: &&str| group.len() <= 2;
+    let has_decimals = rest.iter().any(is_short) && (rest.len() == 1 || !groups.iter().all(is_short));
+    let has_zeros = rest.iter().any(|own| own.starts_with('0') && digits(own) > 1);
+    !rest.is_empty() && (is_in_thousands || has_decimals || has_zeros)
+}
+
+/// A list with commas between. One that could as well be a single amount, such as `1,500` or `1500,50`, is refused.
 pub fn amounts(list: &str) -> Result<Vec<Amount>, ImportError> {
-    let whole = |group: &str| group.split('.').next().unwrap_or_default().len();
-    let is_one = |(first, rest): (&str, &str)| {
-        first.len() <= 3
-            && !first.contains('.')
-            && rest.split(',').all(|group| whole(group) == 3 && !group.starts_with(' '))
-    };
     let amounts = list.split(',').map(|text| Amount::parse(text.trim())).collect::<Option<_>>();
-    amounts.filter(|_| !list.split_once(',').is_some_and(is_one)).ok_or_else(|| {
+    amounts.filter(|_| !list.split(", ").any(may_be_one_amount)).ok_or_else(|| {
         ImportError(format!(
-            "{}: write a budget with no separators, and several with a comma and a space between",
+            "{}: write a budget with no separators but a decimal point, and several with a comma and a space between",
             quote(list)
         ))
     })

@@ -4,6 +4,7 @@ use super::atlas::{Atlas, Laid};
 use super::bill::{self, Bill};
 use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS};
 use super::detail::Detail;
+use super::items::amount;
 use super::layers::Plan;
 use super::rows::Rows;
 use super::{outliers, seal, tree};
@@ -56,7 +57,14 @@ impl Atlas {
         let (unlaid, laid): (Vec<_>, _) =
             self.as_built(found).into_iter().partition(|laid| self.forgone.contains(&laid.edge));
         let unpaying = self.instance.forgone(edges).into_iter().map(|(site, _)| site);
-        (laid, unlaid.iter().map(|laid| laid.ends[0]).chain(unpaying).collect())
+        let forgone = unlaid.iter().map(|laid| laid.ends[0]).chain(unpaying).collect();
+        (self.rerouted(laid, &self.stops(&|vertex| status(vertex, Some(&forgone))), &forgone), forgone)
+    }
+
+    /// The edges of the file that an answer's plan is drawn from, counted from 0.
+    pub fn laid_edges(&self, answer: &Answer) -> Vec<usize> {
+        let edges = answer.edges.as_deref().unwrap_or_default();
+        self.as_served(self.find(edges), edges).0.iter().map(|laid| laid.edge - 1).collect()
     }
 
     /// The plan names this instance only if the answer does. Without that it proves nothing.
@@ -120,12 +128,13 @@ impl Atlas {
         notes.extend(reach.filter(|_| forgone.is_ok()).map(|reach| outliers::count_beyond(&outliers, reach)));
         notes
             .extend((!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned()));
-        let lack = forgone.err().map(|status| status.to_string());
+        let mut bill = Bill::of(&cables, &sites, forgone.err().map(|status| status.to_string()));
+        bill.cost_at_a_price = self.price.as_ref().and(amount(&head, "cost"));
         Plan {
             head,
             is_geographic: self.is_geographic,
             notes,
-            bill: Bill::of(&cables, &sites, lack),
+            bill,
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
             report: report_layer(report.chain(&outliers).chain(&self.findings)),

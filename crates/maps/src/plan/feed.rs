@@ -49,17 +49,17 @@ pub struct Feed<'a> {
 
 const NONE: u32 = u32::MAX;
 
-/// The laid edges at each vertex of the instance's graph, as linked lists. Edge `i` has the ends `2 i` and `2 i + 1`.
-struct Incidence {
+/// Some edges at each vertex of the instance's graph, as linked lists. Edge `i` has the ends `2 i` and `2 i + 1`.
+pub struct Incidence {
     firsts: Vec<u32>,
     /// Each end's vertex, and the next end there.
     ends: Vec<(u32, u32)>,
 }
 
 impl Incidence {
-    fn of(instance: &Instance, laid: &[Laid]) -> Self {
+    pub fn of(instance: &Instance, edges: impl Iterator<Item = usize>) -> Self {
         let graph = instance.graph();
-        let vertices = laid.iter().flat_map(|laid| graph.edges()[laid.edge - 1].ends);
+        let vertices = edges.flat_map(|edge| graph.edges()[edge - 1].ends);
         let (mut firsts, mut ends) =
             (vec![NONE; graph.vertex_count()], Vec::from_iter(vertices.map(|at| (at, NONE))));
         for (end, (vertex, next)) in ends.iter_mut().enumerate().rev() {
@@ -69,7 +69,7 @@ impl Incidence {
     }
 
     /// In order, each with the vertex that it leads to.
-    fn edges_at(&self, vertex: u32) -> impl Iterator<Item = (usize, u32)> {
+    pub fn edges_at(&self, vertex: u32) -> impl Iterator<Item = (usize, u32)> {
         let end = |end: u32| (end != NONE).then_some(end as usize);
         let ends =
             std::iter::successors(end(self.firsts[vertex as usize]), move |&own| end(self.ends[own].1));
@@ -95,8 +95,10 @@ impl<'a> Feed<'a> {
     pub fn without_metres(instance: &'a Instance, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
         let mut roots =
             Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
-        let (incidence, nodes) =
-            (Incidence::of(instance, laid), Vec::with_capacity(laid.len() + roots.len().max(1)));
+        let (incidence, nodes) = (
+            Incidence::of(instance, laid.iter().map(|laid| laid.edge)),
+            Vec::with_capacity(laid.len() + roots.len().max(1)),
+        );
         let mut feed = Self { laid, stops, nodes, instance, node_of: vec![NONE; incidence.firsts.len()] };
         if roots.is_empty() {
             feed.walk(&[], &incidence);
@@ -117,7 +119,7 @@ impl<'a> Feed<'a> {
         roots.iter().for_each(|&root| self.add_root(root));
         let mut others =
             stops.iter().filter_map(|stop| stop.vertex).chain(laid.iter().map(|laid| laid.ends[0]));
-        let (mut next, mut is_used) = (0, vec![false; laid.len()]);
+        let (mut next, mut is_used) = (0, Vec::from_iter(laid.iter().map(|laid| laid.closes_a_ring)));
         loop {
             let Some(&Node { vertex, root, .. }) = self.nodes.get(next) else {
                 let Some(other) = others.next() else { break };
@@ -135,6 +137,11 @@ impl<'a> Feed<'a> {
                 }
             }
             next += 1;
+        }
+        for (edge, Laid { ends, .. }) in laid.iter().enumerate().filter(|(_, laid)| laid.closes_a_ring) {
+            let Some(above) = self.node_at(ends[0]) else { continue };
+            let (parent, root) = (Some((above, edge)), self.nodes[above].root);
+            self.nodes.push(Node { vertex: ends[1], parent, root, ..Node::default() });
         }
         self.count();
     }

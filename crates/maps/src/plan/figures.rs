@@ -2,8 +2,10 @@
 
 use super::bill::{self, Bill};
 use super::items::amount;
+use super::seal;
 use crate::amounts::decimal;
 use crate::model::lineage::Lineage;
+use crate::model::notes::AT_A_PRICE;
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Attributes, Fields};
@@ -25,6 +27,7 @@ const COLUMNS: &[&str] = &[
     "proved",
 ];
 
+const OTHER_PRICE: &str = "they put different prices on a premise that is left unserved";
 const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
 const OTHER_DROPS: &str =
     "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
@@ -32,19 +35,17 @@ const OTHER_DROPS: &str =
 const ROUNDING: f64 = 0.1;
 const ROUNDING_SHARE: f64 = 1e-4;
 
-/// The amounts are `None` without a tree.
+/// What is not known, for lack of a tree or of its instance, is `None`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Figures {
     pub name: String,
     pub status: String,
-    sites: usize,
-    sites_served: usize,
+    sites: Option<usize>,
+    sites_served: Option<usize>,
     spent: Option<Decimal>,
     per_site_served: Option<Decimal>,
-    #[serde(default)]
-    premises: u64,
-    #[serde(default)]
-    premises_served: u64,
+    premises: Option<u64>,
+    premises_served: Option<u64>,
     per_premise_served: Option<Decimal>,
     revenue_won: Option<Decimal>,
     revenue_forgone: Option<Decimal>,
@@ -53,6 +54,8 @@ pub struct Figures {
     lower_bound: Option<Decimal>,
     /// A digest of the sites that the cost is over, and of their revenues.
     terms: Option<String>,
+    /// Of a premise, if the cost has that in place of the revenues. It is empty if the amount is not known.
+    price: Option<String>,
     lineage: Lineage,
 }
 
@@ -78,13 +81,16 @@ impl Figures {
         let ancestors = head.text(&["variant_of"]).unwrap_or_default();
         let bill::Part { spent, served } = &bill.total;
         let shown = |amount: &Amount| decimal(amount).filter(|_| bill.has_plan());
+        // A plan's cables alone say nothing of its sites.
+        let (wanted, known) =
+            (bill.has_sites.then_some(bill.wanted), (bill.has_sites && bill.has_plan()).then_some(served));
         let revenue = |amount| shown(amount).filter(|_| bill.has_revenues());
         Self {
             name: head.text(&["name"]).unwrap_or_default(),
-            sites: bill.wanted.sites,
-            sites_served: served.sites,
-            premises: bill.wanted.premises,
-            premises_served: served.premises,
+            sites: wanted.map(|count| count.sites),
+            sites_served: known.map(|count| count.sites),
+            premises: wanted.map(|count| count.premises),
+            premises_served: known.map(|count| count.premises),
             per_premise_served: bill.each_of(served.premises).as_ref().and_then(shown),
             spent: shown(&spent.cost),
             per_site_served: bill.each_of(served.sites as u64).as_ref().and_then(shown),
@@ -93,6 +99,7 @@ impl Figures {
             cost: stated("cost").or_else(|| shown(&[&spent.cost, &bill.forgone.revenue].into_iter().sum())),
             lower_bound: stated("lower_bound"),
             terms: head.text(&["terms"]),
+            price: head.text(&["terms"]).as_deref().and_then(seal::price),
             lineage: Lineage {
                 instance: head.text(&["instance"]),
                 variant_of: ancestors.split_whitespace().map(str::to_owned).collect(),
@@ -111,9 +118,14 @@ impl Figures {
             status,
             cost: answer.cost.clone(),
             lower_bound: answer.lower_bound.clone(),
+            price: answer.notes.iter().any(|note| note.contains(AT_A_PRICE)).then(String::new),
             lineage: Lineage { instance: answer.instance.clone(), ..Lineage::default() },
             ..Self::default()
         }
+    }
+
+    pub fn lacks_its_instance(&self) -> bool {
+        self.sites.is_none() && self.spent.is_none()
     }
 
     fn is_proved(&self) -> bool {
@@ -124,6 +136,12 @@ impl Figures {
     /// Whether their costs are known to be over other sites or revenues.
     fn has_other_terms_than(&self, other: &Self) -> bool {
         self.terms.as_ref().zip(other.terms.as_ref()).is_some_and(|(own, its)| own != its)
+    }
+
+    /// Whether a difference of their costs would be no amount of money.
+    fn has_other_price_than(&self, other: &Self) -> bool {
+        self.price != other.price
+            || (self.price.as_deref() == Some("") && self.lineage.instance != other.lineage.instance)
     }
 
     /// Whether their optima differ in a way that the changes between them cannot cause.
@@ -140,7 +158,9 @@ impl Figures {
 
     fn doubt(&self, earlier: &Self) -> Option<&'static str> {
         let plans = [self, earlier];
-        if plans.iter().any(|plan| plan.lineage.instance.is_none()) {
+        if self.has_other_price_than(earlier) {
+            Some(OTHER_PRICE)
+        } else if plans.iter().any(|plan| plan.lineage.instance.is_none()) {
             Some("one of them was edited, or does not name its instance")
         } else if plans.iter().any(|plan| plan.terms.is_none()) {
             Some("the instance of one of them is not beside it")
@@ -158,11 +178,15 @@ impl Figures {
             Some(later?.change_from(&earlier?))
         };
         let (found, doubt) = (change(&self.cost, &earlier.cost), self.doubt(earlier));
+        let found = found.filter(|_| !self.has_other_price_than(earlier));
         let [least, most] =
             [change(&self.lower_bound, &earlier.cost), change(&self.cost, &earlier.lower_bound)]
                 .map(|bound| bound.filter(|_| doubt.is_none()));
         let proved = doubt.is_none() && self.is_proved() && earlier.is_proved();
         let words = match found.as_deref() {
+            None if doubt == Some(OTHER_PRICE) => {
+                format!("{} {} The two cannot be compared: {OTHER_PRICE}.", earlier.words(), self.words())
+            }
             None => [earlier, self].map(Self::words).join(" "),
             Some(found) => {
                 let than = match found.strip_prefix('-') {
@@ -202,7 +226,7 @@ impl Figures {
             let all =
                 serde_json::to_string(plan).ok().and_then(|json| serde_json::from_str::<Fields>(&json).ok());
             let mut fields = Attributes::from(all.unwrap_or_default()).fields();
-            ["terms", "lineage"].into_iter().for_each(|name| fields.remove(name));
+            ["terms", "price", "lineage"].into_iter().for_each(|name| fields.remove(name));
             let Difference { cost_change, proved, doubt, .. } = plan.difference_from(&plans[0]);
             let change = cost_change.filter(|_| doubt.is_none() || !plan.has_other_terms_than(&plans[0]));
             Row::plain(fields.with("cost_change", change).with("proved", proved))
@@ -213,7 +237,7 @@ impl Figures {
     /// Spend against sites served, as SVG. Each plan is marked with its row's number, and is hollow until it is proved.
     pub fn plot(plans: &[Self]) -> std::io::Result<String> {
         let dot = |(plan, number): (&Self, usize)| {
-            let at = (plan.sites_served as f64, plan.spent.as_ref()?.as_str().parse().ok()?);
+            let at = (plan.sites_served? as f64, plan.spent.as_ref()?.as_str().parse().ok()?);
             Some(plot::Dot {
                 mark: number.to_string(),
                 name: plan.name.clone(),

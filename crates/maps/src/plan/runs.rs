@@ -3,6 +3,7 @@
 
 use super::atlas::{Atlas, Laid};
 use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
+use super::ends::Ends;
 use super::feed::{Feed, Node};
 use crate::amounts::decimal;
 use crate::earth::{self, Position};
@@ -65,7 +66,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     drafts.par_sort_by_cached_key(|draft| {
         draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
     });
-    let ends = Ends::new(atlas, feed, &drafts);
+    let ends = Ends::new(atlas, feed, drafts.iter().flat_map(|draft| &draft.nodes));
     let run = |Draft { nodes, polyline, cost }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
@@ -174,56 +175,6 @@ fn draw(atlas: &Atlas, feed: &Feed, nodes: Vec<usize>) -> Option<Draft> {
         (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
     Some(Draft { nodes, polyline, cost })
-}
-
-/// Nodes with no cable between them are one end. That goes by the id of the site that is there, or else by a vertex's number.
-pub struct Ends {
-    /// For each node, the first of its end.
-    first: Vec<usize>,
-    /// For each of those, the stop that it is named for.
-    stop: Vec<Option<usize>>,
-    /// The stop that is fewest edges beyond each node.
-    nearest: Vec<Option<usize>>,
-}
-
-impl Ends {
-    fn new(atlas: &Atlas, feed: &Feed, drafts: &[Draft]) -> Self {
-        let (nodes, mut is_drawn) = (&feed.nodes, vec![false; feed.nodes.len()]);
-        drafts.iter().flat_map(|draft| &draft.nodes).for_each(|&node| is_drawn[node] = true);
-        let (mut first, mut stop) = (Vec::from_iter(0..nodes.len()), vec![None; nodes.len()]);
-        let place = |node: usize| atlas.places.coordinates(nodes[node].vertex);
-        for (number, node) in nodes.iter().enumerate() {
-            let above = node.parent.filter(|_| !is_drawn[number]).map(|(parent, _)| parent);
-            first[number] = above.map_or(number, |above| first[above]);
-            // A site that is only within reach is elsewhere.
-            let is_here = above.is_none_or(|above| {
-                place(above) == place(number) || atlas.has_tip(node.vertex, nodes[above].vertex)
-            });
-            stop[first[number]] = stop[first[number]].or(node.stop.filter(|_| is_here));
-        }
-        let mut nearest = vec![None; nodes.len()];
-        for (number, node) in nodes.iter().enumerate().rev() {
-            nearest[number] = node.stop.map(|stop| (number, stop)).or(nearest[number]);
-            if let Some((parent, _)) = node.parent {
-                nearest[parent] = nearest[parent].into_iter().chain(nearest[number]).min();
-            }
-        }
-        Self { first, stop, nearest: nearest.into_iter().map(|found| found.map(|(_, stop)| stop)).collect() }
-    }
-
-    pub fn id(&self, feed: &Feed, node: usize) -> String {
-        // The node that closes a ring is a second one at its vertex.
-        let first = self.first[feed.node_at(feed.nodes[node].vertex).unwrap_or(node)];
-        self.stop[first]
-            .map_or_else(|| format!("#{}", feed.nodes[first].vertex), |stop| feed.stops[stop].id.into())
-    }
-
-    /// That a drop between these two nodes is for.
-    fn site(&self, start: usize, end: usize) -> Option<usize> {
-        let own = self.stop[self.first[start]]
-            .filter(|_| self.first[start] == start || self.nearest[end].is_none());
-        self.stop[end].or(own).or(self.nearest[end])
-    }
 }
 
 /// Where the roads of a run differ, their values are listed with semicolons, as in OpenStreetMap. An empty one stands for

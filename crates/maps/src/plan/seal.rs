@@ -9,6 +9,7 @@ use std::fmt::Write;
 
 /// What a plan's file says of its answer, which the seal covers.
 const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
+const DIGITS: usize = 32;
 pub const SEAL: &str = "seal";
 
 /// All that is read of a head.
@@ -40,6 +41,11 @@ pub fn terms(sites: &[Row], is_geographic: bool) -> String {
     digest(sites.par_iter().filter(is_in).map(terms))
 }
 
+/// Of a premise, which follows the digest in the terms of a plan that has one.
+pub fn price(terms: &str) -> Option<String> {
+    terms.get(DIGITS..).filter(|price| !price.is_empty()).map(str::to_owned)
+}
+
 fn place(row: &Row) -> String {
     let mut text = String::with_capacity(26 * row.polyline.len());
     row.polyline.iter().flatten().for_each(|degrees| _ = write!(text, "{degrees:.7},"));
@@ -54,5 +60,5 @@ fn number(fields: &Fields, name: &str) -> Option<f64> {
 fn digest(lines: impl ParallelIterator<Item = String>) -> String {
     let mut hashes: Vec<_> = lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()).collect();
     hashes.par_sort_unstable();
-    blake3::hash(hashes.as_flattened()).to_hex()[..32].to_owned()
+    blake3::hash(hashes.as_flattened()).to_hex()[..DIGITS].to_owned()
 }

@@ -92,8 +92,8 @@ impl Atlas {
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
         let (feed, mut is_laid) =
             (Feed::without_metres(&self.instance, &laid, &stops), vec![false; laid.len()]);
-        for (node, &own) in feed.nodes.iter().zip(is_kept) {
-            forgone.extend((!own).then_some(node.vertex));
+        for (number, (node, &own)) in feed.nodes.iter().zip(is_kept).enumerate() {
+            forgone.extend((!own && feed.node_at(node.vertex) == Some(number)).then_some(node.vertex));
             node.parent.iter().for_each(|&(parent, edge)| is_laid[edge] = own && is_kept[parent]);
         }
         let mut is_laid = is_laid.into_iter();

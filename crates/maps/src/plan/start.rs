@@ -206,7 +206,7 @@ fn joined_to(laid: &[[u32; 2]], loose: Vec<[u32; 2]>) -> Vec<[u32; 2]> {
 }
 
 /// The straight pieces of a line that have a length. They are the same in either direction.
-fn legs(polyline: &[Position]) -> impl Iterator<Item = [[i64; 2]; 2]> {
+pub fn legs(polyline: &[Position]) -> impl Iterator<Item = [[i64; 2]; 2]> {
     let legs = polyline.windows(2).map(|leg| [point(leg[0]), point(leg[1])]);
     legs.filter(|[from, to]| from != to).map(|[from, to]| [from.min(to), from.max(to)])
 }

@@ -1,7 +1,7 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
 use super::chains::Tracing;
-use super::pieces::Piece;
+use super::pieces::{Piece, SAME_METRES};
 use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Streets};
@@ -83,7 +83,28 @@ impl Drops<'_> {
                 feet.push(foot);
                 feet.extend(self.ends_of_front(at, foot)?.into_iter().filter(|end| end.metres <= most));
             }
+            feet.extend(self.at_walls(at, is_wanted)?);
             feet.extend(self.to_cables(at, most, is_wanted)?);
+        }
+        Ok(feet)
+    }
+
+    /// Wherever a line that costs anything meets a building's wall. All are as near, and the cable may come by any.
+    fn at_walls(self, at: &Place, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let (streets, mut feet) = (self.streets, Vec::new());
+        if at.is_point() || !streets.taps_every_wall {
+            return Ok(feet);
+        }
+        let is_open = |piece: &Piece| {
+            let way = &streets.ways[piece.way];
+            way.role != Role::ExistingDrop && way.price > 0.0 && way.level.is_on_ground && is_wanted(piece)
+        };
+        for Foot { segment, .. } in streets.feet_of(at, SAME_METRES, is_open)? {
+            for approach in at.approaches(streets.ends(segment)).filter(|approach| approach.1 <= SAME_METRES)
+            {
+                let foot = streets.foot(segment, approach);
+                feet.extend(self.allows(at, foot)?.then_some(foot));
+            }
         }
         Ok(feet)
     }

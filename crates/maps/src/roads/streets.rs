@@ -39,6 +39,8 @@ pub struct Streets {
     pub pieces: Vec<Piece>,
     pub legs: Legs,
     pub tracing: Tracing,
+    /// False for the variants of a stored instance that has one wall for each road. They must differ from it by their change alone.
+    pub taps_every_wall: bool,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
     /// By piece, and by centimetres along it.
@@ -60,7 +62,18 @@ impl Streets {
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
         let cuts = vec![BTreeMap::new(); pieces.len()];
-        Self { ways, nodes, pieces, legs, tracing, links: Vec::new(), cuts, index, roles }
+        Self {
+            ways,
+            nodes,
+            pieces,
+            legs,
+            tracing,
+            taps_every_wall: true,
+            links: Vec::new(),
+            cuts,
+            index,
+            roles,
+        }
     }
 
     pub fn has(&self, role: Role) -> bool {

@@ -3,29 +3,34 @@
 //! A banned edge is removed. A forced one is made free, and its ends terminals, so that some best tree has it. Its cost
 //! moves to a *stub*: a new terminal with that one edge, which every tree pays for. The plan shows the two as one route.
 
-use super::routes::Routes;
+use super::ground::{Routes, SAME_METRES};
 use crate::ImportError;
+use crate::earth;
 use crate::model::draft::{Cost, Draft, Edge};
 use crate::model::legend::Entry;
 use crate::read::site::Demand;
 use std::collections::BTreeSet;
 
-/// Returns what was done, in words.
+/// Returns what was done in words, and whether `laid`, the edges of a plan, could decide what is forced.
 pub fn force_and_ban(
     draft: &mut Draft,
     force: &[String],
     ban: &[String],
-) -> Result<Vec<String>, ImportError> {
+    laid: &[usize],
+) -> Result<(Vec<String>, bool), ImportError> {
     if force.is_empty() && ban.is_empty() {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), false));
     }
-    let routes = Routes::new(draft);
+    let (mut routes, mut has_rivals) = (Routes::new(draft, laid), false);
     let (mut words, mut forced, mut banned) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     for text in force {
-        let (edges, route) = routes.to_force(text)?;
-        forced.extend(edges);
-        words.push(format!("force {route}"));
+        let route = routes.find(text)?;
+        forced.extend(route.cable);
+        has_rivals |= route.has_rivals;
+        words.push(format!("force {}", route.words));
     }
+    // A ban takes all rivals, whichever the plan has.
+    routes.laid.clear();
     for text in ban {
         let route = routes.find(text)?;
         banned.extend(route.edges);
@@ -37,13 +42,14 @@ pub fn force_and_ban(
     );
     let leads_to_one = |&edge: &usize| tips.contains(&draft.edges[edge].ends[1]) && !routes.is_route(edge);
     let in_reach = Vec::from_iter((0..draft.edges.len()).filter(leads_to_one));
+    let is_drop = Vec::from_iter((0..draft.edges.len()).map(|edge| routes.is_drop(edge)));
     let held = draft
         .legend
         .iter()
         .filter_map(|entry| if let Entry::Forced(edge, stub) = entry { Some([*edge, *stub]) } else { None });
     let held: BTreeSet<_> = held.flatten().map(|number| number.wrapping_sub(1)).collect();
     for &edge in forced.difference(&held) {
-        banned.extend(hold(draft, edge));
+        banned.extend(hold(draft, edge, &is_drop));
     }
     if let Some(&edge) = banned.iter().find(|edge| forced.contains(edge) || held.contains(edge)) {
         let [from, to] = draft.edges[edge].ends.map(|end| draft.name(end));
@@ -52,18 +58,24 @@ pub fn force_and_ban(
     draft.legend.extend(marks);
     banned.extend(in_reach);
     draft.remove_edges(&banned);
-    Ok(words)
+    Ok((words, has_rivals))
 }
 
-/// Returns the edges that it rules out: a site has only one drop.
-fn hold(draft: &mut Draft, edge: usize) -> Vec<usize> {
+/// Returns the edges that it rules out: a site has only one drop. Where a duct lies in the road, that may lead to either.
+fn hold(draft: &mut Draft, edge: usize, is_drop: &[bool]) -> Vec<usize> {
     let ends = draft.edges[edge].ends;
     if let Some(site) = ends.into_iter().find(|end| draft.groups.contains(end)) {
         require(draft, site);
-        draft.legend.push(Entry::Forced(edge + 1, edge + 1));
-        return (0..draft.edges.len())
-            .filter(|&other| other != edge && draft.edges[other].ends.contains(&site))
-            .collect();
+        let foot = |edge: usize| draft.positions[draft.edges[edge].ends[1]];
+        let is_same = |&other: &usize| {
+            let is_there =
+                foot(edge).zip(foot(other)).is_some_and(|(own, its)| earth::is_within(own, its, SAME_METRES));
+            other == edge || (is_there && is_drop[other])
+        };
+        let own = (0..draft.edges.len()).filter(|&other| draft.edges[other].ends.contains(&site));
+        let (same, others): (Vec<_>, _) = own.partition(is_same);
+        draft.legend.extend(same.into_iter().map(|edge| Entry::Forced(edge + 1, edge + 1)));
+        return others;
     }
     let (stub, cost) =
         (draft.add_vertex(None), std::mem::replace(&mut draft.edges[edge].cost, Cost::Units(0)));

@@ -5,6 +5,8 @@
 
 mod along;
 mod forcing;
+mod ground;
+mod near;
 mod notes;
 mod origin;
 pub(crate) mod pricing;
@@ -31,7 +33,7 @@ use steiner::format::{Amount, start};
 use trend::Trend;
 
 /// The texts are as `gridwise what-if --help` explains them.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Change {
     pub force: Vec<String>,
@@ -43,6 +45,9 @@ pub struct Change {
     pub revenue_factor: Option<f64>,
     /// An amount, or `all`.
     pub per_premise: Option<String>,
+    /// The [edges](Atlas::laid_edges) of the original's plan, if that is at hand. Of cables that lie on one another, it forces the plan's.
+    #[serde(skip)]
+    pub laid: Vec<usize>,
 }
 
 pub struct Variant {
@@ -50,6 +55,8 @@ pub struct Variant {
     /// The instance that the first of its changes was made to, and all of them in words.
     pub origin: String,
     pub words: String,
+    /// Whether it might be another for other [`Change::laid`].
+    pub rests_on_the_plan: bool,
     /// Whether its vertices are still the original's.
     keeps_numbers: bool,
 }
@@ -120,7 +127,9 @@ impl Change {
         }
         words.extend(self.per_premise.as_ref().map(|price| pricing::apply(&mut draft, price)).transpose()?);
         trend.add_doubt(self.per_premise.is_some());
-        words.extend(forcing::force_and_ban(&mut draft, &self.force, &self.ban)?);
+        let laid = if is_imported_again { &[][..] } else { &self.laid };
+        let (routes, has_rivals) = forcing::force_and_ban(&mut draft, &self.force, &self.ban, laid)?;
+        words.extend(routes);
         if words.len() == before {
             return Err(ImportError("name a change".into()));
         }
@@ -135,7 +144,17 @@ impl Change {
         let words = words.join("; ");
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
         notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words, loss);
-        Ok((draft, Variant { imported, origin, words, keeps_numbers: !is_imported_again }))
+        let keeps_numbers = !is_imported_again;
+        Ok((
+            draft,
+            Variant {
+                imported,
+                origin,
+                words,
+                rests_on_the_plan: has_rivals && keeps_numbers,
+                keeps_numbers,
+            },
+        ))
     }
 
     fn changes_terms(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::error::quote;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::read::site::Demand;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use steiner::format::Amount;
 
 /// In place of a price: whatever it takes.
@@ -72,12 +72,12 @@ pub fn apply(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
     };
     offer(draft, &price.clone().unwrap_or_default());
     if price.is_none() {
-        let lost = draft.cut_off();
-        let wanted =
-            Vec::from_iter(options.iter().filter(|(site, premises)| **premises > 0 && !lost.contains(site)));
-        draft.demands.extend(wanted.iter().map(|(site, _)| (**site, Demand::Required)));
+        let is_held = draft.has_one_mainland();
+        let lost = if is_held { draft.cut_off() } else { BTreeSet::new() };
+        let wanted = options.iter().filter(|(site, premises)| **premises > 0 && !lost.contains(site));
+        draft.demands.extend(wanted.map(|(&site, _)| (site, Demand::Required)));
         // With nothing to hold it to one part of the map, only the solver can choose the part.
-        if draft.cut_off().iter().any(|site| wanted.binary_search_by_key(&site, |own| own.0).is_ok()) {
+        if !is_held && !draft.cut_off().is_empty() {
             let costs = Vec::from_iter(draft.edges.iter().map(|edge| draft.amount(&edge.cost)));
             offer(draft, &costs.iter().sum::<Amount>().plus(1));
         }

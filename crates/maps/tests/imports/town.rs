@@ -169,7 +169,10 @@ impl Solved {
     }
 
     pub fn variant(&self, change: Value) -> Result<Variant, String> {
-        variant(&self.file, change)
+        apply(
+            &self.file,
+            &Change { laid: self.atlas.laid_edges(&self.answer), ..serde_json::from_value(change).unwrap() },
+        )
     }
 
     pub fn what_if(&self, change: Value) -> Self {
@@ -190,8 +193,11 @@ impl Solved {
 
 /// `change` is JSON.
 pub fn variant(file: &str, change: Value) -> Result<Variant, String> {
+    apply(file, &serde_json::from_value(change).unwrap())
+}
+
+fn apply(file: &str, change: &Change) -> Result<Variant, String> {
     let instance = Instance::parse(file.as_bytes(), Settings::default()).unwrap();
-    let change: Change = serde_json::from_value(change).unwrap();
     change
         .apply(file.as_bytes(), &instance, ["old", "new"], &Budget::unlimited())
         .map_err(|error| error.to_string())

@@ -43,8 +43,10 @@ function nameRoute({ head }, { facts, positions, leg, share }) {
   const spot = `${along(1)},${along(0)}`;
   // Between towns, several routes may pass one place.
   if (!head.isOfRoads) return { name: facts ? `${facts.from}:${facts.to}@${spot}` : spot };
-  // Along roads a cable is many edges, so it is named by its course.
-  return facts?.metres > 0 ? { name: positions.map(([x, y]) => `${y},${x}`).join(";"), spot } : { name: spot };
+  // Along roads a cable is many edges, so it is named by its course. Two houses with one corner have one course for a drop.
+  const whose = facts?.status === "new" && facts.site != null && facts.change !== "dropped" ? `${facts.site}@` : "";
+  const course = positions.map(([x, y]) => `${y},${x}`).join(";");
+  return facts?.metres > 0 ? { name: whose + course, spot: whose + spot } : { name: spot };
 }
 
 const siteOf = ({ points, feature }, shape) => ({

@@ -57,10 +57,12 @@ pub fn vary(
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
     let (edges, mut drawing) = (answer.edges.as_deref(), None);
+    let atlas = || edges.map(|_| Atlas::new(&file, instance.clone()));
+    let early = (!change.force.is_empty()).then(atlas).flatten();
+    let change =
+        Change { laid: early.iter().flat_map(|atlas| atlas.laid_edges(&answer)).collect(), ..change.clone() };
     let variant = rayon::in_place_scope(|scope| {
-        scope.spawn(|_| {
-            drawing = edges.map(|_| Atlas::new(&file, instance.clone()).plan(&answer).into_drawing())
-        });
+        scope.spawn(|_| drawing = early.or_else(atlas).map(|atlas| atlas.plan(&answer).into_drawing()));
         change.apply(&file, &instance, [&answer.name; 2], budget)
     });
     let mut variant = variant.map_err(|error| bad_input(error).0)?;

@@ -158,7 +158,12 @@ impl Args {
                 Some(fleet) => round.on_fleet(fleet, file_bytes)?,
                 None => round.here(self.threads.count(), file_bytes, &stop)?,
             };
+            // The curve would ask for it again, against the will of whoever ended it.
+            let was_ended = trials.iter().any(|trial| trial.was_ended());
             curve.add(trials);
+            if was_ended {
+                return Ok(false);
+            }
         }
         Ok(true)
     }

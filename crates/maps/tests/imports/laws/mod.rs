@@ -1,4 +1,8 @@
 //! The solver's proof covers an instance. These laws cover the way from a question to one, and from its tree to a figure.
 
+mod changes;
+mod figures;
 mod quarters;
+mod routes;
+mod targets;
 mod village;

@@ -1,6 +1,6 @@
 //! A plan that is given back as existing cable digs nothing, pays no fee again, and pays the same rent.
 
-use super::village::{site, street};
+use super::village::{cables, number, site, street, villages};
 use crate::town::{Solved, Town, area, dataset, layer, line};
 use gridwise_maps::gis::Dataset;
 use gridwise_maps::{Budget, Import};
@@ -8,11 +8,56 @@ use serde_json::{Value, json};
 
 const FEES: &str = "class,price\nconnection,500\n*,10";
 
+fn spent(plan: &Solved, status: &str) -> f64 {
+    cables(plan).iter().filter(|cable| cable.1["status"] == status).map(|cable| number(cable.1, "cost")).sum()
+}
+
 /// As `--layers` writes it.
 fn layer_of(plan: &Solved, kind: &str) -> Vec<u8> {
     let (plan, mut file) = (plan.atlas.plan(&plan.answer), Vec::new());
     plan.write_layer(if kind == "cables" { &plan.cables } else { &plan.sites }, &mut file).unwrap();
     file
+}
+
+#[test]
+fn a_plan_that_is_given_back_costs_only_its_rent() {
+    for (seed, town, plan) in villages(150).filter(|(_, _, plan)| !cables(plan).is_empty()) {
+        let mut sites: Value = serde_json::from_slice(&town.sites).unwrap();
+        for (site, was) in
+            sites["features"].as_array_mut().unwrap().iter_mut().zip(plan.those("kind", "site"))
+        {
+            ["serve", "required"]
+                .into_iter()
+                .for_each(|name| site["properties"][name] = was["served"].clone());
+        }
+        let (rent, town) = (spent(&plan, "existing"), Town { sites: sites.to_string().into(), ..town });
+        let mut last = plan;
+        for quarter in seed..seed + 2 {
+            if cables(&last).is_empty() {
+                break;
+            }
+            let [existing, more_existing] = match quarter % 4 {
+                0 => [Some(last.geopackage), None],
+                1 => [Some(last.geojson), None],
+                2 => ["cables", "sites"].map(|kind| Some(layer_of(&last, kind))),
+                _ => [town.existing.clone(), Some(last.geopackage)],
+            };
+            last = Town { existing, more_existing, ..town.clone() }.plan();
+            // Lines are joined to the nearest 20 cm, and a built drop may open a way that rents less.
+            assert!(last.cost <= rent + 0.5, "seed {seed}, quarter {quarter}: {} for {rent}", last.cost);
+            assert_eq!(last.billed("connection", "cost"), 0.0, "seed {seed}");
+            for (_, cable) in cables(&last).into_iter().filter(|cable| cable.1["status"] == "existing") {
+                let tariffs = town.tariffs.unwrap();
+                let rate = match cable["road_status"].as_str() {
+                    _ if !cable["own_trench"].is_null() => 0.0,
+                    None => panic!("seed {seed}: {cable} has lost its status"),
+                    Some("leased") if tariffs.contains("leased") => 1.5,
+                    _ => 2.0 * f64::from(tariffs.contains("duct")),
+                };
+                assert_eq!(number(cable, "rate"), rate, "seed {seed}: {cable}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,97 @@
+//! What the ends of a plan's cables are called, and whose each drop is.
+
+use super::atlas::Atlas;
+use super::feed::Feed;
+use crate::model::legend::Stretch;
+use crate::price::role::Role;
+
+/// Nodes with no cable between them are one end. That goes by the id of the site that is there, or else by a vertex's number.
+pub struct Ends {
+    /// For each node, the first of its end.
+    first: Vec<usize>,
+    /// For each of those, the stop that it is named for.
+    stop: Vec<Option<usize>>,
+    /// The stop that is fewest edges beyond each node.
+    nearest: Vec<Option<usize>>,
+    /// Whether a road, or cable that is no drop, passes each node, be it laid or not.
+    is_on_trunk: Vec<bool>,
+    /// For a node part of the way along a drop, those at which the drop begins and ends. For any other, itself.
+    span: Vec<[u32; 2]>,
+}
+
+fn is_drop(stretch: &Stretch) -> bool {
+    matches!(stretch.1, Role::Drop | Role::ExistingDrop)
+}
+
+impl Ends {
+    /// `drawn` are the nodes that a cable leads to.
+    pub fn new<'a>(atlas: &Atlas, feed: &Feed, drawn: impl Iterator<Item = &'a usize>) -> Self {
+        let (nodes, mut is_drawn) = (&feed.nodes, vec![false; feed.nodes.len()]);
+        drawn.for_each(|&node| is_drawn[node] = true);
+        let (mut first, mut stop) = (Vec::from_iter(0..nodes.len()), vec![None; nodes.len()]);
+        let place = |node: usize| atlas.places.coordinates(nodes[node].vertex);
+        for (number, node) in nodes.iter().enumerate() {
+            let above = node.parent.filter(|_| !is_drawn[number]);
+            first[number] = above.map_or(number, |(above, _)| first[above]);
+            // A site that is only within reach is elsewhere.
+            let is_here = above.is_none_or(|(above, edge)| {
+                place(above) == place(number)
+                    || atlas.has_tip(node.vertex, nodes[above].vertex)
+                    || atlas.stretch(feed.laid[edge].edge).is_some()
+            });
+            stop[first[number]] = stop[first[number]].or(node.stop.filter(|_| is_here));
+        }
+        let mut nearest = vec![None; nodes.len()];
+        for (number, node) in nodes.iter().enumerate().rev() {
+            nearest[number] = node.stop.map(|stop| (number, stop)).or(nearest[number]);
+            if let Some((parent, _)) = node.parent {
+                nearest[parent] = nearest[parent].into_iter().chain(nearest[number]).min();
+            }
+        }
+        let mut is_on_trunk = vec![false; nodes.len()];
+        for (_, ends) in
+            atlas.edges().filter(|&(edge, _)| atlas.stretch(edge).is_some_and(|own| !is_drop(own)))
+        {
+            ends.into_iter()
+                .filter_map(|vertex| feed.node_at(vertex))
+                .for_each(|node| is_on_trunk[node] = true);
+        }
+        let nearest = nearest.into_iter().map(|found| found.map(|(_, stop)| stop)).collect();
+        let mut ends = Self { first, stop, nearest, is_on_trunk, span: Vec::new() };
+        ends.span = ends.spans(atlas, feed);
+        ends
+    }
+
+    fn spans(&self, atlas: &Atlas, feed: &Feed) -> Vec<[u32; 2]> {
+        let mut span = Vec::from_iter((0..feed.nodes.len() as u32).map(|node| [node; 2]));
+        let is_midway = |node: usize| !self.is_on_trunk[node] && self.stop_at(node).is_none();
+        let drops = feed.nodes.iter().enumerate().filter_map(|(number, node)| {
+            let (parent, edge) = node.parent?;
+            atlas.stretch(feed.laid[edge].edge).is_some_and(is_drop).then_some((parent, number))
+        });
+        drops.clone().filter(|own| is_midway(own.1)).for_each(|(from, to)| span[to][0] = span[from][0]);
+        drops.rev().filter(|own| is_midway(own.0)).for_each(|(from, to)| span[from][1] = span[to][1]);
+        span
+    }
+
+    fn stop_at(&self, node: usize) -> Option<usize> {
+        self.stop[self.first[node]]
+    }
+
+    pub fn id(&self, feed: &Feed, node: usize) -> String {
+        // The node that closes a ring is a second one at its vertex.
+        let first = self.first[feed.node_at(feed.nodes[node].vertex).unwrap_or(node)];
+        self.stop[first]
+            .map_or_else(|| format!("#{}", feed.nodes[first].vertex), |stop| feed.stops[stop].id.into())
+    }
+
+    /// That a drop between these two nodes is for: the one at the end that is off the trunk, whichever way it is fed.
+    pub fn site(&self, start: usize, end: usize) -> Option<usize> {
+        let [behind, ahead] = [self.span[start][0], self.span[end][1]].map(|node| node as usize);
+        let off_trunk = |node: usize| self.stop_at(node).filter(|_| !self.is_on_trunk[node]);
+        (off_trunk(ahead).or(off_trunk(behind)).or(self.stop_at(ahead)))
+            .or(self.stop_at(behind).filter(|_| self.is_on_trunk[ahead]))
+            .or(self.nearest[end])
+            .or(self.stop_at(behind))
+    }
+}
