@@ -61,7 +61,9 @@ impl Import<'_> {
                          Name its file, as --crs FILE=SYSTEM, or leave it out";
             return Err(ImportError(fault.into()));
         }
-        imported.remarks.extend(ledger.close()?);
+        let [remarks, warnings] = ledger.close()?;
+        imported.remarks.extend(remarks);
+        imported.warnings.extend(warnings);
         Ok(imported)
     }
 

@@ -3,7 +3,7 @@
 use super::request::{Import, Imported};
 use crate::amounts::decimal;
 use crate::earth;
-use crate::error::quote;
+use crate::error::{quote, quote_all};
 use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
 use crate::price::avoid::Areas;
@@ -24,6 +24,10 @@ const BYTES_WITH_JUNCTIONS: usize = 3500;
 const PRICES_PER_KM: std::ops::RangeInclusive<f64> = 1e-18..=1e9;
 /// A geocoder leaves what it cannot find this near to 0,0, and the nearest land is this far from there.
 const NOWHERE_KILOMETRES: [f64; 2] = [1.0, 500.0];
+
+/// A town so far from the middle, and so many times as far as most, may have its axes swapped.
+const FAR_KILOMETRES: f64 = 200.0;
+const FAR_TIMES: f64 = 20.0;
 
 /// What is said of the files in every plan.
 #[derive(Default)]
@@ -85,6 +89,7 @@ impl Import<'_> {
         towns.require_ids()?;
         let Sites { all, table } = towns;
         refuse_nowhere(&all, &table)?;
+        warn_of_far_towns(&all, &table);
         table.each(|row| match table.cell(row, SERVE) {
             serve if table.has(SERVE) && serve.text.is_empty() => Err(serve.expected("1 or 0")),
             _ => Ok(()),
@@ -190,5 +195,21 @@ fn refuse_nowhere(towns: &[Site], table: &Table) -> Result<(), ImportError> {
                 .row_fault(&table.rows[row], "it lies at 0,0, in the sea; give it its place, or remove it"))
         }
         None => Ok(()),
+    }
+}
+
+fn warn_of_far_towns(towns: &[Site], table: &Table) {
+    let median = |mut all: Vec<f64>| {
+        all.sort_unstable_by(f64::total_cmp);
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    };
+    let places = || towns.iter().filter_map(|town| town.at);
+    let middle = [0, 1].map(|axis| median(places().map(|at| at[axis]).collect()));
+    let most =
+        FAR_KILOMETRES.max(FAR_TIMES * median(places().map(|at| earth::kilometres(middle, at)).collect()));
+    let far = towns.iter().filter(|town| town.at.is_some_and(|at| earth::kilometres(middle, at) > most));
+    let far = quote_all(far.map(|town| &town.name));
+    if !far.is_empty() {
+        table.account.warn(format!("these lie far from the others, so check their places: {far}"));
     }
 }

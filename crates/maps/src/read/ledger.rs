@@ -18,6 +18,7 @@ pub struct Ledger(Mutex<Entries>);
 struct Entries {
     remarks: IndexSet<String>,
     notes: IndexSet<String>,
+    warnings: IndexSet<String>,
     /// Each file's layers or sheets, and whether some flag has read each.
     parts: IndexMap<(String, usize), IndexMap<String, bool>>,
     /// Of each layer that was read, its file's name and the features that no flag has taken so far.
@@ -57,6 +58,11 @@ impl Account<'_> {
     /// For whoever imports it.
     pub fn say(self, words: impl Display) {
         self.enter(|all| all.remarks.insert(format!("{}: {words}.", self.file)));
+    }
+
+    /// Of what may be a mistake in the file.
+    pub fn warn(self, words: impl Display) {
+        self.enter(|all| all.warnings.insert(format!("{}: {words}", self.file)));
     }
 
     /// For every reader of the plan too. Notes travel with a job, and the file's folders are nobody else's business.
@@ -160,9 +166,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// Every feature was taken, or is named among these remarks, or fails the import.
-    pub fn close(self) -> Result<Vec<String>, ImportError> {
-        let Entries { mut remarks, parts, left, .. } = std::mem::take(&mut *self.entries());
+    /// Every feature was taken, or is named, or fails the import. Returns the remarks and the warnings.
+    pub fn close(self) -> Result<[IndexSet<String>; 2], ImportError> {
+        let Entries { mut remarks, mut warnings, parts, left, .. } = std::mem::take(&mut *self.entries());
         for ((file, _), parts) in parts {
             let unread = quote_all(parts.iter().filter(|(_, is_read)| !**is_read).map(|(name, _)| name));
             remarks.extend(
@@ -181,9 +187,9 @@ impl Ledger {
             }))?;
             if !counts.is_empty() {
                 let counts = first_few(counts.iter().map(|(words, count)| format!("{words} ({count})")));
-                remarks.insert(format!("{file}: left out, since no flag takes them: {counts}."));
+                warnings.insert(format!("{file}: left out, since no flag takes them: {counts}"));
             }
         }
-        Ok(remarks.into_iter().collect())
+        Ok([remarks, warnings])
     }
 }

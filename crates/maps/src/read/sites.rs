@@ -78,6 +78,12 @@ impl<'a> Sites<'a> {
             axes,
         };
         let mut all = table.each_at_once(|row| reading.site(row))?;
+        // Some countries call the northing `X`, and between towns no road would show that.
+        if let Some([longitude, latitude]) = all[0].at.filter(|_| table.has(X)) {
+            table.account.say(format!(
+                "with `x` to the east, its first row lies at lat {latitude:.4}, lon {longitude:.4}"
+            ));
+        }
         require_serve(&table, &all)?;
         addresses::leave_out_non_premises(&table, &hints.columns, &mut all)?;
         table.say_unread(addresses::read_columns(&table));

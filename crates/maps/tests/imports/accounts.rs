@@ -181,3 +181,27 @@ fn a_routes_shape_that_is_cut_short_is_refused() {
         assert!(between_towns(TOWNS, routes).unwrap_err().contains("row 2: `LINESTRING(9.1 48,9.1 4`"));
     }
 }
+
+#[test]
+fn a_descriptions_table_may_lie_on_its_side_or_hold_any_sign() {
+    for rows in [
+        "<tr><th>id<th>status<th>n</tr><tr><td>1<td>planned<td>2</tr>",
+        "<tr><td>depth</td><td>< 1 m, John's</td></tr><tr><td>status</td><td>planned</td></tr>",
+    ] {
+        let description = format!("<description><![CDATA[<table>{rows}</table>]]></description>");
+        let existing = Some(kml(&placemark(&shape("LineString", &DIRECT), &description)));
+        Town { existing, ..block() }.plan().assert_costs(100.0);
+    }
+}
+
+#[test]
+fn a_title_is_no_heading_for_the_rows_numbers() {
+    Town { tariffs: Some("Prepared by,Sales\n,class,price\n0,*,2\n"), ..block() }.plan().assert_costs(200.0);
+}
+
+#[test]
+fn a_plans_report_is_not_taken_for_more_sites() {
+    let data = "<ExtendedData><Data name='finding'><value>joined</value></Data></ExtendedData>";
+    let report = folder("report", &placemark(&shape("Point", &DIRECT[1..]), data));
+    town(kml(&(folder("sites", &(pin(0.0) + &pin(50.0))) + &report))).plan().assert_costs(50.0);
+}

@@ -17,6 +17,7 @@ fn axes_count_in_pairs_and_two_places_are_refused() {
     for sheet in [
         "X,easting,northing\n1,500000,5316300.22\n2,500099.96,5316300.22\n",
         "X,Y,easting,northing\n9.0,48.0,500000,5316300.22\n9.00134,48.0,500099.96,5316300.22\n",
+        "lat,lon,long,longitude,x,x\n48,9,no,9.000,1,2\n48,9.00134,yes,9.001,1,2\n",
         "lat,lng,latitude,longitude\n48,9,48.0,9.0\n48,9.00134,48.0,9.001341\n",
     ] {
         in_utm(sheet).plan().assert_costs(100.0);
@@ -114,4 +115,11 @@ fn no_cable_is_laid_to_where_a_geocoder_gave_up() {
     };
     assert!(fault(&format!("{TOWNS}4,0.0004,0\n")).unwrap().contains("row 5: it lies at 0,0"));
     assert_eq!(fault("id,lat,lon\na,0,0\nb,0,1\n"), None);
+}
+
+#[test]
+fn a_town_far_from_all_others_is_named() {
+    let towns = format!("{TOWNS}swapped,9,48\n");
+    let import = Import { towns: Some(dataset(towns.as_bytes())), ..Import::default() };
+    assert!(import.run(&Budget::unlimited()).unwrap().warnings.concat().ends_with("places: `swapped`"));
 }

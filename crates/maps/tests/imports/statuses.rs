@@ -22,11 +22,13 @@ pub fn road(own: Value) -> Town {
 
 #[test]
 fn a_status_is_found_however_its_heading_is_cut_or_joined() {
-    for heading in ["fibre_stat", "CableStatu", "status_1", "Status_Desc", "bauzustand", "state"] {
+    for heading in ["fibre_stat", "CableStatu", "status_1", "Status_Desc", "zustand", "state"] {
         cables(&[json!({heading: "Planned 2027"})]).plan().assert_costs(100.0);
     }
     for own in [
         json!({"project_st": "planned"}),
+        json!({"bauzustand": "geplant"}),
+        json!({"Layer": "PROPOSED_DUCT"}),
         json!({"name": "Planned route"}),
         json!({"description": "24 fibres\nstatus: planned"}),
     ] {
@@ -36,6 +38,7 @@ fn a_status_is_found_however_its_heading_is_cut_or_joined() {
 
 #[test]
 fn a_status_that_is_not_understood_is_refused() {
+    assert_refused(cables(&[json!({"built": "no"}), json!({"built": "partly"})]), "cable 2: it is not known");
     for status in [json!(1), json!("B7"), json!("not installed"), json!("Planned - not built"), json!("new")]
     {
         assert_refused(cables(&[json!({"status": status})]), "--built");
@@ -58,6 +61,7 @@ fn two_statuses_that_disagree_are_refused() {
 fn what_is_no_status_takes_no_cable_away() {
     for own in [
         json!({"state": "Texas", "location": "building", "source": "plan", "installed": 2019}),
+        json!({"estate": "Future Park", "station": "Building"}),
         json!({"comment": "an upgrade is planned", "name": "Building 7 to Design Centre"}),
         json!({"status": "live", "owner_status": "leased", "status_date": "2020-01-01", "upgrade": "planned"}),
     ] {
@@ -97,6 +101,7 @@ fn a_roads_status_is_heeded_or_named() {
         road(json!({heading: "proposed"})).plan().assert_costs(300.0);
     }
     assert_refused(road(json!({"status_1": "proposed"})), "may not be there");
+    assert_refused(road(json!({"status": "Proposed road"})), "may not be there");
     let resurfaced = road(json!({"resurfacing": "planned"}));
     resurfaced.plan().assert_costs(100.0);
     assert!(resurfaced.said().contains("`resurfacing=planned`"));

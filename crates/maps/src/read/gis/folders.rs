@@ -6,7 +6,7 @@ use super::exports::is_closed_road;
 use super::geometry::Shape;
 use super::purpose::Purpose;
 use crate::error::{quote, quote_all};
-use crate::read::ledger::Left;
+use crate::read::ledger::{Account, Left};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 const PURPOSES: [Purpose; 5] =
@@ -37,6 +37,7 @@ pub fn choose(
     features: &mut Vec<Feature>,
     purpose: Purpose,
     asked: Option<&str>,
+    account: Account,
 ) -> Result<BTreeMap<i64, Left>, String> {
     let suiting = Vec::from_iter(features.iter().filter(|own| suits(own, purpose)));
     if suiting.is_empty() {
@@ -75,8 +76,13 @@ pub fn choose(
         // Pins beside lines are their labels, poles and manholes.
         let is_pin = own.shape() == Some(Shape::Point) && purpose != Purpose::Areas;
         let is_meant = is_for(own, purpose) == Some(true) && (asked.is_none() || is_chosen(own));
+        let is_finding = || own.attributes.fields().text(&["finding"]).is_some();
         match suits(own, purpose) {
-            true if asked.is_none() && own.shape().is_some() && is_for(own, purpose).is_none() => {
+            true if asked.is_none()
+                && own.shape().is_some()
+                && is_for(own, purpose).is_none()
+                && !is_finding() =>
+            {
                 fault(&choice)
             }
             false if is_meant && !is_pin => {
@@ -88,6 +94,10 @@ pub fn choose(
     let left = features.extract_if(.., |own| !suits(own, purpose) || !is_chosen(own));
     let left =
         left.filter(|own| !purpose.passes_over(&own.attributes)).map(|own| (own.number, why(&own))).collect();
+    let read = quote_all(BTreeSet::from_iter(features.iter().filter_map(|own| own.folders().last())));
+    if !read.is_empty() {
+        account.say(format!("read for `{}`: {read}", purpose.usual_layer()));
+    }
     // A name serves as an id only if each has its own.
     let names: HashSet<_> = features.iter().filter_map(|feature| feature.id.as_ref()).collect();
     if names.len() < features.len() {

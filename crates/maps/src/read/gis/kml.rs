@@ -62,7 +62,7 @@ pub fn read_zipped(mut archive: archive::Archive, found: &mut Found) -> Result<(
     }
     let others = quote_all(members.keys().filter(|name| !linked.contains(*name)));
     if !others.is_empty() {
-        found.account.say(format!("left out, since {} does not link to them: {others}", quote(linked[0])));
+        found.account.warn(format!("left out, since {} does not link to them: {others}", quote(linked[0])));
     }
     Ok(())
 }

@@ -170,7 +170,7 @@ impl<'a> Reader<'a> {
             let unit = read(&mut found)?;
             found.place(self.crs)?;
             Ok(match unit {
-                Unit::Placemark => folders::choose(&mut found.features, purpose, layer)?,
+                Unit::Placemark => folders::choose(&mut found.features, purpose, layer, account)?,
                 _ if !self.shares => BTreeMap::new(),
                 Unit::Feature => strays(&mut found.features, purpose, "feature"),
                 Unit::Row => strays(&mut found.features, purpose, "row"),

@@ -97,9 +97,27 @@ fn letter(entity: &BytesRef) -> String {
     letter.map_or_else(|| format!("&{name};"), |letter| letter.replace('\u{a0}', " "))
 }
 
-/// The rows of an HTML table that have two cells each, and the text that stands outside its tables.
+/// The names and values in an HTML table, side by side or one row under another, and the rest of its text.
 pub fn pairs_and_text(html: &str) -> (Vec<[String; 2]>, String) {
-    let mut reader = quick_xml::Reader::from_str(html);
+    // In HTML, a `<` that begins no tag is text.
+    let is_tag =
+        |rest: &str| rest.starts_with(|first: char| first.is_ascii_alphabetic() || "/!?".contains(first));
+    let parts = html.split('<').zip(0..).flat_map(|(rest, place)| {
+        [
+            if place == 0 {
+                ""
+            } else if is_tag(rest) {
+                "<"
+            } else {
+                "&lt;"
+            },
+            rest,
+        ]
+    });
+    let html = String::from_iter(parts);
+    let mut reader = quick_xml::Reader::from_str(&html);
+    // The row before, if it had only headings, and whether this one has.
+    let (mut headings, mut is_of_headings) = (Vec::new(), true);
     let config = reader.config_mut();
     (config.check_end_names, config.allow_unmatched_ends, config.allow_dangling_amp) = (false, true, true);
     let (mut pairs, mut cells, mut rest, mut is_code) =
@@ -121,9 +139,24 @@ pub fn pairs_and_text(html: &str) -> (Vec<[String; 2]>, String) {
         };
         match &*tag {
             // HTML may leave out the end of a row.
-            "tr" | "table" => pairs.extend(<[String; 2]>::try_from(std::mem::take(&mut cells)).ok()),
-            "td" | "th" if is_start => cells.push(String::new()),
-            "br" | "p" | "div" | "li" if is_start => add("\n"),
+            "tr" | "table" if !cells.is_empty() => {
+                let (row, above) = (std::mem::take(&mut cells), std::mem::take(&mut headings));
+                if std::mem::replace(&mut is_of_headings, true) {
+                    headings = row;
+                    continue;
+                }
+                if above.len() == row.len() {
+                    pairs.extend(above.into_iter().zip(row.clone()).map(<[String; 2]>::from));
+                } else if row.len() > 2 {
+                    rest += &format!("\n{}", row.join(": "));
+                }
+                pairs.extend(<[String; 2]>::try_from(row).ok());
+            }
+            "td" | "th" if is_start => {
+                is_of_headings &= tag == "th";
+                cells.push(String::new());
+            }
+            "br" | "p" | "div" | "li" if is_start => cells.last_mut().unwrap_or(&mut rest).push('\n'),
             "script" | "style" => is_code = is_start,
             _ => {}
         }

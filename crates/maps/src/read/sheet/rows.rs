@@ -95,7 +95,10 @@ impl<'a> Sheet<'a> {
                 (0..row.cells.len()).filter(|&column| is_filled[column] && !row.text(column).is_empty())
             {
                 self.headings.resize(self.headings.len().max(column + 1), String::new());
-                if self.headings[column].is_empty() {
+                // pandas numbers its rows from 0, under no heading.
+                let is_index = column == 0
+                    && self.rows.iter().take(2).zip(["0", "1"]).all(|(row, own)| row.text(0) == own);
+                if self.headings[column].is_empty() && !is_index {
                     self.headings[column] = row.text(column).to_lowercase();
                 }
             }

@@ -38,7 +38,7 @@ impl Table<'_> {
     pub(super) fn bind(&mut self, expected: Expected) -> Result<(), ImportError> {
         let Expected { form, renames } = expected;
         for &column in form.columns {
-            let places = self.candidates(expected, column)?;
+            let places = self.candidates(expected, column);
             // Existing cable is often a plan, or is drawn, and then has no such columns.
             if let Some(heading) =
                 renames.of(form, column).filter(|_| places.is_empty() && form.name != Form::EXISTING.name)
@@ -52,6 +52,14 @@ impl Table<'_> {
             self.pair_axes([X, Y].iter().any(|axis| renames.of(form, axis).is_some()));
         }
         for &column in form.columns {
+            let is_twice = |&&place: &&usize| self.headings[place + 1..].contains(&self.headings[place]);
+            if let Some(&place) = self.places_of(column).iter().find(is_twice) {
+                return Err(self.fault(
+                    self.heading_row.unwrap_or(1),
+                    &self.headings[place],
+                    "two columns have this heading",
+                ));
+            }
             self.require_agreement(column)?;
         }
         self.require_values(|place| self.is_bound(place))?;
@@ -70,25 +78,17 @@ impl Table<'_> {
         self.rows.iter().map(move |row| row.text(place)).filter(|text| !text.is_empty())
     }
 
-    fn candidates(&self, expected: Expected, column: Column) -> Result<Vec<usize>, ImportError> {
+    fn candidates(&self, expected: Expected, column: Column) -> Vec<usize> {
         let mut places = Vec::new();
         for heading in headings(expected, column) {
-            let mut own = (0..self.headings.len()).filter(|&place| self.headings[place] == heading);
-            places.extend(own.next());
-            if own.next().is_some() {
-                return Err(self.fault(
-                    self.heading_row.unwrap_or(1),
-                    &heading,
-                    "two columns have this heading",
-                ));
-            }
+            places.extend(self.headings.iter().position(|own| *own == heading));
         }
         let repeats = |place: usize| {
             let mut seen = HashSet::default();
             ["town", "site"].contains(&&*self.headings[place])
                 && !self.filled(place).all(|id| seen.insert(id))
         };
-        let is_price = |text: &str| {
+        let is_amount = |text: &str| {
             DecimalMark::BOTH.iter().any(|mark| mark.read(text).is_some())
                 || NEVER.contains(&&*text.to_lowercase())
         };
@@ -102,9 +102,10 @@ impl Table<'_> {
                 });
                 prefer(&mut places, |&place| !repeats(place));
             }
+            LATITUDE | LONGITUDE | X | Y => prefer(&mut places, |&place| self.filled(place).any(is_amount)),
             // A column `tariff` may hold their names.
             PRICE => prefer(&mut places, |&place| {
-                self.headings[place] == PRICE[0] || self.filled(place).any(is_price)
+                self.headings[place] == PRICE[0] || self.filled(place).any(is_amount)
             }),
             _ => {}
         }
@@ -112,7 +113,7 @@ impl Table<'_> {
         if !self.is_layer && ![LATITUDE, LONGITUDE, X, Y, PRICE].contains(&column) {
             places.truncate(1);
         }
-        Ok(places)
+        places
     }
 
     /// An axis counts only with its own other one, and degrees come before a grid.
@@ -149,11 +150,14 @@ impl Table<'_> {
         for &other in self.places_of(column).iter().skip(1) {
             let differs = |row: &&Row| {
                 let [one, other] = [self.cell(row, column).text, row.text(other)];
-                let is_near = || {
-                    number(one)
-                        .zip(number(other))
-                        .is_some_and(|(one, other)| (one - other).abs() <= SAME_NUMBER)
+                let decimals = other.split_once(['.', ',']).map_or(0, |parts| parts.1.len());
+                let most = if column != PRICE && decimals >= 3 {
+                    0.1f64.powi(decimals as i32).max(SAME_NUMBER)
+                } else {
+                    SAME_NUMBER
                 };
+                let is_near =
+                    || number(one).zip(number(other)).is_some_and(|(one, other)| (one - other).abs() <= most);
                 !(other.is_empty() || one == other || is_near())
             };
             if let Some(row) = self.rows.iter().find(differs) {

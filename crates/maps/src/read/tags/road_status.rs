@@ -55,16 +55,15 @@ impl<'a> RoadStatuses<'a> {
         }
         let mut others = if is_osm { IndexMap::new() } else { absent_words(features) };
         others.retain(|name, text| {
-            !(USUAL.contains(&&**name)
-                || Heading::of(name) == Heading::Class
-                || is_priced(name)
-                || hints.says_built(name, text))
+            !(Heading::of(name) == Heading::Class || is_priced(name) || hints.says_built(name, text))
         });
         let is_status = |name: &String| {
             matches!(Heading::of(name), Heading::Status | Heading::Perhaps) && !name.contains(':')
         };
+        let other =
+            || others.iter().find(|(name, _)| is_status(name)).filter(|_| !has(STATUS) && !has(HIGHWAY));
         if let Some((name, text)) =
-            others.iter().find(|(name, _)| is_status(name)).filter(|_| !has(STATUS) && !has(HIGHWAY))
+            others.iter().find(|(name, _)| USUAL.contains(&name.as_str())).or_else(other)
         {
             return Err(format!(
                 "a road whose {} is {} may not be there. {CHOOSE}",
@@ -103,7 +102,7 @@ fn denies(name: &str, text: &str) -> bool {
     })
 }
 
-/// Each column in which some value says that a line is not there, with one of those. Few values differ, and each is judged once.
+/// Each column in which some value may say that a line is not there, and is not heeded, with one of those. Few values differ, and each is judged once.
 fn absent_words(features: &[Feature]) -> IndexMap<String, String> {
     let of_some = |features: &[Feature]| {
         let (mut found, mut seen) = (Vec::new(), HashSet::<u64>::default());
@@ -113,7 +112,11 @@ fn absent_words(features: &[Feature]) -> IndexMap<String, String> {
             }) {
                 if seen.insert(seen.hasher().hash_one(pair)) {
                     let (name, text) = (pair.0.trim().to_lowercase(), pair.1.trim_matches('"'));
-                    if Word::alone(text) == Word::Absent || denies(&name, text) {
+                    let is_unheeded = match USUAL.contains(&&*name) {
+                        true => Word::of(text) != Word::Absent && Word::within(text) == Word::Absent,
+                        false => Word::alone(text) == Word::Absent || denies(&name, text),
+                    };
+                    if is_unheeded {
                         found.push((name, text.to_owned()));
                     }
                 }

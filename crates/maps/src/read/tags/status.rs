@@ -86,7 +86,11 @@ impl Column {
     /// Gives each value its meaning. Returns that of a blank, if it is a column of statuses.
     fn read(&mut self, name: &str, is_named: bool, hints: &Hints) -> Option<Word> {
         let flag = |text: &str| yes_or_no(text).or(text.eq_ignore_ascii_case("x").then_some(true));
-        let are_flags = self.values.keys().all(|text| flag(text).is_some());
+        // Among years, a 0 is no no.
+        let is_word =
+            |text: &String| text.len() > 1 && text.chars().all(char::is_alphabetic) && flag(text).is_some();
+        let are_flags =
+            self.values.keys().all(|text| flag(text).is_some()) || self.values.keys().any(is_word);
         let flags = match self.heading {
             Heading::Flag { means_built, is_prefix } if is_prefix || are_flags => Some(means_built),
             _ => None,
@@ -96,6 +100,7 @@ impl Column {
         let (heading, mut has_status) = (self.heading, false);
         for (text, (_, word)) in self.values.iter_mut().filter(|_| is_named || heading != Heading::Other) {
             *word = match (flags, flag(text) != Some(false)) {
+                (Some(_), _) if flag(text).is_none() && !name.contains(':') => Word::Unknown,
                 (Some(true), true) => Word::Built,
                 (Some(false), false) => Word::Blank,
                 (Some(_), _) => Word::Absent,
@@ -127,8 +132,9 @@ impl<'a> Statuses<'a> {
         account: Account<'a>,
         budget: &'a Budget,
     ) -> Result<Self, ImportError> {
-        let mut columns = IndexMap::<String, Column>::new();
+        let (mut columns, mut count) = (IndexMap::<String, Column>::new(), 0);
         for fields in cables.filter(|fields| !is_planned_by_us(fields)) {
+            count += 1;
             for (name, text) in sayings(&fields) {
                 let is_new = columns.get(&name).is_none_or(|own| !own.values.contains_key(&text));
                 let of_column =
@@ -172,7 +178,7 @@ impl<'a> Statuses<'a> {
         }
         let bound = (0..columns.len()).filter(|&place| columns[place].blank.is_some()).collect();
         let statuses = Self { columns, bound, is_settled: named.is_some(), hints, asked, account, budget };
-        statuses.say();
+        statuses.say(count);
         Ok(statuses)
     }
 
@@ -182,13 +188,14 @@ impl<'a> Statuses<'a> {
         )
     }
 
-    fn say(&self) {
+    fn say(&self, count: usize) {
         let (bound, others): (Vec<_>, Vec<_>) = self.columns.iter().partition(|(_, own)| own.blank.is_some());
         if !bound.is_empty() {
             let columns = bound.iter().map(|(name, _)| format!("{} with {}", quote(name), self.values(name)));
             self.account.say(format!("whether cable is built is read from {}", first_few(columns)));
-        } else if !others.is_empty() {
-            self.account.say("no column is taken for a status, so all its cable counts as built");
+        } else if count > 0 {
+            self.account
+                .say(format!("no column is taken for a status, so all its cables ({count}) count as built"));
         }
         if !others.is_empty() {
             let (few, many): (Vec<_>, Vec<_>) =
@@ -265,14 +272,22 @@ impl<'a> Statuses<'a> {
                     line.split_once([':', '=']).filter(|(_, value)| Word::of(value.trim()) > Word::Unknown);
                 pair.is_some_and(|(name, _)| Heading::of(&name.trim().to_lowercase()) != Heading::Other)
             };
-            let is_label =
-                name == "name" || Heading::of(&name) != Heading::Other || Word::alone(&text) > Word::Unknown;
+            let is_label = ["name", "layer"].contains(&&*name)
+                || Heading::of(&name) != Heading::Other
+                || Word::alone(&text) > Word::Unknown;
             if text.split(['\n', ';', ',']).any(is_stated) || (is_label && !REMARKS.contains(&&*name)) {
                 let [name, text] = [&name, &text].map(|own| quote(own));
                 return Err(format!("its {name} is {text}, so it may not be built. {CHOOSE}"));
             }
             mention.get_or_insert((name, text));
         }
-        Ok(mention)
+        // The user chose the file, as one may choose a folder.
+        let file = self
+            .account
+            .file
+            .rsplit('/')
+            .next()
+            .filter(|name| Word::within(name) > Word::Unknown && self.bound.is_empty());
+        Ok(mention.or(file.map(|name| ("file".into(), name.into()))))
     }
 }

@@ -9,8 +9,8 @@ use crate::read::word::{bare, is_blank};
 /// By their first ten letters, which is all that a Shapefile keeps.
 const COLUMNS: &str = "status lifecycle lifecycle_ life_cycle lifecycles build_stat buildstatu const_stat \
     op_status oper_statu cable_stat duct_statu span_statu asset_stat route_stat road_statu statut";
-/// Parts of headings that may be about anything else, such as a federal state.
-const VAGUE_COLUMNS: [&str; 6] = ["stat", "stage", "phase", "zustand", "etat", "estado"];
+/// Words of headings that may be about anything else, such as a federal state.
+const VAGUE_COLUMNS: &str = "stat state stage phase zustand etat estado stato";
 const CABLE_KEYS: &str = "communication communicat telecom power man_made cable";
 /// Neither a road nor a cable is there.
 const ABSENT: &str = "proposed planned plan planning inplanning design designed indesign future projected concept draft \
@@ -118,7 +118,9 @@ impl Heading {
             Self::Status
         } else if CLASS.contains(&&*name) || has(CABLE_KEYS, &name) {
             Self::Class
-        } else if VAGUE_COLUMNS.iter().any(|part| name.contains(part)) {
+        } else if name.contains("statu")
+            || name.split(|letter: char| !letter.is_alphabetic()).any(|word| has(VAGUE_COLUMNS, word))
+        {
             Self::Perhaps
         } else {
             Self::Other
