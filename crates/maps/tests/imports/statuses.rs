@@ -82,6 +82,7 @@ fn a_blank_beside_ones_is_no_yes() {
 fn a_folder_of_lines_that_may_not_be_there_is_asked_about() {
     let [direct, round] = [&DIRECT[..], &ROUND].map(|own| placemark(&shape("LineString", own), ""));
     let with = |body: &str| Town { existing: Some(kml(body)), ..block() };
+    assert_refused(with(&format!("<Folder>{direct}<name>Planned</name></Folder>")), "lies in `Planned`");
     for name in ["Planned", "Under construction", "Abandoned ducts", "Design"] {
         assert_refused(with(&folder("Built and planned", &folder(name, &direct))), "choose a folder");
     }

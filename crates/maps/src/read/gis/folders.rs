@@ -5,7 +5,7 @@ use super::dataset::Feature;
 use super::exports::is_closed_road;
 use super::geometry::Shape;
 use super::purpose::Purpose;
-use crate::error::{quote, quote_all};
+use crate::error::{first_few, quote, quote_all};
 use crate::read::ledger::{Account, Left};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -63,16 +63,9 @@ pub fn choose(
     }
 
     let why = |own: &Feature| {
-        let folder = own.folders().last().map_or("no folder".into(), |name| quote(name));
-        let [one, many] = match own.shape() {
-            Some(Shape::Point) => ["a point", "points"],
-            Some(Shape::Line) => ["a path", "paths"],
-            Some(Shape::Area) => ["a polygon", "polygons"],
-            None => ["a placemark", "placemarks"],
-        };
-        let fault = |advice: &str| {
-            Left::Fault(format!("feature {}: no flag takes {one} in {folder}; {advice}", own.number))
-        };
+        let [one, many] = words(own);
+        let fault =
+            |advice: &str| Left::Fault(format!("feature {}: no flag takes {one}; {advice}", own.number));
         // Pins beside lines are their labels, poles and manholes.
         let is_pin = own.shape() == Some(Shape::Point) && purpose != Purpose::Areas;
         let is_meant = is_for(own, purpose) == Some(true) && (asked.is_none() || is_chosen(own));
@@ -88,20 +81,32 @@ pub fn choose(
             false if is_meant && !is_pin => {
                 fault(&format!("draw it as any {} is drawn, or move it", purpose.noun()))
             }
-            _ => Left::Among(format!("{many} in {folder}")),
+            _ => Left::Among(many),
         }
     };
     let left = features.extract_if(.., |own| !suits(own, purpose) || !is_chosen(own));
     let left =
         left.filter(|own| !purpose.passes_over(&own.attributes)).map(|own| (own.number, why(&own))).collect();
-    let read = quote_all(BTreeSet::from_iter(features.iter().filter_map(|own| own.folders().last())));
-    if !read.is_empty() {
-        account.say(format!("read for `{}`: {read}", purpose.usual_layer()));
-    }
+    let read = first_few(
+        BTreeSet::from_iter(features.iter().flat_map(|own| words(own).into_iter().skip(1))).into_iter(),
+    );
+    account.say(format!("read for `{}`: {read}", purpose.usual_layer()));
     // A name serves as an id only if each has its own.
     let names: HashSet<_> = features.iter().filter_map(|feature| feature.id.as_ref()).collect();
     if names.len() < features.len() {
         features.iter_mut().for_each(|feature| feature.id = None);
     }
     Ok(left)
+}
+
+/// For it, and for its like.
+fn words(own: &Feature) -> [String; 2] {
+    let folder = own.folders().last().map_or("no folder".into(), |name| quote(name));
+    let nouns = match own.shape() {
+        Some(Shape::Point) => ["a point", "points"],
+        Some(Shape::Line) => ["a path", "paths"],
+        Some(Shape::Area) => ["a polygon", "polygons"],
+        None => ["a placemark", "placemarks"],
+    };
+    nouns.map(|noun| format!("{noun} in {folder}"))
 }

@@ -24,6 +24,8 @@ const NOT_KML: &str = "this is XML, but no KML. For OpenStreetMap, `osmium cat` 
 struct Placemarks {
     /// What the member that is being read links to.
     links: Vec<String>,
+    /// For each open element that has any, its first feature.
+    firsts: Vec<usize>,
     /// The fields that a schema calls numbers.
     numbers: HashSet<String>,
     count: i64,
@@ -95,8 +97,13 @@ impl Placemarks {
             if !["kml", "Document", "Folder", "Placemark"].contains(&&*above.first().unwrap_or(element).tag) {
                 Err(NOT_KML)?;
             }
+            self.firsts.truncate(above.len());
             match &*element.tag {
+                "name" if self.firsts.len() == above.len() => {
+                    return self.name_late(element, name, above, found).map(|()| false);
+                }
                 "Placemark" => {
+                    self.firsts.resize(above.len(), found.features.len());
                     let folders =
                         name.into_iter().chain(above.iter().filter_map(|folder| folder.text_of("name")));
                     self.add_placemark(element, folders.collect(), found)?;
@@ -118,6 +125,27 @@ impl Placemarks {
             }
             Ok(true)
         })
+    }
+
+    /// A folder's name may stand after its placemarks.
+    fn name_late(
+        &self,
+        name: &Element,
+        member: Option<&str>,
+        above: &[Element],
+        found: &mut Found,
+    ) -> Result<(), Fault> {
+        let is_first = above.last().is_some_and(|folder| folder.all("name").next().is_none());
+        let Some(&first) = self.firsts.last().filter(|_| is_first && !name.text.trim().is_empty()) else {
+            return Ok(());
+        };
+        let depth =
+            member.into_iter().chain(above.iter().filter_map(|folder| folder.text_of("name"))).count();
+        for folders in found.features[first..].iter_mut().flat_map(|own| &mut own.folders) {
+            found.budget.spend(folders.iter().chain([&name.text]).map(|own| 100 + own.len()).sum())?;
+            Arc::make_mut(folders).insert(depth, name.text.trim().into());
+        }
+        Ok(())
     }
 
     fn add_placemark(

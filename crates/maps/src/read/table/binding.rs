@@ -148,14 +148,15 @@ impl Table<'_> {
             _ => return Ok(()),
         };
         for &other in self.places_of(column).iter().skip(1) {
+            let decimals =
+                self.filled(other).filter_map(|text| Some(text.split_once(['.', ','])?.1.len() as i32)).max();
+            let most = decimals
+                .filter(|&own| column != PRICE && own >= 3)
+                .map_or(0.0, |own| 0.1f64.powi(own))
+                .max(SAME_NUMBER);
             let differs = |row: &&Row| {
                 let [one, other] = [self.cell(row, column).text, row.text(other)];
-                let decimals = other.split_once(['.', ',']).map_or(0, |parts| parts.1.len());
-                let most = if column != PRICE && decimals >= 3 {
-                    0.1f64.powi(decimals as i32).max(SAME_NUMBER)
-                } else {
-                    SAME_NUMBER
-                };
+
                 let is_near =
                     || number(one).zip(number(other)).is_some_and(|(one, other)| (one - other).abs() <= most);
                 !(other.is_empty() || one == other || is_near())
