@@ -111,5 +111,5 @@ The first campaign, at 7ca5bc1, failed on two seeds: one bug and one wrong check
 | de9550d4 | 256,000 | 7100860639 (`no_subtree_lost`), 7100944998 (`no_subtree_lost`) |
 
 One was [a poll that never ended](bugs/a-poll-took-an-old-boot-for-a-new-one.md), and three [a job that two peers swapped](bugs/two-peers-swap-a-lighter-job.md). Two met a deadline that still gave a job of low priority one turn in 64.
-[Three](bugs/three-seeds-with-no-proved-cause.md) have no proved cause, and two followed the damage of every disk that held [a job](bugs/a-job-with-no-record-left-is-not-listed.md) or [its deletion](bugs/a-deletion-that-no-disk-kept.md).
+Three were traced only later, to [a restored keeper](bugs/a-restored-sole-keeper-believed-itself.md), [a short absence](bugs/a-short-absence-failed-a-sound-job.md) and [a torn plan](bugs/a-torn-plan-put-older-ledgers-back.md), and two followed the damage of every disk that held [a job](bugs/a-job-with-no-record-left-is-not-listed.md) or [its deletion](bugs/a-deletion-that-no-disk-kept.md).
 7100355144, and those at the last two commits, were not examined.
