@@ -32,6 +32,7 @@ pub use error::ImportError;
 pub use import::{Import, Imported};
 pub use model::legend::is_of_roads;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
+pub use model::order::ensure_legend_fits;
 pub use parallel::drop_aside;
 pub use plan::Atlas;
 pub use read::gis;

@@ -40,7 +40,7 @@ pub struct Args {
 
     /// Write a proof, for `check`
     #[arg(long, value_name = "OUT")]
-    certificate: Option<PathBuf>,
+    pub(super) certificate: Option<PathBuf>,
 
     #[command(flatten)]
     limit: ProofLimit,
@@ -70,9 +70,13 @@ impl Args {
 pub fn run(args: Args) -> Result<Exit> {
     logging::show_remarks();
     output::ensure_usable(args.outputs(), &[&args.file])?;
-    let (exit, spent) = prove(&args, &args.file, args.solving.open_start()?, |atlas, answer, _| {
-        args.plan_files.deliver(atlas, answer, args.json)
-    })?;
+    let (exit, spent) = prove(
+        &args,
+        &args.file,
+        args.solving.open_start()?,
+        args.certificate.as_ref(),
+        |atlas, answer, _| args.plan_files.deliver(atlas, answer, args.json),
+    )?;
     spent.into_iter().for_each(Spent::discard);
     Ok(exit)
 }
@@ -82,12 +86,13 @@ pub(super) fn prove(
     args: &Args,
     file: &Path,
     start: Option<Opened>,
+    certificate: Option<&PathBuf>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
 ) -> Result<(Exit, Option<Spent>)> {
     peer::Allocator::suit_a_solver(args.threads.count());
     let stop = Stop::after(args.solving.time_limit).or_at_a_signal()?;
     let mut settings = args.solving.settings();
-    if args.certificate.is_some() {
+    if certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
     let Some((input, settings)) = read_unless_stopped(file, start, settings, &stop)? else {
@@ -102,7 +107,7 @@ pub(super) fn prove(
     let instance = input.loaded.instance();
     let (mut saves, mut checkpoint) =
         Saves::open(&args.saving, file, hash, &settings, &instance, stop.started)?;
-    let draft = args.certificate.as_ref().map(|path| {
+    let draft = certificate.map(|path| {
         let fragments =
             saves.fragments(path, checkpoint.as_mut()).with_context(|| path.display().to_string())?;
         Draft::new(path, fragments, args.limit.proof_limit)

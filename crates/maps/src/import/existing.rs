@@ -8,7 +8,8 @@ use crate::plan::Cover;
 use crate::plan::twins::{self, Identity};
 use crate::price::row::DROP;
 use crate::read::gis::{
-    Dataset, Feature, Fields, Geometry, Purpose, Reader, Region, Shape, is_borrowed, is_of_plan, is_same_word,
+    Dataset, Feature, Fields, Geometry, Purpose, Reader, Region, Shape, is_borrowed, is_dropped, is_of_plan,
+    is_same_word,
 };
 use crate::read::place::Place;
 use crate::read::site::Site;
@@ -46,6 +47,7 @@ pub fn read(
             customers = read_customers();
         }
     }
+    cables.retain(|(_, cable)| !is_dropped(&cable.attributes.fields()));
     let (mut earlier, is_served): (Vec<_>, Vec<_>) = customers.into_iter().unzip();
     let mut sites = Vec::from_iter(sites.iter_mut().filter(|site| !site.is_source && site.at.is_some()));
     if earlier.is_empty() {
@@ -77,7 +79,7 @@ pub fn statuses(
 /// A site of a plan, and whether it was served.
 fn customer(feature: Feature) -> Option<(Identity, bool)> {
     let fields = feature.attributes.fields();
-    let is_customer = is_of_plan(&fields) && fields.flag("source") != Some(true);
+    let is_customer = is_of_plan(&fields) && !is_dropped(&fields) && fields.flag("source") != Some(true);
     let point = feature.geometry.ok()?.filter(|own| is_customer && own.shape == Shape::Point)?;
     Some((Identity::of(&fields, point.parts[0][0]), fields.flag("served")?))
 }

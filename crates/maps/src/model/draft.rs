@@ -2,6 +2,7 @@
 
 use super::groups::Groups;
 use super::legend::{self, Entry};
+use super::order;
 use super::recipe::Recipe;
 use crate::earth::Position;
 use crate::error::quote;
@@ -47,6 +48,7 @@ pub struct Draft {
 impl Draft {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &Instance, budget: &Budget) -> Result<Self, ImportError> {
+        order::ensure_legend_fits(file, instance)?;
         let (graph, sites) = (instance.graph(), instance.sites());
         let own = |vertex| instance.number_of(vertex) as usize - 1;
         let edge = |(edge, number): (&steiner::graph::Edge, _)| Edge {

@@ -2,7 +2,7 @@
 
 use super::draft::{Cost, Draft, Edge};
 use super::legend::Entry;
-use super::stamp;
+use super::{order, stamp};
 use crate::parallel::in_chunks;
 use crate::read::site::Demand;
 use std::fmt::{self, Write};
@@ -12,6 +12,9 @@ impl Draft {
         let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
         let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
         let head = format!("Comment\nName \"{name}\"\nCreator \"gridwise\"");
+        let ends = self.edges.iter().map(|edge| edge.ends.map(|end| end as u32 + 1));
+        let head =
+            order::comment(&self.legend, ends).into_iter().fold(head, |head, line| head + "\n" + &line);
         add_section(&mut file, &head, &self.legend, |out, entry| writeln!(out, "{entry}"));
         let graph = file.len();
         let head = format!("Graph\nNodes {}\nEdges {}", self.positions.len(), self.edges.len());

@@ -104,7 +104,7 @@ pub fn read_notes(file: &[u8]) -> impl Iterator<Item = String> {
 
 /// Whether it was imported from roads, without reading all of its legend.
 pub fn is_of_roads(file: &[u8]) -> bool {
-    let mut head = file.split(|&byte| byte == b'\n').take_while(|line| !line.starts_with(b"SECTION Graph"));
+    let mut head = text::lines(file).take_while(|line| !line.starts_with(b"SECTION Graph"));
     head.any(|line| line.starts_with(b"#map {\"site\""))
 }
 

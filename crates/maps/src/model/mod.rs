@@ -10,6 +10,7 @@ pub mod insides;
 pub mod legend;
 pub mod lineage;
 pub mod notes;
+pub mod order;
 mod parties;
 pub mod recipe;
 mod rerun;

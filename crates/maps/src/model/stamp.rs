@@ -15,7 +15,8 @@ pub fn add(file: &mut String, graph: usize) {
 /// `None` for a file that has none.
 pub fn fits(file: &[u8]) -> Option<bool> {
     let mut rest = text::lines_that_begin(file, PREFIX).next()?;
-    let mut lines = rest.split_inclusive(|&byte| byte == b'\n').inspect(|line| rest = &rest[line.len()..]);
+    let mut lines =
+        rest.split_inclusive(|byte| b"\r\n".contains(byte)).inspect(|line| rest = &rest[line.len()..]);
     let stated = &lines.next()?[PREFIX.len()..];
     _ = lines.find(|line| line.trim_ascii() == END_OF_COMMENTS.trim().as_bytes());
     Some(stated.trim_ascii() == digest(rest).as_bytes())

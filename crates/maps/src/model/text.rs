@@ -7,15 +7,17 @@ const BLOCK_BYTES: usize = 1 << 15;
 /// About, for the size of a batch.
 const LINE_BYTES: usize = 512;
 
-/// Without their line feeds.
+/// Without their ends or any indentation, which an editor may have changed. Some are empty.
 pub fn lines(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || take_lines(&mut text, 0)).map(|line| line.strip_suffix(b"\n").unwrap_or(line))
+    std::iter::from_fn(move || take_lines(&mut text, 0)).map(<[u8]>::trim_ascii)
 }
 
 /// The rest of the text, from each line that begins so.
 pub fn lines_that_begin<'a>(text: &'a [u8], prefix: &'a str) -> impl Iterator<Item = &'a [u8]> {
     memchr::memmem::find_iter(text, prefix)
-        .filter(|&at| at == 0 || text[at - 1] == b'\n')
+        .filter(|&at| {
+            text[..at].iter().rfind(|byte| !b" \t".contains(byte)).is_none_or(|byte| b"\r\n".contains(byte))
+        })
         .map(|at| &text[at..])
 }
 
@@ -34,7 +36,7 @@ pub fn in_blocks<'a, T: Send>(
 
 /// So many bytes, and the rest of that line.
 fn take_lines<'a>(text: &mut &'a [u8], bytes: usize) -> Option<&'a [u8]> {
-    let end = text.get(bytes..).and_then(|rest| memchr::memchr(b'\n', rest));
+    let end = text.get(bytes..).and_then(|rest| memchr::memchr2(b'\n', b'\r', rest));
     text.split_off(..end.map_or(text.len(), |end| bytes + end + 1)).filter(|lines| !lines.is_empty())
 }
 

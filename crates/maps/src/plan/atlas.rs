@@ -21,6 +21,9 @@ use steiner::format::Amount;
 /// More routes between towns would only grey the map, and stall a browser.
 const MOST_DRAWN_ROUTES: usize = 200_000;
 
+/// The class of an edge that the legend does not know.
+pub(super) const ADDED: &str = "added by hand";
+
 /// A file that was not imported has its terminals as towns, named by number.
 #[derive(Clone)]
 pub struct Atlas {

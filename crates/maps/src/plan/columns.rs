@@ -59,15 +59,24 @@ pub fn fee(site: &Fields) -> Option<Amount> {
     amount(site, FEE).filter(|_| site.get("cost_share").is_some())
 }
 
-/// A feature's own attributes go after ours. One that would clash with those gets a prefix.
+/// A feature's own attributes go after ours. One that would clash with those gets a prefix, and so does one whose name that takes.
 pub fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
     for (name, value) in attributes.iter() {
-        match ours.iter().chain(RESERVED).any(|ours| ours.eq_ignore_ascii_case(name)) {
+        match is_taken(name, attributes, ours, prefix) {
             true => fields.set(&format!("{prefix}{name}"), value),
             false => fields.set(name, value),
         }
     }
     fields
+}
+
+fn is_taken(mut name: &str, attributes: &Fields, ours: &[&str], prefix: &str) -> bool {
+    while let Some(rest) = name.strip_prefix(prefix)
+        && attributes.text(&[rest]).is_some_and(|other| Some(other) != attributes.text(&[name]))
+    {
+        name = rest;
+    }
+    ours.iter().chain(RESERVED).any(|ours| ours.eq_ignore_ascii_case(name))
 }
 
 pub fn to_centimetres(metres: f64) -> f64 {

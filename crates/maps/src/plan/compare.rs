@@ -3,7 +3,7 @@
 use super::bill::{self, Bill};
 use super::columns::{fee, to_centimetres};
 use super::drawing::{Drawing, is_drop};
-use super::figures::{Difference, Figures};
+use super::figures::Difference;
 use super::items::Item;
 use super::twins::{self, Identity, SAME_METRES};
 use crate::amounts::decimal;
@@ -107,7 +107,7 @@ impl Comparison {
             }));
             drop_aside(covers);
         }
-        let difference = Figures::new(&b.head, &bills[1]).difference_from(&Figures::new(&a.head, &bills[0]));
+        let difference = b.figures_by(&bills[1]).difference_from(&a.figures_by(&bills[0]));
         if bills.iter().any(|bill| bill.fees.served.sites > 0) {
             let fees = totals.entry(bill::CONNECTION.into()).or_default();
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());

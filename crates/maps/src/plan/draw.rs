@@ -10,7 +10,7 @@ use super::rows::Rows;
 use super::{outliers, seal, tree};
 use crate::earth;
 use crate::hashing::HashSet;
-use crate::price::row::CROSSES;
+use crate::price::row::{CROSSES, DROP};
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, Shape};
@@ -32,6 +32,8 @@ pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static s
 fn crossings(cables: &[Row]) -> Vec<Finding> {
     let finding = |Row { polyline, fields }: &Row| {
         let what = fields.text(&[CROSSES]).filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
+        // A road may have an attribute of that name too.
+        [DROP, "link"].contains(&&*bill::class(fields)).then_some(())?;
         let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
         let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
         Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })

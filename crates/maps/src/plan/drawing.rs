@@ -1,13 +1,15 @@
 //! A plan as its file has it.
 
 use super::bill::{self, Bill};
+use super::columns::fee;
 use super::cover::Cover;
 use super::figures::Figures;
+use super::items::amount;
 use super::seal;
 use crate::error::quote;
 use crate::parallel::drop_aside;
 use crate::read::gis::write::Row;
-use crate::read::gis::{self, Dataset, Feature, Fields, Purpose, Reader, is_of_plan};
+use crate::read::gis::{self, Dataset, Feature, Fields, Purpose, Reader, is_dropped, is_of_plan};
 use crate::{Budget, ImportError};
 use rayon::prelude::*;
 use steiner::format::Amount;
@@ -28,7 +30,7 @@ impl Drawing {
             layers(dataset, budget)
         })?;
         match head.text(&[seal::SEAL]) {
-            Some(stated) if stated == seal::of(&head, cables.iter().chain(&sites)) => {}
+            Some(stated) if seal::fits(&stated, &head, cables.iter().chain(&sites)) => {}
             // It was edited, so it costs what its features add up to.
             Some(_) => head = Fields::default().with("name", head.get("name")),
             None => head.remove("instance"),
@@ -37,7 +39,23 @@ impl Drawing {
     }
 
     pub fn figures(&self) -> Figures {
-        Figures::new(&self.head, &self.bill())
+        self.figures_by(&self.bill())
+    }
+
+    pub(super) fn figures_by(&self, bill: &Bill) -> Figures {
+        let figures = Figures::new(&self.head, bill);
+        if self.is_one_layer() { figures.of_one_layer() } else { figures }
+    }
+
+    /// A layer's own file has the whole plan's head and a seal, under the layer's name.
+    fn is_one_layer(&self) -> bool {
+        let has_cable =
+            |Row { fields, .. }: &Row| amount(fields, "cost_share") > Some(fee(fields).unwrap_or_default());
+        match self.head.get(seal::SEAL).and(self.head.text(&["name"])).as_deref() {
+            Some("cables" | "report") => self.sites.is_empty(),
+            Some("sites") => self.cables.is_empty() && self.sites.iter().any(has_cable),
+            _ => false,
+        }
     }
 
     pub(super) fn bill(&self) -> Bill {
@@ -101,6 +119,9 @@ fn rows(
             return Ok(Vec::new());
         };
         let (mut fields, mut rows) = (feature.attributes.fields(), Vec::with_capacity(geometry.parts.len()));
+        if is_dropped(&fields) {
+            return Ok(rows);
+        }
         if let Some(text) = fields.text(&[amount]).filter(|text| Amount::parse(text).is_none()) {
             return Err(fault(format!("expected an amount of zero or more, found {}", quote(&text))));
         }

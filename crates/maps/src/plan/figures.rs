@@ -124,8 +124,19 @@ impl Figures {
         }
     }
 
+    /// The spend takes both the cables and the sites.
+    pub(super) fn of_one_layer(self) -> Self {
+        Self {
+            spent: None,
+            per_site_served: None,
+            per_premise_served: None,
+            lineage: Lineage::default(),
+            ..self
+        }
+    }
+
     pub fn lacks_its_instance(&self) -> bool {
-        self.sites.is_none() && self.spent.is_none()
+        self.sites.is_none() && self.spent.is_none() && self.terms.is_none()
     }
 
     fn is_proved(&self) -> bool {

@@ -1,14 +1,16 @@
 //! Reads a file's legend into an atlas.
 
-use super::atlas::{Atlas, Town};
+use super::atlas::{ADDED, Atlas, Town};
 use super::detail::Detail;
 use crate::amounts::{apportion, decimal, float};
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
-use crate::model::legend::{self, Entry};
+use crate::model::legend::{self, Entry, Stretch};
 use crate::model::lineage::Lineage;
 use crate::model::stamp;
-use crate::read::site::Site;
+use crate::price::role::Role;
+use crate::read::gis::Attributes;
+use crate::read::site::{self, Site};
 use api::Decimal;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,6 +69,7 @@ impl Atlas {
             // A tree that was filled in order has half-empty nodes, and a peer has little room for a plan.
             atlas.towns = atlas.towns.into_iter().collect();
         } else if !atlas.lineage.variant_of.is_empty() || stamp::fits(file) == Some(false) {
+            atlas.learn_added_edges();
             atlas.learn_terms(&terms);
         }
         atlas
@@ -129,6 +132,24 @@ impl Atlas {
             }
         }
         shared.into_iter().for_each(|(vertex, sites)| share_terms(sites, revenues[&vertex]));
+    }
+
+    /// What the legend takes for no cable leads from a site, and is free but for its fee. Any other such edge is somebody's own, and is billed.
+    fn learn_added_edges(&mut self) {
+        let (fees, nothing) = (site::fees(&self.sites), Amount::default());
+        let sites: HashSet<_> = self.sites.iter().filter_map(|site| site.vertex).collect();
+        // An anchor has no place.
+        let is_a_sites = |end| sites.contains(&end) || self.places.coordinates(end).is_none();
+        let is_added = |&(edge, ends): &(usize, [u32; 2])| {
+            self.stretch(edge).is_none()
+                && !self.forced.contains_key(&edge)
+                && (self.instance.stated_cost(edge as u32 - 1) > *fees.get(&ends[0]).unwrap_or(&nothing)
+                    || !is_a_sites(ends[0]))
+        };
+        let stretch = |(edge, _)| Stretch((edge, 1), Role::Link, ADDED.into(), Attributes::default());
+        let added = Vec::from_iter(self.edges().filter(is_added).map(stretch));
+        self.stretches.extend(added);
+        self.stretches.sort_by_key(|stretch| stretch.0);
     }
 
     fn learn(&mut self, entry: Entry, terms: &mut Terms) {

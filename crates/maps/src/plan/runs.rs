@@ -1,7 +1,7 @@
 //! A tree's edges, merged into the cables that would be laid: from branch point to branch point, or to where the road
 //! changes its class, its name, its level or its price.
 
-use super::atlas::{Atlas, Laid};
+use super::atlas::{ADDED, Atlas, Laid};
 use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
@@ -111,7 +111,11 @@ fn roads<'a, 'b>(
     }
     let describe = |Stretch(_, role, class, attributes): &'a Stretch| {
         let mut fields = attributes.fields();
-        let quote = atlas.recipe.as_ref().map(|recipe| recipe.quote(*role, class, &mut fields));
+        let quote = atlas
+            .recipe
+            .as_ref()
+            .filter(|_| class != ADDED)
+            .map(|recipe| recipe.quote(*role, class, &mut fields));
         let is_own = fields.flag(OWN_TRENCH);
         let is_borrowed = matches!(role, Role::Existing | Role::ExistingDrop) && is_own != Some(true);
         let kind = Kind {

@@ -2,8 +2,8 @@
 
 use super::bill;
 use super::columns::{self, FEE};
-use crate::read::gis::Fields;
 use crate::read::gis::write::Row;
+use crate::read::gis::{Fields, RATE};
 use rayon::prelude::*;
 use std::fmt::Write;
 
@@ -14,11 +14,31 @@ pub const SEAL: &str = "seal";
 
 /// All that is read of a head.
 pub fn facts() -> Vec<&'static str> {
-    [&["name", "trend", "new_rules", SEAL][..], &SEALED].concat()
+    [&["name", "trend", "new_rules", "rounded", SEAL][..], &SEALED].concat()
 }
 
 /// It is the same in every format, and in any order of the rows. A row with no place is never read back.
 pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
+    let figures = |Row { polyline, fields }: &Row| match polyline.len() {
+        1 => {
+            let numbers = ["premises", "cost_share", "route_metres"].map(|name| number(fields, name));
+            format!("{numbers:?} {:?}", ["source", "serve", "required"].map(|name| fields.flag(name)))
+        }
+        _ => format!(
+            "{:?} {:?}",
+            ["metres", "km", RATE].map(|name| number(fields, name)),
+            fields.text(&["class"])
+        ),
+    };
+    with(figures, head, rows)
+}
+
+/// Up to 0.4 a seal covered no figure but costs and revenues.
+pub fn fits<'a>(stated: &str, head: &Fields, rows: impl Iterator<Item = &'a Row> + Clone) -> bool {
+    stated == of(head, rows.clone()) || stated == with(|_| String::new(), head, rows)
+}
+
+fn with<'a>(figures: fn(&Row) -> String, head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
     let said = SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n");
     let row = |row: &Row| {
         let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
@@ -26,6 +46,7 @@ pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
         let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
         let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
         format!("{} {:?} {:?}{fee}", place(row), row.fields.text(&["status"]), number(&row.fields, amount))
+            + &figures(row)
     };
     digest(Vec::from_iter(rows).into_par_iter().filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
 }

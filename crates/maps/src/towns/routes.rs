@@ -7,7 +7,7 @@ use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::join::Index;
-use crate::read::gis::{Shape, is_of_plan};
+use crate::read::gis::{Shape, is_dropped, is_of_plan};
 use crate::read::sheet::columns::{
     COST, Column, FROM, FROM_NAME, KILOMETRES, REVERSE_COST, SOURCE, TARGET, TO,
 };
@@ -63,6 +63,7 @@ pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<S
         match statuses.of(&table.row_name(row.number), &table.fields(&row), folders)? {
             Status::Unbuilt(_) => continue,
             Status::Assumed((key, value)) => _ = unknown.get_or_insert(format!("{key}={value}")),
+            Status::Built if is_dropped(&table.fields(&row)) => continue,
             Status::Built => {}
         }
         table.rows.push(row);

@@ -8,6 +8,7 @@ mod chains;
 mod conventions;
 mod curves;
 mod drops;
+mod edits;
 mod fees;
 mod files;
 mod flags;

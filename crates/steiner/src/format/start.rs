@@ -1,6 +1,7 @@
 //! A starting tree travels in front of its file, as a section that is no part of the instance.
 
 use super::line::{Line, unexpected};
+use super::stp::{BYTE_ORDER_MARK, is, line_end};
 use super::{Fault, ParseError};
 
 const OPENING: &[u8] = b"SECTION Start";
@@ -11,28 +12,38 @@ pub fn write(ends: impl Iterator<Item = [u32; 2]>) -> Vec<u8> {
     [OPENING, b"\n", lines.as_bytes(), b"END\n"].concat()
 }
 
+/// Each that has a word, with its number, where it ends, that word and the rest. They are read as the file's own are.
+fn lines(bytes: &[u8]) -> impl Iterator<Item = (usize, usize, &[u8], Line<'_>)> {
+    let (end, mut length) = (line_end(bytes), 0);
+    (1..).zip(bytes.split_inclusive(move |&byte| byte == end)).filter_map(move |(number, text)| {
+        length += text.len();
+        let mut line = Line::new(text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text));
+        Some((number, length, line.word()?, line))
+    })
+}
+
 /// The section, which is empty if there is none, and the file itself.
 pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
-    let mut length = 0;
-    for line in bytes.split_inclusive(|&byte| byte == b'\n').take_while(|_| bytes.starts_with(OPENING)) {
-        length += line.len();
-        if line.trim_ascii() == b"END" {
-            break;
-        }
+    let mut lines = lines(bytes);
+    let opens = |(_, _, word, mut rest): (_, _, _, Line)| {
+        is(word, "section") && rest.word().is_some_and(|name| is(name, "start"))
+    };
+    if !lines.next().is_some_and(opens) {
+        return (&[], bytes);
     }
-    bytes.split_at(length)
+    bytes.split_at(lines.find(|line| is(line.2, "end")).map_or(bytes.len(), |line| line.1))
 }
 
 /// The ends of each edge. A cost may follow them, and is not read.
 pub(crate) fn parse(section: &[u8]) -> Result<Vec<[u64; 2]>, ParseError> {
     let mut edges = Vec::new();
-    for (number, text) in (1..).zip(section.split(|&byte| byte == b'\n')).skip(1) {
-        let mut line = Line::new(text);
-        let edge = match line.word() {
-            None => continue,
-            Some(b"END") => return Ok(edges),
-            Some(b"E") => line.integer("a vertex").and_then(|from| Ok([from, line.integer("a vertex")?])),
-            other => Err(unexpected("E or END in the Start section", other)),
+    for (number, _, word, mut line) in lines(section).skip(1) {
+        let edge = match word {
+            _ if is(word, "end") => return Ok(edges),
+            _ if is(word, "e") => {
+                line.integer("a vertex").and_then(|from| Ok([from, line.integer("a vertex")?]))
+            }
+            _ => Err(unexpected("E or END in the Start section", Some(word))),
         };
         edges.push(edge.map_err(|fault| ParseError { line: number, fault })?);
     }

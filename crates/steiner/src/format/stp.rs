@@ -7,7 +7,7 @@ use super::plain_line::PlainLine;
 use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
 use crate::graph::Vertex;
 
-const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+pub(super) const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 const MAX_NAME_LETTERS: usize = 200;
 const LONG_LIST: usize = 1 << 12;
 
@@ -78,7 +78,7 @@ pub fn parse_lazily(bytes: &[u8]) -> Result<File, ParseError> {
 
 fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
-    let line_end = if memchr::memchr(b'\n', bytes).is_some() { b'\n' } else { b'\r' };
+    let line_end = line_end(bytes);
     let (mut parser, mut unread) = (Parser::default(), Some(bytes));
     while let Some(text) = unread {
         parser.line += 1;
@@ -107,7 +107,11 @@ fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
     Ok(parser)
 }
 
-fn is(word: &[u8], keyword: &str) -> bool {
+pub(super) fn line_end(bytes: &[u8]) -> u8 {
+    if memchr::memchr(b'\n', bytes).is_some() { b'\n' } else { b'\r' }
+}
+
+pub(super) fn is(word: &[u8], keyword: &str) -> bool {
     word.eq_ignore_ascii_case(keyword.as_bytes())
 }
 

@@ -26,6 +26,11 @@ pub fn is_of_plan(fields: &Fields) -> bool {
     fields.text(marks).is_some()
 }
 
+/// A map of changes has the later plan, and these features of the earlier one.
+pub fn is_dropped(fields: &Fields) -> bool {
+    fields.text(&["change"]).as_deref() == Some("dropped") && is_of_plan(fields)
+}
+
 /// Whether it is a plan's copy of a cable that no plan dug.
 pub fn is_borrowed(fields: &Fields) -> bool {
     is_of_plan(fields)
@@ -54,7 +59,10 @@ pub fn strip_plan(fields: &mut Fields) {
                 .any(|own| own.eq_ignore_ascii_case(name))
         };
         for (name, value) in fields.clone().iter().filter(|_| is_cable) {
-            name.strip_prefix(ROAD_PREFIX).filter(is_ours).iter().for_each(|name| fields.set(name, value));
+            name.strip_prefix(ROAD_PREFIX)
+                .filter(|rest| is_ours(&rest.trim_start_matches(ROAD_PREFIX)))
+                .iter()
+                .for_each(|name| fields.set(name, value));
         }
     }
 }

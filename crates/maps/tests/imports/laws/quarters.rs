@@ -51,7 +51,7 @@ fn a_plan_that_is_given_back_costs_only_its_rent() {
                 let rate = match cable["road_status"].as_str() {
                     _ if !cable["own_trench"].is_null() => 0.0,
                     None => panic!("seed {seed}: {cable} has lost its status"),
-                    Some("leased") if tariffs.contains("leased") => 1.5,
+                    Some("inactive") if tariffs.contains("inactive") => 1.5,
                     _ => 2.0 * f64::from(tariffs.contains("duct")),
                 };
                 assert_eq!(number(cable, "rate"), rate, "seed {seed}: {cable}");

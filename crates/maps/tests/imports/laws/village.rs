@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 const TARIFFS: [&str; 4] = [
     "class,price\ntrack,3\ndrop,6\n*,10",
     "class,price\nconnection,400\ntrack,4.5\ndrop,20\n*,10",
-    "class,status,price\nexisting,leased,1.5\nexisting,,0\ndrop,,6\n*,,10",
+    "class,status,price\nexisting,inactive,1.5\nexisting,,0\ndrop,,6\n*,,10",
     "class,kind,price\npremise,,55.5\nexisting,duct,2\nexisting,,0\ndrop,,20\n*,,10",
 ];
 
@@ -29,7 +29,7 @@ fn village(seed: u64) -> Town {
         if dice.random_bool(ducted) {
             ducts.push(line(
                 &polyline,
-                json!({"kind": "duct", "status": (["leased", "active"].choose(dice))}),
+                json!({"kind": "duct", "status": (["inactive", "active"].choose(dice))}),
             ));
         }
     }
