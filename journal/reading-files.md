@@ -31,7 +31,7 @@ These were weighed against the tests and the finds, and only the last was built.
 
 ## What it changed
 
-22 imports of real extracts, cities and regions were compared with 0.4's. 21 instances are the same to the byte. The other has one building fewer, which was tagged twice.
+With this change alone, 22 imports of real extracts, cities and regions were compared with 0.4's. 21 instances are the same to the byte. The other has one building fewer, which was tagged twice.
 
 Two properties in `crates/maps/tests/imports/unsaid.rs` guard the design, and both fail on 0.4's readers: to remove any record changes the instance or what is said, and a respelt
 or resaved file gives the same plan, or its column is named.

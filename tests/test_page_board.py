@@ -125,3 +125,14 @@ def test_the_full_bill_is_metres_times_the_rate(page):
     page.click("#show-ledger")
     cells = page.locator("#ledger tr", has_text="primary").locator("td")
     expect(cells).to_contain_text(["primary", "new", "746.25", "100", "+0.35", "74,625.35"])
+
+
+def test_cable_with_an_unknown_status_is_refused_until_the_form_says_which_is_built(page):
+    open_form(page)
+    files = {"towns": ("q.csv", TOWNS), "routes": ("routes.csv", ROUTES), "existing": ("built.csv", b"from,to,status\nx,a,8\nx,c,1\n")}
+    upload(page, **files)
+    expect(page.locator("#upload-error")).to_contain_text("“Statuses that mean built”")
+    page.fill("[name=built]", "8")
+    upload(page, **files)
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    assert json.loads(download(page, "geojson").read_text())["cost"] == 160

@@ -61,9 +61,10 @@ fn two_statuses_that_disagree_are_refused() {
 fn what_is_no_status_takes_no_cable_away() {
     for own in [
         json!({"state": "Texas", "location": "building", "source": "plan", "installed": 2019}),
+        json!({"status": "Leased"}),
         json!({"estate": "Future Park", "station": "Building"}),
         json!({"comment": "an upgrade is planned", "name": "Building 7 to Design Centre"}),
-        json!({"status": "live", "owner_status": "leased", "status_date": "2020-01-01", "upgrade": "planned"}),
+        json!({"status": "live", "owner_status": "third party", "status_date": "2020-01-01", "upgrade": "planned"}),
     ] {
         cables(&[own]).plan().assert_costs(0.0);
     }

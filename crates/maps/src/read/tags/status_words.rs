@@ -26,8 +26,9 @@ const NOUNS: &str = "plan projet building approved";
 const VAGUE: &str =
     "planning planung design designed projected concept draft construction permitting pending ordered";
 /// In the Open Fibre Data Standard an `inactive` span is complete, and only not lit yet.
-const BUILT: &str = "operational operating inoperation inactive active inservice inuse live lit dark spare built asbuilt \
-    constructed installed complete completed existing ready readyforservice rfs ok inbetrieb bestand gebaut enservice";
+const BUILT: &str = "operational operating inoperation inactive active inservice inuse live lit dark spare leased \
+    rented owned built asbuilt constructed installed complete completed existing ready readyforservice rfs ok \
+    inbetrieb bestand gebaut enservice";
 /// Columns of yes and no.
 const BUILT_FLAGS: &str = "built asbuilt existing installed inservice operational operationa active";
 /// The longest status has so many.
