@@ -13,6 +13,8 @@ So one word, "keeper", stood for two things that come at very different times: i
 
 ## Voting without the file
 
+This argument was wrong for anything new, and [polls now count the files](holding-now.md).
+
 A verdict is kilobytes, and a file megabytes. Once two sites have had a job's file **on disk**, a keeper takes the verdict on the sender's word, syncs it, and votes (`Job::was_stored_twice`).
 A tree that is shown then adds no risk. It is on the disks of a quorum, and if the file's last copy goes, the job is as lost as if the tree had been withheld.
 

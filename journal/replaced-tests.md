@@ -421,3 +421,13 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | The rest of `sim/src/tests/turns.rs`, and the unit tests of `protocol` and `expense.rs` | Yes. They were moved, or build their scenes in another way, and lost no assertion |
 
 315e1240 has the second reader's stricter form of `lp/mesh/tests.rs`.
+
+## When polls began to count the files
+
+[That change](holding-now.md) took back the loosening of the simulator's `durability`, and added a check of submissions. Nobody else has yet read these:
+
+| Test | Why |
+|---|---|
+| `keepers_that_are_too_small_for_a_file_take_over_and_vote` cancels its job before it demands a refusal | With the file in one site, the tree that was already shown is now shown again. The cancel is new, and both it and the next read must be refused |
+| `small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart` expects one more hazard | Those machines also hold the only search |
+| In the model of uploads a small keeper can hear that two disks have the file | It no longer votes before that. The properties are the same |

@@ -7,6 +7,7 @@ use crate::chronicle::Chronicle;
 use crate::clock::Moment;
 use crate::library::Library;
 use crate::loader::JobSettings;
+use crate::looker::Looker;
 use crate::memory::mebibytes;
 use crate::network::Network;
 use crate::proofs::Desk;
@@ -103,6 +104,7 @@ pub struct Host {
     pub booted: Moment,
     pub network: Arc<Network>,
     pub disk: Arc<Queue>,
+    pub looker: Arc<Looker>,
     pub workers: Workers,
     pub worklog: Arc<Worklog>,
     pub desk: Arc<Desk>,
@@ -240,7 +242,16 @@ impl Host {
             }
             Effect::Write(id, key, value) => return self.use_disk(key, Operation::Write(id, value)),
             Effect::Read(key) => return self.use_disk(key, Operation::Read),
-            Effect::Delete(key) => return self.use_disk(key, Operation::Delete),
+            Effect::Look(expected) => {
+                let (looker, events) = (self.looker.clone(), self.events.clone());
+                tokio::task::spawn_blocking(move || {
+                    drop(events.blocking_send(Event::Looked(looker.look(&expected))))
+                });
+            }
+            Effect::Delete(key) => {
+                self.looker.on_deleted(key);
+                return self.use_disk(key, Operation::Delete);
+            }
             Effect::DiscardProof(job) => {
                 self.desk.discard(job);
             }

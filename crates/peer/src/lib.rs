@@ -22,6 +22,7 @@ mod late;
 mod library;
 pub mod loader;
 mod lodgers;
+mod looker;
 mod machines;
 mod memory;
 mod meter;

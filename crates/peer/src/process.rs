@@ -9,6 +9,7 @@ use crate::chronicle::Chronicle;
 use crate::clock::Moment;
 use crate::host::{Host, Touch};
 use crate::library::Library;
+use crate::looker::Looker;
 use crate::machines::Machines;
 use crate::memory::{self, Memory};
 use crate::network::{Network, Topic};
@@ -179,6 +180,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     let chronicle = Chronicle::new(sites.names.clone(), me);
     let leave = events.clone();
     // Tries are walked recursively, so the protocol needs as deep a stack as a search.
+    let looker = Arc::new(Looker::new(options.data.clone()));
     std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
         let mut peer = Peer::boot(config, booted.elapsed(), records);
         peer.handle(booted.elapsed(), Event::Died(deaths));
@@ -187,6 +189,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
             booted,
             network,
             disk: Queue::new(store, events.clone()),
+            looker,
             workers,
             worklog,
             desk,

@@ -240,6 +240,6 @@ fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Con
     if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
         return Handled::Replied(too_many());
     }
-    answers.wait(Waiter::new(id, None, deadline), job, out);
+    answers.wait(Waiter::new(id, None, deadline).of_submission(), job, out);
     Handled::Passed
 }

@@ -8,7 +8,7 @@ use crate::base::disk_format::{self, OLDEST_DISK_FORMAT};
 use crate::base::epochs::Epochs;
 use crate::base::message::{
     Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Former, Input, Marks, Scope, Sketch,
-    Tasks,
+    Tasks, VotersFile,
 };
 use crate::base::record::{seal, unseal};
 use crate::base::verdict::EndKind;
@@ -106,6 +106,7 @@ fn messages_change_only_with_the_version() {
             Change,
             Lane,
             Marks,
+            VotersFile,
             Scope,
             Sketch,
             Input,

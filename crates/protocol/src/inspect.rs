@@ -93,7 +93,9 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
         Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
         Some(Body::Tasks(..)) => "tasks",
-        Some(Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_)) => "register",
+        Some(
+            Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_) | Body::Acknowledged(..),
+        ) => "register",
         Some(Body::Change(_) | Body::Canvass(_) | Body::Canvassed(_)) => "keepers",
         Some(_) => "stealing",
         None => "nothing",
@@ -118,6 +120,7 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
             format!("{} {}", if keep.read { "read, and store" } else { "store" }, mark(keep.mark))
         }
         Body::Vote(vote) => format!("vote: stored {}", vote.stored.map_or("nothing".into(), mark)),
+        Body::Acknowledged(_, it) => format!("acknowledged {}", mark(it)),
         Body::Canvass(_) => "canvass".into(),
         Body::Canvassed(_) => "canvassed".into(),
         Body::Steal(steal) => if steal.lifeline { "steal (lifeline)" } else { "steal" }.into(),

@@ -46,6 +46,7 @@ pub use base::disk_format::DISK_FORMAT;
 pub use base::host::{Effect, Event, Lane, Note, Stats, Topic};
 pub use base::inventory::{Hazard, Inventory};
 pub use base::load::{Load, LoadResult, Loader};
+pub use base::looks::Expected;
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::outcome::Outcome;
 pub use base::record::{Key, OtherFormat, check_format, is_intact};

@@ -209,7 +209,10 @@ impl Lone {
 
     fn prepare_to_show(&mut self) {
         let Peer { jobs, out, .. } = &mut self.peer;
-        jobs.wake(self.job).into_iter().for_each(|job| job.prepare_to_show(out));
+        if let Some(job) = jobs.wake(self.job) {
+            job.assemble_best(out);
+            job.prepare_bound();
+        }
     }
 
     fn carry_out(&mut self, now: Time) {
@@ -229,6 +232,7 @@ impl Lone {
             Effect::Read(key) => {
                 return Some(Event::Read(key, Ok(matches!(key, Key::File(_)).then(Bytes::default))));
             }
+            Effect::Look(_) => return Some(Event::Looked(Vec::new())),
             Effect::Load(load) => return Some(Event::Loaded(load.run(&self.instance))),
             Effect::Start(..) | Effect::Order(..) => self.effects.push(effect),
             Effect::Note(Note::Trouble { message, .. }) if self.peer.out.stats.setbacks > 0 => {

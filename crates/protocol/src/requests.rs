@@ -70,7 +70,7 @@ impl From<Request> for Task {
             Request::File { job } => Self::File(job),
             Request::Fleet => Self::Fleet,
             Request::Margin => Self::Margin,
-            Request::Inventory => Self::Inventory(Box::default()),
+            Request::Inventory(guests) => Self::Inventory(Box::new(Stocktaking::with(guests))),
             Request::Recover => Self::Recover,
             Request::AreQuorum(peers) => Self::AreQuorum(peers, Share::default()),
             Request::Vouch => Self::Vouch(Share::default()),

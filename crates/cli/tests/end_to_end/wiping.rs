@@ -50,3 +50,17 @@ fn a_job_whose_file_is_gone_is_shown_and_counted_until_it_is_forgotten() {
     shows("gridwise_files_nowhere 0\n");
     assert_eq!(copies(), json!({"jobs": 1, "in_one_site": [], "nowhere": []}));
 }
+
+#[test]
+fn a_peer_that_has_yet_to_meet_the_fleet_denies_no_machine() {
+    let mut fleet = Fleet::of("abc");
+    fleet.submit(ENDLESS);
+    fleet.ask("may-wipe --site a --wait").exits(0);
+    fleet.kill_all();
+    std::fs::remove_dir_all(fleet.desk.path("data-0")).unwrap();
+    fleet.start(0);
+    let question = format!("GET /v1/may-wipe?machines={}", fleet.address(1));
+    assert_eq!(fleet.http(0, &question, b"").0, 503);
+    (1..3).for_each(|peer| fleet.start(peer));
+    eventually("it may go", || fleet.http(0, &question, b"").1.contains("\"may_wipe\":true"));
+}

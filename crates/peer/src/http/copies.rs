@@ -1,13 +1,13 @@
 //! Where the jobs' files are: for an operator who would wipe some machines, for `status`, and for the log and the alerts.
 
 use super::extract::Parameters;
-use super::refusal::{Outcome, bad_input};
+use super::refusal::{Outcome, Refusal, bad_input};
 use super::state::{Shared, State};
 use super::{jobs, peers};
 use crate::lock;
-use api::{Copies, Machine, Wipe, WipeParameters};
+use api::{Copies, ErrorKind, Health, Machine, Wipe, WipeParameters};
 use axum::Json;
-use protocol::{Hazard, Inventory, JobId, Process, Reply, Request};
+use protocol::{Hazard, Identity, Inventory, JobId, PeerId, Process, Reply, Request};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -20,61 +20,87 @@ const REST_PER_JOB: Duration = Duration::from_millis(1);
 /// Which jobs have their files in one site only, or nowhere. The disks are asked afresh
 #[utoipa::path(get, path = "/v1/copies", responses((status = 200, body = Copies), (status = "default", body = api::Error)))]
 pub async fn copies(state: Shared) -> Outcome<Json<Copies>> {
-    Ok(Json(describe(&inventory(&state).await?)))
+    Ok(Json(describe(&inventory(&state, Vec::new()).await?)))
 }
 
-/// Whether these machines or sites may all be wiped now: the rest must be a quorum, and have every file in two sites
+/// Whether these machines or sites may all be wiped now: the rest must be a quorum, have every file in two sites, and keep every search
 #[utoipa::path(
     get, path = "/v1/may-wipe", params(WipeParameters),
     responses((status = 200, body = Wipe), (status = "default", body = api::Error)),
 )]
 pub async fn may_wipe(state: Shared, Parameters(wanted): Parameters<WipeParameters>) -> Outcome<Json<Wipe>> {
     let deadline = jobs::end_of_wait(wanted.wait)?;
+    if words(&wanted.machines).chain(words(&wanted.sites)).next().is_none() {
+        return Err(bad_input("name some machines or sites"));
+    } else if let Some(name) =
+        words(&wanted.sites).find(|name| !state.sites.names.iter().any(|it| it == name))
+    {
+        return Err(bad_input(format!("no site is called `{name}`")));
+    }
     loop {
-        let machines = named(&state, &wanted).await?;
-        let inventory = inventory(&state).await?;
-        let is = |machine: &Machine, one: &Process| machine.identity == format!("{:?}", one.identity);
-        // A machine that has just come back with an empty disk may be listed under its old identity.
-        let is_going = |one: &Process| {
-            let site = &state.sites.names[usize::from(one.peer.site)];
-            words(&wanted.sites).any(|name| name == site)
-                || machines.iter().any(|it| is(it, one) || it.address == one.peer.address.to_string())
+        let wipe = judge(&state, &wanted).await;
+        let may_change = match &wipe {
+            Ok(wipe) => !wipe.may_wipe,
+            Err(Refusal(error)) => error.kind == ErrorKind::Unavailable,
         };
-        let are_silent = machines.iter().any(|machine| !inventory.has_heard(|one| is(machine, one)));
-        let reasons = Vec::from_iter(inventory.hazards(is_going, are_silent).iter().map(Hazard::to_string));
-        if reasons.is_empty() || Instant::now() + BETWEEN_TRIES >= deadline {
-            let machines = machines.into_iter().map(|machine| machine.name).collect();
-            return Ok(Json(Wipe { may_wipe: reasons.is_empty(), machines, reasons }));
+        if !may_change || Instant::now() + BETWEEN_TRIES >= deadline {
+            return wipe.map(Json);
         }
         sleep(BETWEEN_TRIES).await;
     }
+}
+
+async fn judge(state: &State, wanted: &WipeParameters) -> Outcome<Wipe> {
+    let is = |machine: &Machine, identity: Identity| machine.identity == format!("{identity:?}");
+    let site_of = |machine: &Machine| state.sites.names.iter().position(|name| *name == machine.site);
+    let peer = |it: &Machine| {
+        Some(PeerId { site: site_of(it)?.try_into().ok()?, address: it.address.parse().ok()? })
+    };
+    let known = named(state, wanted).await?;
+    let alive = known.iter().filter(|machine| machine.health != Health::Dead);
+    let inventory = inventory(state, alive.filter_map(peer).collect()).await?;
+
+    // A misspelt name must not come to a yes. But this peer's own list may be new, or old (rule 15).
+    let has_every_list =
+        peers::catch_up(state, inventory.heard().iter().map(|one| one.peer.address).collect()).await;
+    let machines = named(state, wanted).await?;
+    if let Some(name) =
+        words(&wanted.machines).find(|name| !machines.iter().any(|one| peers::goes_by(one, name)))
+    {
+        return Err(match has_every_list {
+            true => bad_input(format!("no machine is called `{name}`")),
+            false => ErrorKind::Unavailable.because(format!("this peer has yet to hear of `{name}`")).into(),
+        });
+    }
+    // A machine that has just come back with an empty disk may be listed under its old identity.
+    let is_going = |one: &Process| {
+        let site = &state.sites.names[usize::from(one.peer.site)];
+        words(&wanted.sites).any(|name| name == site)
+            || machines.iter().any(|it| is(it, one.identity) || it.address == one.peer.address.to_string())
+    };
+    let are_silent = machines.iter().any(|it| !inventory.heard().iter().any(|one| is(it, one.identity)));
+    let reasons = Vec::from_iter(inventory.hazards(is_going, are_silent).iter().map(Hazard::to_string));
+    let machines = machines.into_iter().map(|machine| machine.name).collect();
+    Ok(Wipe { may_wipe: reasons.is_empty(), machines, reasons })
 }
 
 fn words(list: &Option<String>) -> impl Iterator<Item = &str> {
     list.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|word| !word.is_empty())
 }
 
-/// A misspelt name must not come to a yes.
 async fn named(
     state: &State,
     WipeParameters { machines, sites, .. }: &WipeParameters,
 ) -> Outcome<Vec<Machine>> {
     let mut all = peers::listed(state).await?;
-    if words(machines).chain(words(sites)).next().is_none() {
-        return Err(bad_input("name some machines or sites"));
-    } else if let Some(name) = words(machines).find(|name| !all.iter().any(|one| peers::goes_by(one, name))) {
-        return Err(bad_input(format!("no machine is called `{name}`")));
-    } else if let Some(name) = words(sites).find(|name| !state.sites.names.iter().any(|site| site == name)) {
-        return Err(bad_input(format!("no site is called `{name}`")));
-    }
     all.retain(|one| {
         words(sites).any(|site| site == one.site) || words(machines).any(|name| peers::goes_by(one, name))
     });
     Ok(all)
 }
 
-async fn inventory(state: &State) -> Outcome<Inventory> {
-    match state.ask(Request::Inventory).await? {
+async fn inventory(state: &State, guests: Vec<PeerId>) -> Outcome<Inventory> {
+    match state.ask(Request::Inventory(guests)).await? {
         Reply::Inventory(inventory) => Ok(*inventory),
         other => Err(other.into()),
     }
@@ -93,7 +119,7 @@ fn describe(inventory: &Inventory) -> Copies {
 pub async fn keep_counting_copies(state: Arc<State>) {
     loop {
         let copies = match is_on_duty(&state).await {
-            true => inventory(&state).await.ok().as_ref().map(describe),
+            true => inventory(&state, Vec::new()).await.ok().as_ref().map(describe),
             false => None,
         };
         let jobs = copies.as_ref().map_or(0, |copies| copies.jobs);

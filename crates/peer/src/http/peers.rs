@@ -154,6 +154,14 @@ pub async fn keep_machines(state: Arc<State>) {
     }
 }
 
+/// Takes in the lists of these peers, and returns whether all of them have answered.
+pub async fn catch_up(state: &State, with: Vec<SocketAddr>) -> bool {
+    let others = stream::iter(with).filter(|&address| std::future::ready(address != state.me.address));
+    let compared = others.map(|address| compare(state, address)).buffer_unordered(PEERS_AT_ONCE);
+    let all = tokio::time::timeout(2 * BETWEEN_LOOKS, compared.collect::<Vec<_>>()).await;
+    all.is_ok_and(|all| all.iter().all(Option::is_some))
+}
+
 /// The other may have been revoked. So its news is asked for again after a quorum has been heard, when it would be refused.
 async fn compare(state: &State, with: SocketAddr) -> Option<()> {
     let (theirs, mine) = (exchange(state, with, &Entries::new()).await?, state.machines.all());

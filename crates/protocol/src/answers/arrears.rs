@@ -63,7 +63,7 @@ impl Arrears {
     /// Returns whether the job's record is about to reach its floor.
     pub fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) -> bool {
         let Some(floor) = self.floors.get(job.id) else { return false };
-        job.on_crossed();
+        job.on_handed_over();
         job.assemble_if_short_of(floor, out);
         if listed(job).is_some_and(|held| held.covers(floor)) {
             self.floors.remove(job.id);

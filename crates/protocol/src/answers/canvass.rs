@@ -20,6 +20,8 @@ pub struct Canvass {
     round: u64,
     buckets: Buckets,
     marks: Marks,
+    /// Other peers that it asks.
+    pub guests: BTreeSet<PeerId>,
     /// As they were when it began. If they change, a new keeper may have answered before the handover reached it.
     epochs: Epochs,
     /// What this peer held then, which spares the keepers listing the same.
@@ -49,8 +51,8 @@ impl Canvass {
             _ => held.filter(|&(job, mark)| Bucket::of(job).is_in(buckets) && marks.include(mark)).collect(),
         };
         let (round, epochs, digests) = (out.rng.random(), epochs.clone(), own.bucket_sums());
-        let (answers, heard, quorate) = Default::default();
-        Self { round, buckets, marks, epochs, own, digests, answers, heard, quorate }
+        let (guests, answers, heard, quorate) = Default::default();
+        Self { round, buckets, marks, guests, epochs, own, digests, answers, heard, quorate }
     }
 
     pub fn round(&self) -> u64 {
@@ -61,7 +63,11 @@ impl Canvass {
     pub fn witnesses(&self, overlay: &Overlay, out: &Outbox) -> BTreeSet<PeerId> {
         let (detector, keepers) = (overlay.detector(out), self.epochs.all().flat_map(Epoch::keepers));
         let gateways = overlay.gateways().filter(|_| self.marks == Marks::Files);
-        keepers.flat_map(|keeper| detector.addresses_of(keeper)).chain(gateways).collect()
+        keepers
+            .flat_map(|keeper| detector.addresses_of(keeper))
+            .chain(gateways)
+            .chain(self.guests.iter().copied())
+            .collect()
     }
 
     pub fn epochs(&self) -> &Epochs {

@@ -35,6 +35,7 @@ struct Entry {
     marks: Marks,
     /// Whether a client waits for it.
     is_hurried: bool,
+    guests: BTreeSet<PeerId>,
     /// `None` until it has begun.
     canvass: Option<Canvass>,
     asking: Asking,
@@ -59,8 +60,8 @@ impl Canvasses {
             None => entry.canvass.is_none() && (entry.buckets, entry.marks) == (buckets, marks),
         };
         let index = self.entries.iter().position(suits).unwrap_or_else(|| {
-            let (shares, asking) = (Arc::default(), Asking::from(Time::ZERO));
-            self.entries.push(Entry { shares, buckets, marks, is_hurried, canvass: None, asking });
+            let (shares, guests, asking) = (Arc::default(), BTreeSet::new(), Asking::from(Time::ZERO));
+            self.entries.push(Entry { shares, buckets, marks, is_hurried, guests, canvass: None, asking });
             self.entries.len() - 1
         });
         let entry = &mut self.entries[index];
@@ -68,6 +69,12 @@ impl Canvasses {
         share.0.get_or_insert_with(|| entry.shares.clone());
         entry.is_hurried |= is_hurried;
         entry.canvass.as_ref()
+    }
+
+    /// Has these peers asked too. The share must be of this very turn.
+    pub fn invite(&mut self, Share(share): &Share, guests: &[PeerId]) {
+        let is_its = |entry: &&mut Entry| share.as_ref().is_some_and(|it| Arc::ptr_eq(it, &entry.shares));
+        self.entries.iter_mut().filter(is_its).for_each(|entry| entry.guests.extend(guests));
     }
 
     /// The keepers must already have learnt the page's epochs.
@@ -91,7 +98,8 @@ impl Canvasses {
             };
             let entry = &mut self.entries[index];
             if must_begin {
-                entry.canvass = Some(Canvass::new(entry.buckets, entry.marks, keepers.epochs(), jobs, out));
+                let canvass = Canvass::new(entry.buckets, entry.marks, keepers.epochs(), jobs, out);
+                entry.canvass.insert(canvass).guests.clone_from(&entry.guests);
                 (entry.asking, self.last_began) = (Asking::new(out), out.now());
             }
             entry.send(&mut keepers.pace, overlay, out);

@@ -7,7 +7,7 @@ use crate::base::job_set::{Bucket, JobSet, Value};
 use crate::base::message::{Buckets, Fingerprint, Marks};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
-use crate::truth::{Fit, Job, Jobs};
+use crate::truth::{Job, Jobs, looking};
 use search::mix;
 
 impl Value for Mark {
@@ -40,8 +40,8 @@ pub fn listed(job: &Job) -> Option<Mark> {
     job.recorded().filter(|mark| job.on_disk().is_some() || job.is_too_large() || had_file(mark))
 }
 
-/// A keeper that can never fetch the file vouches for the verdict alone. So does any, once two sites have stored the
-/// file: a history can take minutes to copy, and the loss of its last copy would not be mended by withholding a verdict.
+/// A keeper vouches for the verdict alone once two sites have stored the file, since a history can take minutes to copy.
+/// Whether two sites still hold that is for each poll to count.
 pub fn stored(job: &Job) -> Option<Mark> {
     job.stored().or(listed(job).filter(|_| job.is_too_large() || job.was_stored_twice()))
 }
@@ -61,16 +61,11 @@ pub fn held(marks: Marks, buckets: Buckets, jobs: &Jobs, floors: &Floors, out: &
     }
 }
 
-/// As in [`Marks::Files`], so that disks with the same files look alike.
+/// As in [`Marks::Files`].
 pub fn files_on_disk(jobs: &Jobs, out: &Outbox) -> JobSet<Mark> {
-    let held =
-        jobs.all().filter_map(|job| Some((job.id, job.on_disk()?)).filter(|_| !job.file.is_unreadable()));
-    let blank = |mark: Mark| if mark.is_forgotten() { mark } else { Mark::of_cost(0) };
-    let mut held: JobSet<Mark> = held.chain(jobs.buried()).map(|(job, mark)| (job, blank(mark))).collect();
-    // A boot takes it that each record has its file, and never checks those that are too large for this peer.
-    let too_large = jobs.large_files().take_while(|&(_, file)| !Fit::fetches(out.config().memory, file));
-    too_large.for_each(|(job, _)| held.set(job, None));
-    held
+    let marks = jobs.all().map(|job| (job.id, job.verdict().mark())).chain(jobs.buried());
+    let held = looking::holdings(jobs, out).filter_map(|(job, holding)| Some((job, holding.to_mark()?)));
+    held.chain(marks.filter(|(_, mark)| mark.is_forgotten())).collect()
 }
 
 #[test]

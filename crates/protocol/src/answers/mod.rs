@@ -32,6 +32,7 @@ mod orders;
 mod outsiders;
 mod pages;
 mod poll;
+mod polling;
 mod record;
 mod recovery;
 mod refusal;
@@ -42,6 +43,7 @@ mod stocktaking;
 mod succession;
 mod tombstones;
 mod upkeep;
+mod voter;
 mod word;
 
 pub use canvasses::Share;
@@ -173,6 +175,7 @@ impl Answers {
         if !self.keepers.heed(from, &vote.echo, out) {
             return;
         }
+        vote.acknowledged.into_iter().for_each(|mark| job.acknowledged.raise(mark));
         if vote.was_stored_twice {
             job.on_stored_twice();
         } else if vote.stored.is_some() {

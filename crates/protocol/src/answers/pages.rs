@@ -1,23 +1,33 @@
-//! Answers canvasses. A handover's waits for this peer's disk, and any other is answered at once.
+//! Answers canvasses. A handover's waits for a sync, and an inventory's for a survey. Any other is answered at once.
 
 use super::holdings::held;
 use super::keepers::Keepers;
 use crate::base::job_set::{Bucket, JobSet};
-use crate::base::message::{Body, Echo, Page, Question};
+use crate::base::message::{Body, Echo, Marks, Page, Question};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{MOST_WAITING_HANDOVERS, PAGE_MARKS};
+use crate::base::tuning::{MOST_INVENTORIES, MOST_WAITING_HANDOVERS, PAGE_MARKS};
 use crate::base::verdict::Mark;
 use crate::truth::Jobs;
-use crate::{PeerId, Process};
+use crate::{PeerId, Process, Time};
 use std::collections::BTreeMap;
 
 /// The questions that wait.
 #[derive(Default)]
-pub struct Pages(BTreeMap<PeerId, Question>);
+pub struct Pages {
+    handovers: BTreeMap<PeerId, Question>,
+    /// By asker and round. One survey serves all the pages of a round.
+    inventories: BTreeMap<(PeerId, u64), Surveyed>,
+}
+
+struct Surveyed {
+    survey: u64,
+    question: Option<Question>,
+    until: Time,
+}
 
 impl Pages {
     pub fn are_owed(&self) -> bool {
-        !self.0.is_empty()
+        !self.handovers.is_empty()
     }
 
     pub fn on_question(
@@ -29,9 +39,18 @@ impl Pages {
         out: &mut Outbox,
     ) {
         match &question.charge {
+            None if question.marks == Marks::Files && self.inventories.len() >= MOST_INVENTORIES => {}
+            None if question.marks == Marks::Files => {
+                let until = out.now() + out.timing.lease();
+                let new = || Surveyed { survey: out.looks.want_survey(), question: None, until };
+                let entry = self.inventories.entry((from, question.call.round)).or_insert_with(new);
+                entry.question = Some(question);
+            }
             // Like a vote, it is not given by a peer that has just stood still.
             None if keepers.is_awake(out) => answer(from, &question, keepers, jobs, out),
-            Some(charge) if charge.epochs.is_valid(out.config()) && self.0.len() < MOST_WAITING_HANDOVERS => {
+            Some(charge)
+                if charge.epochs.is_valid(out.config()) && self.handovers.len() < MOST_WAITING_HANDOVERS =>
+            {
                 keepers.learn(&charge.epochs, out);
                 charge
                     .flooring
@@ -44,7 +63,7 @@ impl Pages {
                         out.send(holder, Body::WantVerdict(id));
                     }
                 }
-                self.0.insert(from, question);
+                self.handovers.insert(from, question);
             }
             _ => {}
         }
@@ -54,7 +73,7 @@ impl Pages {
     /// and the floors with them.
     pub fn advance(&mut self, keepers: &Keepers, jobs: &Jobs, out: &mut Outbox) {
         while keepers.is_synced()
-            && let Some((asker, question)) = self.0.pop_first()
+            && let Some((asker, question)) = self.handovers.pop_first()
         {
             debug_assert!(
                 question.charge.iter().all(|it| !keepers.epochs().clone().merge(&it.epochs)),
@@ -62,6 +81,14 @@ impl Pages {
             );
             answer(asker, &question, keepers, jobs, out);
         }
+        self.inventories.retain(|&(asker, _), Surveyed { survey, question, until }| {
+            // A disk that hangs would never end its survey, and all that it has is in doubt anyway.
+            let is_due = out.looks.has_surveyed(*survey) || out.writes.is_stuck();
+            if let Some(question) = question.take_if(|_| is_due).filter(|_| keepers.is_awake(out)) {
+                answer(asker, &question, keepers, jobs, out);
+            }
+            out.now() < *until
+        });
     }
 }
 

@@ -1,13 +1,13 @@
 //! One read of a job's register, with write-back.
 //!
 //! 1. Read a quorum of each epoch of the job's chain. That finds everything acknowledged before the poll began.
-//! 2. Write the result until a quorum of each has stored it. Some may be too small for the job's file, but two sites must have that too.
+//! 2. Write the result until a quorum of each has stored it. Some may lack the job's file, so the sites that hold that are counted apart.
 //!
 //! One round of votes can do both. A vote also tells of any epoch that its voter knows, so a poll either reaches a
 //! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
 
 use crate::base::epoch::Epoch;
-use crate::base::message::Vote;
+use crate::base::message::{Vote, VotersFile};
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Incarnation, PeerId, Process};
 use search::flaws::{Flaw, is_planted};
@@ -24,8 +24,8 @@ pub struct Poll {
     has_moved_on: bool,
     /// The most that each voter has said it stores.
     votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
-    /// Those of them that store it without the file.
-    small: BTreeSet<(PeerId, Incarnation)>,
+    /// Those of them whose disks hold the file too.
+    holders: BTreeMap<PeerId, Incarnation>,
     /// Each voter's first vote that names a verdict which this peer has yet to get. Later ones may always be further ahead.
     early: BTreeMap<PeerId, Vote>,
 }
@@ -34,8 +34,17 @@ impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        let (has_moved_on, votes, small, early) = Default::default();
-        Self { round, value, is_reading: !is_planted(Flaw::NoRead), chain, has_moved_on, votes, small, early }
+        let (has_moved_on, votes, holders, early) = Default::default();
+        Self {
+            round,
+            value,
+            is_reading: !is_planted(Flaw::NoRead),
+            chain,
+            has_moved_on,
+            votes,
+            holders,
+            early,
+        }
     }
 
     pub fn round(&self) -> u64 {
@@ -62,7 +71,11 @@ impl Poll {
             self.early.entry(from).or_insert_with(|| vote.clone());
             return;
         }
-        self.small.extend(vote.lacks_file.then_some((from, incarnation)));
+        if vote.file == VotersFile::Held {
+            self.holders.insert(from, incarnation);
+        } else if self.holders.get(&from) != Some(&incarnation) {
+            self.holders.remove(&from);
+        }
         let known = self.votes.entry((from, incarnation)).or_default();
         *known = vote.stored.filter(|new| known.is_none_or(|old| new.covers(old))).or(*known);
         let theirs = vote.verdict.as_ref().map(Verdict::mark).or(ahead);
@@ -88,7 +101,7 @@ impl Poll {
         self.early.iter().filter(|_| self.is_reading).filter_map(|(&peer, vote)| Some((peer, vote.ahead?)))
     }
 
-    /// Returns whether the value may now be shown. `chain` must take in what every vote so far has told of epochs.
+    /// Returns whether a quorum now stores the value. `chain` must take in what every vote so far has told of epochs.
     pub fn advance(&mut self, chain: &[&Epoch]) -> bool {
         if !self.chain.iter().eq(chain.iter().copied()) {
             let recoveries = chain.iter().map(|epoch| epoch.recoveries()).max();
@@ -101,30 +114,32 @@ impl Poll {
             }
         }
         self.is_reading &= !self.has_quorums(|_| true);
-        let mark = self.value.mark();
-        let holds = |stored: Option<Mark>| {
-            stored.is_some_and(|stored| stored.covers(mark))
-                || (is_planted(Flaw::NoWriteBack) && self.value.best.is_some())
-        };
-        let with_file =
-            self.votes.iter().filter(|&(voter, &stored)| !self.small.contains(voter) && holds(stored));
+        !self.is_reading && self.has_quorums(|stored| self.is_covered_by(stored))
+    }
+
+    fn is_covered_by(&self, stored: Option<Mark>) -> bool {
+        stored.is_some_and(|stored| stored.covers(self.value.mark()))
+            || (is_planted(Flaw::NoWriteBack) && self.value.best.is_some())
+    }
+
+    /// Whether disks of two sites hold the value with the job's file. Nothing new is shown before (rule 8).
+    pub fn has_copies(&self) -> bool {
+        let has_value = |voter: &(PeerId, Incarnation)| self.is_covered_by(self.votes[voter]);
+        let holders = self.holders.iter().map(|(&peer, &boot)| (peer, boot)).filter(has_value);
         let sites =
             |peers: &mut dyn Iterator<Item = PeerId>| BTreeSet::from_iter(peers.map(|peer| peer.site)).len();
-        !self.is_reading
-            && self.has_quorums(holds)
-            && (self.small.is_empty()
-                || is_planted(Flaw::CountsVotesWithoutFiles)
-                || sites(&mut with_file.map(|(&(peer, _), _)| peer))
-                    >= sites(&mut self.keepers().into_iter()).min(2))
+        sites(&mut holders.map(|(peer, _)| peer)) >= sites(&mut self.keepers().into_iter()).min(2)
+            || is_planted(Flaw::CountsVotesWithoutFiles)
+    }
+
+    /// Its word is too old. Returns whether it had said that it holds the file.
+    pub fn doubt_holder(&mut self, peer: PeerId) -> bool {
+        self.holders.remove(&peer).is_some()
     }
 
     pub fn sites_that_store(&self) -> usize {
         BTreeSet::from_iter(self.votes.iter().filter_map(|((peer, _), stored)| stored.map(|_| peer.site)))
             .len()
-    }
-
-    pub fn has_small_voters(&self) -> bool {
-        !self.small.is_empty()
     }
 
     /// Whether the keeper at this address has no more to say: it stores the value, or a later boot has answered.

@@ -16,6 +16,8 @@ pub enum Progress {
     WithoutFile,
     /// A quorum answers, but some of it does not vote yet.
     Uncopied,
+    /// A quorum stores the answer, but two sites do not hold the file.
+    FileAtOneSite,
     Unproved,
     ProvedAtOneSite,
     ProvedAtTwoSites,
@@ -39,6 +41,9 @@ pub fn of_read(
                 "no quorum yet: the keepers answer, but too few have caught up on this job. {}",
                 advice_on_missing_job(keepers, out)
             ),
+        ),
+        Progress::FileAtOneSite => Reply::Unavailable(
+            "this answer waits for two sites to hold the job's file. `gridwise status` says whether any has it".into(),
         ),
         Progress::Unproved => Reply::Withheld(Obstacle::NoQuorum, why),
         Progress::ProvedAtOneSite => Reply::Withheld(

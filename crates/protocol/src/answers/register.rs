@@ -1,21 +1,19 @@
 //! One job's register at one peer: it votes for other peers' polls, and polls the keepers for its own clients.
 
-use super::asking::Asking;
-use super::holdings::stored;
 use super::keepers::Keepers;
 use super::poll::Poll;
+use super::polling::Polling;
 use super::refusal::{self, Progress};
-use crate::base::message::{Body, Call, Keep, Vote};
+use super::voter::Voter;
+use crate::base::message::{Body, Keep, Vote};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{LONGEST_FILE_IN_POLLS, LONGEST_TREE_IN_VOTES, MOST_ASKERS, STAND_INS};
 use crate::base::verdict::{Mark, Verdict};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Need, job_view};
-use crate::{Acknowledged, Effect, Incarnation, PeerId, Process, Reply, RequestId, Site, Time};
+use crate::{Acknowledged, Effect, PeerId, Reply, RequestId, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use search::Cost;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A client that waits to be shown the job.
@@ -26,11 +24,17 @@ pub struct Waiter {
     /// Only a poll that began after the request can answer it.
     in_poll: bool,
     accepts_two_sites: bool,
+    needs_copies: bool,
 }
 
 impl Waiter {
     pub fn new(request: RequestId, seen: Option<Cost>, deadline: Time) -> Self {
-        Self { request, seen, deadline, in_poll: false, accepts_two_sites: false }
+        Self { request, seen, deadline, in_poll: false, accepts_two_sites: false, needs_copies: false }
+    }
+
+    /// Its client may never have been told of the job, whatever the keepers have stored. So two sites must hold the file now.
+    pub fn of_submission(self) -> Self {
+        Self { needs_copies: true, ..self }
     }
 
     /// If the keepers do not answer, it takes a proved answer that two sites have stored.
@@ -39,18 +43,9 @@ impl Waiter {
     }
 }
 
-/// A peer that waits to hear that its mark is stored here.
-#[derive(Clone, Copy)]
-struct Asker {
-    call: Call,
-    mark: Mark,
-    read: bool,
-    until: Time,
-}
-
 #[derive(Default)]
 pub struct Register {
-    askers: BTreeMap<PeerId, Asker>,
+    voter: Voter,
     waiters: Vec<Waiter>,
     polling: Option<Polling>,
     last_poll: Time,
@@ -59,28 +54,11 @@ pub struct Register {
     pub polls_at_peer: u32,
     /// When a poll was last seen to have read a quorum.
     quorum_heard: Option<Time>,
+    /// When two sites were last seen to hold the file.
+    copies_seen: Time,
     /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
     lacks_tree: bool,
     next_ask: Time,
-}
-
-/// A poll, and when to send for it.
-struct Polling {
-    poll: Poll,
-    asking: Asking,
-    /// The digest of the epochs and the mark that were last sent.
-    sent: Option<(u64, Mark)>,
-    least_gap: Duration,
-    /// When each peer was last sent the value itself, and not only its mark.
-    sent_value: BTreeMap<PeerId, (Mark, Time)>,
-    /// The verdict that a voter was last asked to send, and when to ask another.
-    fetching: Option<(Mark, Time)>,
-    /// When each site last said that it stores the proved answer.
-    proof_stored: BTreeMap<Site, Time>,
-    /// Whether a better verdict is waiting to be verified here.
-    is_behind: bool,
-    /// Who has answered, and whether the last answer was a vote that counts.
-    answered: BTreeMap<PeerId, bool>,
 }
 
 impl Register {
@@ -104,25 +82,15 @@ impl Register {
         job.assemble_if_short_of(keep.mark, out);
         self.lacks_tree |= keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark());
         job.file.verify_on_disk(out);
-        let Keep { call, mark, read, .. } = *keep;
-        let asker = Asker { call, mark, read, until: out.now() + out.timing.request };
-        if !job.awaits_tree() {
-            vote(from, asker, job, keepers, out);
-        }
-        if (job.awaits_tree() || !can_vouch_for(mark, job, keepers, out)) && self.askers.len() < MOST_ASKERS {
-            self.askers.insert(from, asker);
+        self.voter.on_keep(from, keep, job, keepers, out);
+        if self.voter.is_awaited() {
             job.acknowledged.set_awaited(true);
         }
     }
 
     /// The job's verdict must already cover the vote's.
-    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &Job, out: &Outbox) {
-        let Some(polling) = &mut self.polling else { return };
-        polling.poll.on_vote(from, vote, job.verdict());
-        polling.answered.insert(from, vote.incarnation.is_some());
-        if vote.stored.is_some_and(Mark::is_proved) && !vote.lacks_file {
-            polling.proof_stored.insert(from.site, out.now());
-        }
+    pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &mut Job, out: &Outbox) {
+        self.polling.iter_mut().for_each(|polling| polling.on_vote(from, vote, job, out));
     }
 
     /// Returns whether there is more to wait for.
@@ -135,26 +103,28 @@ impl Register {
         out: &mut Outbox,
     ) -> bool {
         self.ask_parent(job, overlay, out);
-        self.answer_askers(job, keepers, out);
+        self.voter.advance(job, keepers, out);
         let mark = job.verdict().mark();
         let is_duty = job.acknowledged.is_still_owed(mark)
             || (mark.end.is_some() && overlay.place() == 0 && !job.acknowledged.covers(mark));
         let is_duty = is_duty && !job.is_hollow();
         // With no client waiting, a peer does not call for ever on keepers that are gone.
         let calls = is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out);
+        if may_skip_poll && !job.awaits_tree() {
+            let is_served = |waiter: &Waiter| !waiter.needs_copies || mark.is_forgotten();
+            self.show(is_served, job.verdict(), Acknowledged::ByQuorum, job, out);
+        }
         if job.awaits_tree() {
             self.wait_for_tree(job, out);
-        } else if may_skip_poll {
-            self.polling = None;
-            self.show(|_| true, job.verdict(), Acknowledged::ByQuorum, job, out);
         } else if !self.waiters.is_empty() || calls {
             self.advance_poll(job, keepers, overlay, out);
             self.refuse_late_waiters(job, keepers, overlay, out);
         } else {
             self.polling = None;
         }
-        job.acknowledged.set_awaited(!self.waiters.is_empty() || !self.askers.is_empty());
-        if !self.askers.is_empty() {
+        job.acknowledged.set_awaited(!self.waiters.is_empty() || self.voter.is_awaited());
+        job.acknowledged.awaits_copies = self.voter.is_asked_for_file();
+        if self.voter.is_awaited() {
             job.tree.need(Need::Now);
         } else if calls || !self.waiters.is_empty() {
             job.tree.need(Need::InTime);
@@ -187,17 +157,6 @@ impl Register {
         }
     }
 
-    fn answer_askers(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
-        self.askers.retain(|&peer, &mut asker| {
-            job.assemble_if_short_of(asker.mark, out);
-            let can_vouch = !job.awaits_tree() && can_vouch_for(asker.mark, job, keepers, out);
-            if can_vouch {
-                vote(peer, asker, job, keepers, out);
-            }
-            !can_vouch && out.now() < asker.until
-        });
-    }
-
     fn advance_poll(&mut self, job: &mut Job, keepers: &mut Keepers, overlay: &Overlay, out: &mut Outbox) {
         // The end of the job is what everyone waits for, so it does not queue behind an older poll.
         let end = job.verdict().mark().end;
@@ -217,19 +176,40 @@ impl Register {
         polling.poll.awaited().for_each(|(_, mark)| job.assemble_if_short_of(mark, out));
         polling.poll.catch_up(job.verdict());
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
-        if polling.poll.advance(&chain)
+        polling.is_stored = polling.poll.advance(&chain)
             && !is_behind
-            && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()))
-        {
-            let mark = polling.poll.value().mark();
+            && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()));
+        polling.doubt_old_copies(out);
+        let (mark, has_copies) = (polling.poll.value().mark(), polling.poll.has_copies());
+        // That a job with no tree was acknowledged is in no record, which spares a write.
+        let is_new =
+            job.acknowledged.lacks_answer_of(mark) && (mark.needed_the_file() || !job.was_stored_twice());
+        polling.counts_files |= is_new || self.waiters.iter().any(|it| it.in_poll && it.needs_copies);
+        if polling.has_heard_of_copies(out) {
+            self.copies_seen = out.now();
+        }
+        if polling.is_wary && polling.has_heard_of_copies(out) {
+            self.polling = Some(self.start_poll(job, keepers, out));
+            return self.advance_poll(job, keepers, overlay, out);
+        }
+        let awaits_copies = is_new || polling.awaits_word_of_copies(out);
+        if polling.is_stored && (has_copies || !awaits_copies) {
             debug_assert!(self.last_result.is_none_or(|last| mark.covers(last)), "no read goes back");
             debug_assert!(polling.poll.sites_that_store() >= out.config().sites_to_store(), "rule 8");
             self.last_result = Some(mark);
             keepers.confirm();
             job.acknowledged.raise_by_poll(mark);
-            self.show(|waiter| waiter.in_poll, polling.poll.value(), Acknowledged::ByQuorum, job, out);
-            out.timer(Duration::from_micros(1));
-            return;
+            // They may have to show it again without this peer. The catalog tells of an end.
+            if is_new && mark.end.is_none() {
+                out.send_to_all(&Vec::from_iter(polling.poll.keepers()), Body::Acknowledged(job.id, mark));
+            }
+            let is_served = |waiter: &Waiter| waiter.in_poll && (has_copies || !waiter.needs_copies);
+            self.show(is_served, polling.poll.value(), Acknowledged::ByQuorum, job, out);
+            // A submission that waits for its copies holds up no later read.
+            if self.waiters.is_empty() || self.waiters.iter().any(|waiter| !waiter.in_poll) {
+                out.timer(Duration::from_micros(1));
+                return;
+            }
         }
         if !polling.poll.is_reading() {
             self.quorum_heard = Some(out.now());
@@ -247,14 +227,20 @@ impl Register {
     }
 
     fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
-        job.prepare_to_show(out);
+        let mark = job.verdict().mark();
+        let is_wary = job.best_cost().is_some_and(|cost| cost < mark.cost)
+            && !job.acknowledged.lacks_answer_of(mark)
+            && out.since(self.copies_seen) > out.timing.silence()
+            && out.config().sites_to_store() > 1;
+        if !is_wary {
+            job.assemble_best(out);
+        }
+        job.prepare_bound();
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
         self.last_poll = out.now();
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        let (sent, least_gap, sent_value, fetching, proof_stored, is_behind, answered) = Default::default();
-        let asking = Asking::new(out);
-        Polling { poll, asking, sent, least_gap, sent_value, fetching, proof_stored, is_behind, answered }
+        Polling::new(poll, is_wary, out)
     }
 
     fn show(
@@ -288,6 +274,11 @@ impl Register {
         let late = Vec::from_iter(self.waiters.extract_if(.., |waiter| out.is_due(waiter.deadline + grace)));
         for Waiter { request, .. } in late {
             let progress = match &self.polling {
+                Some(polling)
+                    if polling.is_stored && (job.is_settled() || !job.verdict().mark().is_proved()) =>
+                {
+                    Progress::FileAtOneSite
+                }
                 _ if job.is_settled() => Progress::ProvedAtTwoSites,
                 _ if has_quorum && job.is_hollow() => Progress::WithoutFile,
                 Some(polling) => match polling.progress(out) {
@@ -300,126 +291,4 @@ impl Register {
             out.emit(Effect::Reply(request, reply));
         }
     }
-}
-
-impl Polling {
-    fn awaits_copies(&self, job: &Job, keepers: &Keepers) -> bool {
-        let has_quorums = |counts: fn(bool) -> bool| {
-            let has_answered =
-                |keeper: &Process| self.answered.get(&keeper.peer).copied().is_some_and(counts);
-            keepers.epochs().has_quorums(job.spec.ticket.founding, has_answered)
-        };
-        has_quorums(|_| true) && !has_quorums(|votes| votes)
-    }
-
-    fn progress(&self, out: &Outbox) -> Progress {
-        let sites =
-            self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();
-        let mark = self.poll.value().mark();
-        match mark.is_proved() {
-            // Only a quorum knows whether a cheaper tree of a rounded job has been shown.
-            true if sites >= out.config().sites_to_store() && !mark.is_unbeatable() => Progress::Unproved,
-            true if sites >= out.config().sites_to_store() => Progress::ProvedAtTwoSites,
-            true if out.config().sites > 1 => Progress::ProvedAtOneSite,
-            _ => Progress::Unproved,
-        }
-    }
-
-    fn send(&mut self, job: &Job, keepers: &mut Keepers, overlay: &Overlay, out: &mut Outbox) {
-        let (poll, age) = (&self.poll, out.since(self.asking.began()));
-        let (round, mark, is_slow) = (poll.round(), poll.value().mark(), age >= out.timing.retry());
-        let is_new = self.sent.is_none() && !job.has_crossed();
-        let file = job.file.bytes().filter(|bytes| is_new && bytes.len() <= LONGEST_FILE_IN_POLLS);
-        if self.sent.replace((keepers.digest(), mark)) != Some((keepers.digest(), mark)) {
-            self.asking.renew(out);
-        }
-        if !self.asking.is_due(out) {
-            return;
-        }
-        let mut peers = poll.keepers();
-        // Word of a proved answer must be fresh, and may come from any boot.
-        peers.retain(|&peer| mark.is_proved() || !poll.is_done_with(peer));
-        // The largest peers of a site come first, and may have a file that is too large for its keepers.
-        if (mark.is_proved() || poll.has_small_voters()) && is_slow {
-            let stand_ins =
-                (0..out.config().sites).flat_map(|site| overlay.usable(site).iter().take(STAND_INS));
-            peers.extend(stand_ins.chain([&out.me()]));
-        }
-        // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway, and have
-        // an end from the peer that made it. The rest get it once they have answered, so a full link is not sent more.
-        let tree = mark.without_bound();
-        let is_news = match mark.end {
-            Some(_) => job.acknowledged.is_owed(),
-            None => (job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(tree),
-        };
-        // One that is slow is more likely waiting for its disk than for another copy.
-        let is_due = |&(sent, at): &(Mark, Time)| sent != tree || out.since(at) >= out.timing.silence();
-        let (lacking, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
-            let last = self.sent_value.get(peer);
-            let has_answered = is_slow && self.answered.contains_key(peer);
-            let is_first = is_news && last.is_none_or(|&(sent, _)| sent != tree);
-            !poll.is_stored_at(*peer) && (is_first || (has_answered && last.is_none_or(is_due)))
-        });
-        let others = self.asking.choose(round, others, self.least_gap, &mut keepers.pace, out);
-        self.sent_value.extend(lacking.iter().map(|&peer| (peer, (tree, out.now()))));
-        for (to, verdict) in [(lacking, Some(poll.value().clone())), (others, None)] {
-            let file = file.map(|bytes| bytes.to_vec().into());
-            out.send_to_all(&to, Body::Keep(Box::new(Keep { verdict, file, ..self.keep(job, keepers) })));
-        }
-    }
-
-    /// Has one voter at a time send the verdict that it has named.
-    fn fetch(&mut self, job: &Job, keepers: &Keepers, out: &mut Outbox) {
-        self.fetching.take_if(|(mark, next)| job.verdict().mark().covers(*mark) || out.is_due(*next));
-        if self.fetching.is_none()
-            && let Some((holder, mark)) = self.poll.awaited().choose(&mut out.rng)
-        {
-            self.fetching = Some((mark, self.asking.next_turn(self.least_gap, out)));
-            let mut keep = self.keep(job, keepers);
-            keep.call.is_brief = false;
-            out.send(holder, Body::Keep(Box::new(keep)));
-        }
-    }
-
-    fn keep(&self, job: &Job, keepers: &Keepers) -> Keep {
-        Keep {
-            call: keepers.call(self.poll.round()),
-            spec: job.spec.clone(),
-            has_file: job.file.is_held(),
-            file: None,
-            was_stored_twice: job.was_stored_twice(),
-            mark: self.poll.value().mark(),
-            read: self.poll.is_reading(),
-            verdict: None,
-        }
-    }
-}
-
-fn can_vouch_for(mark: Mark, job: &Job, keepers: &Keepers, out: &mut Outbox) -> bool {
-    signature(job, keepers, out).is_some() && stored(job).is_some_and(|stored| stored.covers(mark))
-}
-
-fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnation> {
-    keepers.signature(job.spec.ticket.founding, out).filter(|_| !keepers.arrears.holds_back(job))
-}
-
-fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
-    // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
-    let stored = stored(job);
-    debug_assert!(stored.is_none_or(|stored| job.verdict().mark().covers(stored)), "a disk is never ahead");
-    let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
-    let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
-    let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
-    let is_brief = is_long && asker.call.is_brief;
-    let vote = Vote {
-        echo: keepers.echo(to, asker.call, out),
-        job: job.id,
-        incarnation: signature(job, keepers, out),
-        verdict: news.filter(|_| !is_brief).cloned(),
-        ahead: news.filter(|_| is_brief).map(Verdict::mark),
-        stored,
-        lacks_file: stored != job.stored() && job.is_too_large(),
-        was_stored_twice: job.was_stored_twice(),
-    };
-    out.send(to, Body::Vote(Box::new(vote)));
 }

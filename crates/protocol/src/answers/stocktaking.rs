@@ -1,11 +1,11 @@
-//! Takes an [`Inventory`]: one canvass says which jobs there are, and the next whose disks have their files.
+//! Takes an [`Inventory`]: one canvass says which jobs there are, and the next whose disks have their files and searches.
 //!
 //! A busy fleet always has a file on its way. So if any is missing somewhere, the disks are asked once more, a beat
 //! later, about the same jobs.
 
 use super::canvass::Canvass;
 use super::canvasses::{Canvasses, Share};
-use crate::base::inventory::Inventory;
+use crate::base::inventory::{FileCopy, Holding, Inventory};
 use crate::base::message::{Buckets, Marks};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Stocktaking {
+    /// Whom it asks beside the keepers and gateways.
+    guests: Vec<PeerId>,
     /// The canvass that is under way, and when it was asked for.
     asked: Option<(Share, Time)>,
     jobs: Option<Vec<JobId>>,
@@ -22,6 +24,10 @@ pub struct Stocktaking {
 }
 
 impl Stocktaking {
+    pub fn with(guests: Vec<PeerId>) -> Self {
+        Self { guests, ..Self::default() }
+    }
+
     /// From the `deadline` on, it makes do with any quorum's word.
     pub fn advance(
         &mut self,
@@ -40,6 +46,10 @@ impl Stocktaking {
         }
         let marks = if self.jobs.is_some() { Marks::Files } else { Marks::All };
         let (share, asked) = self.asked.get_or_insert((Share::default(), out.now()));
+        if share.is_new() && marks == Marks::Files {
+            canvasses.ask_for(share, Buckets::MAX, marks, true);
+            canvasses.invite(share, &self.guests);
+        }
         let canvass =
             canvasses.ask_for(share, Buckets::MAX, marks, true).filter(|it| it.has_all_quorums())?;
         let Some(jobs) = &self.jobs else {
@@ -51,12 +61,15 @@ impl Stocktaking {
             !overlay.detector(out).is_well(peer)
                 || (canvass.left_for(peer).is_none() && overlay.probes.unanswered_since(peer).is_none())
         };
-        let has_all = canvass.witnesses(overlay, out).iter().all(is_done);
+        let has_all = canvass.witnesses(overlay, out).iter().all(is_done)
+            && self.guests.iter().all(|&guest| canvass.left_for(guest).is_none());
         if !has_all && !is_late && !out.is_due(*asked + out.timing.probe()) {
             return None;
         }
         let inventory = count(jobs, canvass, overlay, out);
-        let is_even = inventory.jobs.keys().all(|holders| holders.len() == inventory.heard.len());
+        let is_even = inventory.jobs.keys().all(|holders| {
+            holders.iter().filter(|(_, it)| it.file == FileCopy::Sound).count() == inventory.heard.len()
+        });
         if is_even || is_late || self.first.is_some() {
             return Some(inventory);
         }
@@ -79,8 +92,9 @@ fn listed(canvass: &Canvass) -> Vec<JobId> {
 fn count(listed: &[JobId], canvass: &Canvass, overlay: &Overlay, out: &Outbox) -> Inventory {
     let mut jobs = BTreeMap::<_, Vec<_>>::new();
     for &job in listed.iter().filter(|&&job| canvass.mark(job).is_none_or(|mark| !mark.is_forgotten())) {
-        let holders = canvass.marks(job).filter_map(|(&holder, mark)| mark.map(|_| holder));
-        jobs.entry(Vec::from_iter(holders)).or_default().push(job);
+        let holders =
+            canvass.marks(job).filter_map(|(&holder, mark)| Some((holder, Holding::of_mark(mark?))));
+        jobs.entry(holders.collect()).or_default().push(job);
     }
     let (detector, epochs) = (overlay.detector(out), canvass.epochs());
     Inventory {

@@ -75,8 +75,8 @@ pub enum Request {
     Recover,
     /// Whether the keepers would outlive one more loss, by their answers from now on.
     Margin,
-    /// Which disks hold the jobs' files now.
-    Inventory,
+    /// Which disks hold the jobs' files and searches now. The keepers and gateways are asked, and these peers too.
+    Inventory(Vec<PeerId>),
 }
 
 #[derive(Clone, Debug)]

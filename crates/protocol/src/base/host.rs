@@ -1,7 +1,9 @@
 //! The contract between a peer and whatever hosts it: a process or the simulator.
 
 use super::units::{Bytes, Mib, RequestId, WorkerId, WriteId};
-use crate::{Death, JobId, Key, Load, LoadResult, Order, PeerId, Process, Reply, Report, Request, Task};
+use crate::{
+    Death, Expected, JobId, Key, Load, LoadResult, Order, PeerId, Process, Reply, Report, Request, Task,
+};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -18,6 +20,8 @@ pub enum Event {
     Written(WriteId, Result<(), String>),
     /// What the disk holds under the key, which may be old or damaged, or why it cannot be read just now.
     Read(Key, Result<Option<Bytes>, String>),
+    /// The keys under which the disk may not have what was expected.
+    Looked(Vec<Key>),
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
     Loaded(LoadResult),
@@ -61,6 +65,8 @@ pub enum Effect {
     Write(WriteId, Key, Bytes),
     /// Answered with [`Event::Read`].
     Read(Key),
+    /// Sees whether the disk still has these, and answers with [`Event::Looked`]. It waits for no write.
+    Look(Vec<Expected>),
     Delete(Key),
     /// Deletes the job's [`ProofPiece`](crate::ProofPiece)s, and whatever was made of them.
     DiscardProof(JobId),

@@ -1,14 +1,66 @@
-//! Which disks hold each job's file, by their peers' own word a moment ago, and what may be wiped for that.
+//! Which disks hold each job's file and search, by their peers' own look a moment ago, and what may be wiped for that.
 
 use super::epoch::Epoch;
+use super::verdict::Mark;
+use super::writes::Writes;
 use crate::{JobId, Process};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What one disk has of one job. What is in doubt counts if the disk is to be wiped, and not if it is to stay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    pub file: FileCopy,
+    pub search: SearchCopy,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileCopy {
+    #[default]
+    None,
+    InDoubt,
+    Sound,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SearchCopy {
+    #[default]
+    None,
+    InDoubt,
+    Draft,
+    Plan,
+}
+
+impl FileCopy {
+    /// It `is_checked` if this boot has written it or read it back, and no look has found it amiss since.
+    pub fn of(is_checked: bool, may_be_there: bool, disk: &Writes) -> Self {
+        match is_checked {
+            true if disk.keeps_what_it_has() => Self::Sound,
+            _ if is_checked || may_be_there => Self::InDoubt,
+            _ => Self::None,
+        }
+    }
+}
+
+impl Holding {
+    /// A canvass compares marks, so it travels as one. Disks that hold the same then look alike.
+    pub fn to_mark(self) -> Option<Mark> {
+        (self != Self::default()).then(|| Mark::of_cost(self.file as u64 + 3 * self.search as u64))
+    }
+
+    pub fn of_mark(Mark { cost, .. }: Mark) -> Self {
+        let files = [FileCopy::None, FileCopy::InDoubt, FileCopy::Sound];
+        let searches = [SearchCopy::None, SearchCopy::InDoubt, SearchCopy::Draft, SearchCopy::Plan];
+        Self { file: files[(cost % 3) as usize], search: searches[(cost / 3 % 4) as usize] }
+    }
+}
+
+type Holders = [(Process, Holding)];
+
 #[derive(Clone, Debug)]
 pub struct Inventory {
-    /// The jobs that may have been acknowledged, by the peers that hold their files.
-    pub(crate) jobs: BTreeMap<Vec<Process>, Vec<JobId>>,
-    /// The keepers and gateways that have answered.
+    /// The jobs that may have been acknowledged, by who holds what of them.
+    pub(crate) jobs: BTreeMap<Box<Holders>, Vec<JobId>>,
+    /// The peers that have answered.
     pub(crate) heard: Vec<Process>,
     /// Those of them that can store, and are not behind.
     pub(crate) steady: Vec<Process>,
@@ -30,6 +82,8 @@ pub enum Hazard {
     LastCopies(Vec<JobId>),
     #[error("the files of {} jobs would be left in one site, such as {}", .0.len(), .0[0])]
     OneSiteLeft(Vec<JobId>),
+    #[error("they hold the last copies of the searches of {} jobs, such as {}", .0.len(), .0[0])]
+    LastSearches(Vec<JobId>),
 }
 
 impl Inventory {
@@ -37,18 +91,20 @@ impl Inventory {
         self.jobs.values().map(Vec::len).sum()
     }
 
-    /// None in a fleet that has only one.
+    /// Those whose files are somewhere, but sound in fewer than two sites. None in a fleet that has only one.
     pub fn in_one_site(&self) -> Vec<JobId> {
-        self.select(|holders| (1..self.sites_to_store).contains(&sites(holders.iter())))
+        self.select(|holders| {
+            self.sites_to_store > 1 && may_have_file(holders, |_| true) && sites(holders, |_| true) < 2
+        })
     }
 
     /// No disk within reach has their files.
     pub fn nowhere(&self) -> Vec<JobId> {
-        self.select(<[_]>::is_empty)
+        self.select(|holders| !may_have_file(holders, |_| true))
     }
 
-    pub fn has_heard(&self, is_wanted: impl Fn(&Process) -> bool) -> bool {
-        self.heard.iter().any(is_wanted)
+    pub fn heard(&self) -> &[Process] {
+        &self.heard
     }
 
     /// Of losing all the disks that are `going`, at once. If some of them `are_silent`, they may hold what nobody else does.
@@ -56,11 +112,16 @@ impl Inventory {
         let leaves_quorums = |among: &[Process]| {
             self.epochs.iter().all(|epoch| epoch.is_quorum(|one| among.contains(one) && !is_going(one)))
         };
-        let sites_left = |holders: &[Process]| sites(holders.iter().filter(|one| !is_going(one)));
-        let last = self.select(|holders| sites_left(holders) == 0 && (are_silent || !holders.is_empty()));
+        let sites_left = |holders: &Holders| sites(holders, |one| !is_going(one));
+        let loses_a_copy = |holders: &Holders| are_silent || may_have_file(holders, &is_going);
+        let last = self.select(|holders| loses_a_copy(holders) && sites_left(holders) == 0);
         let thin = self.select(|holders| {
-            (1..self.sites_to_store).contains(&sites_left(holders))
-                && (are_silent || holders.iter().any(&is_going))
+            loses_a_copy(holders) && (1..self.sites_to_store).contains(&sites_left(holders))
+        });
+        // A search can be done again, so one copy will do. But a peer that is behind may have an old one.
+        let searches = self.select(|holders| {
+            let kept = furthest_search(holders, |one| !is_going(one) && self.steady.contains(one));
+            furthest_search(holders, &is_going) > kept.filter(|&kept| kept > SearchCopy::InDoubt)
         });
         let of_keepers = match (leaves_quorums(&self.heard), leaves_quorums(&self.steady)) {
             _ if self.is_changing => Some(Hazard::Handover),
@@ -70,10 +131,11 @@ impl Inventory {
         };
         let last = (!last.is_empty()).then_some(Hazard::LastCopies(last));
         let thin = (!thin.is_empty()).then_some(Hazard::OneSiteLeft(thin));
-        [last, thin, of_keepers].into_iter().flatten().collect()
+        let searches = (!searches.is_empty()).then_some(Hazard::LastSearches(searches));
+        [last, thin, searches, of_keepers].into_iter().flatten().collect()
     }
 
-    fn select(&self, is_wanted: impl Fn(&[Process]) -> bool) -> Vec<JobId> {
+    fn select(&self, is_wanted: impl Fn(&Holders) -> bool) -> Vec<JobId> {
         let groups = self.jobs.iter().filter(|(holders, _)| is_wanted(holders));
         let mut jobs = Vec::from_iter(groups.flat_map(|(_, jobs)| jobs).copied());
         jobs.sort();
@@ -81,6 +143,17 @@ impl Inventory {
     }
 }
 
-fn sites<'a>(holders: impl Iterator<Item = &'a Process>) -> usize {
-    BTreeSet::from_iter(holders.map(|holder| holder.peer.site)).len()
+fn may_have_file(holders: &Holders, among: impl Fn(&Process) -> bool) -> bool {
+    holders.iter().any(|(one, holding)| holding.file > FileCopy::None && among(one))
+}
+
+/// That have a sound copy of the file.
+fn sites(holders: &Holders, among: impl Fn(&Process) -> bool) -> usize {
+    let sound = holders.iter().filter(|(one, holding)| holding.file == FileCopy::Sound && among(one));
+    BTreeSet::from_iter(sound.map(|(one, _)| one.peer.site)).len()
+}
+
+fn furthest_search(holders: &Holders, among: impl Fn(&Process) -> bool) -> Option<SearchCopy> {
+    let searches = holders.iter().filter(|(one, _)| among(one)).map(|(_, holding)| holding.search);
+    searches.max().filter(|&search| search > SearchCopy::None)
 }

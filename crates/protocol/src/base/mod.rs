@@ -15,6 +15,7 @@ pub mod host;
 pub mod inventory;
 pub mod job_set;
 pub mod load;
+pub mod looks;
 pub mod message;
 pub mod names;
 pub mod outbox;

@@ -1,5 +1,6 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
+use super::looks::Looks;
 use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
@@ -28,6 +29,7 @@ pub struct Outbox {
     /// When it last went on after a pause.
     pub woke: Time,
     pub router: Router,
+    pub looks: Looks,
     pub reads: Reads,
     pub writes: Writes,
     config: Config,
@@ -57,6 +59,7 @@ impl Outbox {
             next_tick: now,
             woke: Time::ZERO,
             router: Router::new(config.me, config.sites),
+            looks: Looks::default(),
             reads: Reads::default(),
             writes: Writes::default(),
             effects: Vec::new(),

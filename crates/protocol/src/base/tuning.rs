@@ -191,6 +191,10 @@ pub const FLOORS_AT_ONCE: usize = 8 * PAGE_MARKS;
 pub const MOST_FLOORS: usize = 10 * MOST_JOBS;
 /// Each rival proposer has one. The rest ask again.
 pub const MOST_WAITING_HANDOVERS: usize = 64;
+/// Of the last few seconds. Every gateway takes some, and so does every `status`. The rest ask again.
+pub const MOST_INVENTORIES: usize = 1024;
+/// A few milliseconds of a local disk, which a vote may have to wait.
+pub const JOBS_PER_LOOK: usize = 1024;
 /// Cancellations and deletions that wait for a canvass. Every event walks them, and the rest are heard again.
 pub const MOST_ORDERS: usize = 1024;
 /// Of one kind, that wait for keepers who are slow to answer. More would only make them slower.

@@ -108,6 +108,11 @@ impl Writes {
         self.trouble.as_ref().map(|&(_, since)| since)
     }
 
+    /// Whether what is on the disk may be counted on. A disk that fails or hangs is about to be replaced.
+    pub fn keeps_what_it_has(&self) -> bool {
+        !self.is_stuck && (self.error.is_none() || self.refused.is_empty() || self.lacks_only_room())
+    }
+
     /// Whether the trouble is only with jobs' records.
     pub fn lacks_only_room(&self) -> bool {
         let is_excused = |&key: &Key| key.job().is_some() || (key == Key::Pulse && self.has_spare_room);

@@ -135,6 +135,7 @@ impl Peer {
                 job.assemble_best(out);
                 send_verdict(from, job, out);
             }
+            Body::Acknowledged(_, mark) => job.acknowledged.raise(mark),
             Body::Vote(vote) => self.answers.on_vote(from, *vote, job, out),
             _ => {}
         }

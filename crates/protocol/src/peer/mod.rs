@@ -16,7 +16,7 @@ use crate::requests::Requests;
 use crate::schedule::Schedule;
 use crate::spread::Spread;
 use crate::spread::catch_up::{Debts, Passes, Readiness};
-use crate::truth::{Jobs, Scrub};
+use crate::truth::{Jobs, Scrub, looking};
 use crate::{Bytes, Config, Effect, Event, Key, Time, WriteId};
 
 /// One peer of a fleet.
@@ -107,6 +107,7 @@ impl Peer {
                     job.on_read(key, read, out);
                 }
             }
+            Event::Looked(amiss) => looking::on_looked(jobs, amiss, out),
             Event::Report(worker, report) => schedule.on_report(worker, report, jobs, overlay, out),
             Event::Died(deaths) => schedule.on_deaths(deaths, out),
             Event::Loaded(done) => {
@@ -200,6 +201,7 @@ impl Peer {
             self.advance_truth();
         }
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
+        looking::look_at_disk(jobs, out);
         // 2. Tell the neighbours what has changed, and ask for what is missing. Readiness is judged by the passes.
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);

@@ -204,7 +204,7 @@ fn state(job: &Job) -> JobState {
         kept: job.kept.offer(),
         outgrown: if job.is_running() { job.fit.outgrown() } else { Outgrown::default() },
         ended: mark.end.map(|_| mark),
-        settled: job.is_settled(),
+        settled: job.has_acknowledged_end(),
         priority: job.priority_change(),
         has_crossed: job.has_crossed(),
     }
@@ -218,6 +218,7 @@ pub fn summary(job: &Job, with_spec: bool, out: &Outbox) -> Summary {
         state: state(job),
         is_stored: job.stored().is_some(),
         was_stored_twice: job.was_stored_twice(),
+        acknowledged: job.acknowledged.greatest().filter(|_| !job.has_acknowledged_end()),
     }
 }
 

@@ -88,7 +88,8 @@ impl Files {
     pub(super) fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) {
         let is_forgotten = job.verdict().mark().is_forgotten();
         let lacks_file = !job.file.is_held() && !is_forgotten;
-        if job.file.requests() > 0 || (job.is_asked_for() && !job.was_stored_twice()) {
+        let holds_up_answers = job.acknowledged.awaits_copies || !job.was_stored_twice();
+        if job.file.requests() > 0 || (job.is_asked_for() && holds_up_answers) {
             self.awaited_until.insert(job.id, out.now() + out.timing.linger());
         }
         let is_awaited =

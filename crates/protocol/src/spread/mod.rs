@@ -48,7 +48,7 @@ impl Spread {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let Summary { job, spec, elapsed, state, is_stored, was_stored_twice } = summary;
+        let Summary { job, spec, elapsed, state, is_stored, was_stored_twice, acknowledged } = summary;
         let JobState { has_file, plan, kept, outgrown, ended, settled, priority, has_crossed } = state;
         if let Some(spec) = spec {
             jobs.learn(spec, out);
@@ -61,6 +61,7 @@ impl Spread {
         }
         job.was_submitted_ago(elapsed, out);
         job.merge_priority(priority);
+        acknowledged.into_iter().for_each(|mark| job.acknowledged.raise(mark));
         if has_crossed {
             job.on_crossed();
         }
@@ -83,7 +84,7 @@ impl Spread {
             if !job.verdict().mark().covers(mark) {
                 job.hints.ended_at = Some((from, mark));
             }
-            if settled && mark.is_final() {
+            if settled {
                 job.acknowledged.raise(mark);
             }
         }

@@ -8,12 +8,27 @@ pub struct Acknowledgement {
     was_polled: bool,
     is_owed: bool,
     is_awaited: bool,
+    /// A poll waits for two sites to hold the file.
+    pub awaits_copies: bool,
 }
 
 impl Acknowledgement {
-    /// A quorum of keepers has stored a verdict with this mark.
+    /// A quorum of keepers has stored a verdict with this mark, and two sites held the file then.
     pub fn raise(&mut self, mark: Mark) {
-        self.greatest = self.greatest.filter(|known| !mark.covers(*known)).or(Some(mark));
+        self.greatest = Some(match self.greatest.filter(|&known| !mark.covers(known)) {
+            Some(known) if known.covers(mark) => known,
+            Some(known) => known.join(mark),
+            None => mark,
+        });
+    }
+
+    pub fn greatest(&self) -> Option<Mark> {
+        self.greatest
+    }
+
+    /// Whether this mark has a tree or an end that is not. A bound is of use without the file.
+    pub fn lacks_answer_of(&self, mark: Mark) -> bool {
+        !self.covers(Mark { unchecked: None, ..mark.without_bound() })
     }
 
     /// The same, by this peer's own poll.

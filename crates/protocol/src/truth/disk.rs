@@ -22,6 +22,7 @@ use std::time::Duration;
 pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
+    /// This verdict is acknowledged. A running job's bound may not be.
     pub settled: bool,
     pub priority: Option<PriorityChange>,
     /// Set if the verdict's solutions may have been taken on another peer's word.
@@ -91,7 +92,7 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
-/// The verdict, whether it is settled, the priority, and how far the file has come.
+/// The verdict, whether it is acknowledged, the priority, and how far the file has come.
 pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>, Upload);
 
 #[derive(Default)]
@@ -173,6 +174,10 @@ impl Disk {
     /// Nothing else of the job may be written before it, or a boot would take the record for lost.
     pub(super) fn has_begun_record(&self) -> bool {
         self.record.stored.is_some() || self.record.writing.is_some()
+    }
+
+    pub(super) fn has_intact_record(&self) -> bool {
+        self.record.stored.is_some() && !self.record.has_rotted
     }
 
     /// The verdict in the job's record.

@@ -12,7 +12,7 @@ enum OnDisk {
     /// The job's record was there at boot, but the file has not been looked at.
     Perhaps,
     Reading,
-    /// It was there, and is being read only to see that it still is.
+    /// It was there, and is being read again.
     Checking,
     /// The read is being repeated. Meanwhile another peer's copy will do, since that is the same.
     Unreadable,
@@ -107,6 +107,14 @@ impl File {
             _ => return,
         };
         out.read(Key::File(job));
+    }
+
+    /// The same, and it does not count meanwhile.
+    pub(super) fn doubt(&mut self, job: JobId, out: &mut Outbox) {
+        self.check(job, out);
+        if self.on_disk == OnDisk::Checking {
+            self.on_disk = OnDisk::Reading;
+        }
     }
 
     /// Whether this boot has written it, or read it back intact.
@@ -241,8 +249,7 @@ impl File {
         let needed = out.now() < self.bytes_needed_until;
         match (&self.bytes, self.on_disk) {
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
-                self.on_disk = OnDisk::Reading;
-                out.read(Key::File(job));
+                self.check(job, out)
             }
             (None, OnDisk::No) if !self.looked_for => {
                 self.looked_for = true;

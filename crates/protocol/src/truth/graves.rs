@@ -6,10 +6,10 @@
 
 use super::job::Remains;
 use super::{Job, JobRecord};
-use crate::JobId;
 use crate::base::disk_format;
 use crate::base::message::Capacity;
 use crate::base::verdict::{EndKind, Mark, abridge};
+use crate::{BlobId, JobId};
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -25,6 +25,9 @@ pub struct Graves {
 struct Grave {
     end: EndKind,
     best: Option<Arc<Solution>>,
+    /// Every survey asks for these two.
+    file: BlobId,
+    is_file_checked: bool,
     /// The rest of its [`Remains`].
     encoded: Box<[u8]>,
 }
@@ -50,6 +53,12 @@ impl Graves {
         self.each.iter().map(|(&job, grave)| (job, grave.mark()))
     }
 
+    /// Of a proved job, and whether this boot has written it or read it back.
+    pub fn file(&self, job: JobId) -> Option<(BlobId, bool)> {
+        let grave = self.each.get(&job).filter(|grave| grave.end != EndKind::Forgotten)?;
+        Some((grave.file, grave.is_file_checked))
+    }
+
     pub fn count_of_proved(&self) -> usize {
         self.proved
     }
@@ -66,7 +75,9 @@ impl Graves {
     pub fn bury(&mut self, job: &Job, is_swept: bool) {
         let (mut remains, mark) = (job.remains(is_swept), job.verdict().mark());
         let (best, end) = (remains.record.verdict.best.take(), mark.end.expect("a settled job has ended"));
-        let grave = Grave { end, best, encoded: disk_format::encode(&remains)[..].into() };
+        let (file, is_file_checked) = (job.spec.file, remains.is_file_checked);
+        let grave =
+            Grave { end, best, file, is_file_checked, encoded: disk_format::encode(&remains)[..].into() };
         debug_assert_eq!(grave.mark(), mark, "a mark that cannot be beaten has only a cost and an end");
         (self.me, self.proved) = (job.fit.capacity(), self.proved + usize::from(mark.is_proved()));
         self.each.insert(job.id, grave);

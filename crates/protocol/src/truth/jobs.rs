@@ -16,7 +16,7 @@ use std::ops::Bound;
 #[derive(Default)]
 pub struct Jobs {
     all: BTreeMap<JobId, Box<Job>>,
-    graves: Graves,
+    pub(super) graves: Graves,
     running: BTreeSet<JobId>,
     /// Those that are not buried yet.
     forgotten: BTreeSet<JobId>,

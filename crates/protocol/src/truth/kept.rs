@@ -47,6 +47,10 @@ impl Kept {
         matches!(self.stage, Stage::Unknown | Stage::Reading)
     }
 
+    pub(super) fn is_unread(&self) -> bool {
+        self.stage == Stage::Unseen || self.is_looking()
+    }
+
     pub fn offer(&self) -> Option<KeptOffer> {
         self.offer
     }

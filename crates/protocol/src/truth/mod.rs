@@ -15,6 +15,7 @@ mod job;
 mod jobs;
 mod kept;
 mod lineage;
+pub mod looking;
 mod outputs;
 mod plans;
 mod scrub;

@@ -1,10 +1,10 @@
-//! Promise 4 and rule 8: whatever is acknowledged was first synced at two sites, and so was its file.
+//! Promise 4 and rule 8: whatever is acknowledged was first synced, with its file, at two sites.
 
 use super::Promise::Durable;
 use super::promise::{Breach, Checked, require};
 use crate::clients::{Job, has_ended};
 use crate::world::World;
-use protocol::{BlobId, JobId, JobView, Key, Site, Status, inspect};
+use protocol::{BlobId, JobId, JobView, Key, Site, Status, Time, inspect};
 use search::Cost;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Durability {
     /// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
     copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>,
-    /// The sites that have ever had each job's record and file on one disk.
-    files: BTreeSet<(JobId, Site)>,
+    /// When each site last lost a disk that had the job with its file.
+    lost: BTreeMap<(JobId, Site), Time>,
     /// The machines that have stored a job since their disks were last damaged.
     holders: BTreeSet<(JobId, usize)>,
     pub saw_damage: bool,
@@ -21,28 +21,27 @@ pub(crate) struct Durability {
 
 impl Durability {
     pub fn synced(&mut self, machine: usize, key: Key, world: &World) {
-        let (Key::Job(job) | Key::File(job)) = key else { return };
-        let (site, disk) = (world.machines[machine].id.site, &world.machines[machine].disk);
-        if let Some(stored) = disk.get(Key::Job(job)).and_then(|record| inspect::job_record(record)) {
-            self.copies.entry(job).or_default().insert((site, stored.cost, stored.end.map(strength)));
-        }
-        if held(machine, job, world).is_some() {
-            self.files.insert((job, site));
+        if let Key::Job(job) | Key::File(job) = key
+            && let Some(stored) = held(machine, job, world)
+        {
+            let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
+            self.copies.entry(job).or_default().insert(copy);
             self.holders.insert((job, machine));
         }
     }
 
     /// Otherwise a power cut could leave a job that lives on with no file at any peer.
     pub fn file_deleted(&self, job: JobId) -> Checked {
-        let mut copies = self.copies.get(&job).into_iter().flatten();
-        require(copies.any(|copy| copy.2 == Some(strength(Status::Forgotten))), Durable, || {
+        require(self.was_forgotten(job), Durable, || {
             format!("the file of {job} was deleted before any disk had the job as forgotten")
         })
     }
 
-    pub fn damaged(&mut self, machine: usize) {
+    pub fn damaged(&mut self, machine: usize, world: &World) {
         self.saw_damage = true;
-        self.holders.retain(|&(_, holder)| holder != machine);
+        for (job, _) in self.holders.extract_if(.., |&(_, holder)| holder == machine) {
+            self.lost.insert((job, world.machines[machine].id.site), world.now());
+        }
     }
 
     pub fn answer(&self, view: &JobView, world: &World) -> Checked {
@@ -54,12 +53,23 @@ impl Durability {
         let sites: BTreeSet<Site> = enough.map(|copy| copy.0).collect();
         require(sites.len() >= sites_needed(world), Durable, || {
             format!("{:?} at {cost} was acknowledged, but is synced only at the sites {sites:?}", view.status)
-        })?;
-        let files =
-            Vec::from_iter(self.files.range((view.job, 0)..=(view.job, Site::MAX)).map(|copy| copy.1));
-        require(files.len() >= sites_needed(world), Durable, || {
-            format!("{:?} was acknowledged, but its file is synced only at the sites {files:?}", view.status)
         })
+    }
+
+    /// A submission that was sent then must not rest on copies that were gone by then.
+    pub fn submission(&self, job: JobId, sent_at: Time, world: &World) -> Checked {
+        let site_of = |machine: usize| world.machines[machine].id.site;
+        let has_held = |&machine: &usize| {
+            self.lost.get(&(job, site_of(machine))) >= Some(&sent_at) || held(machine, job, world).is_some()
+        };
+        let sites = BTreeSet::from_iter((0..world.machines.len()).filter(has_held).map(site_of));
+        require(sites.len() >= sites_needed(world) || self.was_forgotten(job), Durable, || {
+            format!("a submission was acknowledged while only the sites {sites:?} had its file")
+        })
+    }
+
+    fn was_forgotten(&self, job: JobId) -> bool {
+        self.copies.get(&job).into_iter().flatten().any(|copy| copy.2 == Some(strength(Status::Forgotten)))
     }
 
     /// Whether no live machine's disk holds an acknowledged job. Every copy must have met with a disaster.

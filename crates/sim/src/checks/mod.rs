@@ -18,7 +18,7 @@ pub use promise::{Promise, Violation};
 pub(crate) use readiness::still_catching_up;
 pub(crate) use recovery::Recovery;
 
-use crate::clients::{Call, Job};
+use crate::clients::{Ask, Call, Job};
 use crate::world::{Sighting, World};
 use changes::Changes;
 use coverage::Coverage;
@@ -56,7 +56,7 @@ impl Checks {
             }
             Sighting::Damaged(damage) => {
                 self.changes.damaged(machine, world);
-                self.durability.damaged(machine);
+                self.durability.damaged(machine, world);
                 self.reads.lost_disks.damaged(machine, *damage);
             }
             Sighting::Stopped => self.recovery.stopped(machine, world),
@@ -104,6 +104,9 @@ impl Checks {
                 optimum::answer(view, subject)?;
                 completion::status(view.status, call.job, job, world)?;
                 self.durability.answer(view, world)?;
+                if matches!(call.ask, Ask::Submit) {
+                    self.durability.submission(view.job, call.sent_at, world)?;
+                }
             }
             Reply::Withheld(Obstacle::AwaitingSecondSite, _) => {
                 completion::status(Status::Optimal, call.job, job, world)?

@@ -50,6 +50,7 @@ fn keepers_that_are_too_small_for_a_file_take_over_and_vote() {
     assert_eq!(status(&mut trial.fleet, 8, large[1]), Some(Status::Optimal));
     // One site with the file is too few to show anything new of it, and that holds up no other job.
     trial.lose(&[1]);
+    assert!(!matches!(trial.fleet.ask(2, Request::Cancel { job: large[0] }), Reply::Job(_)));
     assert_eq!(status(&mut trial.fleet, 2, large[0]), None);
     trial.is_soon_readable_everywhere();
 }
@@ -57,17 +58,20 @@ fn keepers_that_are_too_small_for_a_file_take_over_and_vote() {
 #[test]
 fn small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart() {
     let (Trial { mut fleet, .. }, mut large) = with_small_peers();
+    let running = large[0];
     large.sort();
     fleet.blackout();
     fleet.wait(20.0);
     assert_eq!(fleet.world.peer(8).unwrap().keepers().unwrap().margin, Some(2));
-    let Reply::Inventory(inventory) = fleet.ask(8, Request::Inventory) else { panic!("no inventory") };
+    let Reply::Inventory(inventory) = fleet.ask(8, Request::Inventory(Vec::new())) else {
+        panic!("no inventory")
+    };
     let hazards = |count: usize| {
         inventory.hazards(|one| fleet.world.machines[..count].iter().any(|it| it.id == one.peer), false)
     };
     assert_eq!(hazards(1), []);
     assert_eq!(hazards(2), [Hazard::OneSiteLeft(large.clone())]);
-    assert_eq!(hazards(3), [Hazard::LastCopies(large)]);
+    assert_eq!(hazards(3), [Hazard::LastCopies(large), Hazard::LastSearches(vec![running])]);
 }
 
 /// A running job, and a cancelled one that site c has missed. Site a is wiped, and neither it nor c can copy the

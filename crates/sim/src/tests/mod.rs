@@ -5,6 +5,7 @@ mod batches;
 mod bounds;
 mod catching_up;
 mod checksums;
+mod copies;
 mod detours;
 mod drafting;
 mod easy_jobs;

@@ -43,7 +43,7 @@ impl History {
     }
 
     fn inventory(&mut self, at: usize) -> Option<Inventory> {
-        match self.fleet.ask(at, Request::Inventory) {
+        match self.fleet.ask(at, Request::Inventory(Vec::new())) {
             Reply::Inventory(inventory) => Some(*inventory),
             _ => None,
         }

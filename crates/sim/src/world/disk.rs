@@ -1,7 +1,7 @@
 //! One machine's disk: what is synced, what is on its way, and the ways in which both are lost.
 
 use crate::dice::Dice;
-use protocol::{Bytes, Event, Key, Time, WriteId};
+use protocol::{Bytes, Event, Expected, Key, Time, WriteId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -56,6 +56,19 @@ pub(crate) struct Disk {
 impl Disk {
     pub fn get(&self, key: Key) -> Option<&Bytes> {
         self.synced.get(&key)
+    }
+
+    /// Returns the keys that are amiss, by their lengths alone.
+    pub fn look(&self, expected: &[Expected], now: Time) -> Vec<Key> {
+        let is_there = |&(key, blob): &Expected| {
+            self.get(key)
+                .is_some_and(|it| blob.map_or(!it.is_empty(), |blob| blob.length as usize == it.len()))
+        };
+        expected
+            .iter()
+            .filter(|it| now < self.unreadable_until || !is_there(it))
+            .map(|&(key, _)| key)
+            .collect()
     }
 
     pub fn bytes(&self) -> usize {

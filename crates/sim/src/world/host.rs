@@ -16,6 +16,7 @@ pub(crate) const REVOKING: RequestId = 1 << 62;
 
 /// About how long a thread or a load takes to react.
 const REACTION: Duration = Duration::from_millis(5);
+const LOOK: Duration = Duration::from_micros(50);
 
 /// A peer may not queue more operations on one key than this, however slow its disk.
 const MOST_DISK_OPERATIONS: usize = 8;
@@ -204,6 +205,11 @@ impl World {
                 }
                 Effect::Write(id, key, bytes) => self.use_disk(machine, key, Operation::Write(id, bytes)),
                 Effect::Read(key) => self.use_disk(machine, key, Operation::Read),
+                Effect::Look(expected) => {
+                    let now = self.now();
+                    let event = Event::Looked(self.machines[machine].disk.look(&expected, now));
+                    self.schedule(machine, LOOK * self.machines[machine].slowdown, Input::Event(event));
+                }
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
                 Effect::DiscardProof(_) => {}
                 Effect::Measure => answers.push(Event::Measured(self.machines[machine].ballast)),

@@ -15,6 +15,8 @@ pub enum Event {
         file_at: Option<PeerId>,
         has_crossed: bool,
     },
+    /// From a poll that has had the votes of two sites.
+    HearOfTwoDisks,
     Sync(Key),
     Restart {
         tears_file: bool,
@@ -29,6 +31,7 @@ pub struct Standing {
     pub knows_job: bool,
     pub has_file: bool,
     pub has_crossed: bool,
+    was_stored_twice: bool,
     would_cross_with_file: bool,
     pub lists: bool,
     pub votes: bool,
@@ -72,6 +75,7 @@ impl Keeper {
                 has_crossed.then(|| job.on_crossed());
                 file_at.into_iter().for_each(|holder| job.on_file_at(holder, out));
             }
+            Event::HearOfTwoDisks => job.on_stored_twice(),
             Event::Sync(key) => {
                 let (id, bytes) = writing.remove(&key).unwrap();
                 disk.insert(key, bytes);
@@ -119,6 +123,7 @@ impl Keeper {
             knows_job: true,
             has_file: job.file.is_held(),
             has_crossed: job.has_crossed(),
+            was_stored_twice: job.was_stored_twice(),
             lists: listed(job).is_some(),
             votes: stored(job).is_some(),
             would_cross_with_file: {

@@ -20,7 +20,7 @@ use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
-use crate::base::message::{Echo, Flooring, Former, Marks, Vote};
+use crate::base::message::{Echo, Flooring, Former, Marks, Vote, VotersFile};
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
 use search::Problem;
@@ -292,7 +292,8 @@ impl Fleet {
             job: JOB,
             echo: Echo { round: poll.round(), ..Echo::default() },
             incarnation: (!floors.is_above(JOB, Some(held.mark()))).then_some(process.incarnation),
-            lacks_file: self.small.contains(&machine),
+            file: if self.small.contains(&machine) { VotersFile::TooLarge } else { VotersFile::Held },
+            acknowledged: None,
             was_stored_twice: false,
             ahead: None,
             stored: Some(held.mark()),
@@ -304,7 +305,7 @@ impl Fleet {
 
     fn advance_poll(&self, state: &mut State) {
         let poll = Arc::make_mut(&mut state.poll.0);
-        if poll.advance(&state.poll.1.chain(self.founding()))
+        if poll.advance(&state.poll.1.chain(self.founding())) && poll.has_copies()
             || (state.shown.len() == 1 && !poll.is_reading())
         {
             state.shown.push(poll.value().best.is_some());

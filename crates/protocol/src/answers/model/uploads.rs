@@ -79,6 +79,9 @@ impl Fleet {
             events.extend(other.lists.then_some(Event::Hear { file_at: None, has_crossed: true }));
             events.extend((other.has_file && me.knows_job && !is_small).then_some(Event::GetFile));
         }
+        let voters = self.keepers.iter().zip(&state.keepers).filter(|(_, it)| it.votes && it.has_file);
+        let sites = BTreeSet::from_iter(voters.map(|(config, _)| config.me.site));
+        events.extend((is_small && sites.len() > 1).then_some(Event::HearOfTwoDisks));
         events
     }
 

@@ -19,6 +19,8 @@ pub struct Summary {
     pub is_stored: bool,
     /// Whether the disks of two sites are known to have had that.
     pub was_stored_twice: bool,
+    /// The most that a quorum is known to have stored while two sites held the file, unless the state says that.
+    pub acknowledged: Option<Mark>,
 }
 
 /// What two peers with the same copy of a job agree on, but for the rank of its plan.
@@ -31,7 +33,7 @@ pub struct JobState {
     pub outgrown: Outgrown,
     /// The sender's verdict, once the job has ended.
     pub ended: Option<Mark>,
-    /// Whether that verdict is final and acknowledged.
+    /// Whether that verdict is acknowledged.
     pub settled: bool,
     pub priority: Option<PriorityChange>,
     /// Whether two sites are known to have had the file.

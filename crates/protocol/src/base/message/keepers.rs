@@ -45,6 +45,8 @@ pub struct Keep {
     pub was_stored_twice: bool,
     /// The sender wants to hear when this is stored.
     pub mark: Mark,
+    /// Whether it also wants to hear when the disk holds the file.
+    pub counts_files: bool,
     /// Whether it also wants any verdict that the mark does not cover.
     pub read: bool,
     pub verdict: Option<Verdict>,
@@ -61,12 +63,25 @@ pub struct Vote {
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file unless that `was_stored_twice`.
     pub stored: Option<Mark>,
-    /// Set if that is without the file, which is too large for the voter.
-    pub lacks_file: bool,
+    pub file: VotersFile,
+    /// As in a summary.
+    pub acknowledged: Option<Mark>,
     /// As in a summary.
     pub was_stored_twice: bool,
     /// In place of a long `verdict`. The vote counts once the asker has come as far.
     pub ahead: Option<Mark>,
+}
+
+/// What a voter has of the job's file, beside its stored verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum VotersFile {
+    /// It has no memory to fetch it, so others must hold it.
+    TooLarge,
+    Missing,
+    /// This boot has synced it, or read it back.
+    Remembered,
+    /// And has just seen that it is still there.
+    Held,
 }
 
 /// What peers say to each other about who the keepers are.
@@ -188,7 +203,7 @@ pub enum Marks {
     All,
     /// They seldom differ, however busy the fleet is.
     Forgotten,
-    /// Those, and one blank mark for each other job whose file is on the disk.
+    /// Those, and for each other job a [`Holding`](crate::base::inventory::Holding).
     Files,
     /// What can still be shown, which is all that a recovery keeps.
     WithFiles,

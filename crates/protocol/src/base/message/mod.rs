@@ -17,7 +17,7 @@ pub use tasks::*;
 pub use work::*;
 
 use crate::base::snapshot::Snapshot;
-use crate::base::verdict::Verdict;
+use crate::base::verdict::{Mark, Verdict};
 use crate::{BlobId, Identity, JobId, Lane, PeerId, Topic};
 use search::Solution;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,8 @@ pub enum Body {
     WantVerdict(JobId),
     Keep(Box<Keep>),
     Vote(Box<Vote>),
+    /// A poll has ended with a new tree of a running job.
+    Acknowledged(JobId, Mark),
     Change(Change),
 
     // Stealing.
@@ -119,7 +121,7 @@ impl Body {
             Self::Vote(vote) => Some(vote.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
             Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
-            Self::Verdict(job, _) | Self::WantVerdict(job) => Some(*job),
+            Self::Verdict(job, _) | Self::WantVerdict(job) | Self::Acknowledged(job, _) => Some(*job),
             _ => None,
         }
     }

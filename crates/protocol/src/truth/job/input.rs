@@ -3,7 +3,7 @@
 use super::Job;
 use crate::PeerId;
 use crate::base::outbox::Outbox;
-use crate::base::verdict::Verdict;
+use crate::base::verdict::{Mark, Verdict};
 use crate::truth::Upload;
 use crate::truth::held_verdict::HeldVerdict;
 use crate::truth::upload::Elsewhere;
@@ -30,7 +30,7 @@ impl Job {
         self.upload = self.upload.max(Upload::Abroad);
     }
 
-    /// Whether two sites are known to have had it on their disks. Its verdict then no longer waits for the file.
+    /// Whether two sites are known to have had it on their disks. A keeper then votes without the file.
     pub fn was_stored_twice(&self) -> bool {
         self.elsewhere == Elsewhere::StoredTwice
             || self.upload == Upload::StoredElsewhere
@@ -81,6 +81,26 @@ impl Job {
         }
         if self.upload == Upload::Abroad && (self.file.is_surely_on_disk() || self.was_stored_twice()) {
             self.upload = if self.file.is_held() { Upload::Stored } else { Upload::StoredElsewhere };
+        }
+    }
+
+    pub fn on_handed_over(&mut self) {
+        self.is_handed_over = true;
+        self.on_crossed();
+    }
+
+    /// What a record with this mark may say. A tree or an end is listed without its file, and so is any job at a peer
+    /// that is too small for it. So those records do not say that the file has crossed while it may be in memory alone.
+    pub(super) fn upload_beside(&self, mark: Mark) -> Upload {
+        let needs_no_file = |mark: Mark| mark.needed_the_file() || self.is_too_large();
+        let is_vouched_for = self.file.may_be_on_disk()
+            || self.file.is_torn()
+            || self.is_handed_over
+            || mark.is_forgotten()
+            || self.recorded().is_some_and(needs_no_file);
+        match self.upload {
+            Upload::Abroad if needs_no_file(mark) && !is_vouched_for => Upload::AtOneSite,
+            upload => upload.beside(mark),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Its file, plans, kept progress and disk are each a type of their own, which knows nothing of the job. This joins
 //! them, and alone may change the verdict.
 
+mod holding;
 mod input;
 mod progress;
 mod storage;
@@ -46,6 +47,12 @@ pub struct Job {
     verdict: HeldVerdict,
     upload: Upload,
     elsewhere: Elsewhere,
+    /// Other keepers have listed it, and this one must in their place.
+    is_handed_over: bool,
+    /// When the disk was last seen to have the file.
+    pub(super) seen: Time,
+    /// A look has found the plan or the ledgers amiss, and they have yet to be read back.
+    doubts_progress: bool,
     priority_change: Option<PriorityChange>,
     submitted: Time,
     pub(super) disk: Disk,
@@ -84,6 +91,9 @@ impl Job {
             verdict: HeldVerdict::default(),
             upload: Upload::default(),
             elsewhere: Elsewhere::default(),
+            is_handed_over: false,
+            seen: Time::ZERO,
+            doubts_progress: false,
             priority_change: None,
             submitted: now,
             disk: Disk::default(),
@@ -221,6 +231,7 @@ impl Job {
         }
         // What is on its disk may be the last copy, however small the job has found this peer.
         self.fit.keeps_a_spare |= !is_leaf && self.disk.progress.stored().is_some();
+        let checking = self.read_doubted_progress(out);
         if !self.is_running()
             && self.kept.begins_to_read(out)
             && let Some(found) = self.disk.progress.read(self.id, out)
@@ -258,7 +269,7 @@ impl Job {
         }
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
-        self.is_running() || loading || saving || keeping
+        self.is_running() || loading || saving || keeping || checking
     }
 
     pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {

@@ -76,7 +76,9 @@ impl Job {
     }
 
     pub(super) fn record_version(&self, mark: Mark) -> RecordVersion {
-        (mark, self.is_settled(), self.priority_change, self.upload.beside(mark))
+        let has_shown_tree =
+            self.is_running() && mark.needed_the_file() && !self.acknowledged.lacks_answer_of(mark);
+        (mark, has_shown_tree || self.has_acknowledged_end(), self.priority_change, self.upload_beside(mark))
     }
 
     /// Its record must be stored.
@@ -190,13 +192,19 @@ impl Job {
             out.read(Key::Job(self.id));
         }
         let plan = self.disk.progress.stored().map(|plan| plan.id).filter(|&plan| self.fit.can_fetch(plan));
-        if plan.is_some() && self.disk.progress.is_idle() {
+        if plan.is_some() {
+            self.check_progress(out);
+        }
+        u64::from(self.spec.file.length) + plan.map_or(0, |plan| plan.length.into())
+    }
+
+    pub(super) fn check_progress(&mut self, out: &mut Outbox) {
+        if self.disk.progress.is_idle() {
             match self.is_running() {
                 true => _ = self.disk.progress.read(self.id, out),
                 false => self.kept.check(),
             }
         }
-        u64::from(self.spec.file.length) + plan.map_or(0, |plan| plan.length.into())
     }
 
     /// Or one that beats it.
@@ -252,6 +260,7 @@ impl Job {
             let has_room =
                 |plan| needs_no_room || self.fit.suits_peers_like_this() || self.fit.can_fetch(plan);
             let Some(found) = self.disk.progress.on_read(key, bytes, has_room, out) else { return };
+            self.doubts_progress = false;
             if had_any && self.disk.progress.stored().is_none() {
                 self.disk.on_checkpoint_lost();
                 self.has_lost = true;
@@ -288,6 +297,7 @@ impl Job {
         self.disk.on_written(key, synced, out);
         if synced && matches!(key, Key::File(_)) {
             self.file.on_synced();
+            self.seen = out.now();
         }
     }
 }

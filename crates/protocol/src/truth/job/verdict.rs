@@ -30,6 +30,11 @@ impl Job {
         mark.is_unbeatable() && self.acknowledged.is_exactly(mark)
     }
 
+    /// Every peer hears and stores that, so the end can be shown whatever becomes of the file's copies.
+    pub fn has_acknowledged_end(&self) -> bool {
+        !self.is_running() && self.acknowledged.covers(self.verdict.mark())
+    }
+
     /// It must have been checked, if the job's steps are (rule 13).
     pub fn raise_bound(&mut self, bound: Cost) {
         self.verdict.hear_bound(bound);
@@ -151,9 +156,8 @@ impl Job {
         self.verdict.raise_bound(mark.bound);
     }
 
-    /// Brings the verdict up to date for a client. Once the job has ended, what this peer alone has heard is left out.
-    pub fn prepare_to_show(&mut self, out: &mut Outbox) {
-        self.assemble_best(out);
+    /// Brings it up to date for a client. Once the job has ended, what this peer alone has heard is left out.
+    pub fn prepare_bound(&mut self) {
         if self.is_running() {
             self.verdict.raise_bound(Some(self.standing().lower_bound));
         }

@@ -1,0 +1,84 @@
+//! The one rule by which a disk **holds** a job's file or search now. Votes and inventories count nothing else.
+//!
+//! 1. This boot has synced it, or read it back intact. So it has the job's record.
+//! 2. A [look](crate::base::looks) has just found it unchanged. Whatever a look finds amiss is read back, and mended.
+//! 3. The disk works. One that is only full does.
+
+use super::Job;
+use crate::base::inventory::{FileCopy, Holding, SearchCopy};
+use crate::base::outbox::Outbox;
+use crate::{Expected, Key};
+use search::flaws::{Flaw, is_planted};
+
+impl Job {
+    /// As of the last look.
+    pub fn holding(&self, out: &Outbox) -> Holding {
+        let is_sound = out.writes.keeps_what_it_has() && self.disk.has_intact_record();
+        // A boot takes it that each record has its file, and never checks those that are too large for this peer.
+        let may_have_file =
+            self.on_disk().is_some() && !self.file.is_unreadable() && self.fit.can_fetch(self.spec.file);
+        let is_checked = self.file.is_surely_on_disk() && self.disk.has_intact_record();
+        let file = FileCopy::of(is_checked, may_have_file, &out.writes);
+        let search = match self.disk.progress.stored() {
+            Some(_) if !is_sound || self.doubts_progress => SearchCopy::InDoubt,
+            Some(plan) if plan.is_draft() => SearchCopy::Draft,
+            Some(_) => SearchCopy::Plan,
+            None if self.has_unread_progress() => SearchCopy::InDoubt,
+            None => SearchCopy::None,
+        };
+        Holding { file, search }
+    }
+
+    fn has_unread_progress(&self) -> bool {
+        match self.is_running() {
+            true => self.plans.awaits_disk,
+            false => self.kept.is_unread() && !self.verdict.mark().is_final(),
+        }
+    }
+
+    /// For a vote. A forgotten job needs none.
+    pub fn holds_file(&self, out: &Outbox) -> bool {
+        let is_held = self.holding(out).file == FileCopy::Sound && self.was_just_seen(out);
+        self.stored()
+            .is_some_and(|mark| is_held || mark.is_forgotten() || is_planted(Flaw::AcknowledgesUnsynced))
+    }
+
+    fn was_just_seen(&self, out: &Outbox) -> bool {
+        out.since(self.seen) < out.timing.beat
+    }
+
+    /// The job is woken once [`Self::holds_file`] can tell.
+    pub fn look_for_file(&self, out: &mut Outbox) {
+        if self.file.is_surely_on_disk() && !self.was_just_seen(out) {
+            out.looks.want(self.id);
+        }
+    }
+
+    pub(in crate::truth) fn expected(&self) -> impl Iterator<Item = Expected> + use<> {
+        let (id, plan) = (self.id, self.disk.progress.stored());
+        let all = [
+            self.disk.has_intact_record().then_some((Key::Job(id), None)),
+            self.file.is_surely_on_disk().then_some((Key::File(id), Some(self.spec.file))),
+            plan.map(|_| (Key::Ledgers(id), None)),
+            plan.map(|plan| (Key::Plan(id), Some(plan.id))),
+        ];
+        all.into_iter().flatten()
+    }
+
+    pub(in crate::truth) fn on_amiss(&mut self, key: Key, out: &mut Outbox) {
+        match key {
+            Key::Job(_) => self.disk.on_record_lost(),
+            Key::File(_) => self.file.doubt(self.id, out),
+            _ => self.doubts_progress = true,
+        }
+    }
+
+    /// Returns whether that is still to do, or under way.
+    pub(super) fn read_doubted_progress(&mut self, out: &mut Outbox) -> bool {
+        self.doubts_progress &= self.disk.progress.stored().is_some();
+        if self.doubts_progress {
+            self.check_progress(out);
+        }
+        self.doubts_progress
+    }
+}
