@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::mpsc;
 
 const MOST_BYTES: usize = 1 << 30;
+/// A larger value counts only for this, so that one of any size gets in, and shuts out no record.
+const MOST_BYTES_OF_A_VALUE: usize = MOST_BYTES / 3;
 /// For the records of jobs. The peer's own few never wait for one, since a change of keepers waits for them.
 pub const MOST_THREADS: usize = 64;
 /// For their writes, while no write ends. More would only hang too, and leave none for reading.
@@ -50,7 +52,8 @@ impl Backlog {
 
 impl Operation {
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + if let Self::Write(_, value) = self { value.len() } else { 0 }
+        OVERHEAD_BYTES
+            + if let Self::Write(_, value) = self { value.len().min(MOST_BYTES_OF_A_VALUE) } else { 0 }
     }
 
     fn is_write(&self) -> bool {
@@ -154,6 +157,12 @@ impl Queue {
 mod tests {
     use super::*;
     use std::fs;
+
+    #[test]
+    fn a_value_as_large_as_the_queue_gets_in_and_leaves_room() {
+        let large = Operation::Write(0, std::iter::repeat_n(0, MOST_BYTES).collect());
+        assert!(large.bytes() + Operation::Read.bytes() <= MOST_BYTES);
+    }
 
     #[tokio::test]
     async fn a_deletion_that_failed_is_repeated_unless_the_record_is_written_again() {

@@ -114,6 +114,8 @@ in_beats! {
     batch_transfer_per_mib = 1 / 2;
     /// A chunk is asked for elsewhere after this. Sooner would only lengthen a slow link's queue.
     chunk_timeout = 2;
+    /// A download that nobody has offered for this long is dropped. That outlasts a restart of its source.
+    abandoned = 20;
     /// Other peers give their first gateway this head start on a blob from abroad, so that it crosses once.
     gateway_head_start = 1;
     /// And their feeders this one, which is time for a large blob to come down the last few levels of the tree.

@@ -75,6 +75,8 @@ struct Download {
     /// When the chunks in flight will have been silent for too long.
     stalls_at: Time,
     offered: Time,
+    /// When it last had a source.
+    sourced: Time,
     /// Where it was offered from then.
     origin: Site,
     purpose: Purpose,
@@ -173,6 +175,13 @@ impl Downloads {
     pub fn advance(&mut self, must_wait: impl Fn(Purpose) -> bool, overlay: &Overlay, out: &mut Outbox) {
         self.give_up_on_slow_sources(out);
         self.take_up_more();
+        // An upload that broke off would keep its chunks for ever.
+        self.active.retain(|_, download| {
+            if !download.sources.is_empty() {
+                download.sourced = out.now();
+            }
+            out.since(download.sourced) < out.timing.abandoned()
+        });
         self.feeder = feeder(overlay, out);
         let mut in_flight = BTreeMap::<Site, usize>::new();
         for (&(_, blob), download) in &self.active {
@@ -349,6 +358,22 @@ mod tests {
             let (&(job, _), _) = asked.unwrap();
             assert!(downloads.on_chunk(job, blob, 0, Vec::new(), &mut out).is_some());
         }
+    }
+
+    #[test]
+    fn the_chunks_of_a_blob_that_nobody_offers_any_more_are_dropped() {
+        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
+        let (job, blob) = (crate::Digest::of(&[]), BlobId::of(&vec![0; 2 * CHUNK_BYTES]));
+        downloads.offer(job, blob, PeerId::for_test(1, 1), &out);
+        for second in 0..60 {
+            downloads.advance(|_| false, &Overlay::default(), &mut out);
+            if second == 0 {
+                downloads.on_chunk(job, blob, 0, vec![0; CHUNK_BYTES], &mut out);
+            }
+            assert!(second > 15 || downloads.active[&(job, blob)].chunks.len() == 1);
+            out.set_time(out.now() + out.timing.beat);
+        }
+        assert!(downloads.active.is_empty());
     }
 
     #[test]

@@ -21,13 +21,18 @@ pub fn is_tried(job: &Job, out: &Outbox) -> bool {
 /// Sets each running job's [weight](Job::weight).
 pub fn weigh(jobs: &mut Jobs, out: &Outbox) {
     let by_priority = |job: &Job| 2f64.powi(job.priority().into());
+    // An upload that broke off runs for ever, and nobody can cancel it.
+    let counts = |job: &Job| job.file.is_held() || job.was_stored_twice();
     let mut users = BTreeMap::<_, f64>::new();
     jobs.for_each_running(|job| {
         let name = || (out.config().owner_of)(&job.spec.options).unwrap_or_default();
         job.hints.owner.get_or_insert_with(|| JobId::of(name().as_bytes()).short());
-        *users.entry(job.hints.owner).or_default() += by_priority(job);
+        *users.entry(job.hints.owner).or_default() += if counts(job) { by_priority(job) } else { 0.0 };
     });
-    jobs.for_each_running(|job| job.hints.weight = by_priority(job) / users[&job.hints.owner]);
+    jobs.for_each_running(|job| {
+        let all = users[&job.hints.owner] + if counts(job) { 0.0 } else { by_priority(job) };
+        job.hints.weight = by_priority(job) / all;
+    });
 }
 
 /// Of one peer, for the jobs that can run there. They stand in for their users' jobs that are `shut_out` for want of memory.
@@ -65,4 +70,13 @@ fn shares_of_user(own: &[&Job], shut_out: &[&Job], out: &Outbox) -> Vec<(JobId, 
     let scale = rest / own.iter().map(|job| weight(job)).sum::<f64>();
     let share = |job: &Job| scale * weight(job) + if is_new(job, out) { favour(job) } else { 0.0 };
     own.iter().map(|job| (job.id, share(job))).collect()
+}
+
+#[test]
+fn a_job_whose_file_never_came_takes_nothing_from_its_users_share() {
+    let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
+    let [sound, _hollow] = [0, 1].map(|nonce| jobs.learn(crate::Spec::blank(nonce), &mut out).unwrap().id);
+    jobs.wake(sound).unwrap().file.receive(Default::default());
+    weigh(&mut jobs, &out);
+    assert_eq!(jobs.get(sound).unwrap().weight(), 1.0);
 }
