@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs one site of a fleet, with a peer on each node. The contacts are peers in the other sites.
 # usage: sbatch --nodes=300 site.sbatch FLEET.toml SITE DATA_DIRECTORY [HOST:PORT,...]
+# Every node of the site must see the same DATA_DIRECTORY, since the next allocation may get other nodes.
 # To upgrade, install the new release, and `scontrol requeue` every site's job at once.
 #
 #SBATCH --job-name=gridwise
@@ -13,16 +14,35 @@ set -euo pipefail
 
 export GRIDWISE_FLEET=${1:?the fleet file} GRIDWISE_SITE=${2:?the site} DATA_ROOT=${3:?the data directory}
 export GRIDWISE_LISTEN=0.0.0.0:7400 GRIDWISE_API=0.0.0.0:7401 GRIDWISE_LOG_FORMAT=json
-neighbours=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n '1,3s/$/:7400/p' | paste -sd,)
+nodes=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
+neighbours=$(sed -n '1,3s/$/:7400/p' <<< "$nodes" | paste -sd,)
 export GRIDWISE_JOIN=$neighbours${4:+,$4}
+
+# The nodes that this site's directories are named after, the last used first. A running peer locks its own.
+free_directories() {
+    local path
+    while IFS= read -r path; do
+        # Another site's name may begin with this one's.
+        [ -e "$path/site-$GRIDWISE_SITE" ] || ! compgen -G "$path/site-*" > /dev/null || continue
+        flock --nonblock --conflict-exit-code 99 "$path" true || [ $? -ne 99 ] || continue
+        echo "${path#"$DATA_ROOT/$GRIDWISE_SITE-"}"
+    done < <(ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null)
+}
+
+# A peer is known by its disk, at any address. So a node that is new takes over the directory of one that has gone.
+last_used=$(free_directories | sed -n "1,$(wc -l <<< "$nodes")p")
+without() { grep -vxFf <(echo "$2") <<< "$1" || true; }
+TAKEOVERS=$(paste <(without "$nodes" "$last_used") <(without "$last_used" "$nodes"))
+export TAKEOVERS
 
 # Slurm starts no task again, so each supervises its peer. Exit code 2 is a wrong setting, which no restart mends.
 # At the time limit Slurm sends SIGTERM to both, and the peer hands its work on.
 supervise() {
-    local is_over=
+    local is_over='' former
+    former=$(awk -v node="$SLURMD_NODENAME" '$1 == node "" { print $2 }' <<< "$TAKEOVERS")
     trap is_over=1 TERM INT
     until [ -n "$is_over" ]; do
-        gridwise peer --data "$DATA_ROOT/$GRIDWISE_SITE-$SLURMD_NODENAME"
+        gridwise peer --data "$DATA_ROOT/$GRIDWISE_SITE-${former:-$SLURMD_NODENAME}"
         [ $? -ne 2 ] || return 2
         [ -n "$is_over" ] || sleep 1
     done

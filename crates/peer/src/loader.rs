@@ -353,7 +353,7 @@ impl JobSettings {
             Assurance::Verify => steiner::Assurance::Verify,
             Assurance::Certify => steiner::Assurance::Certify,
         });
-        settings.has_tolls = self.units.offset > 0 && !self.is_new_kind;
+        settings.accepted_tolls = if self.is_new_kind { 0 } else { self.units.offset };
         settings.rounding = self.round.as_deref().map(str::parse).transpose().map_err(Failure)?;
         settings.without_named(&self.without).map_err(|error| Failure(error.to_string()))
     }

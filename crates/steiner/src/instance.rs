@@ -113,7 +113,7 @@ impl Instance {
         });
         let tolls = sites
             .are_plain()
-            .then(|| Tolls::read(bytes, settings.has_tolls, &graph, &numbering, costs.scale));
+            .then(|| Tolls::read(bytes, settings.accepted_tolls, &graph, &numbering, costs.scale));
         let tolls = tolls.unwrap_or_default();
         notes.extend(tolls.note(bytes));
         let instance = Self {

@@ -137,9 +137,9 @@ pub struct Settings {
     switched_off: u64,
     pub assurance: Assurance,
     pub rounding: Option<Rounding>,
-    /// The job was accepted with its `#toll` lines taken off the costs, whoever wrote them.
+    /// What its `#toll` lines took off the costs when the job was accepted, whoever wrote them.
     #[serde(skip)]
-    pub has_tolls: bool,
+    pub accepted_tolls: search::Cost,
     /// A test has planted a bug in this one.
     #[cfg(test)]
     #[serde(skip)]

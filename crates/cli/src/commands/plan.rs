@@ -1,10 +1,13 @@
 use crate::exit::Exit;
-use crate::input::Input;
-use crate::layers::Opened;
+use crate::input::{Input, any_rounding};
+use crate::layers::{Opened, fits};
 use crate::output;
 use crate::plan_files::PlanFiles;
 use anyhow::{Context, Result};
+use api::{Answer, Status};
+use peer::loader::Loaded;
 use std::path::PathBuf;
+use steiner::format::start;
 
 /// Write the plan of an answer again, in other formats or cut into phases, without solving anything
 #[derive(clap::Args)]
@@ -36,9 +39,40 @@ pub fn run(args: Args) -> Result<Exit> {
         || given.own_among(answers, &input),
         || args.plan_files.atlas(&input.bytes, &input.loaded, args.json),
     );
+    let answer = answer.or_else(|| of_release_0_2(&given, &input));
     let (answer, atlas) = (answer.with_context(fault)?, atlas?);
     maps::drop_aside(input);
     args.plan_files.deliver(atlas.as_ref(), &answer, args.json)?;
     maps::drop_aside((atlas, answer));
     Ok(Exit::Done)
+}
+
+/// Those name no instance. A tree of this file that costs what it says is taken, but its proof may be of another version.
+fn of_release_0_2(given: &Opened, input: &Input) -> Option<Answer> {
+    let mut answers = if given.is_answer() { given.answers() } else { vec![traced(given, input)?] };
+    answers.retain(|answer| answer.instance.is_none() && answer.edges.is_some() && fits(answer, input));
+    let Answer { name, cost, edges, notes, .. } = answers.pop()?;
+    eprintln!(
+        "warning: {} does not name its instance, so its tree is shown as unproved",
+        given.path.display()
+    );
+    Some(Answer {
+        name,
+        cost,
+        edges,
+        notes,
+        instance: input.loaded.hash(),
+        status: Status::TimeLimit,
+        ..Answer::default()
+    })
+}
+
+/// The file's edges that lie along a plan's cables, at the cost that the plan states.
+fn traced(given: &Opened, input: &Input) -> Option<Answer> {
+    let plan = given.plan().ok()??;
+    let (stated, along) =
+        (plan.unsealed_answer()?, input.loaded.atlas(&input.bytes).ok()?.edges_along(&plan).ok()?);
+    let started =
+        Loaded::parse(&[&start::write(along.into_iter()), &input.bytes[..]].concat(), any_rounding()).ok()?;
+    Some(Answer { edges: started.edges_of_start(), ..stated })
 }

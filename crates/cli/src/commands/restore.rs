@@ -2,14 +2,15 @@ use crate::exit::Exit;
 use crate::remote::{Remote, Session, reading};
 use crate::show;
 use anyhow::{Context, Result};
-use api::{Answer, Edges, Export, JobEntry, RestoreParameters};
+use api::{Answer, Edges, Export, JobEntry, RestoreParameters, Status};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use steiner::format::Amount;
 
 /// Bring exported jobs back, under new ids
 ///
 /// They keep their trees, and those that were proved are proved again, unless you vouch for them with `--trust`.
-/// A job that the fleet still has, or has restored already, is left as it is.
+/// A job that the fleet still has, or has restored already, is left as it is, unless the export has come further.
 #[derive(clap::Args)]
 pub struct Args {
     /// From `gridwise export`
@@ -63,6 +64,14 @@ fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<Answer> {
     Ok(serde_json::from_slice(&export.answer)?)
 }
 
+/// A recovery may have left the fleet's job a worse tree, or no proof and no search for one.
+fn is_ahead(exported: &Answer, held: &Answer) -> bool {
+    let cost = |answer: &Answer| Amount::parse(answer.cost.as_ref()?.as_str());
+    let has_stopped = matches!(held.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
+    cost(exported).is_some_and(|exported| cost(held).is_none_or(|held| exported < held))
+        || (exported.status.is_proved() && has_stopped)
+}
+
 async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -> Result<Answer> {
     let export = std::fs::read(path)?;
     let exported = exported_job(path, &export).context("not an export")?;
@@ -73,7 +82,8 @@ async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -
         let advice = || format!("the fleet has it as job {id}. If that is lost for good, forget it first");
         let answer = session.client.status(id, &reading(id, Edges::Always)).await.with_context(advice)?;
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
-        if answer.status != api::Status::Forgotten
+        if answer.status != Status::Forgotten
+            && !is_ahead(&exported, &answer)
             && (answer.status.is_proved() || is_vouched_for || !trust || id == job)
         {
             return Ok(answer);

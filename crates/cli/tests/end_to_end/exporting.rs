@@ -266,3 +266,49 @@ fn a_job_that_has_lost_its_file_everywhere_is_restored_as_the_refusal_says() {
     fleet.ask(&format!("forget {}", id(&proved))).exits(0);
     assert_same(&fleet.ask(&restore).exits(0).answer(), &proved);
 }
+
+#[test]
+fn a_restored_line_gets_no_second_successor() {
+    let fleet = Fleet::of("a");
+    let first = fleet.submit(ENDLESS);
+    let change = |how: &str, job: &str| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
+    let second = change("cancel", &change("resume", &change("cancel", &first)));
+    fleet.ask("export --all -o saved").exits(0);
+    let replace = |job: &str| change("restore", &format!("saved/{}.tar", change("forget", job)));
+    let second = replace(&second);
+    let resume = |job: &str| crate::http::insist(&fleet, 0, &format!("POST /v1/jobs/{job}/resume"), b"").1;
+    assert!(resume(&first).contains(&second));
+    assert!(resume(&replace(&first)).contains(&second));
+}
+
+#[test]
+fn an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once() {
+    let mut fleet = Fleet::of("a");
+    let job = fleet.submit("SYNTHETIC nodes=1000000001 seed=1 pace_us=10000 lures=2000\n");
+    fleet.kill(0);
+    let (data, backup) = (fleet.desk.path("data-0"), fleet.desk.path("backup"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
+    let swap = |fleet: &mut Fleet| {
+        fleet.kill(0);
+        let aside = fleet.desk.path("aside");
+        [(&data, &aside), (&backup, &data), (&aside, &backup)]
+            .iter()
+            .for_each(|(a, b)| fs::rename(a, b).unwrap());
+        fleet.start(0);
+        fleet.ask("recover");
+    };
+    let cancel = |fleet: &Fleet| fleet.ask(&format!("cancel {job}")).exits(0).answer()["cost"].as_u64();
+    fleet.start(0);
+    let worse = cancel(&fleet).unwrap_or(u64::MAX);
+    swap(&mut fleet);
+    fleet.await_job(&job, "a better tree", |it| it["cost"].as_u64().is_some_and(|cost| cost < worse));
+    let better = cancel(&fleet);
+    fleet.ask("export --all -o saved").exits(0);
+    swap(&mut fleet);
+    // A client that has seen the better tree would be shown no other.
+    ["state", "cache"].iter().for_each(|folder| drop(fs::remove_dir_all(fleet.desk.path(folder))));
+    let restore = || fleet.ask(&format!("restore saved/{job}.tar")).exits(0).answer();
+    let restored = restore();
+    assert!(id(&restored) != job && restored["cost"].as_u64() == better, "{restored}");
+    assert_eq!(restore()["job"], restored["job"]);
+}

@@ -26,6 +26,7 @@ mod saves;
 mod shares;
 mod sick;
 mod sites;
+mod slurm;
 mod soak;
 mod solve;
 mod starting;

@@ -119,6 +119,25 @@ fn a_plan_starts_its_own_file_at_its_own_cost() {
     }
 }
 
+#[test]
+fn a_plan_or_an_answer_of_0_2_is_written_again_as_unproved() {
+    let desk = Desk::new();
+    for kind in ["drops", "revenue", "reach", "hub"] {
+        let mut plan = json(&stored(&format!("plans/{kind}-0.2.geojson")));
+        desk.write("job", stored(&format!("plans/{kind}.stp")));
+        desk.write("plan.geojson", stored(&format!("plans/{kind}-0.2.geojson")));
+        let again = |old: &str| desk.run(&format!("plan job {old} --json --csv cables.csv"));
+        let mut answer = again("plan.geojson").complains(0, "unproved").answer();
+        assert!(answer["cost"] == plan["cost"] && answer["status"] == "time_limit", "{kind}: {answer}");
+        answer["instance"].take();
+        desk.write("answer.json", answer.to_string());
+        assert_eq!(again("answer.json").exits(0).answer()["edges"], answer["edges"]);
+        plan["cost"] = 1.into();
+        desk.write("plan.geojson", plan.to_string());
+        again("plan.geojson").complains(2, "holds no answer");
+    }
+}
+
 /// The least map that is cut into tiles.
 fn grid() -> String {
     let (side, mut edges) = (102u64, Vec::new());
@@ -157,7 +176,9 @@ fn a_certificate_still_passes() {
 fn an_export_is_restored_as_it_was() {
     for flags in ["--trust", ""] {
         let fleet = Fleet::of("ab");
-        for kind in ["plain", "groups", "prizes", "stopped"] {
+        for kind in
+            ["plain", "groups", "prizes", "stopped", "0.2-remark", "0.2-spaces", "0.2-cr", "0.4-prizes"]
+        {
             let tar = stored(&format!("exports/{kind}.tar"));
             let was = json(api::Export::unpack(&tar).unwrap().0.answer.as_ref());
             fleet.desk.write("old.tar", tar);

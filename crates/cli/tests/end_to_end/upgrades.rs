@@ -21,7 +21,11 @@ const PEERS: std::ops::Range<usize> = 0..3;
 const OPTIMUM: u64 = 18157;
 
 /// What `scripts/record-disks.py` had each release write.
-const STORED: [&[u8]; 2] = [include_bytes!("../stored/0.2.tar.zst"), include_bytes!("../stored/0.3.tar.zst")];
+const STORED: [&[u8]; 3] = [
+    include_bytes!("../stored/0.2.tar.zst"),
+    include_bytes!("../stored/0.3.tar.zst"),
+    include_bytes!("../stored/0.4.tar.zst"),
+];
 
 /// A stopped fleet with that release's keys and disks, and what it last said.
 fn unpack(archive: &[u8]) -> (Fleet, Value) {
@@ -92,6 +96,11 @@ fn the_disks_of_0_3_open_whole() {
 }
 
 #[test]
+fn the_disks_of_0_4_open_whole() {
+    opens_whole(STORED[2], true);
+}
+
+#[test]
 fn a_retry_across_the_upgrade_finds_its_job() {
     for archive in STORED {
         let (mut fleet, old) = unpack(archive);
@@ -129,6 +138,18 @@ fn a_retry_across_the_upgrade_finds_its_job() {
             jobs.insert(submit(&fleet, &other, file));
         }
         assert_eq!(jobs.len(), 6, "another request with that ticket is another job");
+    }
+}
+
+#[test]
+fn so_does_one_whose_prizes_were_given_more_decimals_than_it_asked_for() {
+    let (mut fleet, old) = unpack(include_bytes!("../stored/0.3-rounded.tar.zst"));
+    fleet.start_all();
+    let [ticket, file] = ["ticket", "file"].map(|name| old[name].as_str().unwrap());
+    for (round, is_its) in [(1, true), (2, false)] {
+        let line = format!("POST /v1/jobs?ticket={ticket}&round={round}");
+        let (code, answer) = crate::http::insist(&fleet, 0, &line, file.as_bytes());
+        assert_eq!((code, answer.contains(id(&old["proved"]))), (200, is_its), "{answer}");
     }
 }
 

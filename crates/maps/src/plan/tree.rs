@@ -26,6 +26,15 @@ fn read(text: &str, most: usize) -> Option<Vec<usize>> {
     Some(edges)
 }
 
+impl Drawing {
+    /// The name and the cost that it states, if it names no instance.
+    pub fn unsealed_answer(&self) -> Option<Answer> {
+        let cost = amount(&self.head, "cost").filter(|_| self.head.text(&["instance"]).is_none())?;
+        let name = self.head.text(&["name"]).unwrap_or_default();
+        Some(Answer { name, cost: decimal(&cost), ..Answer::default() })
+    }
+}
+
 impl Atlas {
     /// The answer that a plan was drawn from, if that was about this instance.
     pub fn answer_of(&self, Drawing { head, .. }: &Drawing) -> Option<Answer> {

@@ -12,6 +12,15 @@ pub fn place_in_line(options: &JobOptions, settings: &JobSettings) -> usize {
     options.predecessors().count().saturating_add(settings.earlier.unwrap_or(0))
 }
 
+/// The job that carries on from this one, if only the list links the two. No id leads to a job that was restored.
+pub fn restored_successor(job: JobId, jobs: Vec<(JobId, JobOptions)>) -> Option<JobId> {
+    if jobs.iter().any(|(_, options)| options.predecessors().any(|earlier| earlier == job)) {
+        return None;
+    }
+    let job = Some(job.to_string());
+    entries(jobs).into_iter().find(|entry| entry.resumes == job)?.job.parse().ok()
+}
+
 pub fn entries(jobs: Vec<(JobId, JobOptions)>) -> Vec<JobEntry> {
     let listed: HashSet<JobId> = jobs.iter().map(|&(job, _)| job).collect();
     let entry = |(job, options): (JobId, JobOptions)| {

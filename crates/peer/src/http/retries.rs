@@ -6,8 +6,9 @@
 use super::dated::Dated;
 use super::refusal::Outcome;
 use super::state::State;
+use crate::library::Library;
 use crate::loader::{JobSettings, Loaded};
-use api::Upload;
+use api::{ErrorKind, Upload};
 use protocol::{BlobId, Bytes, JobId, JobOptions, Reply, Request, Spec};
 use std::sync::Arc;
 
@@ -34,11 +35,14 @@ impl Attempt {
             let alike = files.iter().flat_map(|file| {
                 let blob = BlobId::of(file);
                 jobs.iter().filter_map(move |job| {
-                    Some((this.but_for_the_name_and_assurance(job.clone(), blob)?, file))
+                    Some((this.but_for_what_the_file_decides(job.clone(), blob)?, file))
                 })
             });
             for ((spec, settings), file) in alike {
-                // The file has a say in these two, and is read only if that matters.
+                // The file has a say in these three, and is read only if that matters.
+                if settings.round != self.settings.round && !self.would_round_as(&settings, &library)? {
+                    continue;
+                }
                 let (mut name, mut assurance) = (self.options.name.clone(), self.settings.assurance);
                 if name.is_empty() || assurance != settings.assurance {
                     let loaded = library.open(&self.file, &settings)?;
@@ -56,7 +60,14 @@ impl Attempt {
         state.offload(find).await
     }
 
-    fn but_for_the_name_and_assurance(
+    fn would_round_as(&self, held: &JobSettings, library: &Library) -> Result<bool, api::Error> {
+        let mut own = JobSettings { round: self.settings.round.clone(), ..held.clone() };
+        let loaded = library.open(&self.file, &own)?;
+        keep_prizes(&mut own, loaded, &self.file, library)?;
+        Ok(own.round == held.round)
+    }
+
+    fn but_for_what_the_file_decides(
         &self,
         (job, held): (JobId, JobOptions),
         file: BlobId,
@@ -69,8 +80,9 @@ impl Attempt {
         let spec = Spec { ticket: self.ticket.ticket.clone(), options, file };
         let settings =
             (has_gap && spec.id() == job).then(|| JobSettings::decode(&spec.options.settings).ok())??;
-        let chosen =
-            |it: &JobSettings| (it.without.clone(), it.round.clone(), it.owner.clone(), it.origin.is_some());
+        let chosen = |it: &JobSettings| {
+            (it.without.clone(), it.round.is_some(), it.owner.clone(), it.origin.is_some())
+        };
         (chosen(&settings) == chosen(&self.settings)).then_some((spec, settings))
     }
 }
@@ -86,4 +98,17 @@ pub async fn hear_of_earlier(state: &State, ticket: Option<&Dated>) -> Outcome<(
 
 pub fn default_name(loaded: &Loaded) -> String {
     api::job_name(loaded.name().unwrap_or("unnamed"))
+}
+
+/// See [`JobSettings::keep_prizes`].
+pub fn keep_prizes(
+    settings: &mut JobSettings,
+    loaded: Loaded,
+    file: &Bytes,
+    library: &Library,
+) -> Result<Loaded, api::Error> {
+    settings.keep_prizes(loaded, |finer| match library.open(file, finer) {
+        Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
+        read => read.map(Some),
+    })
 }

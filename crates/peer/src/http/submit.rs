@@ -4,8 +4,10 @@ use super::audit::Entry;
 use super::dated::Dated;
 use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
+use super::listing::restored_successor;
 use super::refusal::{Outcome, Refusal, bad_input};
-use super::retries::{Attempt, default_name, hear_of_earlier};
+use super::retries::{Attempt, default_name, hear_of_earlier, keep_prizes};
+use super::settings::settings;
 use super::state::{Shared, State};
 use super::{answer, ticket};
 use crate::access::User;
@@ -23,7 +25,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_ENCODING;
 use axum::{Extension, Json};
 use http_body_util::BodyExt;
-use protocol::{BlobId, Bytes, JobOptions, MAX_PACKED_BYTES, Needs, Request, Spec, Status, Ticket};
+use protocol::{BlobId, Bytes, JobOptions, JobView, MAX_PACKED_BYTES, Needs, Request, Spec, Status, Ticket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -179,10 +181,7 @@ impl Draft {
             // A restored job's tree and bound count in the decimals that it had.
             if settings.origin.is_none() {
                 loaded.ensure_whole().map_err(|failure| ErrorKind::BadInput.because(failure))?;
-                loaded = settings.keep_prizes(loaded, |finer| match library.open(&file, finer) {
-                    Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
-                    read => read.map(Some),
-                })?;
+                loaded = keep_prizes(&mut settings, loaded, &file, &library)?;
             }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
             if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
@@ -254,7 +253,7 @@ pub async fn resume(
     let mut view = answer::view(&state, Request::Status { job, seen: None }).await?;
     if matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed) {
         entry.begin().await?;
-        view = answer::view(&state, Request::Resume { job, time_limit, gap_ppm }).await?;
+        view = successor(&state, &view, Request::Resume { job, time_limit, gap_ppm }).await?;
         tracing::info!(job = %view.job, resumes = %job, "job acknowledged");
     }
     if view.status == Status::Forgotten {
@@ -263,6 +262,21 @@ pub async fn resume(
             .into());
     }
     answer::describe(&state, &view, parameters.edges.unwrap_or_default()).await
+}
+
+/// A job has one, even if either of the two has been exported and restored.
+async fn successor(state: &Shared, stopped: &JobView, resume: Request) -> Outcome<JobView> {
+    let restored = async || match restored_successor(stopped.job, state.jobs(Request::List).await?) {
+        Some(job) => answer::view(state, Request::Status { job, seen: None }).await.map(Some),
+        None => Ok(None),
+    };
+    if settings(&stopped.options)?.origin.is_some()
+        && let Some(view) = restored().await?
+    {
+        return Ok(view);
+    }
+    let view = answer::view(state, resume).await?;
+    Ok(if view.status == Status::Forgotten { restored().await?.unwrap_or(view) } else { view })
 }
 
 /// All but the settings and the needs, which depend on the file.

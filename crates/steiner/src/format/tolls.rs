@@ -5,6 +5,7 @@
 //!
 //! Only release 0.2 wrote them, in `import` and in Python. In any other file such a line is a comment.
 
+use super::line::Line;
 use super::{Amount, Numbering, Scale};
 use crate::graph::{Edge, Graph, TOO_DEAR};
 use rustc_hash::FxHashMap;
@@ -23,12 +24,16 @@ impl Tolls {
     /// Unless every tree must pay them all, they are mere comments, and costs are shown as the file has them.
     pub(crate) fn read(
         file: &[u8],
-        are_known: bool,
+        accepted: Cost,
         graph: &Graph,
         numbering: &Numbering,
         scale: Scale,
     ) -> Self {
-        let tolls = Self::listed(file);
+        let mut tolls = Self::of(head(file).filter_map(entry));
+        // A job does not say which release accepted it, but the sum does.
+        if accepted > 0 && tolls.in_units(scale) != accepted {
+            tolls = Self::of(entries_as_in_0_2(file));
+        }
         let has = |start: &[u8]| head(file).any(|line| line.starts_with(start));
         let is_imported = || has(br#"#map {"site""#) && !has(br#"#map {"recipe""#);
         let is_added = |&number: &u32| {
@@ -39,12 +44,12 @@ impl Tolls {
         let is_of_python = file.starts_with(TOLL_PREFIX.as_bytes())
             && file.ends_with(b"\nEND\nEOF")
             && tolls.by_vertex.keys().all(is_added);
-        let are_meant = tolls.total > 0 && (are_known || is_of_python || is_imported());
+        let are_meant = tolls.total > 0 && (accepted > 0 || is_of_python || is_imported());
         if are_meant && tolls.are_unavoidable(graph, numbering, scale) { tolls } else { Self::default() }
     }
 
-    fn listed(file: &[u8]) -> Self {
-        let by_vertex: FxHashMap<u32, u64> = head(file).filter_map(entry).collect();
+    fn of(entries: impl Iterator<Item = (u32, u64)>) -> Self {
+        let by_vertex: FxHashMap<u32, u64> = entries.collect();
         Self { total: by_vertex.values().fold(0, |total, &toll| total.saturating_add(toll)), by_vertex }
     }
 
@@ -82,7 +87,7 @@ impl Tolls {
     }
 
     pub(crate) fn in_units(&self, scale: Scale) -> Cost {
-        self.total * 10u64.checked_pow(scale.places).unwrap_or(0)
+        self.total.saturating_mul(10u64.checked_pow(scale.places).unwrap_or(0))
     }
 
     /// An edge between two tolled vertices carries only the greater toll.
@@ -107,6 +112,14 @@ fn entry(line: &[u8]) -> Option<(u32, u64)> {
     let words = str::from_utf8(line.strip_prefix(TOLL_PREFIX.as_bytes())?).ok()?;
     let (vertex, toll) = words.trim_ascii_end().split_once(' ')?;
     Some((vertex.parse().ok()?, toll.parse().ok()?))
+}
+
+/// It took a line's first two numbers, however they were spaced and whatever followed.
+fn entries_as_in_0_2(file: &[u8]) -> impl Iterator<Item = (u32, u64)> {
+    head(file).take_while(|line| !line.starts_with(b"e ")).filter_map(|line| {
+        let mut line = Line::new(line.strip_prefix(TOLL_PREFIX.as_bytes())?);
+        Some((line.integer("").ok()?.try_into().ok()?, line.integer("").ok()?))
+    })
 }
 
 #[cfg(test)]

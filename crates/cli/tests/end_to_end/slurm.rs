@@ -1,0 +1,39 @@
+//! `deploy/slurm/site.sbatch`, with stand-ins for Slurm and for the peer.
+
+use crate::harness::Desk;
+use std::fs::{self, File};
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+const SCRIPT: &str = include_str!("../../../../deploy/slurm/site.sbatch");
+const STAND_INS: &str = r#"
+scontrol() { tr , '\n' <<< "$3"; }
+srun() { for node in ${SLURM_JOB_NODELIST//,/ }; do SLURMD_NODENAME=$node bash -c supervise || true; done; }
+gridwise() { mkdir -p "$3"; touch "$3/site-$GRIDWISE_SITE"; basename "$3"; return 2; }
+export -f gridwise
+"#;
+
+/// The directory that each node's peer is given.
+fn allocate(desk: &Desk, site: &str, nodes: &str) -> Vec<String> {
+    let mut bash = Command::new("bash");
+    bash.args(["-c", &format!("{STAND_INS}{SCRIPT}"), "site.sbatch", "fleet.toml", site]);
+    let ran = bash.arg(desk.path("our data")).env("SLURM_JOB_NODELIST", nodes).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    String::from_utf8(ran.stdout).unwrap().lines().map(String::from).collect()
+}
+
+#[test]
+fn new_nodes_take_over_the_directories_that_were_last_used() {
+    let desk = Desk::new();
+    let directory = |name: &str| File::open(desk.path("our data").join(name)).unwrap();
+    assert_eq!(allocate(&desk, "a", "n1,n2"), ["a-n1", "a-n2"]);
+    assert_eq!(allocate(&desk, "a-b", "n9"), ["a-b-n9"]);
+    assert_eq!(allocate(&desk, "a", "n2,n3"), ["a-n2", "a-n1"]);
+    fs::create_dir(desk.path("our data/a-n3")).unwrap();
+    directory("a-n3").set_modified(UNIX_EPOCH).unwrap();
+    assert_eq!(allocate(&desk, "a", "n2,n3"), ["a-n2", "a-n1"]);
+    assert_eq!(allocate(&desk, "a", "n1,n3,n4,n5"), ["a-n1", "a-n3", "a-n2", "a-n5"]);
+    let in_use = directory("a-b-n9");
+    in_use.lock().unwrap();
+    assert_eq!(allocate(&desk, "a-b", "n8"), ["a-b-n8"]);
+}
