@@ -200,7 +200,7 @@ impl Register {
             keepers.confirm();
             job.acknowledged.raise_by_poll(mark);
             // They may have to show it again without this peer. The catalog tells of an end.
-            if is_new && mark.end.is_none() {
+            if is_new && mark.needed_the_file() && mark.end.is_none() {
                 out.send_to_all(&Vec::from_iter(polling.poll.keepers()), Body::Acknowledged(job.id, mark));
             }
             let is_served = |waiter: &Waiter| waiter.in_poll && (has_copies || !waiter.needs_copies);
