@@ -24,6 +24,8 @@ pub struct Catalog {
     untold: BTreeSet<JobId>,
     next_batch: Time,
     copies: Copies,
+    /// The peers whose feeder this one is.
+    fed: Vec<PeerId>,
 }
 
 /// A settled job has none, once its file is here and the neighbours have been told.
@@ -83,6 +85,7 @@ impl Catalog {
 
     /// One job's news goes at once. The larger a batch was, the longer the next one waits.
     pub fn announce(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        self.offer_to_the_newly_fed(jobs, overlay, out);
         if self.untold.is_empty() || !out.is_due(self.next_batch) {
             return;
         }
@@ -114,9 +117,19 @@ impl Catalog {
             overlay.links().partition(|&peer| overlay.is_parent(peer, out));
         send_summaries(&others, for_others, out);
         send_summaries(&parents, for_parents, out);
-        let unlinked: Vec<_> =
-            fed(overlay, out).into_iter().filter(|&peer| !overlay.is_linked(peer)).collect();
+        let unlinked: Vec<_> = self.fed.iter().copied().filter(|&peer| !overlay.is_linked(peer)).collect();
         send_summaries(&unlinked, for_fed, out);
+    }
+
+    /// They have missed its offers, and would wait for them before they asked anyone else.
+    fn offer_to_the_newly_fed(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        let before = std::mem::replace(&mut self.fed, fed(overlay, out));
+        let new = Vec::from_iter(self.fed.iter().copied().filter(|peer| !before.contains(peer)));
+        if !new.is_empty() {
+            let is_fed = |job: &&Job| job.file.is_held() && job.spec.file.length as usize > CHUNK_BYTES;
+            let offers = jobs.running().filter(is_fed).map(|job| summary(job, true, out)).collect();
+            send_summaries(&new, offers, out);
+        }
     }
 
     /// The summary for a peer that asks. An old job whose verdict is on its way would look as if it were running.
