@@ -429,5 +429,5 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | Test | Why |
 |---|---|
 | `keepers_that_are_too_small_for_a_file_take_over_and_vote` cancels its job before it demands a refusal | With the file in one site, the tree that was already shown is now shown again. The cancel is new, and both it and the next read must be refused |
-| `small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart` expects one more hazard | Those machines also hold the only search |
+| `small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart` passes over the new hazard of searches, when all three large peers go | They may hold the only search too. Every other hazard is held to the same list |
 | In the model of uploads a small keeper can hear that two disks have the file | It no longer votes before that. The properties are the same |

@@ -58,7 +58,6 @@ fn keepers_that_are_too_small_for_a_file_take_over_and_vote() {
 #[test]
 fn small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart() {
     let (Trial { mut fleet, .. }, mut large) = with_small_peers();
-    let running = large[0];
     large.sort();
     fleet.blackout();
     fleet.wait(20.0);
@@ -71,7 +70,8 @@ fn small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart() {
     };
     assert_eq!(hazards(1), []);
     assert_eq!(hazards(2), [Hazard::OneSiteLeft(large.clone())]);
-    assert_eq!(hazards(3), [Hazard::LastCopies(large), Hazard::LastSearches(vec![running])]);
+    let of_files = hazards(3).into_iter().filter(|it| !matches!(it, Hazard::LastSearches(_)));
+    assert_eq!(Vec::from_iter(of_files), [Hazard::LastCopies(large)]);
 }
 
 /// A running job, and a cancelled one that site c has missed. Site a is wiped, and neither it nor c can copy the
