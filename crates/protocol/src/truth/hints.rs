@@ -26,6 +26,8 @@ pub struct Hints {
     pub service: Service,
     /// How many other peers held some of its search at the last beat.
     pub other_holders: usize,
+    /// When this peer last took its presolve back from a rival.
+    pub reclaimed: Time,
     /// Whether this peer has ever claimed any of it.
     pub was_held: bool,
     /// Who had the file when its presolve was placed here.
@@ -64,8 +66,6 @@ pub struct Service {
     pub undrafted: Duration,
     /// What it has lost so, since that draft.
     lost: Duration,
-    /// Whether it has taken its presolve back from a rescuer, since that draft.
-    pub has_reclaimed: bool,
 }
 
 impl Service {

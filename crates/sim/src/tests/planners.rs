@@ -4,7 +4,7 @@ use super::stage::{Stage, job};
 use super::steady;
 use crate::dice::Dice;
 use crate::workload::{Library, Subject};
-use crate::world::{Damage, Sighting, World};
+use crate::world::{Damage, Partition, Sighting, World};
 use protocol::{Note, Site};
 use std::time::Duration;
 
@@ -182,4 +182,41 @@ fn a_few_tasks_find_the_few_idle_machines() {
         .iter()
         .filter(|(_, machine, seen)| machine % 3 == 0 && matches!(seen, Sighting::RanTask(_)));
     assert_eq!(std::collections::BTreeSet::from_iter(ran.map(|&(_, machine, _)| machine)).len(), 2);
+}
+
+#[test]
+fn an_idle_peer_that_returns_from_a_cut_ousts_no_planner() {
+    for (seed, seconds) in [(0, 3.0), (1, 4.0), (2, 12.0), (3, 20.0)] {
+        let mut fleet =
+            fleet(6, vec![job(1, 0).with_parallel_presolve(24_000, 24_000).without_parts()], seed);
+        fleet.submit(0, 0..1);
+        fleet.wait(10.0);
+        let [planner] = fleet.planners()[..] else { panic!("not one planner") };
+        for _cut in 0..4 {
+            let sides = (0..6).map(|machine| Some(u8::from(machine == (planner + 3) % 6))).collect();
+            let cut = Partition { sides, one_way: false, flapping: None, revolving: None };
+            fleet.world.network.partition(cut, Duration::MAX);
+            fleet.wait(seconds);
+            fleet.world.network.heal();
+            fleet.wait(3.0);
+        }
+        fleet.wait(10.0);
+        assert!(fleet.notes().any(|note| matches!(note, Note::Rescued { .. })));
+        let yields = |seen: &Sighting| matches!(seen, Sighting::Noted(Note::Yielded { .. }));
+        assert!(!fleet.log.iter().any(|(_, at, seen)| *at == planner && yields(seen)), "cuts of {seconds} s");
+        assert_eq!(fleet.planners(), [planner]);
+    }
+}
+
+#[test]
+fn a_planner_that_wakes_from_a_long_pause_ousts_no_rescuer() {
+    let mut fleet = fleet(9, vec![job(1, 0).with_parallel_presolve(24_000, 24_000).without_parts()], 1);
+    fleet.submit(0, 0..1);
+    fleet.wait(5.0);
+    let [planner] = fleet.planners()[..] else { panic!("not one planner") };
+    fleet.world.pause(planner);
+    fleet.wait(60.0);
+    fleet.world.resume(planner);
+    fleet.wait(10.0);
+    assert!(matches!(fleet.planners()[..], [one] if one != planner));
 }

@@ -69,17 +69,22 @@ impl Presolves {
     }
 }
 
-/// A planner that has much to lose takes its claim back from a rescuer. It does so once, so that of two such, one yields.
+/// A planner takes its claim back from a rival that has worked on the job for less long. Each raises its generation by
+/// the beats of its work, once in a contest, and the lower then yields.
 pub fn reclaim(slot: &mut Slot, hints: &mut Hints, out: &Outbox) -> bool {
     let Task::Presolve { generation, .. } = &mut slot.task else { return false };
-    if out.since(slot.since).max(hints.service.undrafted) < out.timing.first_claim()
-        || std::mem::replace(&mut hints.service.has_reclaimed, true)
-    {
-        return false;
-    }
     let rival = hints.claims(None).and_then(|claims| claims.live(out).next());
-    *generation = rival.map_or(*generation, |(_, lease)| lease.generation).saturating_add(1);
-    hints.claim(&Default::default(), *generation, out);
-    hints.hurry();
-    true
+    let rival = rival.map_or(*generation, |(_, lease)| lease.generation);
+    // A rescuer is one generation ahead, and a bid must be two.
+    let is_new_contest =
+        rival <= generation.saturating_add(1) || out.since(hints.reclaimed) > out.timing.lease();
+    let bid = generation.saturating_add(2 + hints.service.total.div_duration_f64(out.timing.beat) as u32);
+    let has_much_to_lose = out.since(slot.since).max(hints.service.undrafted) >= out.timing.first_claim();
+    let wins = has_much_to_lose && is_new_contest && bid > rival.saturating_add(1);
+    if wins {
+        (*generation, hints.reclaimed) = (bid, out.now());
+        hints.claim(&Default::default(), bid, out);
+        hints.hurry();
+    }
+    wins
 }

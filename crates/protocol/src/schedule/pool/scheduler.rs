@@ -39,6 +39,8 @@ impl Pool {
         for slot in self.workers.iter().filter(|slot| !slot.is_dismissed()) {
             let time = out.since(self.charged.max(slot.since));
             self.turns.charge(slot.job, time);
+            // A peer that runs is here at every beat. A frozen one has done no work.
+            let time = time.min(out.timing.silence());
             jobs.hints_mut(slot.job).into_iter().for_each(|hints| hints.service.add(time));
         }
         self.charged = out.now();
