@@ -1,42 +1,34 @@
 //! A client of the whole fleet. Every request can safely be repeated, so a slow peer is raced against the
 //! next one instead of being waited for.
 
-use crate::connection::{Call, Connections};
+use crate::connection::{Call, Connections, Reply};
+use crate::pulse::Pulse;
+use crate::race::{Race, STALLED_REPLY, too_late};
 use crate::{
     Answer, Collection, Copies, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, MachineList,
     PriorityParameters, QuorumParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters,
     Revoked, SubmitParameters, Ticket, Upload, Wipe, WipeParameters,
 };
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::future::{Either, join_all, select};
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::join_all;
 use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-/// How late a peer may be before the next is asked as well.
-const RACE_AFTER: Duration = Duration::from_secs(1);
-/// How late a peer may be before it is given up on.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// The slowest that a file may be sent, checked and copied to a second site.
 const SLOWEST_BYTES_PER_SECOND: f64 = 100_000.0;
 /// The same for the rest of a batch, which keeps the links full.
 const SLOWEST_BATCH_BYTES_PER_SECOND: f64 = 1_000_000.0;
-/// During a long call a peer is asked this often whether it is there, since a power cut closes no connection.
-const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// So many peers are asked which machines are revoked, for so long at most, before any is shown the token.
 const WITNESSES: usize = 5;
 const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(500);
-const CHUNK_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub struct Client {
@@ -82,7 +74,7 @@ impl Client {
     }
 
     pub async fn ticket(&self) -> Result<String, Error> {
-        self.json::<Ticket>(call(Method::POST, "/v1/tickets".into())).await.map(|reply| reply.ticket)
+        self.json::<Ticket>(Call::new(Method::POST, "/v1/tickets".into())).await.map(|reply| reply.ticket)
     }
 
     /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
@@ -101,34 +93,34 @@ impl Client {
     pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
         let expected = Duration::try_from_secs_f64(parameters.wait.unwrap_or(0.0)).unwrap_or_default();
         let target = format!("/v1/jobs/{job}?{}", query(parameters)?);
-        self.json(Call { expected, ..call(Method::GET, target) }).await
+        self.json(Call { expected, ..Call::new(Method::GET, target) }).await
     }
 
     pub async fn cancel(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
-        self.json(call(Method::POST, format!("/v1/jobs/{job}/cancel?{}", query(parameters)?))).await
+        self.json(Call::new(Method::POST, format!("/v1/jobs/{job}/cancel?{}", query(parameters)?))).await
     }
 
     pub async fn set_priority(&self, job: &str, parameters: &PriorityParameters) -> Result<Answer, Error> {
-        self.json(call(Method::POST, format!("/v1/jobs/{job}/priority?{}", query(parameters)?))).await
+        self.json(Call::new(Method::POST, format!("/v1/jobs/{job}/priority?{}", query(parameters)?))).await
     }
 
     /// Returns the job that carries on, once that is acknowledged.
     pub async fn resume(&self, job: &str, parameters: &ResumeParameters) -> Result<Answer, Error> {
-        self.json(call(Method::POST, format!("/v1/jobs/{job}/resume?{}", query(parameters)?))).await
+        self.json(Call::new(Method::POST, format!("/v1/jobs/{job}/resume?{}", query(parameters)?))).await
     }
 
     pub async fn forget(&self, job: &str) -> Result<Answer, Error> {
-        self.json(call(Method::DELETE, format!("/v1/jobs/{job}"))).await
+        self.json(Call::new(Method::DELETE, format!("/v1/jobs/{job}"))).await
     }
 
     pub async fn file(&self, job: &str, parameters: &QuorumParameters) -> Result<Bytes, Error> {
         let target = format!("/v1/jobs/{job}/file?{}", query(parameters)?);
-        self.fail_over(&Call { expected: Duration::from_secs(30), ..call(Method::GET, target) }).await
+        self.fail_over(&Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) }).await
     }
 
     pub async fn export(&self, job: &str) -> Result<Bytes, Error> {
         let expected = Duration::from_secs(30);
-        self.fail_over(&Call { expected, ..call(Method::GET, format!("/v1/jobs/{job}/export")) }).await
+        self.fail_over(&Call { expected, ..Call::new(Method::GET, format!("/v1/jobs/{job}/export")) }).await
     }
 
     /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
@@ -139,19 +131,18 @@ impl Client {
         }
         let expected = Duration::from_secs_f64(export.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         let target = format!("/v1/restore?{}", query(&parameters)?);
-        self.json(Call { body: export, expected, ..call(Method::POST, target) }).await
+        self.json(Call { body: export, expected, ..Call::new(Method::POST, target) }).await
     }
 
     /// Starts the collection at the peer that answers, or says how it stands there.
     pub async fn collect_certificate(&self, job: &str) -> Result<Collection, Error> {
-        self.json(call(Method::POST, format!("/v1/jobs/{job}/certificate"))).await
+        self.json(Call::new(Method::POST, format!("/v1/jobs/{job}/certificate"))).await
     }
 
-    /// The next bytes of a certificate that is ready.
-    pub async fn certificate_from(&self, job: &str, offset: u64) -> Result<Bytes, Error> {
-        let expected = Duration::from_secs_f64(CHUNK_BYTES as f64 / SLOWEST_BYTES_PER_SECOND);
-        let target = format!("/v1/jobs/{job}/certificate?offset={offset}&length={CHUNK_BYTES}");
-        self.fail_over(&Call { expected, ..call(Method::GET, target) }).await
+    /// One that is ready. Each peer's is its own, and one address may lead to several, so it comes in one reply.
+    pub async fn certificate(&self, job: &str) -> Result<Download, Error> {
+        let call = Call::new(Method::GET, format!("/v1/jobs/{job}/certificate"));
+        self.insist(&call, |peer, pulse| self.connections.begin(peer, &call, pulse)).await.map(Download)
     }
 
     /// A client that stays with the peer that answered last, and does not wait for it to come back.
@@ -171,42 +162,43 @@ impl Client {
 
     /// The caller must heed those that are `lost`.
     pub async fn jobs(&self) -> Result<JobList, Error> {
-        self.json(call(Method::GET, "/v1/jobs?with_lost=true".into())).await
+        self.json(Call::new(Method::GET, "/v1/jobs?with_lost=true".into())).await
     }
 
     /// Those that one peer has heard of. It is for people to look at, and nothing should act on it.
     pub async fn jobs_without_quorum(&self) -> Result<JobList, Error> {
-        self.json(call(Method::GET, "/v1/jobs?without_quorum=true".into())).await
+        self.json(Call::new(Method::GET, "/v1/jobs?without_quorum=true".into())).await
     }
 
     pub async fn fleet(&self) -> Result<Fleet, Error> {
-        self.json(call(Method::GET, "/v1/fleet".into())).await
+        self.json(Call::new(Method::GET, "/v1/fleet".into())).await
     }
 
     pub async fn copies(&self) -> Result<Copies, Error> {
-        self.json(Call { expected: Duration::from_secs(3), ..call(Method::GET, "/v1/copies".into()) }).await
+        self.json(Call { expected: Duration::from_secs(3), ..Call::new(Method::GET, "/v1/copies".into()) })
+            .await
     }
 
     pub async fn may_wipe(&self, parameters: &WipeParameters) -> Result<Wipe, Error> {
         let expected = Duration::try_from_secs_f64(3.0 + parameters.wait.unwrap_or(0.0)).unwrap_or_default();
-        self.json(Call { expected, ..call(Method::GET, format!("/v1/may-wipe?{}", query(parameters)?)) })
+        self.json(Call { expected, ..Call::new(Method::GET, format!("/v1/may-wipe?{}", query(parameters)?)) })
             .await
     }
 
     pub async fn peers(&self) -> Result<MachineList, Error> {
-        self.json(call(Method::GET, "/v1/peers".into())).await
+        self.json(Call::new(Method::GET, "/v1/peers".into())).await
     }
 
     /// Returns those that were listed until now.
     pub async fn remove_peer(&self, name: &str) -> Result<MachineList, Error> {
         let target = format!("/v1/peers/{}", query(&[("", name)])?.trim_start_matches('='));
-        self.json(Call { expected: Duration::from_secs(10), ..call(Method::DELETE, target) }).await
+        self.json(Call { expected: Duration::from_secs(10), ..Call::new(Method::DELETE, target) }).await
     }
 
     pub async fn recover(&self) -> Result<Recovery, Error> {
         // It takes seconds, and should not be raced at a second peer. So one that answers is found first.
         self.fleet().await?;
-        self.json(Call { expected: Duration::from_secs(20), ..call(Method::POST, "/v1/recover".into()) })
+        self.json(Call { expected: Duration::from_secs(20), ..Call::new(Method::POST, "/v1/recover".into()) })
             .await
     }
 
@@ -214,7 +206,7 @@ impl Client {
     pub async fn revoke(&self, lines: &[String]) -> Result<Revoked, Error> {
         // A large fleet takes seconds, and a second peer would only ask everyone again.
         let (body, expected) = (lines.join("\n").into(), Duration::from_secs(10));
-        self.json(Call { body, expected, ..call(Method::POST, "/v1/revocations".into()) }).await
+        self.json(Call { body, expected, ..Call::new(Method::POST, "/v1/revocations".into()) }).await
     }
 
     async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
@@ -232,11 +224,21 @@ impl Client {
     }
 
     async fn fail_over(&self, call: &Call) -> Result<Bytes, Error> {
+        self.insist(call, |peer, pulse| self.connections.send(peer, call, pulse)).await
+    }
+
+    async fn insist<'a, T, Sending: Future<Output = Result<T, Error>>>(
+        &'a self,
+        call: &Call,
+        send: impl Fn(&'a str, Pulse) -> Sending,
+    ) -> Result<T, Error> {
         self.has_asked_around.get_or_init(|| self.ask_around()).await;
+        let Self { peers, connections, favourite, .. } = self;
+        let race = Race { peers, connections, favourite, expected: call.expected };
         let started = Instant::now();
         let is_patient = || started.max(*self.progress.borrow()).elapsed() < self.patience;
         loop {
-            match self.round(call).await {
+            match race.round(&send).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && is_patient() => {
                     sleep(BETWEEN_ROUNDS).await;
                 }
@@ -244,72 +246,16 @@ impl Client {
             }
         }
     }
-
-    /// Asks each peer at most once.
-    async fn round(&self, call: &Call) -> Result<Bytes, Error> {
-        let first = self.favourite.load(Ordering::Relaxed);
-        let mut untried = (0..self.peers.len()).map(|step| (first + step) % self.peers.len());
-        let mut racing = FuturesUnordered::new();
-        let mut failures = Vec::new();
-        loop {
-            racing.extend(untried.next().map(|index| self.attempt(index, call)));
-            match timeout(call.expected + RACE_AFTER, racing.next()).await {
-                Err(_late) => {}
-                Ok(None) => return Err(summarise(&failures)),
-                Ok(Some((index, Err(error)))) if is_one_peers_fault(error.kind) => {
-                    failures.push((&*self.peers[index], error));
-                }
-                Ok(Some((index, outcome))) => {
-                    self.favourite.store(index, Ordering::Relaxed);
-                    return outcome;
-                }
-            }
-        }
-    }
-
-    async fn attempt(&self, index: usize, call: &Call) -> (usize, Result<Bytes, Error>) {
-        let reply = timeout(call.expected + GIVE_UP_AFTER, self.connections.send(&self.peers[index], call));
-        let reply = match select(pin!(reply), pin!(self.until_silent(index, call))).await {
-            Either::Left((reply, _)) => reply.ok(),
-            Either::Right(_) => None,
-        };
-        (index, reply.unwrap_or_else(|| Err(ErrorKind::Unavailable.because("no reply in time"))))
-    }
-
-    async fn until_silent(&self, index: usize, during: &Call) {
-        if during.expected <= GIVE_UP_AFTER {
-            return std::future::pending().await;
-        }
-        let probe = call(Method::GET, "/healthz".into());
-        loop {
-            sleep(PROBE_EVERY).await;
-            if timeout(GIVE_UP_AFTER / 2, self.connections.send(&self.peers[index], &probe)).await.is_err() {
-                return;
-            }
-        }
-    }
 }
 
-fn is_one_peers_fault(kind: ErrorKind) -> bool {
-    matches!(kind, ErrorKind::Unavailable | ErrorKind::TooSlow | ErrorKind::Unauthorized)
-}
+/// A reply that is too long to hold.
+pub struct Download(Reply);
 
-fn summarise(failures: &[(&str, Error)]) -> Error {
-    // A peer that lacks other peers says what to do, so those come first, and each text once.
-    let mut shown: Vec<_> = failures.iter().collect();
-    shown.sort_by_key(|(_, error)| error.reason.is_none());
-    shown.dedup_by(|(_, one), (_, other)| one.reason.is_some() && one.message == other.message);
-    let reason = shown.first().and_then(|(_, error)| error.reason);
-    let shown = shown.iter().take(4).map(|(peer, error)| format!("{peer}: {error}"));
-    let reasons = shown.collect::<Vec<_>>().join("; ");
-    match failures.iter().all(|(_, error)| error.kind == ErrorKind::Unauthorized) {
-        true => ErrorKind::Unauthorized.because(format!("refused ({reasons})")),
-        false => Error { reason, ..ErrorKind::Unavailable.because(format!("unavailable ({reasons})")) },
+impl Download {
+    /// `None` once all of it has come.
+    pub async fn piece(&mut self) -> Result<Option<Bytes>, Error> {
+        timeout(STALLED_REPLY, self.0.piece()).await.unwrap_or_else(|_| Err(too_late()))
     }
-}
-
-fn call(method: Method, target: String) -> Call {
-    Call { method, target, body: Bytes::new(), is_packed: false, expected: Duration::ZERO }
 }
 
 fn query(parameters: &impl Serialize) -> Result<String, Error> {

@@ -1,25 +1,35 @@
 //! One request to one peer, over TLS connections that are kept for the next.
 
 use crate::distrust::Distrust;
+use crate::pulse::{Pulse, Stage};
 use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::combinators::BoxBody;
+use http_body_util::{BodyExt, Limited, StreamBody};
+use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, HOST, HeaderValue};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 /// Well under the time after which a peer closes an idle connection.
 const KEEP_IDLE: Duration = Duration::from_secs(5);
+
+/// One keeps the line full while the other waits for its acknowledgement.
+const UPLOADS_ON_A_SLOW_LINE: usize = 2;
+const PIECE_BYTES: usize = 64 << 10;
 
 /// For a list of revoked machines.
 const MOST_LIST_BYTES: usize = 16 << 20;
@@ -35,7 +45,30 @@ pub struct Call {
     pub expected: Duration,
 }
 
+impl Call {
+    pub fn new(method: Method, target: String) -> Self {
+        Self { method, target, body: Bytes::new(), is_packed: false, expected: Duration::ZERO }
+    }
+}
+
+/// One that succeeded, and whose body has yet to be read.
+pub struct Reply {
+    body: Incoming,
+    connection: Connection,
+}
+
+impl Reply {
+    /// `None` once all of it has come. One that breaks off gives an error.
+    pub async fn piece(&mut self) -> Result<Option<Bytes>, Error> {
+        let frame = self.body.frame().await.transpose().map_err(unreachable)?;
+        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+}
+
 pub struct Connections {
+    /// A peer has ended an upload as too slow. From then on they take turns at the `uplink`.
+    is_line_slow: AtomicBool,
+    uplink: Semaphore,
     tls: TlsConnector,
     authorization: HeaderValue,
     distrust: Mutex<Distrust>,
@@ -48,7 +81,7 @@ struct Connection {
     peer: String,
     /// `None` for a company's certificate.
     machine: Option<Subject>,
-    sender: SendRequest<Full<Bytes>>,
+    sender: SendRequest<BoxBody<Bytes, Infallible>>,
 }
 
 impl Connections {
@@ -60,38 +93,75 @@ impl Connections {
             HeaderValue::try_from(format!("Bearer {}", credential.token)).map_err(|_| damaged("token"))?;
         authorization.set_sensitive(true);
         let distrust = Distrust::new(credential, notes).into();
-        Ok(Self { tls, authorization, distrust, fetched: Mutex::default(), idle: Mutex::default() })
+        let (is_line_slow, uplink) = (AtomicBool::new(false), Semaphore::new(UPLOADS_ON_A_SLOW_LINE));
+        Ok(Self {
+            is_line_slow,
+            uplink,
+            tls,
+            authorization,
+            distrust,
+            fetched: Mutex::default(),
+            idle: Mutex::default(),
+        })
     }
 
-    pub async fn send(&self, peer: &str, call: &Call) -> Result<Bytes, Error> {
+    pub async fn send(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Bytes, Error> {
+        let send = || async { self.read(self.begin(peer, call, pulse.clone()).await?, &pulse).await };
+        if call.body.is_empty() || !self.is_line_slow.load(Ordering::Relaxed) {
+            match send().await {
+                Err(error) if error.kind == ErrorKind::TooSlow => {
+                    self.is_line_slow.store(true, Ordering::Relaxed)
+                }
+                outcome => return outcome,
+            }
+        }
+        pulse.beat(Stage::Queued);
+        let _turn = self.uplink.acquire().await;
+        pulse.beat(Stage::Asking);
+        send().await
+    }
+
+    pub async fn begin(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Reply, Error> {
         let mut request = Request::builder().method(&call.method).uri(&call.target);
         request = request.header(HOST, SERVER_NAME).header(AUTHORIZATION, &self.authorization);
         if call.is_packed {
             request = request.header(CONTENT_ENCODING, crate::Upload::ENCODING);
         }
-        let request = request.body(Full::new(call.body.clone()));
+        let request = request.header(CONTENT_LENGTH, call.body.len());
+        let request = request.body(in_pieces(call.body.clone(), pulse.clone()));
         let request = request.map_err(|error| ErrorKind::BadInput.because(error))?;
 
         let mut connection = self.open(peer).await?;
         let (head, body) = connection.sender.send_request(request).await.map_err(unreachable)?.into_parts();
-        let body = body.collect().await.map_err(unreachable)?.to_bytes();
-        self.keep(connection);
+        pulse.beat(Stage::Replying);
         if let Some(list) = head.headers.get(REVOKED_MACHINES).map(|list| (peer.to_owned(), list.clone()))
             && !lock(&self.fetched).contains(&list)
         {
             self.fetch_revoked_machines(peer).await;
         }
+        let reply = Reply { body, connection };
         if head.status.is_success() {
-            return Ok(body);
+            return Ok(reply);
         }
-        Err(serde_json::from_slice(&body).unwrap_or_else(|_| unreachable(head.status)))
+        Err(serde_json::from_slice(&self.read(reply, &pulse).await?)
+            .unwrap_or_else(|_| unreachable(head.status)))
+    }
+
+    async fn read(&self, mut reply: Reply, pulse: &Pulse) -> Result<Bytes, Error> {
+        let mut whole = Vec::new();
+        while let Some(piece) = reply.piece().await? {
+            pulse.beat(Stage::Replying);
+            whole.extend_from_slice(&piece);
+        }
+        self.keep(reply.connection);
+        Ok(whole.into())
     }
 
     /// It shows no token.
     pub async fn fetch_revoked_machines(&self, peer: &str) {
         let fetch = async {
             let request =
-                Request::get("/v1/revocations").header(HOST, SERVER_NAME).body(Full::default()).ok()?;
+                Request::get("/v1/revocations").header(HOST, SERVER_NAME).body(BoxBody::default()).ok()?;
             let mut connection = self.open(peer).await.ok()?;
             let (head, body) = connection.sender.send_request(request).await.ok()?.into_parts();
             let body = Limited::new(body, MOST_LIST_BYTES).collect().await.ok()?.to_bytes();
@@ -109,7 +179,8 @@ impl Connections {
     fn take_idle(&self, peer: &str) -> Option<Connection> {
         let mut idle = lock(&self.idle);
         idle.retain(|(since, one)| since.elapsed() < KEEP_IDLE && !one.sender.is_closed());
-        let index = idle.iter().position(|(_, one)| one.peer == peer && one.sender.is_ready())?;
+        // The last that was used, so that calls in a row stay with one of the peers behind an address.
+        let index = idle.iter().rposition(|(_, one)| one.peer == peer && one.sender.is_ready())?;
         Some(idle.swap_remove(index).1)
     }
 
@@ -141,6 +212,14 @@ impl Connections {
         tokio::spawn(connection);
         Ok(Connection { peer: peer.to_owned(), machine, sender })
     }
+}
+
+fn in_pieces(mut body: Bytes, pulse: Pulse) -> BoxBody<Bytes, Infallible> {
+    let pieces = (0..body.len().div_ceil(PIECE_BYTES)).map(move |_| {
+        pulse.beat(Stage::Asking);
+        Ok(Frame::data(body.split_to(body.len().min(PIECE_BYTES))))
+    });
+    StreamBody::new(futures_util::stream::iter(pieces)).boxed()
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

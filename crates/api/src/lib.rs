@@ -13,6 +13,8 @@ mod distrust;
 mod error;
 mod export;
 mod fleet;
+mod pulse;
+mod race;
 mod request;
 mod revocation;
 mod serial;

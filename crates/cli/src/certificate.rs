@@ -1,7 +1,7 @@
 //! Certificate files: writing one from a local search or from a fleet.
 
 use crate::progress::Line;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use api::{Client, Collection, ErrorKind};
 use search::Archive;
 use std::fs::File;
@@ -75,21 +75,18 @@ pub async fn download(client: &Client, job: &str, path: &Path, line: &Line) -> R
 }
 
 async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Result<()> {
-    let length = loop {
+    loop {
         let collection = peer.collect_certificate(job).await?;
         line.update(collection.to_string());
         match collection {
-            Collection::Ready { bytes } => break bytes,
+            Collection::Ready { .. } => break,
             _ => tokio::time::sleep(POLL_EVERY).await,
         }
-    };
+    }
     let output = crate::output::Output::create(path)?;
-    let mut offset = 0;
-    while offset < length {
-        let chunk = peer.certificate_from(job, offset).await?;
-        ensure!(!chunk.is_empty(), "the peer's certificate is cut short");
-        output.file().write_all(&chunk)?;
-        offset += chunk.len() as u64;
+    let mut download = peer.certificate(job).await?;
+    while let Some(piece) = download.piece().await? {
+        output.file().write_all(&piece)?;
     }
     output.finish()
 }
