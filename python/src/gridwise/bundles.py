@@ -26,7 +26,8 @@ class Bundles(Instance[Node]):
         self._middles: dict[int, tuple[Any, ...]] = {}
         listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
         for name in listed:
-            edge, (start, end) = Edge(self._weight_of(graph.edges[name]), name), self._ends(name)
+            back = [(name[1], name[0], *name[2:])] if self._has_two_sides and not graph.is_directed() else []
+            edge, (start, end) = self._cheapest_of([name, *back]), self._ends(name)
             bundle = self._bundles.get((start, end), [])
             if edge.weight != math.inf and start != end and not any(self._is_same(name, own.name) for own, _ in bundle):
                 middle = len(graph) + len(self._middles) + 1
@@ -73,11 +74,14 @@ class Bundles(Instance[Node]):
     def describe(self, number: int) -> str:
         return f"the edge {self._middles[number]!r}" if number in self._middles else repr(self.node(number))
 
-    def plan(self, answer: Answer, forced: Iterable[Edge], tariffs: Mapping[Any, Any]) -> nx.Graph[Node]:
+    def plan(self, answer: Answer, forced: Iterable[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Node, Any]) -> nx.Graph[Node]:
         """A variant has edges of its own, which bear the costs of those that are forced."""
         pairs = {(min(edge[:2]), max(edge[:2])) for edge in answer["edges"] or ()}
         laid = [edge for bundle in self._bundles.values() for edge, own in bundle if pairs.issuperset(own)]
-        tree = self._graph.edge_subgraph(edge.name for edge in [*laid, *forced]).copy()
+        terms = {**self._prizes, **dict.fromkeys(self._required, "serve"), **sites}
+        required = [node for node in terms if terms[node] in ("serve", "source")]
+        prizes = {node: terms[node] for node in sorted(terms, key=self.number) if terms[node] and not isinstance(terms[node], str)}
+        tree = self._subgraph([*laid, *forced], required, prizes)
         if self._weight is not None:
             prices = {edge.name: price for route, price in tariffs.items() for edge, _ in self.edges_of(route)}
             nx.set_edge_attributes(tree, prices, self._weight)

@@ -18,6 +18,8 @@ Node = TypeVar("Node", bound=Hashable)
 # The key of two vertices is one integer, with the lower number above so many bits.
 BITS = 29
 MASK = (1 << BITS) - 1
+# What a solve says of its tree. A graph that was made from such a tree has them too.
+FIGURES = ("job", "status", "cost", "lower_bound", "rounded", "spent", "won", "forgone", "unserved", "assurance", "notes", "start")
 
 
 class Edge(NamedTuple):
@@ -49,6 +51,8 @@ class Instance(Generic[Node]):
                 choices = ", ".join([*sorted(map(repr, attributes)), "None"])
                 raise ValueError(f"no edge has the attribute {weight!r}; the choices are {choices}")
         self._graph, self._weight, self._nodes = graph, weight, list(graph)
+        # A view of a directed graph shows one edge's data from one end, and another's from the other.
+        self._has_two_sides = graph.is_directed() or nx.is_frozen(graph)
         self._numbers = {node: number for number, node in enumerate(self._nodes, 1)}
         offered = _prizes(graph, prizes)
         self._required = dict.fromkeys([*terminals, *(node for node in offered if offered[node] == math.inf)])
@@ -107,13 +111,13 @@ class Instance(Generic[Node]):
             start = numbers[one]
             for other, between in neighbours.items():
                 end = numbers[other]
-                if start > end and not is_directed:
+                if start > end and not self._has_two_sides:
                     continue
                 key = start << BITS | end if start < end else end << BITS | start
                 for data in between.values() if is_multigraph else (between,):
                     weight: Any = data.get(attribute)
                     if type(weight) not in (float, int) or not 0 <= weight < math.inf:
-                        bare += attribute not in data
+                        bare += attribute not in data and (is_directed or start <= end)
                         weight = self._checked_weight(one, other, data)
                         if weight == math.inf:
                             continue
@@ -123,7 +127,7 @@ class Instance(Generic[Node]):
 
     def _plain_weights(self, attribute: Any) -> dict[int, Any] | None:
         """The same in half the time, if no two edges have the same ends and each states a plain number."""
-        if self._graph.is_directed() or self._graph.is_multigraph():
+        if self._has_two_sides or self._graph.is_multigraph():
             return None
         numbers, endless = self._numbers, math.inf
         weights: dict[int, Any] = {
@@ -153,7 +157,10 @@ class Instance(Generic[Node]):
     def _cheapest_edge(self, start: int, end: int) -> Edge:
         """The first of them, between these two numbers."""
         one, other = self.node(min(start, end)), self.node(max(start, end))
-        names = self._names(one, other) + (self._names(other, one) if self._graph.is_directed() else [])
+        names = self._names(one, other) + (self._names(other, one) if self._has_two_sides else [])
+        return self._cheapest_of(names)
+
+    def _cheapest_of(self, names: Iterable[Any]) -> Edge:
         edges = (Edge(widened(self._weight_of(self._graph.edges[name])), name) for name in names)
         return min(edges, key=lambda edge: edge.weight)
 
@@ -173,16 +180,26 @@ class Instance(Generic[Node]):
     def node(self, number: int) -> Node:
         return self._nodes[number - 1]
 
+    def _subgraph(self, edges: list[Edge], required: Iterable[Node], prizes: Mapping[Node, Any]) -> nx.Graph[Node]:
+        tree = self._graph.edge_subgraph(edge.name for edge in edges).copy()
+        for figure in FIGURES if "lower_bound" in tree.graph else ():
+            tree.graph.pop(figure, None)
+        for edge in edges if self._has_two_sides else ():
+            tree.edges[edge.name].update(self._graph.edges[edge.name])
+        # A tree that may lie anywhere and has no edge is the node of the highest prize.
+        sites = list(required) or ([] if edges else sorted(prizes, key=lambda node: -value(prizes[node]))[:1])
+        tree.add_nodes_from((node, self._graph.nodes[node]) for node in sites)
+        return tree
+
     def tree(self, answer: Answer) -> nx.Graph[Node]:
         if answer["status"] == "infeasible":
             raise Infeasible("no tree joins the terminals")
+        if answer["status"] == "cancelled" and answer["edges"] is not None:
+            raise GridwiseError(f"job {answer['job']} was cancelled before its tree was proved. `solve(resume=...)` goes on from that tree")
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
         chosen = [self._cheapest_edge(start, end) for start, end, _ in answer["edges"]]
-        tree = self._graph.edge_subgraph(edge.name for edge in chosen).copy()
-        # A tree that may lie anywhere and has no edge is the node of the highest prize.
-        alone = [] if chosen or self._required else sorted(self._prizes, key=lambda node: -value(self._prizes[node]))[:1]
-        tree.add_nodes_from((node, self._graph.nodes[node]) for node in [*self._required, *alone])
+        tree = self._subgraph(chosen, self._required, self._prizes)
         forgone = [prize for node, prize in self._prizes.items() if node not in tree]
         # In the tree's own order, so that a caller who adds up its floats gets the very same sum.
         cost: Any = total(self._weight_of(data) for *_, data in tree.edges(data=True))

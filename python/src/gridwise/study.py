@@ -74,13 +74,14 @@ class Study:
         self._graph = Bundles(source, terminals, weight, prizes) if isinstance(source, nx.Graph) else None
         self._on, self._scratch = on or Local(), tempfile.TemporaryDirectory()
         self._program = Local(on.binary) if isinstance(on, Local) else Local()
-        self._folder = Path(folder or self._scratch.name)
-        durable.create_folder(self._folder)
+        self._folder = Path(folder) if folder else None
+        if self._folder:
+            durable.create_folder(self._folder)
         self._options: dict[str, float | str] = {} if time_limit is None else {"time_limit": time_limit}
         self.plans: list[Plan] = []
         name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
         durable.replace(self._path(name, "stp"), [self._graph.file if self._graph else Path(str(source)).read_bytes()])
-        self.plan = self._solve(name, [], {}, may_be_rounded=False)
+        self.plan = self._solve(name, [], {}, {}, may_be_rounded=False)
 
     def what_if(
         self,
@@ -116,7 +117,7 @@ class Study:
         for warning in said["warnings"]:
             warnings.warn(self._with_nodes(warning), stacklevel=2)
         amounts = [*(tariffs or {}).values(), *(sites or {}).values(), revenue_factor or 0]
-        return self._solve(name, forced, tariffs or {}, not all(isinstance(each, str) or is_decimal(type(each)) for each in amounts))
+        return self._solve(name, forced, tariffs or {}, sites or {}, not all(isinstance(each, str) or is_decimal(type(each)) for each in amounts))
 
     def table(self) -> list[dict[str, Any]]:
         """A row for each plan, such as `pandas.DataFrame` takes."""
@@ -174,7 +175,7 @@ class Study:
         flags += [f"--tariff={_route(pair)}={price}" for pair, price in priced.items()]
         return flags, [edge for edge, _ in forced]
 
-    def _solve(self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], may_be_rounded: bool) -> Plan:
+    def _solve(self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Any, Any], may_be_rounded: bool) -> Plan:
         file, on, options = self._path(name, "stp").read_bytes(), self._on, dict(self._options)
         if may_be_rounded or (self._graph and self._graph.may_be_rounded):
             options["round"] = "auto"
@@ -188,6 +189,9 @@ class Study:
         if answer["edges"] is None and answer["status"] != "infeasible":
             raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
         durable.replace(self._path(name, "json"), [answer["text"]])
+        if self._folder:
+            with durable.replacing(self._folder / f"{name}.json", [answer["text"]]):
+                durable.replace(self._folder / f"{name}.stp", [file])
         first = self.plans[0].name if self.plans else name
         # With --csv, two plans make a table too.
         *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
@@ -201,7 +205,7 @@ class Study:
             premises_served=row.get("premises_served"),
             per_premise_served=row.get("per_premise_served"),
             proved=row["proved"],
-            tree=self._graph.plan(answer, forced, tariffs) if self._graph and answer["edges"] is not None else None,
+            tree=self._graph.plan(answer, forced, tariffs, sites) if self._graph and answer["edges"] is not None else None,
             **{key: row.get(key) for key in figures},
         )
         self.plans.append(plan)
@@ -214,7 +218,8 @@ class Study:
         return [json.loads(line, parse_float=Decimal) for line in printed.splitlines()]
 
     def _path(self, name: str, kind: str) -> Path:
-        return self._folder / f"{name}.{kind}"
+        """Of the study's own copy, since another study may write to its `folder`."""
+        return Path(self._scratch.name, f"{name}.{kind}")
 
     def _new_name(self, wanted: str) -> str:
         name = re.sub(r"[^\w %+=,-]", "_", wanted).encode()[:60].decode(errors="ignore")
