@@ -8,6 +8,6 @@ Class 4. Fixed.
 
 **Fix.** The list is turned round. Whatever the system refuses gives code 4, unless it says that the path or the text is wrong (`peer/src/process.rs`).
 
-**Test.** `booting.rs`, among the end-to-end tests.
+**Test.** `booting.rs`, among the end-to-end tests. `a_data_directory_has_one_peer` now expects code 4, since the lock may be that of a process which is still dying.
 
 **Cost.** A misspelt host, or a port that another program keeps, is tried again every second. The log says why.

@@ -194,7 +194,7 @@ fn a_data_directory_has_one_peer() {
         fleet
             .desk
             .run(&format!("{} --fleet fleet.toml", fleet.peer_command(0)))
-            .complains(2, "another peer is using it");
+            .complains(4, "another peer is using it");
     });
 }
 

@@ -291,7 +291,10 @@ fn lock(directory: &File) -> Result<()> {
             Err(rustix::io::Errno::WOULDBLOCK) if started.elapsed() < LOCK_PATIENCE => {
                 std::thread::sleep(LOCK_PATIENCE / 100);
             }
-            Err(rustix::io::Errno::WOULDBLOCK) => bail!("another peer is using it"),
+            Err(rustix::io::Errno::WOULDBLOCK) => {
+                // The last process may still be dying, so this is no wrong setting.
+                bail!(io::Error::new(io::ErrorKind::ResourceBusy, "another peer is using it"))
+            }
             outcome => return Ok(outcome?),
         }
     }
