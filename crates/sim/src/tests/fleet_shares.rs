@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::setup::options;
-use protocol::{JobId, JobOptions};
+use protocol::{JobId, JobOptions, Status};
 use std::time::Duration;
 
 const NODE: Duration = Duration::from_millis(50);
@@ -55,4 +55,18 @@ fn one_users_light_search_does_not_give_anothers_peers_to_a_presolve() {
     add(&mut fleet, 2, "ann", 0);
     let share = share_of(&mut fleet, bobs);
     assert!((0.35..0.75).contains(&share), "{share}");
+}
+
+#[test]
+fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
+    let subjects = (0..7).map(|it| job(1 + 2 * it, 0).with_tiles(100, 1000));
+    let mut fleet = Stage::new(2, 4, NODE, subjects.chain([job(1, 0).with_tiles(400, 3)]).collect());
+    (0..7).for_each(|subject| _ = add(&mut fleet, subject, "ann", 0));
+    fleet.wait(8.0);
+    let bobs = add(&mut fleet, 7, "bob", 0);
+    // Four machines take 15 s.
+    fleet.wait(25.0);
+    known::fails("a-batch-of-maps-takes-another-users-helpers", "too few machines", || {
+        assert_eq!(fleet.answer_for(bobs).status, Status::Optimal, "it has too few machines");
+    });
 }
