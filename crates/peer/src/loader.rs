@@ -115,7 +115,10 @@ impl Loaded {
     /// `file` is what this was parsed from.
     pub fn atlas(&self, file: &[u8]) -> Result<maps::Atlas, Failure> {
         match self {
-            Self::Steiner(instance) => Ok(maps::Atlas::new(file, instance.clone())),
+            Self::Steiner(instance) => {
+                maps::ensure_legend_fits(file, instance).map_err(|fault| Failure(fault.to_string()))?;
+                Ok(maps::Atlas::new(file, instance.clone()))
+            }
             Self::Synthetic(_) => Err(Failure("a synthetic tree has no map".into())),
         }
     }

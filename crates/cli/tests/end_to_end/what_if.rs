@@ -177,3 +177,13 @@ fn the_certificate_of_a_variant_is_never_the_originals() {
     assert!(said.contains("optimal"), "{said}");
     assert_eq!(desk.read("proof"), "an earlier proof");
 }
+
+#[test]
+fn a_file_whose_edges_have_shifted_is_solved_but_not_drawn() {
+    let desk = Desk::new();
+    quarter(&desk, "q", TOWNS, "");
+    desk.run("what-if q.stp --force a:d -o v.stp").exits(0);
+    desk.write("v.stp", desk.read("v.stp").replace("Edges 4\nE 1 2 100\n", "Edges 3\n"));
+    desk.run("solve v.stp --json").exits(0);
+    desk.run("solve v.stp --bill bill.csv").complains(2, "deleted or moved");
+}

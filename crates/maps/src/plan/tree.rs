@@ -55,6 +55,7 @@ impl Atlas {
             cost: stated("cost"),
             lower_bound: stated("lower_bound"),
             edges: stated("cost").map(|_| edges),
+            rounded: head.text(&["rounded"]).and_then(|json| serde_json::from_str(&json).ok()),
             ..Answer::default()
         })
     }

@@ -8,6 +8,7 @@ use crate::model::recipe::Recipe;
 use crate::model::tips;
 use crate::price::role::Role;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use steiner::format::Amount;
 
 /// Lines that are this near lie on one another, as existing cable does on its road.
 pub const SAME_METRES: f64 = 0.1;
@@ -127,6 +128,11 @@ impl<'a> Routes<'a> {
             .legend
             .iter()
             .filter_map(|entry| if let Entry::Banned(own) = entry { Some(own) } else { None })
+    }
+
+    /// Built cable goes before a route that is free for now, since a later change may give that a price.
+    pub fn expense(&self, edge: usize) -> (Amount, bool) {
+        (self.draft.amount(&self.draft.edges[edge].cost), self.role(edge) != Some(Role::Existing))
     }
 
     pub fn role(&self, edge: usize) -> Option<Role> {

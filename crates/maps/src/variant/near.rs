@@ -50,10 +50,9 @@ impl Routes<'_> {
         let near = Vec::from_iter(near.iter().copied().filter(|own| !only_leads_on(own)));
         let all = Vec::from_iter(near.iter().map(|(edge, _)| *edge));
         let (ranks, is_aside) = (self.ranks(&all), |place: usize| near[place].1.0 > least + ROUNDING_METRES);
-        let cost = |edge: usize| self.draft.amount(&self.draft.edges[edge].cost);
         let best = match self.is_of_roads {
             true => (0..all.len()).min_by_key(|&place| (is_aside(place), &ranks[place])),
-            false => (0..all.len()).min_by_key(|&place| cost(all[place])),
+            false => (0..all.len()).min_by_key(|&place| self.expense(all[place])),
         };
         let (first, (_, spot)) = near[best.unwrap_or(0)];
         let ends = |edge: usize| BTreeSet::from(self.draft.edges[edge].ends);

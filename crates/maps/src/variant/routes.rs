@@ -117,8 +117,7 @@ impl Routes<'_> {
         if edges.is_empty() {
             return Err(format!("no route leads straight from {words}"));
         }
-        let cheapest =
-            edges.iter().copied().min_by_key(|&edge| self.draft.amount(&self.draft.edges[edge].cost));
+        let cheapest = edges.iter().copied().min_by_key(|&edge| self.expense(edge));
         Ok(Route { edges, cable: Vec::from_iter(cheapest), has_rivals: false, words })
     }
 }

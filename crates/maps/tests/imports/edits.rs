@@ -1,5 +1,6 @@
 //! Instances and plans that were edited, saved again or taken apart.
 
+use crate::bills::towns;
 use crate::town::{Solved, Town, dataset, layer, line, point, variant};
 use gridwise_maps::Budget;
 use gridwise_maps::plan::{Comparison, Detail, Drawing};
@@ -127,6 +128,18 @@ fn one_layer_of_a_plan_has_no_spend_and_proves_nothing() {
             layer.name
         );
     }
+}
+
+#[test]
+fn a_stored_plan_still_says_how_its_costs_were_rounded() {
+    let solved = towns("id,lat,lon\na,48,9\nb,48,10\n", "from,to,cost\na,b,1.9\n");
+    let rounded = serde_json::from_str(r#"{"decimals": 0, "cost": 1}"#).unwrap();
+    let (answer, mut files) = (api::Answer { rounded, ..solved.answer }, [Vec::new(), Vec::new()]);
+    let plan = solved.atlas.plan(&answer);
+    plan.write_geojson(&mut files[0]).and_then(|()| plan.write_geopackage(&mut files[1])).unwrap();
+    files
+        .iter()
+        .for_each(|file| assert_eq!(solved.atlas.answer_of(&read(file)).unwrap().rounded, answer.rounded));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! To force a cable of the best plan, or to ban what it does not use, costs nothing. A ban removes what was named, and no more.
 
 use super::village::{cables, course, number, place, site, street, villages};
-use crate::town::{Solved, Town, area, layer, line, lines, point};
+use crate::town::{Solved, Town, area, dataset, layer, line, lines, point};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\ndrop,10\n*,50";
@@ -151,4 +151,18 @@ fn a_place_on_a_road_that_is_left_out_names_no_other() {
     }
     let words = plan.variant(json!({"force": [place([500.0, 6.0])]})).unwrap().words;
     assert!(words.ends_with("force residential at 48.00000,9.00670"), "{words}");
+}
+
+#[test]
+fn built_cable_is_forced_before_a_route_that_is_free_for_now() {
+    let import = gridwise_maps::Import {
+        towns: Some(dataset(b"id,lat,lon\na,48,9\nb,48.1,9\n")),
+        routes: Some(dataset(b"from,to,cost\na,b,0\n")),
+        existing: vec![dataset(b"from,to\na,b\n")],
+        ..Default::default()
+    };
+    let plan = Solved::new(import.run(&gridwise_maps::Budget::unlimited()).unwrap().file);
+    for name in ["a:b", "48.05,9"] {
+        plan.what_if(json!({"force": [name]})).what_if(json!({"tariff": ["a:b=900"]})).assert_costs(0.0);
+    }
 }
