@@ -24,6 +24,7 @@ mod handover;
 mod holdings;
 mod identity;
 mod keepers;
+mod line_ends;
 mod listing;
 mod margin;
 #[cfg(test)]
@@ -65,6 +66,7 @@ use crate::{
 use canvasses::Canvasses;
 use founders::{Founders, Hindrance};
 use keepers::Keepers;
+use line_ends::LineEnds;
 use orders::Orders;
 use outsiders::Outsiders;
 use pages::Pages;
@@ -81,6 +83,7 @@ pub struct Answers {
     pages: Pages,
     founders: Founders,
     upkeep: Upkeep,
+    line_ends: LineEnds,
     orders: Orders,
     outsiders: Outsiders,
     tombstones: Tombstones,
@@ -264,6 +267,7 @@ impl Answers {
         // A peer that is far behind would be sent every mark by every keeper.
         let is_worth = || has_caught_up && self.keepers.may_answer(overlay, out);
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
+        self.line_ends.advance(&mut self.canvasses, jobs, out);
         self.orders.advance(&mut self.canvasses, out);
         self.canvasses.advance(&mut self.keepers, jobs, overlay, out);
     }

@@ -3,7 +3,7 @@
 use super::cache::{Cache, Held};
 use super::graves::Graves;
 use super::hints::Hints;
-use super::lineage::Inheritances;
+use super::lineage::{Inheritances, Sequel};
 use super::{Admission, Fit, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
@@ -26,7 +26,7 @@ pub struct Jobs {
     touched: BTreeSet<JobId>,
     /// Of the jobs that some peer could be too small to fetch, by length.
     large_files: BTreeMap<(u32, JobId), BlobId>,
-    inheritances: Inheritances,
+    pub inheritances: Inheritances,
     pub cache: Cache,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
@@ -241,7 +241,9 @@ impl Jobs {
             self.failures.extend(job.take_failures());
             self.forgotten.extend(job.verdict().mark().is_forgotten().then_some(id));
             if !job.is_running() {
-                self.touched.extend(job.spec.options.predecessors().next_back());
+                let mut earlier = job.spec.options.predecessors().rev();
+                self.touched
+                    .extend(earlier.find(|&one| !self.graves.mark(one).is_some_and(Mark::is_forgotten)));
             }
             // A peer with an empty disk hears of every old job at once, and each event would walk them all.
             if job.is_running() && !job.hints.is_history {
@@ -271,18 +273,27 @@ impl Jobs {
         }
     }
 
-    /// Returns the job's successor if that got anything.
+    /// Returns the job's heir if that got anything.
     fn hand_on(&mut self, id: JobId, is_leaf: bool, out: &mut Outbox) -> Option<JobId> {
-        let next = self.all.get(&id)?.spec.options.next_in_line(id).map(Lineage::id);
-        let mut successor = next.and_then(|next| self.all.remove(&next));
+        let successor = self.all.get(&id)?.spec.options.next_in_line(id).map(Lineage::id);
+        let mut next = successor;
+        while let Some(forgotten) = next.filter(|&next| self.mark(next).is_some_and(Mark::is_forgotten)) {
+            next = self.look_at(forgotten, |job| job.spec.options.next_in_line(forgotten))?.map(Lineage::id);
+        }
+        let is_direct = next == successor;
+        let mut heir = next.and_then(|next| self.all.remove(&next));
         let job = self.all.get_mut(&id)?;
         let got_any =
-            successor.as_mut().is_some_and(|next| self.inheritances.hand_on(job, next, is_leaf, out));
+            heir.as_mut().is_some_and(|heir| self.inheritances.hand_on(job, heir, is_direct, is_leaf, out));
         if !job.is_running() {
-            let is_next_buried = next.is_some_and(|next| self.graves.mark(next).is_some());
-            self.inheritances.release_if_useless(job, successor.as_deref(), is_next_buried, out);
+            let sequel = match (heir.as_deref(), next) {
+                (Some(heir), _) => Sequel::Heir(heir),
+                (None, Some(next)) if self.graves.mark(next).is_some() => Sequel::Proved,
+                (None, next) => Sequel::Unknown(next),
+            };
+            self.inheritances.release_if_useless(job, sequel, is_direct, out);
         }
-        self.all.extend(successor.map(|successor| (successor.id, successor)));
+        self.all.extend(heir.map(|heir| (heir.id, heir)));
         next.filter(|_| got_any)
     }
 

@@ -51,6 +51,14 @@ impl Kept {
         self.stage == Stage::Unseen || self.is_looking()
     }
 
+    /// Has the disk looked at, unless this boot has done that. Returns whether that is under way.
+    pub(super) fn looks_once(&mut self) -> bool {
+        if self.stage == Stage::Unseen {
+            self.check();
+        }
+        self.is_looking()
+    }
+
     pub fn offer(&self) -> Option<KeptOffer> {
         self.offer
     }

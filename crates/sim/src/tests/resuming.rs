@@ -210,6 +210,45 @@ fn a_line_of_jobs_passes_the_progress_on_though_each_is_forgotten_at_once() {
     assert!(repeats < 360, "{repeats}");
 }
 
+/// The last site searches on while the rest make a line of so many more jobs, and forget one of the line.
+fn late_progress_outlives_forgetting(successors: usize, forgotten: usize) {
+    let (mut fleet, first) = searching(1);
+    let (away, mut line) = (fleet.ranked[2], vec![first]);
+    fleet.cut_off_the_last_site();
+    fleet.shown(0, Request::Cancel { job: first });
+    for place in 0..successors {
+        line.push(fleet.shown(0, resume(line[place])).job);
+        fleet.shown(0, Request::Cancel { job: line[place + 1] });
+    }
+    fleet.shown(0, Request::Forget { job: line[forgotten] });
+    fleet.wait(30.0);
+    // It is catching up, and has heard of all but the last job when it restarts.
+    fleet.world.crash(away, Damage::None);
+    for &job in &line[..successors] {
+        let record = fleet.world.machines[fleet.ranked[0]].disk.get(Key::Job(job)).cloned();
+        fleet.world.machines[away].disk.set(Key::Job(job), record);
+    }
+    fleet.world.boot(away);
+    fleet.ask(away, Request::Status { job: first, seen: None });
+    fleet.world.network.heal();
+    fleet.wait(20.0);
+    let resumed = fleet.shown(0, resume(line[successors])).job;
+    // It has saved all but five seconds of the 300 nodes.
+    let repeats = fleet.repeats_until_proved(resumed);
+    assert!(repeats <= 100, "{repeats}");
+    assert!(line.iter().all(|&job| fleet.holders_of_progress(job) == 0));
+}
+
+#[test]
+fn a_site_that_hears_of_a_deletion_before_the_successor_keeps_its_progress_for_that() {
+    late_progress_outlives_forgetting(1, 0);
+}
+
+#[test]
+fn late_progress_passes_over_a_forgotten_job_in_the_middle_of_a_line() {
+    late_progress_outlives_forgetting(2, 1);
+}
+
 #[test]
 fn forgetting_the_last_of_a_line_frees_the_progress_of_all() {
     let (mut fleet, job) = searching(1);
