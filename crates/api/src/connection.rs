@@ -29,6 +29,8 @@ const KEEP_IDLE: Duration = Duration::from_secs(5);
 
 /// One keeps the line full while the other waits for its acknowledgement.
 const UPLOADS_ON_A_SLOW_LINE: usize = 2;
+/// No peer ends an upload as too slow before this.
+const LEAST_TIME_TO_STALL: Duration = Duration::from_secs(10);
 const PIECE_BYTES: usize = 64 << 10;
 
 /// For a list of revoked machines.
@@ -107,13 +109,17 @@ impl Connections {
 
     pub async fn send(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Bytes, Error> {
         let send = || async { self.read(self.begin(peer, call, pulse.clone()).await?, &pulse).await };
-        if call.body.is_empty() || !self.is_line_slow.load(Ordering::Relaxed) {
-            match send().await {
-                Err(error) if error.kind == ErrorKind::TooSlow => {
-                    self.is_line_slow.store(true, Ordering::Relaxed)
-                }
-                outcome => return outcome,
+        if call.body.is_empty() {
+            return send().await;
+        }
+        if !self.is_line_slow.load(Ordering::Relaxed) {
+            let (began, outcome) = (Instant::now(), send().await);
+            // A peer that hangs up on unread bytes resets the connection, and its reason may be lost with that.
+            let broke_off = pulse.stage().0 == Stage::Asking && began.elapsed() > LEAST_TIME_TO_STALL;
+            if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::TooSlow || broke_off) {
+                return outcome;
             }
+            self.is_line_slow.store(true, Ordering::Relaxed);
         }
         pulse.beat(Stage::Queued);
         let _turn = self.uplink.acquire().await;
