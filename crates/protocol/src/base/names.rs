@@ -13,7 +13,7 @@ pub type Site = u8;
 pub type Incarnation = u64;
 
 /// A peer's name. It is random and kept on the peer's disk, so it outlives a boot and an address, but not the disk.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Identity(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl fmt::Debug for Identity {

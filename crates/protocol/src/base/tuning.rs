@@ -300,7 +300,7 @@ pub const LONGEST_MESSAGE: usize = 200;
 pub const ENOUGH_PEERS: usize = 8;
 /// In a small one every peer must have failed, and more than once.
 pub const TRIES: u8 = 2;
-/// With the rests between them, this many give peers that are out of reach about two minutes to come back.
+/// A fault that has passed must not end a job once the wait for the absent is over.
 pub const TRIES_WHILE_SOME_ARE_AWAY: u8 = 8;
 
 // ---- requests

@@ -132,7 +132,7 @@ impl Member {
     }
 
     pub fn capacity(&self) -> Capacity {
-        (self.profile.memory, self.incarnation)
+        (self.profile.memory, self.identity)
     }
 
     pub fn place(&self) -> (Site, u64) {

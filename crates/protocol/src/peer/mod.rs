@@ -60,6 +60,8 @@ impl Peer {
         }
         jobs.dig_up_predecessors();
         let answers = Answers::boot(&records, &jobs, &mut out);
+        // Only now is it known whether the disk keeps its name.
+        jobs.for_each_running(|job| job.fit.rename_this_peer(out.identity()));
         if answers.has_fleet_grown(&out) {
             jobs.unsettle();
         }

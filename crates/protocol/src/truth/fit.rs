@@ -5,7 +5,7 @@
 
 use crate::base::message::{Capacity, Outgrown};
 use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
-use crate::{BlobId, Mib, Needs};
+use crate::{BlobId, Identity, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -46,8 +46,13 @@ impl Fit {
     pub fn merge(&mut self, other: Outgrown) {
         let mut both: Vec<Capacity> = self.outgrown.0.into_iter().chain(other.0).flatten().collect();
         both.sort_unstable();
-        both.dedup();
-        self.outgrown = Outgrown([both.pop(), both.pop()]);
+        let largest = both.pop();
+        both.retain(|other| largest.is_some_and(|(_, machine)| machine != other.1));
+        self.outgrown = Outgrown([largest, both.pop()]);
+    }
+
+    pub fn rename_this_peer(&mut self, identity: Identity) {
+        self.me.1 = identity;
     }
 
     pub fn outgrew_this_peer(&mut self) {
@@ -113,14 +118,16 @@ mod tests {
 
     #[test]
     fn one_peers_word_rules_out_itself_and_a_second_all_that_are_no_larger() {
-        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, (1000, 0));
-        let suited =
-            |fit: &Fit| [(99, 1), (200, 2), (200, 3), (300, 4), (300, 5)].map(|peer| fit.suits(peer));
+        let mut fit = Fit::new(Needs { to_read: 10, to_work: 100 }, (1000, Identity(0)));
+        let suited = |fit: &Fit| {
+            [(99, 1), (200, 2), (200, 3), (300, 4), (300, 5)]
+                .map(|(memory, disk)| fit.suits((memory, Identity(disk))))
+        };
         for _repeated in 0..2 {
-            fit.merge(Outgrown([Some((300, 4)), None]));
+            fit.merge(Outgrown([Some((300, Identity(4))), None]));
             assert_eq!(suited(&fit), [false, true, true, false, true]);
         }
-        fit.merge(Outgrown([Some((200, 2)), None]));
+        fit.merge(Outgrown([Some((200, Identity(2))), None]));
         assert_eq!(suited(&fit), [false, false, false, false, true]);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::world::{Damage, Sickness, Sighting, Symptom};
-use protocol::{Note, Status};
+use protocol::{JobId, Note, Status};
 use std::time::Duration;
 
 const NODE: Duration = Duration::from_millis(100);
@@ -70,4 +70,38 @@ fn a_sick_peer_rests_from_tasks_and_from_loading_alike() {
     let [tasks, loads] = ["searching it", "loading it"].map(|words| troubles(&fleet, 0, words));
     // Rests of 1, 2, 4, 8 and 16 s leave time for no more.
     assert!(tasks <= 5 && (1..=5).contains(&loads), "{tasks} tasks and {loads} loads");
+}
+
+/// Machine 0 has a little less to spare than machine 1, and machine 2 is far too small.
+fn only_machine_one_has_room() -> (Stage, JobId) {
+    let mut subject = job(101, 0);
+    subject.worker_memory = 95;
+    let mut fleet = Stage::new(3, 1, NODE, vec![subject]);
+    for (machine, memory) in [100, 100, 20].into_iter().enumerate() {
+        fleet.world.crash(machine, Damage::None);
+        fleet.world.machines[machine].memory = memory;
+        fleet.world.boot(machine);
+    }
+    fleet.world.machines[0].ballast = 10;
+    fleet.wait(10.0);
+    fleet.world.crash(1, Damage::None);
+    let needs = protocol::Needs { to_read: 10, to_work: 50 };
+    let job = fleet.add_with(0, protocol::JobOptions { needs, ..crate::setup::options(0) });
+    (fleet, job)
+}
+
+#[test]
+fn two_boots_of_one_machine_do_not_speak_for_all_of_its_size() {
+    for memory in [100, 101] {
+        let (mut fleet, job) = only_machine_one_has_room();
+        fleet.wait(20.0);
+        assert_eq!(troubles(&fleet, 0, "outgrew"), 1);
+        fleet.world.crash(0, Damage::None);
+        fleet.world.machines[0].memory = memory;
+        fleet.world.boot(0);
+        fleet.wait(90.0);
+        fleet.world.boot(1);
+        fleet.wait(40.0);
+        assert_eq!(fleet.answer_for(job).status, Status::Optimal);
+    }
 }

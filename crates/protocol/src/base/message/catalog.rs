@@ -3,7 +3,7 @@
 use crate::base::priority::PriorityChange;
 use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Mark;
-use crate::{Incarnation, JobId, Mib, Spec};
+use crate::{Identity, JobId, Mib, Spec};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -53,8 +53,8 @@ impl KeptOffer {
     }
 }
 
-/// One boot of a peer, and its memory.
-pub type Capacity = (Mib, Incarnation);
+/// A peer's memory, and its disk, so that two boots of one machine are not taken for two machines.
+pub type Capacity = (Mib, Identity);
 
 /// The two largest peers that the job has outgrown, the larger first. It merges in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

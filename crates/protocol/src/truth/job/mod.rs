@@ -74,7 +74,7 @@ pub struct Alone {
 impl Job {
     pub(super) fn new(spec: Spec, out: &Outbox) -> Self {
         let upload = if out.config().sites_to_store() > 1 { Upload::AtOneSite } else { Upload::Abroad };
-        Self { upload, ..Self::blank(spec, (out.config().memory, out.config().incarnation), out.now()) }
+        Self { upload, ..Self::blank(spec, (out.config().memory, out.identity()), out.now()) }
     }
 
     fn blank(spec: Spec, me: Capacity, now: Time) -> Self {

@@ -34,7 +34,7 @@ impl Job {
     pub(in crate::truth) fn from_record(key: Key, bytes: &[u8], out: &mut Outbox) -> Option<Self> {
         let is_sound =
             |JobRecord { spec, .. }: &_| Key::Job(spec.id()) == key && spec.is_valid(out.config().sites);
-        let me = (out.config().memory, out.config().incarnation);
+        let me = (out.config().memory, out.identity());
         let mut job = Self::of_record(unseal(bytes).filter(is_sound)?, me, out.now());
         if job.is_running() {
             job.plans.awaits_disk = true;
