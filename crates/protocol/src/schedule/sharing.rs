@@ -2,7 +2,7 @@
 //!
 //! Once a beat a busy peer compares its job with one other, and with some chance steals from the one that has too
 //! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
-//! that job anyway. A peer that alone holds a search cannot do that, so it shares its threads between the two.
+//! that job anyway. A search with one holder can spare no peer, and may be due less than two, so there a peer shares its threads.
 //! A presolve's machine and its helpers are taken from the searches at once, since they cannot wait for the luck of the draw.
 
 use super::Pool;
@@ -89,11 +89,11 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     // its share, the less of the gap moves.
     let part_missing = peers_to_move / (peers_to_move + theirs);
     let movers = (peers_to_move * part_missing).max(peers_to_move.min(1.0)).min(theirs * THIEVES_PER_HOLDER);
-    let chance = if is_tied_to(held) {
-        let few = theirs * THIEVES_PER_HOLDER / live_peers(overlay, out) as f64;
-        has_time_for(job, pool, jobs, overlay, out).then_some(few)
+    let chance = if peers_to_move > LEAST_SHARE_GAP && mine > 1.0 {
+        Some(movers / mine)
     } else {
-        (peers_to_move > LEAST_SHARE_GAP && mine > 1.0).then_some(movers / mine)
+        let few = || theirs * THIEVES_PER_HOLDER / live_peers(overlay, out) as f64;
+        has_time_for(job, pool, jobs, overlay, out).then(few)
     };
     if chance.is_some_and(|chance| out.rng.random_bool(chance.min(1.0)))
         && let Some(victim) = other_holder(job, overlay, out)
@@ -102,14 +102,17 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     }
 }
 
-/// Of a job that this peer holds.
-fn is_tied_to(job: &Job) -> bool {
-    job.search().is_some() && job.hints.other_holders == 0
-}
-
 /// A search lays equal parts of its weight on its holders, so each has its share once all peers bear the same. This one
 /// has time if its part of `job` brings it nearer to that.
 fn has_time_for(job: &Job, pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> bool {
+    // Where both sides have several holders, whole peers move instead.
+    let has_one_holder = |one: &Job| match one.id == job.id {
+        true => one.hints.other_holders == 1,
+        false => one.hints.other_holders == 0 && pool.holds(one.id),
+    };
+    if !searches(jobs).any(has_one_holder) {
+        return false;
+    }
     let part = |job: &Job| job.weight() / (1 + job.hints.other_holders) as f64;
     let borne: f64 = searches(jobs).filter(|held| held.id != job.id && pool.holds(held.id)).map(part).sum();
     let even = searches(jobs).map(Job::weight).sum::<f64>() / live_peers(overlay, out) as f64;
@@ -122,7 +125,7 @@ fn shed_richest_job(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &m
     // Work goes only one way between two peers, or those that beat in step would swap it before its turn had come.
     let order = |peer: PeerId| mix(richest.id.short() ^ peer.rank());
     if pool.workers_on(richest.id) == 0
-        && !(is_tied_to(held[0]) && has_time_for(richest, pool, jobs, overlay, out))
+        && !has_time_for(richest, pool, jobs, overlay, out)
         && let Some(receiver) = other_holder(richest, overlay, out)
         && order(receiver) < order(out.me())
         && let Some(job) = jobs.wake(richest.id)

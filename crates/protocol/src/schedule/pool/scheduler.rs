@@ -51,8 +51,15 @@ impl Pool {
             self.queue.len_of(job.id) > 0
                 || self.workers.any(|slot| slot.job == job.id && !slot.is_dismissed())
         };
-        let able = jobs.running().filter(|job| job.is_ready() && has_work(job)).collect();
         let shut_out = Vec::from_iter(jobs.running().filter(|job| job.fit.admission == Admission::Waiting));
+        // A search that has just got a room waits a lease for its orphans, and is owed that time.
+        let is_reopened = |job: &Job| {
+            !shut_out.is_empty()
+                && job.search().is_some()
+                && out.since(job.hints.watched_since()) < out.timing.lease() * 2
+        };
+        let able =
+            jobs.running().filter(|job| job.is_ready() && (has_work(job) || is_reopened(job))).collect();
         let mut shares = shares(able, &shut_out, out);
         // A search gets the rest of its share from its other holders.
         for (job, share) in &mut shares {
