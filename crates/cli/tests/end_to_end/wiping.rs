@@ -56,11 +56,12 @@ fn a_peer_that_has_yet_to_meet_the_fleet_denies_no_machine() {
     let mut fleet = Fleet::of("abc");
     fleet.submit(ENDLESS);
     fleet.ask("may-wipe --site a --wait").exits(0);
-    fleet.kill_all();
-    std::fs::remove_dir_all(fleet.desk.path("data-0")).unwrap();
+    fleet.kill(2);
+    eventually("it is missed", || fleet.http(1, "GET /v1/peers", b"").1.contains("\"dead\""));
+    fleet.wipe(0);
     fleet.start(0);
-    let question = format!("GET /v1/may-wipe?machines={}", fleet.address(1));
-    assert_eq!(fleet.http(0, &question, b"").0, 503);
-    (1..3).for_each(|peer| fleet.start(peer));
+    let question = format!("GET /v1/may-wipe?machines={}", fleet.address(2));
+    (0..2).for_each(|_| assert_eq!(fleet.http(0, &question, b"").0, 503));
+    fleet.start(2);
     eventually("it may go", || fleet.http(0, &question, b"").1.contains("\"may_wipe\":true"));
 }
