@@ -49,9 +49,10 @@ pub fn check(
         let same_text = text.clone();
         let parse = move |text: &Vec<u8>| match is_alone && text.len() >= LARGE_FILE_BYTES {
             true => Ok(text.len()),
-            false => {
-                Loaded::parse(text, settings).map(|_| text.len()).map_err(|fault| format!("{shown}: {fault}"))
-            }
+            false => Loaded::parse(text, settings)
+                .and_then(|loaded| loaded.check_for_fleet())
+                .map(|()| text.len())
+                .map_err(|fault| format!("{shown}: {fault}")),
         };
         let check: Step =
             Box::new(move || _ = on_checked.send((**text).as_ref().map_err(String::clone).and_then(parse)));

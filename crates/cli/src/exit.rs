@@ -31,6 +31,11 @@ impl Exit {
         }
     }
 
+    /// The code for a command that shows a job. Unless it `has_waited`, the job need not be proved.
+    pub fn showing(status: Status, has_waited: bool) -> Self {
+        if has_waited || status == Status::Failed { Self::after(status) } else { Self::Done }
+    }
+
     /// The code for several jobs. Nothing hides a failed check, and otherwise the greatest wins.
     pub fn worst(self, other: Self) -> Self {
         if [self, other].contains(&Self::CheckFailed) { Self::CheckFailed } else { self.max(other) }

@@ -102,7 +102,7 @@ impl Way {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             old => Some(old?),
         };
-        let Some(place) = place_of(path).filter(|_| old.as_ref().is_none_or(fs::Metadata::is_file)) else {
+        let Some(place) = place_of(path).filter(|_| !is_stream(path)) else {
             return File::create(path).map(Self::Stream);
         };
         let Some(old) = old else { return Draft::new(&place, 0o666).map(Self::Replace) };
@@ -124,6 +124,11 @@ impl Way {
             Err(error) => Err(error),
         }
     }
+}
+
+/// A pipe, a device, or what the shell has opened.
+pub fn is_stream(path: &Path) -> bool {
+    path.metadata().is_ok_and(|old| !old.is_file() || place_of(path).is_none())
 }
 
 /// Where a name's links lead. `None` for a descriptor, such as `/dev/stdout`.

@@ -1,7 +1,7 @@
 //! A plan as files for QGIS and for spreadsheets.
 
 use crate::{output, show};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use maps::Atlas;
@@ -69,8 +69,11 @@ impl PlanFiles {
     }
 
     /// For one of several plans: `plan.gpkg` becomes `plan-LABEL.gpkg`.
-    pub fn labelled(&self, label: Option<String>) -> Self {
-        let Some(label) = label else { return self.clone() };
+    pub fn labelled(&self, label: Option<String>) -> Result<Self> {
+        let Some(label) = label else { return Ok(self.clone()) };
+        if let Some(path) = self.paths().find(|path| output::is_stream(path)) {
+            bail!("{} is no plain file, and each of several targets needs a file of its own", path.display());
+        }
         let rename = |path: &PathBuf| {
             let mut name = path.file_stem().unwrap_or_default().to_owned();
             name.push(format!("-{label}"));
@@ -79,11 +82,24 @@ impl PlanFiles {
         let [gpkg, geojson, csv, bill] =
             [&self.gpkg, &self.geojson, &self.csv, &self.bill].map(|path| path.as_ref().map(rename));
         let layers = self.layers.as_ref().map(|layers| Layers::in_folder(rename(&layers.folder)));
-        Self { gpkg, geojson, csv, bill, layers, ..self.clone() }
+        Ok(Self { gpkg, geojson, csv, bill, layers, ..self.clone() })
     }
 
     pub fn are_wanted(&self) -> bool {
         self.paths().next().is_some() || self.layers.is_some()
+    }
+
+    pub fn has_detail(&self) -> bool {
+        self.phases.is_some() || self.optical_reach.is_some()
+    }
+
+    /// For a command that will neither write a plan nor show its bill.
+    pub fn warn_of_idle_detail(&self) {
+        if self.has_detail() && !self.are_wanted() {
+            eprintln!(
+                "warning: --phases and --optical-reach show nothing here. Ask for a plan's file, such as --gpkg"
+            );
+        }
     }
 
     pub fn detail(&self) -> Result<Detail> {
@@ -93,9 +109,10 @@ impl PlanFiles {
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
     pub fn atlas(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Atlas>> {
         let has_prizes = matches!(loaded, Loaded::Steiner(instance) if !instance.sites().prizes.is_empty());
-        let (detail, is_asked) = (self.detail()?, self.phases.is_some() || self.optical_reach.is_some());
+        let (detail, is_asked) = (self.detail()?, self.has_detail());
         let shows_bill = !as_json && (has_prizes || is_asked || maps::is_of_roads(file));
         if !self.are_wanted() && !shows_bill {
+            self.warn_of_idle_detail();
             return Ok(None);
         }
         let atlas = loaded.atlas(file)?.in_detail(detail);

@@ -38,18 +38,23 @@ pub struct Remote {
     /// Only `result` has the flag.
     #[arg(skip)]
     pub without_quorum: bool,
+
+    /// The end of the command's own time limit. From then on, a wait has no more patience than any call.
+    #[arg(skip)]
+    due: Option<Instant>,
 }
 
 pub struct Session {
     pub client: Client,
     patience_while_waiting: Duration,
+    due: Option<Instant>,
     polls: Semaphore,
     without_quorum: bool,
 }
 
 impl Remote {
-    pub fn new(client: PathBuf, peer: Vec<String>) -> Self {
-        Self { client, peer, patience: None, json: false, without_quorum: false }
+    pub fn new(client: PathBuf, peer: Vec<String>, patience: Option<Duration>, due: Option<Instant>) -> Self {
+        Self { client, peer, patience, due, json: false, without_quorum: false }
     }
 
     pub fn session<T>(&self, body: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
@@ -58,6 +63,7 @@ impl Remote {
         let session = Session {
             client: client.patience(self.patience.unwrap_or(PATIENCE)),
             patience_while_waiting: self.patience.unwrap_or(PATIENCE_WHILE_WAITING),
+            due: self.due,
             polls: Semaphore::new(POLLS_AT_ONCE),
             without_quorum: self.without_quorum,
         };
@@ -151,6 +157,11 @@ impl Session {
         ReadParameters { without_quorum: self.without_quorum.then_some(true), ..reading(job, edges) }
     }
 
+    fn patience_of_a_wait(&self) -> Duration {
+        let is_overdue = self.due.is_some_and(|due| Instant::now() >= due);
+        if is_overdue { self.patience_while_waiting.min(PATIENCE) } else { self.patience_while_waiting }
+    }
+
     /// Follows a job until it ends. `known` is its latest answer, if there has been one.
     pub async fn wait(&self, job: &str, known: Option<&Answer>, line: &Line) -> Result<Answer, api::Error> {
         let client = self.client.clone().patience(Duration::ZERO);
@@ -175,7 +186,7 @@ impl Session {
                 Ok(answer) => latest = Some(answer),
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && heard.elapsed() < self.patience_while_waiting =>
+                        && heard.elapsed() < self.patience_of_a_wait() =>
                 {
                     line.update(error.message);
                     tokio::time::sleep(PROGRESS_EVERY / 5).await;

@@ -76,6 +76,22 @@ async function imported(fields, name, layers, options, signal) {
   return Object.assign(new File([file], `${name}.stp`), { remarks: [...warnings, ...remarks].map(forPage) });
 }
 
+/** By the file that they need, the fields that would be dropped without it. */
+const NEEDS = [
+  [["roads"], "a plan along roads", [...ROAD_NUMBERS, "transit", "roads_layer", "sites_layer"]],
+  [["towns"], "proposed routes between towns", ["price_per_km", "junctions"]],
+  [["avoid"], "areas to avoid", ["avoid_layer"]],
+  [["roads", "towns"], "roads or towns", ["crs", "attribution", "decimal_mark", "built"]],
+];
+
+function refuseIdleFields(fields) {
+  const isSet = (name) => (fields[name].type === "checkbox" ? fields[name].checked : fields[name].value);
+  for (const [files, words, names] of NEEDS) {
+    const idle = files.every((file) => fields[file].files.length === 0) && names.find(isSet);
+    if (idle) throw new Error(forPage(`--${idle.replaceAll("_", "-")} is only for ${words}.`));
+  }
+}
+
 /** None, one or two instance files. */
 export async function importAll(fields, signal) {
   const [chosen, instances] = [(name) => fields[name].files[0], []];
@@ -91,8 +107,7 @@ export async function importAll(fields, signal) {
     const options = { junctions: fields.junctions.checked, price_per_km: price ? +price : undefined };
     instances.push(await imported(fields, stem(chosen("towns")), ["towns", "routes"], options, signal));
   }
-  const unused = ROAD_NUMBERS.find((name) => fields[name].value && !chosen("roads"));
-  if (unused) throw new Error(`The ${unused.replace("_", " ")} is only for a plan along roads.`);
+  refuseIdleFields(fields);
   const hasExisting = existingRows().some((row) => inputs(row)[0].files.length > 0);
   if ((hasExisting || chosen("avoid")) && instances.length === 0) throw new Error("Choose roads and sites, or towns.");
   return instances;

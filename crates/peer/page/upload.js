@@ -80,10 +80,13 @@ export function offerUploads(onJob) {
     showFaults([]);
     dialog.showModal();
   };
-  // Escape is a cancel.
-  dialog.oncancel = fields.close.onclick = () => {
+  fields.close.onclick = () => {
     sending.abort();
     dialog.close();
+  };
+  // Escape is a cancel. So is a file picker that ends with the choice that it had, and that one bubbles.
+  dialog.oncancel = ({ target }) => {
+    if (target === dialog) sending.abort();
   };
   form.onsubmit = async (event) => {
     event.preventDefault();

@@ -85,9 +85,11 @@ async function attempt(button, complaint, change, signal) {
   }
 }
 
-onRouteClick(({ name, spot, isLaid }) => {
+onRouteClick(({ name, spot, isLaid, isBanned }) => {
   // A variant is of the job's own plan.
   if (target) return "";
+  const question = element("b", {}, isLaid ? "Why this route?" : "Why not this route?");
+  if (isBanned) return element("div", { className: "question" }, question, element("p", {}, "This cable is banned."));
   const complaint = element("p", { className: "error", role: "alert" });
   const offer = (className, words, named) => {
     const button = element("button", { className }, words);
@@ -98,7 +100,6 @@ onRouteClick(({ name, spot, isLaid }) => {
   };
   const buttons = [offer("primary", isLaid ? "Ban it, and compare" : "Force it, and compare", name)];
   if (isLaid && spot) buttons.push(offer("", "Ban only this spot", spot));
-  const question = element("b", {}, isLaid ? "Why this route?" : "Why not this route?");
   return element("div", { className: "question" }, question, ...buttons, complaint);
 });
 

@@ -115,7 +115,9 @@ pub fn scatter(dots: &[Dot], x_label: &str, y_label: &str) -> Result<String> {
         taken.push((x + shift, y));
         let mark = Text::new(dot.mark.clone(), (shift, if curve.is_empty() { -14 } else { 4 }), font);
         chart.draw_series([EmptyElement::at(at) + Circle::new((0, 0), 5, style(dot)) + mark])?;
-        let name = dot.name.replace(char::is_control, " ");
+        // XML has no way to write these.
+        let name =
+            dot.name.replace(|own: char| own.is_control() || matches!(own, '\u{fffe}' | '\u{ffff}'), " ");
         key.draw(&Text::new(format!("{}: {name}", dot.mark), (107, KEY_LINE * line), font))?;
     }
     area.present()?;

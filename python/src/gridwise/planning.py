@@ -66,7 +66,11 @@ def curve(
 
     A coverage is such as `0.9` or `"90%"`. `flags` are the command's others, such as `svg`, `gpkg` or `time_limit`.
     """
-    where = {"client": on.client, "peer": on.peers} if isinstance(on, Fleet) else {"local": True}
+    where: dict[str, Any] = {"local": True}
+    if isinstance(on, Fleet):
+        where = {"client": on.client, "peer": on.peers, "patience": on.patience}
+    if isinstance(phases := flags.get("phases"), Iterable) and not isinstance(phases, str):
+        flags["phases"] = ", ".join(map(str, phases)) or None
     arguments = as_flags({"coverage": coverage, "budget": budget, "json": True, **where, **flags})
     code, printed, said = (on if isinstance(on, Local) else Local()).call(["curve", Path(file).absolute(), *arguments])
     if code not in (0, UNPROVED):

@@ -40,7 +40,7 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
     let (answer, atlas) = args.remote.session(async |session| {
         let job = session.find(&args.job).await?;
         let mut atlas = None;
-        if args.plan_files.are_wanted() {
+        if args.plan_files.are_wanted() || args.plan_files.has_detail() {
             let file = session.file(&job).await?;
             atlas = args.plan_files.atlas(
                 &file,
@@ -65,5 +65,5 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
             async |session: &Session| certificate::download(&session.client, &answer.job, path, &line).await;
         args.remote.session(download).context("no certificate")?;
     }
-    Ok(if args.wait { Exit::after(answer.status) } else { Exit::Done })
+    Ok(Exit::showing(answer.status, args.wait))
 }

@@ -53,5 +53,5 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         session.wait(&answer.job, Some(&answer), &line).await.context(lost)
     })?;
     args.remote.report(&answer)?;
-    Ok(if args.wait { Exit::after(answer.status) } else { Exit::Done })
+    Ok(Exit::showing(answer.status, args.wait))
 }

@@ -69,14 +69,12 @@ impl Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     logging::show_remarks();
-    output::ensure_usable(args.outputs(), &[&args.file])?;
-    let (exit, spent) = prove(
-        &args,
-        &args.file,
-        args.solving.open_start()?,
-        args.certificate.as_ref(),
-        |atlas, answer, _| args.plan_files.deliver(atlas, answer, args.json),
-    )?;
+    let start = args.solving.open_start()?;
+    let inputs = Vec::from_iter(start.iter().map(|start| &start.path).chain([&args.file]));
+    output::ensure_usable(args.outputs(), &inputs)?;
+    let (exit, spent) = prove(&args, &args.file, start, args.certificate.as_ref(), |atlas, answer, _| {
+        args.plan_files.deliver(atlas, answer, args.json)
+    })?;
     spent.into_iter().for_each(Spent::discard);
     Ok(exit)
 }
@@ -125,12 +123,14 @@ pub(super) fn prove(
     let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run };
     let solved = job.solve(args, draft.as_ref(), &mut saves);
     let mut answer = job.conclude(solved.as_ref().err(), saves.elapsed());
-    if solved.as_ref().is_ok_and(|ending| ending.lacks_certificate) {
+    let lacks_certificate = solved.as_ref().is_ok_and(|ending| ending.lacks_certificate);
+    if lacks_certificate {
         answer.assurance = Assurance::Verify;
     }
     let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     let exit = if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) };
+    let exit = if lacks_certificate { exit.worst(Exit::BadInput) } else { exit };
     if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
         return Ok((exit, Some(Spent(saves, job.run.found()))));
     }

@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<Exit> {
                     if args.remote.json {
                         screen.suspend(|| show::json(&answer))?;
                     }
-                    exit = exit.worst(if args.wait { Exit::after(answer.status) } else { Exit::Done });
+                    exit = exit.worst(Exit::showing(answer.status, args.wait));
                     answers.push(answer);
                 }
                 Err(error) => {

@@ -108,7 +108,7 @@ fn a_proof_that_outgrows_its_limit_does_not_cost_the_answer() {
     desk.write("job.stp", hypercube(6));
     let solved = desk
         .run(&format!("solve job.stp {BY_SEARCH} --json --certificate proof --proof-limit 100"))
-        .complains(0, "outgrew");
+        .complains(2, "outgrew");
     assert_eq!((&solved.answer()["cost"], &solved.answer()["assurance"]), (&39.into(), &"verify".into()));
     assert!(!desk.path("proof").exists());
 }

@@ -50,8 +50,7 @@ fn assert_old_or_new(desk: &Desk, words: &str, outputs: &[&str]) {
     let prepare = || outputs.iter().for_each(|name| desk.write(name, "old"));
     fail_each_step(desk, words, prepare, |ran| {
         for (name, &length) in outputs.iter().zip(&lengths) {
-            let is_kept =
-                read(name) == b"old" && (ran.code != Some(0) || ran.stderr.contains("no certificate"));
+            let is_kept = read(name) == b"old" && ran.code != Some(0);
             assert!(is_kept || read(name).len() == length, "`{words}` broke {name}: {}", ran.stderr);
         }
     });

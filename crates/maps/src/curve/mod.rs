@@ -230,6 +230,10 @@ impl<'a> Curve<'a> {
         !self.trials.is_empty() && self.trials.iter().all(|trial| trial.answer.status.is_proved())
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.trials.iter().any(|trial| trial.answer.status == Status::Failed)
+    }
+
     /// Whether some site that must be served cannot be.
     fn is_infeasible(&self) -> bool {
         self.trials.iter().any(|trial| trial.answer.status == Status::Infeasible)

@@ -190,6 +190,15 @@ impl Curve<'_> {
         };
         Ok(Outcome { point, plan, words })
     }
+
+    /// For the files of an outcome that has no plan. It has no cables, and says why.
+    pub fn empty_plan(&self, Outcome { point, words, .. }: &Outcome) -> Plan {
+        let (mut plan, aim) =
+            (self.atlas.plan(&api::Answer::default()), point.target.as_deref().unwrap_or_default());
+        plan.notes.retain(|note| !is_of_pricing(note));
+        plan.entitle(&format!("{}: {aim}", self.name), &point.status, words.clone());
+        plan
+    }
 }
 
 /// With no exchange, what is left of a tree may begin with cable that leads from nowhere.

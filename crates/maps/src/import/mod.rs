@@ -39,6 +39,10 @@ impl Import<'_> {
             (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
                 self.between_towns(towns, &ledger, budget)
             }
+            (None, None, Some(_)) if !is_for_roads => Err(ImportError(format!(
+                "{} is only for proposed routes, and a file of routes has its own. Leave out one or the other",
+                if self.junctions { "--junctions" } else { "--price-per-km" }
+            ))),
             _ => Err(ImportError(
                 "give either `roads` and `sites` or `towns`, with only their own options".into(),
             )),

@@ -196,9 +196,11 @@ impl Atlas {
                 }
             }
         }
-        Ok(serde_json::to_writer(
-            out,
-            &geojson::Geometry::new(geojson::GeometryValue::new_multi_line_string(lines)),
-        )?)
+        let mut roads = geojson::Geometry::new(geojson::GeometryValue::new_multi_line_string(lines));
+        if !self.banned.is_empty() {
+            roads.foreign_members =
+                Some(FromIterator::from_iter([("banned".into(), serde_json::json!(self.banned))]));
+        }
+        Ok(serde_json::to_writer(out, &roads)?)
     }
 }

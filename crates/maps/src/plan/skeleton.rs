@@ -106,7 +106,10 @@ impl Plan {
     /// Gives the plan of a part its head. As ever, its cost is the spend and the revenue that is forgone.
     pub(crate) fn entitle(&mut self, name: &str, status: &str, note: String) {
         let cost: Amount = [&self.bill.total.spent.cost, &self.bill.forgone.revenue].into_iter().sum();
-        self.head = Fields::default().with("name", name).with("status", status).with("cost", decimal(&cost));
+        self.head = Fields::default()
+            .with("name", name)
+            .with("status", status)
+            .with("cost", decimal(&cost).filter(|_| self.bill.has_plan()));
         self.notes.insert(0, note);
     }
 

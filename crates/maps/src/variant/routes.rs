@@ -11,10 +11,16 @@ use steiner::format::Amount;
 
 /// `A:B=COST`, where there are no tariffs.
 pub fn reprice(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
-    let parts = text.rsplit_once('=').and_then(|(route, cost)| Some((route, Amount::parse(cost.trim())?)));
+    let parts = text.rsplit_once('=');
     let fault =
         || ImportError(format!("{}: routes have costs here and no tariffs, so write A:B=COST", quote(text)));
     let (route, cost) = parts.filter(|(route, _)| route.contains([':', ','])).ok_or_else(fault)?;
+    let cost = Amount::parse(cost.trim()).ok_or_else(|| {
+        ImportError(format!(
+            "{} is not a cost. Write a number with no separators, such as 9000 or 9.5",
+            quote(cost.trim())
+        ))
+    })?;
     let routes = Routes::new(draft, &[]);
     let Route { mut edges, words, .. } = routes.find(route)?;
     edges.retain(|&edge| routes.stretches[edge].is_none_or(|stretch| stretch.1 != Role::Existing));
@@ -115,7 +121,14 @@ impl Routes<'_> {
         };
         let (edges, words) = (Vec::from_iter(self.all().filter(joins)), self.between([from, to]));
         if edges.is_empty() {
-            return Err(format!("no route leads straight from {words}"));
+            let [a, b] = [from, to].map(|end| self.draft.positions[end].as_ref());
+            let is_it = |line: &Vec<Position>| {
+                line.len() > 1 && [[a, b], [b, a]].contains(&[line.first(), line.last()])
+            };
+            return Err(match self.banned().any(is_it) {
+                true => format!("the route from {words} is banned"),
+                false => format!("no route leads straight from {words}"),
+            });
         }
         let cheapest = edges.iter().copied().min_by_key(|&edge| self.expense(edge));
         Ok(Route { edges, cable: Vec::from_iter(cheapest), has_rivals: false, words })

@@ -35,13 +35,17 @@ export async function readFeatures(bytes, project) {
   return { head, points, lines, project, feature, spacing: points.spacing() };
 }
 
-/** One MultiLineString. */
+const legs = (line) => line.slice(1).map((end, at) => `${[`${line[at]}`, `${end}`].sort()}`);
+
+/** One MultiLineString, with the lines that are `banned` beside it. */
 export function readRoads(bytes, project) {
-  const [{ coordinates }, lines] = [JSON.parse(new TextDecoder().decode(bytes)), new Shapes()];
+  const [{ coordinates, banned = [] }, lines] = [JSON.parse(new TextDecoder().decode(bytes)), new Shapes()];
   for (const [number, line] of coordinates.entries()) lines.add(line, { number, look: "road" });
   lines.finish(project);
   const feature = (number) => ({ geometry: { coordinates: coordinates[number] } });
-  return { head: {}, points: new Shapes(), lines, feature };
+  const bannedLegs = new Set(banned.flatMap(legs));
+  const isBanned = (line) => legs(line).some((leg) => bannedLegs.has(leg));
+  return { head: {}, points: new Shapes(), lines, feature, isBanned };
 }
 
 function count(tally, { kind, source, serve, status }) {

@@ -28,9 +28,10 @@ export function pick({ parts, layers: { plan, roads, changes } }, at, radius) {
   const isLaid = !!cable && cable.facts.change !== "dropped";
   // A comparison cuts the plan's cables into parts, which end anywhere. A ban is of a whole one.
   const whole = (isLaid && changes && nearest([{ layer: plan, look: Boolean }], "lines", at, radius)) || clicked;
+  const isBanned = !!cable && !isLaid && !!roads?.isBanned(cable.positions);
   return {
     site: site && { facts: site.facts, at: site.at },
-    route: whole && { ...nameRoute(plan, whole), isLaid, facts: whole.facts, line: whole.positions.map(plan.project) },
+    route: whole && { ...nameRoute(plan, whole), isLaid, isBanned, facts: whole.facts, line: whole.positions.map(plan.project) },
     facts: (site ?? cable)?.facts,
   };
 }

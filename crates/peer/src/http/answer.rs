@@ -1,13 +1,14 @@
 //! Asks the protocol about a job, and makes the JSON that a client sees.
 
 use super::edges;
-use super::refusal::Outcome;
+use super::refusal::{Outcome, Refusal};
 use super::settings::settings;
 use super::state::State;
 use crate::answer::{outline, status};
+use crate::host::Question;
 use crate::loader::{JobSettings, fall_back_on_start};
 use crate::turns::Turn;
-use api::{Answer, Edges};
+use api::{Answer, Edges, ErrorKind};
 use axum::Json;
 use protocol::{Acknowledged, Bytes, JobId, JobOptions, JobView, Reply, Request, Status};
 
@@ -15,6 +16,24 @@ pub async fn view(state: &State, request: Request) -> Outcome<JobView> {
     match state.ask(request).await? {
         Reply::Job(view) => Ok(*view),
         other => Err(other.into()),
+    }
+}
+
+/// For a request that needs the job's file.
+pub async fn unforgotten(state: &State, job: JobId) -> Outcome<JobView> {
+    let view = view(state, Request::Status { job, seen: None }).await?;
+    if view.status == Status::Forgotten { Err(forgotten(job)) } else { Ok(view) }
+}
+
+pub fn forgotten(job: JobId) -> Refusal {
+    ErrorKind::Refused.because(format!("job {job} is forgotten, and its file with it")).into()
+}
+
+/// For what never changes, such as a job's owner or units. Any copy will do, and a read is needed only to wait for one.
+pub async fn options(state: &State, job: JobId) -> Outcome<JobOptions> {
+    match state.question(|caller| Question::Options(job, caller)).await? {
+        Some(options) => Ok(options),
+        None => Ok(view(state, Request::Status { job, seen: None }).await?.options),
     }
 }
 

@@ -1,6 +1,6 @@
 //! `gridwise curve`, for a client that has only HTTP. The client holds the ids of the curve's jobs, so any peer can carry on.
 
-use super::answer::view;
+use super::answer::unforgotten;
 use super::extract::{JobPath, Parameters};
 use super::map_task::{CurveParameters, Done, Format, Inputs, Task, unavailable, write_json};
 use super::map_work::{self, Job};
@@ -15,7 +15,7 @@ use maps::Budget;
 use maps::curve::{Curve, Point, Target, USUAL_POINTS};
 use maps::gis::write;
 use maps::plan::Detail;
-use protocol::{JobId, Request};
+use protocol::JobId;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -43,11 +43,18 @@ pub async fn curve(
     JobPath(job): JobPath,
     Parameters(asked): Parameters<CurveParameters>,
 ) -> Outcome<impl IntoResponse> {
+    let has_detail =
+        asked.phases.is_some() || asked.optical_reach.is_some() || asked.all_attributes == Some(true);
+    if has_detail && asked.format.is_none() {
+        return Err(bad_input(
+            "`phases`, `optical_reach` and `all_attributes` are for a plan, so give its `format`",
+        ));
+    }
     let ids = asked.jobs.iter().flat_map(|all| all.split(',')).filter(|id| !id.is_empty());
     let trials = ids.map(str::parse::<JobId>).collect::<Result<BTreeSet<_>, _>>().map_err(bad_input)?;
     let (_turn, mut inputs) = (state.queues.for_an_import().await, Vec::new());
     for job in [job].into_iter().chain(trials) {
-        inputs.extend(Job::inputs(&state, &view(&state, Request::Status { job, seen: None }).await?).await?);
+        inputs.extend(Job::inputs(&state, &unforgotten(&state, job).await?).await?);
         // No child holds these yet, so nothing else would stop them.
         if inputs.iter().map(Bytes::len).sum::<usize>() as u64 > state.memory.share() {
             let fault = "this curve takes more memory than this peer has. Use the command `gridwise curve`";

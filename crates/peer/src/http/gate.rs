@@ -1,6 +1,6 @@
 //! Who may ask for what.
 
-use super::answer::{owner, view};
+use super::answer::{options, owner};
 use super::audit::Entry;
 use super::caller::{CREDENTIAL, Caller};
 use super::news::{require_news, require_news_or_authority};
@@ -115,11 +115,7 @@ pub async fn require_owner(state: &State, user: &User, job: JobId) -> Outcome<()
     if user.name == SHARED {
         return Ok(());
     }
-    // A job's owner never changes, so any copy will do. A read is needed only to wait for one.
-    let options = match state.question(|caller| crate::host::Question::Options(job, caller)).await? {
-        Some(options) => options,
-        None => view(state, protocol::Request::Status { job, seen: None }).await?.options,
-    };
+    let options = options(state, job).await?;
     // A revocation may have come with the job.
     require_valid(state, user)?;
     match owner(&options) {

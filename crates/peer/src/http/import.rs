@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
 use maps::{Budget, Hints, Import, Imported, Renames, Rules};
 use serde::{Deserialize, Deserializer, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Write;
 use utoipa::ToSchema;
@@ -81,7 +82,11 @@ pub struct File {
 }
 
 fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-    BASE64_STANDARD.decode(<&str>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    /// It is copied only if it has an escape, such as `\/`.
+    #[derive(Deserialize)]
+    struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+    BASE64_STANDARD.decode(&*Text::deserialize(deserializer)?.0).map_err(serde::de::Error::custom)
 }
 
 fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<File>, D::Error> {

@@ -1,6 +1,6 @@
 //! Reading, waiting for, cancelling and forgetting jobs, and changing their priority.
 
-use super::answer::{describe, packed_file, view};
+use super::answer::{describe, forgotten, options, packed_file, view};
 use super::audit::Entry;
 use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
@@ -101,15 +101,10 @@ async fn ending(endings: &mut Receiver<String>, job: JobId) {
 /// protocol is asked again only if that view is worse than what the client has seen.
 async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
-        let JobSettings { units, rounded_to, start, .. } = settings(&latest.options)?;
-        let start = start.and_then(|start| Amount::parse(start.cost.as_str()));
+        let settings = settings(&latest.options)?;
+        let start = settings.start.as_ref().and_then(|start| Amount::parse(start.cost.as_str()));
         let start_will_do = start.zip(Amount::parse(seen)).is_some_and(|(start, seen)| start <= seen);
-        // After rounding the protocol's cost is no higher than the one shown, so this is a first test only.
-        let counted = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
-        // A start may cost more than the search can count, and then every tree of the search is cheaper.
-        let is_too_dear = units.parse_rounded(seen).is_none() && Amount::parse(seen).is_some();
-        let seen = counted.or(is_too_dear.then_some(search::Cost::MAX));
-        let seen = seen.ok_or_else(|| bad_input("`seen` is not a cost of this job"))?;
+        let seen = counted(seen, &settings)?;
         let is_behind = |view: &JobView| match &view.best {
             _ if start_will_do => false,
             Some(best) => best.cost > seen,
@@ -130,6 +125,16 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
     }
 }
 
+/// `seen` in the protocol's units. After rounding its cost is no higher than the one shown, so this is a first test only.
+fn counted(seen: &str, JobSettings { units, rounded_to, .. }: &JobSettings) -> Outcome<search::Cost> {
+    let counted = if rounded_to.is_some() { units.parse_rounded(seen) } else { units.parse(seen) };
+    // A start may cost more than the search can count, and then every tree of the search is cheaper.
+    let is_too_dear = units.parse_rounded(seen).is_none() && Amount::parse(seen).is_some();
+    counted
+        .or(is_too_dear.then_some(search::Cost::MAX))
+        .ok_or_else(|| bad_input("`seen` is not a cost of this job"))
+}
+
 fn behind() -> Refusal {
     ErrorKind::Unavailable.because("this peer is behind what the client has seen").into()
 }
@@ -147,6 +152,12 @@ pub async fn cancel(
     Parameters(parameters): Parameters<ReadParameters>,
 ) -> Outcome<Json<Answer>> {
     require_owner(&state, &user, job).await?;
+    // A request that is refused must have changed nothing. A forgotten job has no settings.
+    if let Some(seen) = &parameters.seen
+        && let Ok(settings) = settings(&options(&state, job).await?)
+    {
+        counted(seen, &settings)?;
+    }
     entry.begin().await?;
     let view = view(&state, Request::Cancel { job }).await?;
     reply(&state, view, &parameters).await
@@ -205,7 +216,7 @@ pub async fn file(
 ) -> Outcome<Vec<u8>> {
     let view = view(&state, status(job, parameters.without_quorum)).await?;
     if view.status == Status::Forgotten {
-        return Err(ErrorKind::Refused.because("the job is forgotten, and its file with it").into());
+        return Err(forgotten(job));
     }
     let _turn = state.queues.for_the_file(&view.options).await;
     let packed = packed_file(&state, job).await?;

@@ -50,6 +50,7 @@ pub struct Inherited {
 }
 
 #[derive(Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct CurveParameters {
     /// The ids of its variants at a price for each premise, with commas between.

@@ -100,7 +100,10 @@ fn router(state: Arc<State>) -> Router {
         .routes(routes!(metrics::metrics))
         .routes(routes!(metrics::targets))
         .routes(routes!(export::export))
-        .routes(routes!(export::restore))
+        .routes(routes!(export::restore));
+    let paths = Arc::new(serde_json::to_value(&closed.get_openapi().paths).unwrap_or_default());
+    let closed = closed
+        .route_layer(middleware::from_fn_with_state(paths, extract::refuse_idle_query))
         .route_layer(middleware::from_fn_with_state(state.clone(), gate::require_token));
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(operations::health))

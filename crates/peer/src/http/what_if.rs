@@ -1,6 +1,6 @@
 //! `gridwise what-if`, for planners who have only the page.
 
-use super::answer::view;
+use super::answer::unforgotten;
 use super::extract::{JobPath, json};
 use super::import::ImportReply;
 use super::map_task::{Done, Inherited, Task, write_json};
@@ -15,7 +15,6 @@ use axum::body::Body;
 use axum::response::Response;
 use maps::variant::Change;
 use maps::{Atlas, Budget};
-use protocol::Request;
 use serde::Serialize;
 use std::io::Write;
 use utoipa::ToSchema;
@@ -36,7 +35,7 @@ pub struct VariantReply {
 pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Response> {
     let _turn = state.queues.for_an_import().await;
     let (body, ..) = submit::receive(&state, body).await?;
-    let view = view(&state, Request::Status { job, seen: None }).await?;
+    let view = unforgotten(&state, job).await?;
     let inputs = [body.into()].into_iter().chain(Job::inputs(&state, &view).await?);
     let parameters = Inherited {
         time_limit: view.options.time_limit.map(|limit| limit.as_secs_f64()),

@@ -7,7 +7,7 @@ use crate::remote::{self, Remote};
 use crate::solving::Verifying;
 use crate::stop::Stop;
 use crate::{output, show};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use maps::Budget;
 use maps::curve::{Curve, Outcome, Point, Target, USUAL_POINTS};
 use maps::gis::write;
@@ -73,8 +73,12 @@ pub struct Args {
     client: Option<PathBuf>,
 
     /// Solve on the fleet that has peers at these --api addresses
-    #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', requires = "client", value_parser = remote::address)]
+    #[arg(long, value_name = "HOST:PORT", env = "GRIDWISE_PEER", value_delimiter = ',', value_parser = remote::address)]
     peer: Vec<String>,
+
+    /// Give up once no peer has been available for this long [default: 10, or 600 during a wait within the time limit]
+    #[arg(long, value_name = "SECONDS", env = "GRIDWISE_PATIENCE", value_parser = input::seconds)]
+    patience: Option<Duration>,
 
     /// Solve on this machine, though the environment or a config file names a fleet
     #[arg(long)]
@@ -93,41 +97,63 @@ pub fn run(args: Args) -> Result<Exit> {
         "a plan is written for a --coverage or a --budget"
     );
     let files = |target: &Target| args.plan_files.labelled((targets.len() > 1).then(|| target.label()));
-    let files = Vec::from_iter(targets.iter().map(files));
+    let files = targets.iter().map(files).collect::<Result<Vec<_>>>()?;
+    if args.json || targets.len() != 1 {
+        args.plan_files.warn_of_idle_detail();
+    }
     output::ensure_usable(
         files.iter().flat_map(PlanFiles::paths).chain(&args.table).chain(&args.svg),
-        &[&args.file],
+        &Vec::from_iter(args.client.iter().chain([&args.file])),
     )?;
     peer::Allocator::suit_maps();
     let stop = Stop::after(args.time_limit);
+    let fleet = args.fleet(&stop)?;
     let Input { name, bytes, loaded, .. } = Input::read_map(&args.file)?;
     let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
-    let is_whole = args.trace(&mut curve, stop, bytes.len())?;
+    let is_whole = args.trace(&mut curve, fleet, stop, bytes.len())?;
 
     let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
     let outcomes = curve.targets().par_iter().map(outcome).collect::<Result<Vec<_>, _>>()?;
     let points =
         Vec::from_iter(curve.points().into_iter().chain(outcomes.iter().map(|own| own.point.clone())));
-    let write =
-        |(outcome, files): (&Outcome, &PlanFiles)| outcome.plan.iter().try_for_each(|plan| files.write(plan));
+    let write = |(outcome, files): (&Outcome, &PlanFiles)| match &outcome.plan {
+        Some(plan) => files.write(plan),
+        // What the files held before must not pass for this run's.
+        None if files.are_wanted() => files.write(&curve.empty_plan(outcome)),
+        None => Ok(()),
+    };
     let written =
         outcomes.par_iter().zip(&files).map(write).reduce(|| Ok(()), Result::and).and(args.write(&points));
     args.show(&points, &outcomes)?;
     output::sync_standard_output()?;
-    let exit = if is_whole && curve.is_proved() { Exit::Done } else { Exit::Unproved };
+    let exit = if curve.has_failed() {
+        Exit::CheckFailed
+    } else if is_whole && curve.is_proved() {
+        Exit::Done
+    } else {
+        Exit::Unproved
+    };
     // The process ends here, and freeing millions of edges one by one would take a second.
     std::mem::forget((curve, outcomes));
     written.map(|()| exit)
 }
 
 impl Args {
+    fn fleet(&self, stop: &Stop) -> Result<Option<Remote>> {
+        if self.local || self.peer.is_empty() {
+            return Ok(None);
+        }
+        let client =
+            self.client.clone().context("--peer needs a --client. To solve on this machine, give --local")?;
+        let due = self.time_limit.and_then(|limit| stop.started.checked_add(limit));
+        Ok(Some(Remote::new(client, self.peer.clone(), self.patience, due)))
+    }
+
     /// Returns whether it had the time for every round.
-    fn trace(&self, curve: &mut Curve, stop: Stop, file_bytes: usize) -> Result<bool> {
-        let fleet = self.client.clone().filter(|_| !self.local && !self.peer.is_empty());
-        let fleet = fleet.map(|client| Remote::new(client, self.peer.clone()));
+    fn trace(&self, curve: &mut Curve, fleet: Option<Remote>, stop: Stop, file_bytes: usize) -> Result<bool> {
         // A fleet's jobs go on if this command is stopped.
         let stop = if fleet.is_some() { stop } else { stop.or_at_a_signal()? };
         let settings = JobSettings {
@@ -160,8 +186,9 @@ impl Args {
             };
             // The curve would ask for it again, against the will of whoever ended it.
             let was_ended = trials.iter().any(|trial| trial.was_ended());
+            let was_cut_short = trials.len() < round.prices.len() && stop.is_due();
             curve.add(trials);
-            if was_ended {
+            if was_ended || was_cut_short {
                 return Ok(false);
             }
         }

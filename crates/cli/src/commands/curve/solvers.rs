@@ -54,7 +54,8 @@ impl Round<'_> {
                     true => Some(Status::Cancelled),
                     false => until.is_some_and(|until| Instant::now() >= until).then_some(Status::TimeLimit),
                 };
-                if ending() != Some(Status::Cancelled) {
+                // Even to make and read a variant takes time. A lane's first is tried, so that there is some plan.
+                if ending().is_none_or(|why| why == Status::TimeLimit && trials.is_empty()) {
                     trials.push(self.solve(&self.prices[left], threads.div_ceil(lanes), ending)?);
                 }
             }

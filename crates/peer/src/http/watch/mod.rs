@@ -7,7 +7,7 @@ mod timeline;
 
 pub use timeline::keep_timelines;
 
-use super::answer::describe;
+use super::answer::describe_in_turn;
 use super::extract::JobPath;
 use super::refusal::Outcome;
 use super::settings::settings;
@@ -17,8 +17,9 @@ use super::{listing, operations};
 use crate::lock;
 use api::{Answer, Decimal, Edges, Fleet, JobEntry, TimeLeft};
 use axum::Json;
-use protocol::{JobId, Request};
+use protocol::{JobId, JobView, Request};
 use serde::Serialize;
+use std::sync::Arc;
 use utoipa::ToSchema;
 
 #[derive(Serialize, ToSchema)]
@@ -74,8 +75,8 @@ pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
 async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
     let (view, doubt) = lock(&state.watch.readings).latest(job);
     let (answer, doubt) = match view {
-        Some(view) => match describe(state, &view, Edges::Never).await {
-            Ok(Json(answer)) => (Some(answer), doubt),
+        Some(view) => match answer_of(state, &view).await {
+            Ok(answer) => (Some(answer), doubt),
             Err(refusal) => (None, Some(refusal.0.message)),
         },
         None => (None, doubt),
@@ -85,13 +86,24 @@ async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
     WatchedJob { job, name, owner, submitted, resumes, answer, doubt, time_left }
 }
 
+async fn answer_of(state: &Shared, view: &Arc<JobView>) -> Outcome<Answer> {
+    if let Some(Some(answer)) = lock(&state.watch.readings).answer_of(view) {
+        return Ok(Answer::clone(answer));
+    }
+    let (answer, turn_at_the_file) = describe_in_turn(state, view, Edges::Never).await?;
+    if let Some(place) = turn_at_the_file.and(lock(&state.watch.readings).answer_of(view)) {
+        *place = Some(Box::new(answer.clone()));
+    }
+    Ok(answer)
+}
+
 /// A watched job's cost and lower bound over time, since this peer last started
 #[utoipa::path(
     get, path = "/v1/watch/{job}/timeline", params(("job" = String, Path)),
     responses((status = 200, body = Vec<Moment>), (status = "default", body = api::Error)),
 )]
 pub async fn history(state: Shared, JobPath(job): JobPath) -> Outcome<Json<Vec<Moment>>> {
-    let view = readings::require(&state, job).await?;
+    let view = readings::recent(&state, job).await?;
     let units = settings(&view.options)?.units;
     let moments = up_to(&view, lock(&state.watch.timelines).of(view.job)).into_iter();
     let moments = moments.map(|sample| Moment {

@@ -7,7 +7,7 @@ use crate::http::map_task::{Done, Format, GEOJSON, Inputs, Task, from_json, unav
 use crate::http::map_work::{self, Job};
 use crate::http::refusal::{Outcome, bad_input};
 use crate::http::state::{Shared, State};
-use crate::http::watched::plans::{Key, Plans, Version};
+use crate::http::watched::plans::{Key, Plans, version};
 use crate::lock;
 use crate::turns::Turn;
 use api::ErrorKind;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
 use maps::plan::{Comparison, Detail, Drawing, Figures};
-use protocol::{JobId, JobView};
+use protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::io::Write;
@@ -28,6 +28,7 @@ const KEPT_BYTES: usize = 32 << 20;
 const KEPT_FRACTION: u64 = 16;
 
 #[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PlanParameters {
     #[param(inline)]
@@ -40,6 +41,7 @@ pub struct PlanParameters {
 }
 
 #[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct CompareParameters {
     /// The earlier job.
@@ -101,6 +103,7 @@ pub fn write_changes(mut plans: Inputs, budget: &Budget, reply: &mut dyn Write) 
 }
 
 #[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct VariantsParameters {
     /// Their ids, with commas between. The others are held against the first.
@@ -153,12 +156,6 @@ async fn turn(state: &State) -> Turn {
     state.watch.plans.users.wait(caller::credential()).await
 }
 
-/// Where costs were rounded, the tree that is shown may get better while the best cost stays.
-fn version(view: &JobView) -> Version {
-    let shown = view.cheapest.as_ref().map(|tree| blake3::hash(&tree.bytes));
-    (view.status, view.best.as_ref().map(|best| best.cost), shown)
-}
-
 async fn written(state: &State, turn: &Turn, job: JobId, format: Format) -> Outcome<Bytes> {
     in_detail(state, turn, (job, format, Detail::default())).await
 }
@@ -166,12 +163,12 @@ async fn written(state: &State, turn: &Turn, job: JobId, format: Format) -> Outc
 async fn in_detail(state: &State, _: &Turn, key: Key) -> Outcome<Bytes> {
     let (Plans { recent, writers, .. }, (job, format, detail)) = (&state.watch.plans, key.clone());
     let _writing = writers.wait((job, format)).await;
-    let view = readings::require(state, job).await?;
+    let view = readings::current(state, job).await?;
     let version = version(&view);
     if let Some((.., plan)) = lock(recent).iter().find(|kept| kept.0 == key && kept.1 == version) {
         return Ok(plan.clone());
     }
-    let view = readings::require_tree(state, job).await?;
+    let view = readings::with_tree(state, view).await?;
     let plan = map_work::run(state, Task::Plan(format, detail), Job::inputs(state, &view).await?).await?;
     let mut recent = lock(recent);
     recent.retain(|kept| kept.0 != key);
@@ -202,13 +199,4 @@ pub fn write_plan(
     let written = format.write(&plan, reply);
     maps::drop_aside(plan);
     written
-}
-
-#[test]
-fn a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers() {
-    let tree = |edge| Some(search::Solution { cost: 7, bytes: vec![edge] }.into());
-    let showing = |edge| {
-        version(&JobView { best: tree(1), cheapest: tree(edge), ..crate::http::watched::running_job() })
-    };
-    assert!(showing(1) == showing(1) && showing(1) != showing(2));
 }

@@ -5,7 +5,6 @@ use crate::http::refusal::Outcome;
 use crate::http::state::State;
 use crate::http::watched::readings::has_ended;
 use crate::lock;
-use api::ErrorKind;
 use protocol::{JobId, JobView, Request};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,20 +28,31 @@ async fn read(state: Arc<State>, job: JobId) {
     lock(&state.watch.readings).record(job, outcome.map_err(|refusal| refusal.0.message));
 }
 
-/// All that is served of one job begins here, so no cache outlives its being forgotten.
-pub async fn require(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
-    if state.is_forgotten(job).await? {
-        return Err(ErrorKind::Refused.because("the job is forgotten").into());
-    }
-    let (view, _) = lock(&state.watch.readings).latest(job);
-    Ok(view.ok_or_else(|| ErrorKind::Unavailable.because("/v1/watch has not shown this job yet"))?)
+/// No older than what any peer has told anyone, so only a proved job's reading will do.
+pub async fn current(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+    let proved = lock(&state.watch.readings).settled(job);
+    or_read(state, job, proved).await
 }
 
-/// The same, with its tree.
-pub async fn require_tree(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
-    let view = require(state, job).await?;
-    match view.best.as_ref().is_some_and(|best| best.bytes.is_empty()) && has_ended(&view) {
-        true => answer::view(state, Request::Status { job, seen: None }).await.map(Arc::new),
-        false => Ok(view),
+/// It may be some seconds old, and so costs the fleet nothing while a page is open.
+pub async fn recent(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
+    let shared = lock(&state.watch.readings).recent(job, Instant::now());
+    or_read(state, job, shared).await
+}
+
+/// All that is served of one job comes through here, so no cache outlives its being forgotten.
+async fn or_read(state: &State, job: JobId, known: Option<Arc<JobView>>) -> Outcome<Arc<JobView>> {
+    if state.is_forgotten(job).await? {
+        return Err(answer::forgotten(job));
     }
+    match known {
+        Some(view) => Ok(view),
+        None => answer::unforgotten(state, job).await.map(Arc::new),
+    }
+}
+
+/// A reading of an ended job may have let its tree go.
+pub async fn with_tree(state: &State, view: Arc<JobView>) -> Outcome<Arc<JobView>> {
+    let lacks_tree = view.best.as_ref().is_some_and(|best| best.bytes.is_empty()) && has_ended(&view);
+    or_read(state, view.job, (!lacks_tree).then_some(view)).await
 }

@@ -5,14 +5,21 @@ use crate::turns::Turns;
 use api::Serial;
 use bytes::Bytes;
 use maps::plan::Detail;
-use protocol::{JobId, Status};
+use protocol::{JobId, JobView, Status};
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
 pub type Key = (JobId, Format, Detail);
 
-pub type Version = (Status, Option<Cost>, Option<blake3::Hash>);
+/// The status, the best cost, the tree that is shown and the lower bound.
+pub type Version = (Status, Option<Cost>, Option<blake3::Hash>, Cost);
+
+/// Where costs were rounded, the tree that is shown may get better while the best cost stays.
+pub fn version(view: &JobView) -> Version {
+    let shown = view.cheapest.as_ref().map(|tree| blake3::hash(&tree.bytes));
+    (view.status, view.best.as_ref().map(|best| best.cost), shown, view.lower_bound)
+}
 
 pub struct Plans {
     /// Newest first.
@@ -26,4 +33,19 @@ impl Default for Plans {
     fn default() -> Self {
         Self { recent: Mutex::default(), users: Turns::new(1), writers: Turns::new(1) }
     }
+}
+
+#[test]
+fn a_plan_is_written_again_for_a_higher_bound() {
+    let at = |lower_bound| version(&JobView { lower_bound, ..crate::http::watched::running_job() });
+    assert!(at(5) != at(6));
+}
+
+#[test]
+fn a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers() {
+    let tree = |edge| Some(search::Solution { cost: 7, bytes: vec![edge] }.into());
+    let showing = |edge| {
+        version(&JobView { best: tree(1), cheapest: tree(edge), ..crate::http::watched::running_job() })
+    };
+    assert!(showing(1) == showing(1) && showing(1) != showing(2));
 }

@@ -1,7 +1,9 @@
 //! The latest acknowledged view of each job. A read asks the job's keepers, so reads happen on a clock of
 //! their own, and only while somebody watches.
 
+use super::plans::version;
 use crate::http::settings::settings;
+use api::Answer;
 use protocol::{JobId, JobView, Status};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -23,6 +25,8 @@ pub struct Readings(HashMap<JobId, Reading>);
 
 struct Reading {
     view: Option<Arc<JobView>>,
+    /// Of that view. A rounded job's takes a pass over its file.
+    answer: Option<Box<Answer>>,
     doubt: Option<String>,
     due: Option<Instant>,
     is_under_way: bool,
@@ -46,6 +50,21 @@ impl Readings {
         self.0.get(&job).map_or((None, None), |reading| (reading.view.clone(), reading.doubt.clone()))
     }
 
+    /// A view that no later read would change.
+    pub fn settled(&self, job: JobId) -> Option<Arc<JobView>> {
+        self.0.get(&job).filter(|reading| reading.due.is_none())?.view.clone()
+    }
+
+    pub fn recent(&self, job: JobId, now: Instant) -> Option<Arc<JobView>> {
+        self.0.get(&job).filter(|reading| reading.doubt.is_none() && !reading.is_overdue(now))?.view.clone()
+    }
+
+    /// The place for the answer of a view, while that is the latest.
+    pub fn answer_of(&mut self, view: &Arc<JobView>) -> Option<&mut Option<Box<Answer>>> {
+        let reading = self.0.get_mut(&view.job)?;
+        Arc::ptr_eq(reading.view.as_ref()?, view).then_some(&mut reading.answer)
+    }
+
     pub fn take_due(&mut self, jobs: &[JobId], now: Instant) -> Vec<JobId> {
         let existing: HashSet<_> = jobs.iter().collect();
         self.0.retain(|job, reading| existing.contains(job) && !reading.is_outdated(now));
@@ -53,7 +72,8 @@ impl Readings {
             MOST_READS_AT_ONCE.saturating_sub(self.0.values().filter(|reading| reading.is_under_way).count());
         let mut due = Vec::new();
         for &job in jobs.iter().rev() {
-            let unread = Reading { view: None, doubt: None, due: Some(now), is_under_way: false };
+            let unread =
+                Reading { view: None, answer: None, doubt: None, due: Some(now), is_under_way: false };
             let reading = self.0.entry(job).or_insert(unread);
             due.extend(reading.due.filter(|&due| due <= now && !reading.is_under_way).map(|due| (due, job)));
         }
@@ -69,7 +89,7 @@ impl Readings {
         let running = self.0.values().filter(|reading| reading.is_running()).count() as u32;
         let Some(reading) = self.0.get_mut(&job) else { return };
         reading.is_under_way = false;
-        reading.doubt = outcome.map(|view| reading.view = Some(Arc::new(without_long_tree(view)))).err();
+        reading.doubt = outcome.map(|view| reading.show(without_long_tree(view))).err();
         let pause = match reading.view.as_ref().map(|view| view.status) {
             Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
             // A doubt sounds the page's alarm, so it is not left standing.
@@ -83,12 +103,22 @@ impl Readings {
 }
 
 impl Reading {
+    fn show(&mut self, view: JobView) {
+        let is_same = has_ended(&view) && self.view.as_deref().map(version) == Some(version(&view));
+        self.answer.take_if(|_| !is_same);
+        self.view = Some(Arc::new(view));
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.due.is_some_and(|due| now > due + GRACE)
+    }
+
     fn is_running(&self) -> bool {
         self.view.as_ref().is_some_and(|view| !has_ended(view))
     }
 
     fn is_outdated(&self, now: Instant) -> bool {
-        self.is_running() && !self.is_under_way && self.due.is_some_and(|due| now > due + GRACE)
+        self.is_running() && !self.is_under_way && self.is_overdue(now)
     }
 }
 
@@ -96,6 +126,20 @@ impl Reading {
 mod tests {
     use super::*;
     use crate::http::watched::running_job;
+
+    #[test]
+    fn an_answer_is_kept_until_its_view_changes() {
+        let view = JobView { status: Status::Cancelled, ..running_job() };
+        let (job, mut readings) = (view.job, Readings::default());
+        readings.take_due(&[job], Instant::now());
+        let mut was_kept = |view: &JobView| {
+            readings.record(job, Ok(view.clone()));
+            let latest = readings.latest(job).0.unwrap();
+            readings.answer_of(&latest).unwrap().replace(Box::default()).is_some()
+        };
+        let proved = JobView { status: Status::Optimal, ..view.clone() };
+        assert_eq!([&view, &view, &proved].map(&mut was_kept), [false, true, false]);
+    }
 
     #[test]
     fn a_failed_read_of_a_stopped_job_is_soon_repeated() {

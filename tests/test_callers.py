@@ -1,0 +1,199 @@
+"""A command or a request gives the true answer or a true error: nothing old, and nothing dropped unsaid."""
+
+import base64
+import json
+import os
+import signal
+import subprocess
+import urllib.error
+from pathlib import Path
+from xml.etree import ElementTree
+
+import networkx
+import pytest
+from conftest import PATIENCE_SECONDS, eventually, known_bug
+from test_page import ENDLESS
+
+import gridwise
+
+TOWNS = "id,name,lat,lon,source\na,???>>>,50,8,1\nb,East,50,9,\nc,North,50.4,8.5,\n"
+
+
+def run(words, lab=None):
+    where = ["--client", lab.client, "--peer", ",".join(lab.apis)] if lab else []
+    command = [os.environ["GRIDWISE_BINARY"], *words.split(), *where]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_SECONDS, check=False)
+
+
+def stp(edges, terminals):
+    lines = ["SECTION Graph", f"Nodes {max(max(edge[:2]) for edge in edges)}", f"Edges {len(edges)}"]
+    lines += [*(f"E {a} {b} {cost}" for a, b, cost in edges), "END", "SECTION Terminals", f"Terminals {len(terminals)}"]
+    return "\n".join([*lines, *(own if isinstance(own, str) else f"T {own}" for own in terminals), "END", "EOF\n"])
+
+
+def write_cube():
+    """No solve proves it within a test."""
+    edges = [(at + 1, (at | 1 << bit) + 1, 1) for at in range(512) for bit in range(9) if not at >> bit & 1]
+    Path("cube.stp").write_text(stp(edges, [at + 1 for at in range(512) if at.bit_count() % 2]))
+
+
+def refusal(lab, path, body=None):
+    with pytest.raises(urllib.error.HTTPError) as raised:
+        lab.request(f"/v1/{path}", body)
+    return raised.value.code, json.load(raised.value)["message"]
+
+
+@pytest.fixture(autouse=True)
+def desk(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("towns.csv").write_text(TOWNS)
+    assert run("import --towns towns.csv -o q.stp").returncode == 0
+
+
+def test_a_plan_is_never_older_than_an_answer_that_was_told(lab):
+    write_cube()
+    job = lab.run("submit", "cube.stp")["job"]
+    eventually(lambda: [own for own in json.loads(lab.request("/v1/watch"))["jobs"] if own["answer"]])
+    last = lab.run("cancel", job)
+    for peer in range(3):
+        figures = json.loads(lab.request(f"/v1/watch/{job}/plan?format=figures", peer=peer))
+        assert (figures["status"], figures["cost"]) == ("cancelled", last["cost"])
+
+
+def test_a_target_with_no_plan_leaves_no_earlier_plan():
+    Path("apart.stp").write_text(stp([(1, 2, 4), (3, 4, 1)], ["RootP 1", "TP 2 9", "TP 3 9"]))
+    for share, has_plan in ("50%", True), ("100%", False):
+        assert run(f"curve apart.stp --coverage {share} --bill bill.csv --cables cables.csv").returncode == 0
+        assert ("no plan" not in Path("bill.csv").read_text()) == has_plan
+        assert len(Path("cables.csv").read_text().splitlines()) == 1 + has_plan
+
+
+def test_solve_neither_overwrites_its_start_nor_succeeds_without_its_certificate():
+    Path("q.json").write_text(answer := run("solve q.stp --json").stdout)
+    assert run("solve q.stp --start q.json --csv q.json").returncode == 2
+    assert Path("q.json").read_text() == answer
+    done = run("solve q.stp --json --certificate /dev/full")
+    assert (done.returncode, json.loads(done.stdout)["status"]) == (2, "optimal")
+
+
+def test_a_failed_job_gives_exit_code_1(tmp_path, monkeypatch, request):
+    monkeypatch.setenv("GRIDWISE_MEMORY", "100M")
+    lab = request.getfixturevalue("lab")
+    (tmp_path / "large.stp").write_text(stp([(1, leaf, 1) for leaf in range(2, 200_001)], [2, 3, 4]))
+    for words in "submit large.stp --wait", "result large", "curve large.stp --points 2":
+        done = run(words, lab)
+        assert done.returncode == 1, done.stderr
+
+
+def test_a_forgotten_job_is_refused_by_name(lab):
+    job, gone = (lab.run("submit", "q.stp", "--wait")["job"] for _ in range(2))
+    lab.run("forget", gone)
+    for path, body in (f"jobs/{job}/curve?jobs={gone}", None), (f"jobs/{gone}/what-if", b'{"per_premise": "5"}'):
+        assert refusal(lab, path, body) == (409, f"job {gone} is forgotten, and its file with it")
+
+
+def test_no_route_drops_a_parameter(lab):
+    job = lab.run("submit", "q.stp", "--wait")["job"]
+    watched = [f"{job}/plan?format=report&optical-reach=9", f"{job}/compare?with={job}&a=1", f"variants?jobs={job}&a=1"]
+    others = [f"jobs/{job}/curve?a=1", f"jobs/{job}/curve?phases=5", f"jobs/{job}/export?without_quorum=true"]
+    for path in [*(f"watch/{own}" for own in watched), *others]:
+        assert refusal(lab, path)[0] == 400
+    assert refusal(lab, f"jobs/{job}/what-if?ban=a:b", b'{"per_premise": "5"}')[0] == 400
+
+
+def test_a_refused_cancel_leaves_the_job_running(lab):
+    job = json.loads(lab.request("/v1/jobs", ENDLESS))["job"]
+    assert refusal(lab, f"jobs/{job}/cancel?seen=None", b"")[0] == 400
+    assert lab.run("result", job)["status"] in ("queued", "running")
+
+
+def test_base64_may_have_escapes(lab):
+    plain = json.dumps({"name": "q", "towns": {"name": "q.csv", "base64": base64.b64encode(TOWNS.encode()).decode()}})
+    escaped = plain.replace("/", "\\/").replace("+", "\\u002B")
+    assert escaped != plain
+    assert lab.request("/v1/import", escaped.encode()) == lab.request("/v1/import", plain.encode())
+
+
+def test_phases_are_shown_or_said_to_be_idle(lab):
+    lab.run("submit", "q.stp", "--wait")
+    assert "phase 2" in run("result q --phases 60", lab).stdout
+    assert run("result q --phases junk", lab).returncode == 2
+    for words in "solve q.stp --json", "curve q.stp":
+        assert "show nothing here" in run(f"{words} --phases 60").stderr
+
+
+@pytest.mark.parametrize("bound", ["--time-limit=2", "--patience=1"])
+def test_a_curve_gives_up_on_a_fleet_that_is_gone(lab, bound):
+    write_cube()
+    where = ["--client", lab.client, "--peer", ",".join(lab.apis)]
+    curve = subprocess.Popen([os.environ["GRIDWISE_BINARY"], "curve", "cube.stp", "--points=2", bound, *where])
+    try:
+        eventually(lambda: any(lab.run("result", own["job"])["seconds"] > 0.5 for own in lab.jobs()))
+        lab.signal(signal.SIGKILL, 0, 1, 2)
+        assert curve.wait(PATIENCE_SECONDS) in (3, 4)
+    finally:
+        curve.kill()
+
+
+def test_a_local_curve_starts_no_more_solves_after_its_limit():
+    write_cube()
+    done = run("curve cube.stp --points 20 --threads 1 --time-limit 0.001")
+    assert done.returncode == 3
+    assert sum(line.startswith("cube") for line in done.stderr.splitlines()) == 1
+
+
+def test_a_local_curve_needs_no_credential(monkeypatch):
+    monkeypatch.setenv("GRIDWISE_PEER", "peer.invalid:7401")
+    assert gridwise.curve("q.stp")
+
+
+def test_pythons_curve_takes_a_list_of_phases():
+    gridwise.curve("q.stp", coverage="100%", phases=[60, 100], bill="bill.csv")
+    assert "phase 2" in Path("bill.csv").read_text()
+
+
+def test_several_targets_make_no_files_beside_a_pipe():
+    os.mkfifo("pipe")
+    assert run("curve q.stp --coverage 50%,90% --bill pipe").returncode == 2
+    assert not list(Path().glob("pipe-*"))
+
+
+def test_a_batch_with_a_file_that_no_fleet_takes_submits_nothing(lab):
+    Path("fine.stp").write_text(stp([(1, 2, "1." + "1" * 90)], [1, 2]))
+    assert run("submit q.stp fine.stp --round auto", lab).returncode == 2
+    assert lab.jobs() == []
+
+
+def test_a_plot_is_xml_whatever_a_job_is_called(lab):
+    job = json.loads(lab.request("/v1/jobs?name=a%EF%BF%BF", Path("q.stp").read_bytes()))["job"]
+    lab.run("result", job, "--wait")
+    eventually(lambda: json.loads(lab.request("/v1/watch"))["jobs"][0]["answer"])
+    assert ElementTree.fromstring(json.loads(lab.request(f"/v1/watch/variants?jobs={job}"))["plot"]).tag.endswith("svg")
+
+
+@known_bug("a-name-that-looks-like-an-id-is-not-found")
+def test_a_name_may_look_like_an_id(lab):
+    name = "0123456789abcdef" * 2
+    job = lab.run("submit", Path("q.stp").rename(f"{name}.stp"), "--wait")["job"]
+    assert lab.run("result", name, "--patience=1")["job"] == job
+
+
+@known_bug("a-variants-rounding-grows-finer")
+def test_a_variant_is_rounded_as_its_original(lab):
+    edges = [(1, 2, "1.123456789012"), (2, 3, "2.123456789012"), (1, 3, "9.1")]
+    file, rounding, found = stp(edges, ["RootP 1", "TP 2 5.123456789012", "TP 3 7.987654321098"]), 0, []
+    for cost in 10, 11, 12:
+        job = json.loads(lab.request(f"/v1/jobs?round={rounding}", file.encode()))["job"]
+        found.append(lab.run("result", job, "--wait")["rounded"]["decimals"])
+        variant = json.loads(lab.request(f"/v1/jobs/{job}/what-if", json.dumps({"tariff": [f"1:3={cost}"]}).encode()))
+        file, rounding = variant["file"], variant["parameters"]["round"]
+    assert found == [2, 2, 2]
+
+
+@known_bug("python-refuses-huge-floats")
+def test_huge_floats_are_rounded():
+    try:
+        tree = gridwise.solve(networkx.Graph([("a", "b", {"weight": 1e27})]), ["a", "b"])
+    except (gridwise.GridwiseError, ValueError) as error:
+        raise AssertionError(error) from error
+    assert tree.graph["cost"] == 1e27
