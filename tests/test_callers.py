@@ -9,12 +9,11 @@ import urllib.error
 from pathlib import Path
 from xml.etree import ElementTree
 
+import gridwise
 import networkx
 import pytest
 from conftest import PATIENCE_SECONDS, eventually, known_bug
 from test_page import ENDLESS
-
-import gridwise
 
 TOWNS = "id,name,lat,lon,source\na,???>>>,50,8,1\nb,East,50,9,\nc,North,50.4,8.5,\n"
 
@@ -74,15 +73,6 @@ def test_solve_neither_overwrites_its_start_nor_succeeds_without_its_certificate
     assert Path("q.json").read_text() == answer
     done = run("solve q.stp --json --certificate /dev/full")
     assert (done.returncode, json.loads(done.stdout)["status"]) == (2, "optimal")
-
-
-def test_a_failed_job_gives_exit_code_1(tmp_path, monkeypatch, request):
-    monkeypatch.setenv("GRIDWISE_MEMORY", "100M")
-    lab = request.getfixturevalue("lab")
-    (tmp_path / "large.stp").write_text(stp([(1, leaf, 1) for leaf in range(2, 200_001)], [2, 3, 4]))
-    for words in "submit large.stp --wait", "result large", "curve large.stp --points 2":
-        done = run(words, lab)
-        assert done.returncode == 1, done.stderr
 
 
 def test_a_forgotten_job_is_refused_by_name(lab):

@@ -53,6 +53,7 @@ class Fleet:
         # As they were given, for the command.
         self.client, self.peers = Path(client).absolute(), peers.split(",") if isinstance(peers, str) else list(peers)
         self._peers = Peers(credential, self.peers)
+        self.patience = patience
         self._patience = 10 if patience is None else patience
         self._patience_while_waiting = 600 if patience is None else patience
 

@@ -68,6 +68,15 @@ fn a_job_runs_on_the_one_peer_that_can_read_it() {
 }
 
 #[test]
+fn a_failed_job_gives_exit_code_1_in_result_and_curve() {
+    let fleet = fleet_of([SMALL; 3]);
+    let job = fleet.submit(&star(200_000));
+    fleet.ask(&format!("result {job} --wait")).exits(1);
+    fleet.ask(&format!("result {job}")).exits(1);
+    fleet.ask("curve job.stp --points 2").exits(1);
+}
+
+#[test]
 fn a_job_that_fits_nowhere_is_set_aside_and_others_go_on() {
     let fleet = fleet_of([SMALL; 3]);
     let job = fleet.submit(&star(200_000));
