@@ -110,11 +110,32 @@ impl Sites {
 
     /// The steps are those of "Roots, prizes and groups" in `docs/reference/certificate.md`.
     pub fn as_plain(&self) -> Plain {
+        let (whole, _) = self.plain_below(Cost::MAX);
+        if whole.offset < MAX_COST {
+            return whole;
+        }
+        // If the cheaper edges make a plan, no optimum has one that costs more than all of them and all the prizes.
+        let mut costs = Vec::from_iter(self.edges.iter().map(|edge| edge.1));
+        costs.sort_unstable();
+        let mut sum = total(self.prizes.values().copied());
+        for cost in costs {
+            if cost > sum
+                && let (plain, true) = self.plain_below(cost)
+            {
+                return plain;
+            }
+            sum = total([sum, cost]);
+        }
+        whole
+    }
+
+    /// Of the edges that cost less than the limit. Also says whether they make any plan.
+    fn plain_below(&self, limit: Cost) -> (Plain, bool) {
         let (mut lines, mut drops) =
             (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
         let mut is_group = vec![false; self.vertex_count];
         self.groups.iter().for_each(|&group| is_group[group as usize] = true);
-        for &([a, b], cost) in &self.edges {
+        for &([a, b], cost) in self.edges.iter().filter(|edge| edge.1 < limit) {
             match [(a, b), (b, a)].into_iter().find(|&(end, _)| is_group[end as usize]) {
                 Some((group, place)) => drops.entry(group).or_default().push((place, cost)),
                 None => lines.push(([a, b], cost)),
@@ -189,7 +210,7 @@ impl Sites {
             let own = self.groups.get(&site).copied();
             plain.add_leaf(own, toll, ways(site).into_iter().chain([(hub, prize)]));
         }
-        plain
+        (plain, homes.as_ref().is_none_or(|homes| !homes.is_empty()))
     }
 }
 

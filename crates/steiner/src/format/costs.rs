@@ -86,7 +86,8 @@ impl Counted {
     /// A solution, at what it would cost with ample tolls.
     fn ample_tree(&self) -> Option<Tree> {
         let tree = self.model.fallback()?;
-        Some(if self.model.has_lean_tolls { Tree { cost: TOO_DEAR, ..tree } } else { tree })
+        let overflows = self.model.has_lean_tolls || self.model.lacks_penalties;
+        Some(if overflows { Tree { cost: TOO_DEAR, ..tree } } else { tree })
     }
 }
 
@@ -123,11 +124,15 @@ impl StatedGraph<'_> {
             Some(Rounding::Auto) | None => finest,
         };
         let mut counted = self.counted_in(places);
-        let may_overflow = capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
+        let may_overflow = counted.model.lacks_penalties
+            || capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
         // A stored job's decimals are found anew, so `auto` must round wherever it always has.
         let overflows = |tree: Tree| tree.cost == TOO_DEAR;
         let must_round = may_overflow
             && (counted.model.fallback().is_some_and(overflows)
+                || rounding == Some(Rounding::Auto)
+                    && counted.model.lacks_penalties
+                    && !self.counted_in(0).model.lacks_penalties
                 || rounding == Some(Rounding::Auto)
                     && self.vertices <= MOST_VERTICES_BEFORE_LEAN_TOLLS
                     && counted.ample_tree().is_some_and(overflows)
@@ -187,11 +192,11 @@ impl StatedGraph<'_> {
             } else if cost == TOO_DEAR {
                 let own = edges.iter().filter_map(|&edge| self.edges.get(edge as usize));
                 let dearest = |&(_, number): &(usize, Decimal)| units(number, places);
-                let culprit = match counted.sites.are_plain() {
-                    true => own.map(|edge| (edge.line, edge.cost)).max_by_key(dearest),
-                    false => self.numbers().max_by_key(dearest),
+                let (culprit, fault) = match counted.sites.are_plain() {
+                    true => (own.map(|edge| (edge.line, edge.cost)).max_by_key(dearest), Fault::Overflow),
+                    false => (self.numbers().max_by_key(dearest), Fault::TollsOverflow),
                 };
-                return Err(ParseError { line: culprit.map_or(1, |(line, _)| line), fault: Fault::Overflow });
+                return Err(ParseError { line: culprit.map_or(1, |(line, _)| line), fault });
             }
             // Each number has lost less than a unit, and a toll is a sum of up to twenty times all the numbers.
             let tolls =

@@ -42,6 +42,11 @@ pub enum Fault {
     #[error("cost overflow: a tree costs 2^60 or more, and this is its dearest cost. Use a larger unit")]
     Overflow,
     #[error(
+        "cost overflow: with the toll that each group and prize adds, a tree costs 2^60 or more, \
+         and this is the file's dearest cost. Use a larger unit"
+    )]
+    TollsOverflow,
+    #[error(
         "cost overflow: counted in {places} decimal places, as this cost needs, a tree costs 2^60 or more. \
          `--round {fitting}` would fit, and so would `--round auto`"
     )]

@@ -7,6 +7,7 @@ mod fault;
 mod line;
 mod model;
 mod numbering;
+mod penalties;
 mod plain_line;
 mod sites;
 pub mod start;

@@ -7,7 +7,7 @@
 //! The checker builds the same graph, vertex for vertex, from the rules in `docs/reference/certificate.md`.
 
 use super::tariff::Tariff;
-use super::{Sites, disguise};
+use super::{Sites, disguise, penalties};
 use crate::bitmap;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex, capped_sum};
@@ -31,6 +31,8 @@ pub struct Model {
     pub offset: Cost,
     /// Then a tree that is far from optimal may stand for no plan, though it is below the ceiling.
     pub has_lean_tolls: bool,
+    /// The tolls fit only since the [`penalties`] were left out.
+    pub lacks_penalties: bool,
     /// Where a hub that hangs holds the empty plan.
     nowhere: Option<Vertex>,
     /// The simplest plan's tree. No dearer one is a solution. `None` if every tree is.
@@ -59,12 +61,24 @@ impl Model {
                 offset: 0,
                 ceiling: None,
                 has_lean_tolls: false,
+                lacks_penalties: false,
                 nowhere: None,
                 last_read: Arc::default(),
             };
         }
-        let mut builder = Builder::new(file, sites);
-        let hub = builder.add_hub();
+        let whole = Self::built(Builder::new(file, sites));
+        if whole.offset < TOO_DEAR {
+            return whole;
+        }
+        let cheaper = penalties::left_out(file, sites).find_map(|file| {
+            let builder = Builder::new(&file, sites);
+            builder.homes.iter().any(Option::is_some).then(|| Self::built(builder))
+        });
+        cheaper.map_or(whole, |model| Self { lacks_penalties: true, ..model })
+    }
+
+    fn built(mut builder: Builder) -> Self {
+        let (sites, hub) = (builder.sites, builder.add_hub());
         builder.add_prizes(hub);
         let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, root, .. } = builder;
         drop(homes);
@@ -85,6 +99,7 @@ impl Model {
             witnesses: witness.into_iter().collect(),
             root: Some(hub),
             has_lean_tolls: tolls.is_lean,
+            lacks_penalties: false,
             nowhere: root.is_none().then_some(hub + 1),
             offset,
         }

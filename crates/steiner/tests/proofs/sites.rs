@@ -113,6 +113,44 @@ fn a_request_whose_tolls_are_about_to_overflow_is_solved_and_any_dearer_is_refus
     assert!(at_the_limit > 400 && below_the_plan > 20, "{at_the_limit} {below_the_plan}");
 }
 
+#[test]
+fn penalties_that_no_best_plan_needs_do_not_overflow_the_tolls() {
+    let mut solved = 0;
+    for seed in 0..400 {
+        let (mut request, mut random) = (Request::small(seed), rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        request.case.decimals = 0;
+        for edge in request.case.edges.iter_mut().filter(|_| random.random_bool(0.3)) {
+            edge.2 = TOO_DEAR - seed % 2;
+        }
+        let mut cheap = request.clone();
+        cheap.case.edges.retain(|edge| edge.2 < TOO_DEAR / 2);
+        let Some(optimum) = cheap.optimum() else { continue };
+        let (text, plan) = (request.stp(), solve(&request, Settings::default(), 1).unwrap());
+        assert_eq!(request.check_plan(&plan), Ok(optimum), "seed {seed}");
+        let offset =
+            search::Instance::offset(&Instance::parse(text.as_bytes(), Settings::default()).unwrap());
+        let file = proof::Instance::parse(text.as_bytes()).unwrap();
+        let proved = proof::check(&file, &mut &certify_file(&text, random_settings(seed), 1)[..], 1);
+        assert_eq!(proved, Ok(Proved::Optimum(optimum + offset)), "seed {seed}");
+        solved += 1;
+    }
+    assert!(solved > 150, "{solved}");
+}
+
+#[test]
+fn a_dear_stray_edge_does_not_refuse_a_map_with_no_root_and_auto_rounds_as_ever() {
+    let places = |cost: &str, stray: u64| {
+        let file = format!(
+            "SECTION Graph\nNodes 5\nEdges 2\nE 1 2 {cost}\nE 4 5 {stray}\nEND\n\
+             SECTION Terminals\nTerminals 3\nTP 1 9\nTP 2 9\nTP 3 9\nEND\nEOF\n"
+        );
+        let mut settings = Settings::default();
+        settings.rounding = "auto".parse().ok();
+        Instance::parse(file.as_bytes(), settings).unwrap().scale().places
+    };
+    assert_eq!([places("3", 1 << 55), places("3.25", 1 << 55), places("3.0025", 1 << 50)], [0, 2, 0]);
+}
+
 /// Most sets of edges are no plan, and all three readers must see that.
 #[test]
 fn any_edges_are_judged_alike_and_can_be_started_from() {
