@@ -251,6 +251,13 @@ impl Graph {
         }
     }
 
+    /// Frees the room of edges that have moved to another graph, if that is most of it.
+    pub(crate) fn shrink(&mut self) {
+        if self.links.len() > 4 * self.edge_count + self.spans.len() {
+            self.compact();
+        }
+    }
+
     /// Frees the room that vertices have left behind. Each link keeps its slot.
     fn compact(&mut self) {
         let (links, twins) = (std::mem::take(&mut self.links), std::mem::take(&mut self.twins));

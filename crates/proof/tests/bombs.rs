@@ -20,10 +20,16 @@ const VERTICES: u32 = 20_000;
 /// Checks the records behind a true claim about a long path, and returns the most megabytes that it took.
 /// They prove nothing, so at best the verdict is that something is missing.
 fn refusal(records: impl FnOnce() -> Vec<u8>) -> (String, usize) {
+    refusal_with(&[], records)
+}
+
+/// The same, with further edges.
+fn refusal_with(more: &[(u32, u32, u64)], records: impl FnOnce() -> Vec<u8>) -> (String, usize) {
     let _alone = ALONE.lock();
-    let edges = (1..VERTICES).map(|vertex| (vertex - 1, vertex, 1)).collect();
-    let terminals = vec![0, VERTICES - 1];
-    let case = oracle::Case { vertices: VERTICES as usize, edges, terminals, decimals: 0 };
+    let edges =
+        Vec::from_iter((1..VERTICES).map(|vertex| (vertex - 1, vertex, 1)).chain(more.iter().copied()));
+    let (terminals, last) = (vec![0, VERTICES - 1], edges.iter().map(|edge| edge.1).max().unwrap());
+    let case = oracle::Case { vertices: last as usize + 1, edges, terminals, decimals: 0 };
     let instance = Instance::parse(case.stp().as_bytes()).unwrap();
     let tree = Some((1..VERTICES).map(|vertex| [vertex - 1, vertex]).collect());
     let claim = Claim { file_hash: instance.hash(), tree, targets: vec![(0, VERTICES.into())] };
@@ -118,6 +124,39 @@ fn refuted_nodes_that_are_listed_at_each_return() {
         moves.extend((0..2000).flat_map(|_| [assume(1, true), Move::Retract]));
         frame::encode(&Record::Fragment { piece: 0, moves }).unwrap()
     });
+}
+
+/// If each return looked at all that was learned before it, this would take an hour.
+#[test]
+fn many_refuted_children_of_one_node() {
+    assert_refused("no fragment refutes", 1000, || {
+        let children = (0..2_000_000).flat_map(|_| [assume(0, false), Move::Narrow, Move::Retract]);
+        frame::encode(&Record::Fragment { piece: 0, moves: children.collect() }).unwrap()
+    });
+}
+
+/// If each looked at all the hub's edges, this would take an hour.
+#[test]
+fn many_dead_ends_at_one_hub() {
+    let spokes = Vec::from_iter((VERTICES..500_000).map(|tip| (5, tip, 1)));
+    let moves = (0..10).flat_map(|_| [assume(1, true), bound(), Move::Retract]).collect();
+    let (why, _) = refusal_with(&spokes, || frame::encode(&Record::Fragment { piece: 0, moves }).unwrap());
+    assert!(why.contains("no fragment refutes"), "{why}");
+}
+
+#[test]
+fn a_graph_that_moves_from_piece_to_piece() {
+    let clique = VERTICES - 1..VERTICES + 299;
+    let edges = Vec::from_iter(clique.clone().flat_map(|b| (VERTICES - 1..b).map(move |a| (a, b, 1))));
+    let (why, taken) = refusal_with(&edges, || {
+        let moved = |piece: u32| {
+            let vertices = Vec::from_iter(if piece == 0 { clique.clone() } else { 0..300 });
+            let steps = vec![Step::Detach { piece: piece + 1, gate: vertices[0], vertices }];
+            frame::encode(&Record::Reductions { piece, steps }).unwrap()
+        };
+        (0..100).flat_map(moved).collect()
+    });
+    assert!(why.contains("no fragment refutes") && taken <= 16, "{taken} MB: {why}");
 }
 
 fn solve(work: u64, method: Method) -> Vec<Move> {

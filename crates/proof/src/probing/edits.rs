@@ -59,7 +59,7 @@ impl Model {
 
     /// No tree gets cheaper, and no optimal one dearer.
     fn shorten(&mut self, kept: &[Vertex], gone: &[Vertex]) {
-        let mut ids = kept.first().map_or(Vec::new(), |&first| self.ids_at(first).to_vec());
+        let mut ids = self.lists.shortest(kept).to_vec();
         ids.retain(|&id| {
             let members = &self.clauses[id as usize].members;
             kept.iter().all(|it| has(members, it)) && members.iter().any(|it| has(gone, it))

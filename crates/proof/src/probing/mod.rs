@@ -1,6 +1,7 @@
 //! Probing: a graph becomes a [`Model`] of streets and clauses, edits shrink that, and what is left becomes a *kernel*.
 
 mod edits;
+mod lists;
 mod model;
 mod probe;
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! A tree is one of the streets that holds the terminals, of which there is at least one. It costs the offset, its edges,
 //! the prizes of the vertices that it leaves out, and the weights of the clauses that it leaves out altogether.
 
+use super::lists::Lists;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Graph, Vertex};
 
@@ -29,8 +30,9 @@ pub(super) struct Model {
     pub prizes: Vec<Weight>,
     pub offset: Weight,
     pub clauses: Vec<Clause>,
-    /// By vertex, the clauses that have it.
-    lists: Vec<Vec<u32>>,
+    /// The ids of those that are gone, which new ones take.
+    free: Vec<u32>,
+    pub lists: Lists,
 }
 
 /// The clauses that a leaf with these edges stands for. The first has no members, and the last is hard.
@@ -65,8 +67,8 @@ impl Model {
         let edges = graph.edges().filter(|(ends, _)| ends.iter().all(|&end| is_street(end)));
         let streets = Graph::new(count, edges, graph.terminals().filter(|&terminal| is_street(terminal)));
         ensure!(streets.terminal_count() > 0, "there is no terminal");
-        let (prizes, lists) = (vec![0; count], vec![Vec::new(); count]);
-        let mut model = Self { streets, prizes, offset: 0, clauses: Vec::new(), lists };
+        let (prizes, lists) = (vec![0; count], Lists::new(count));
+        let mut model = Self { streets, prizes, offset: 0, clauses: Vec::new(), free: Vec::new(), lists };
         let mut room = super::MEMBERS_PER_EDGE * graph.edges().count();
         for links in graph.leaves().filter(|&leaf| !is_street(leaf)).map(|leaf| graph.links(leaf)) {
             ensure!(links.iter().all(|link| is_street(link.0)), "two leaves are neighbours");
@@ -80,7 +82,7 @@ impl Model {
     }
 
     pub fn ids_at(&self, vertex: Vertex) -> &[u32] {
-        self.lists.get(vertex as usize).map_or(&[], Vec::as_slice)
+        self.lists.at(vertex)
     }
 
     pub fn clauses_at(&self, vertex: Vertex) -> impl Iterator<Item = &Clause> {
@@ -96,9 +98,7 @@ impl Model {
     }
 
     pub fn find(&self, members: &[Vertex]) -> Option<u32> {
-        let lists = members.iter().map(|&member| self.ids_at(member));
-        let shortest = lists.min_by_key(|list| list.len())?;
-        shortest.iter().copied().find(|&id| self.clauses[id as usize].members == members)
+        self.lists.find(members, |&id| self.clauses[id as usize].members == members)
     }
 
     /// The members may come in any order, and twice. Equal clauses add up.
@@ -117,21 +117,26 @@ impl Model {
                 (clause.weight, clause.is_sure) = (clause.weight + weight, clause.is_sure || is_sure);
             }
             (_, None) => {
-                let id = self.clauses.len() as u32;
-                members.iter().for_each(|&member| self.lists[member as usize].push(id));
-                self.clauses.push(Clause { members, weight, is_sure });
+                let id = self.free.pop().unwrap_or_else(|| {
+                    self.clauses.push(Clause::default());
+                    self.clauses.len() as u32 - 1
+                });
+                self.lists.insert(id, &members);
+                self.clauses[id as usize] = Clause { members, weight, is_sure };
             }
         }
     }
 
     pub fn take(&mut self, id: u32) -> Clause {
         let clause = std::mem::take(&mut self.clauses[id as usize]);
-        clause.members.iter().for_each(|&member| self.lists[member as usize].retain(|&other| other != id));
+        self.lists.remove(id, &clause.members);
+        self.free.push(id);
         clause
     }
 
     pub fn take_all_at(&mut self, vertex: Vertex) -> Vec<Clause> {
-        std::mem::take(&mut self.lists[vertex as usize]).into_iter().map(|id| self.take(id)).collect()
+        let ids = self.ids_at(vertex).to_vec();
+        ids.into_iter().map(|id| self.take(id)).collect()
     }
 
     pub fn require(&mut self, vertex: Vertex) {

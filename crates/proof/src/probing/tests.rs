@@ -199,3 +199,32 @@ fn a_kernel_is_no_larger_than_its_graph() {
     assert_eq!(size(vec![vec![(0, 0)]; 2]), Err("there are more sites than leaves".into()));
     assert_eq!(size(vec![vec![(0, 0), (1, 0), (2, 0)]]), Err("there are more edges than before".into()));
 }
+
+/// A free road leaves the exchange. Each site has a drop to its last two points, and a dearer one to a pole of its own.
+fn masts(road: Vertex, sites: Vertex) -> Model {
+    let leaves = road + sites + 1..=road + 2 * sites;
+    let drops = leaves
+        .clone()
+        .flat_map(|site| [([road - 1, site], 9), ([road, site], 9), ([site - sites, site], 10)]);
+    let edges = (0..road).map(|at| ([at, at + 1], 0)).chain(drops);
+    let graph = Graph::simplified(*leaves.end() as usize + 1, edges, leaves.clone().chain([0]));
+    Model::new(&graph.with_leaves(leaves)).unwrap()
+}
+
+#[test]
+fn clauses_that_move_along_a_road_leave_nothing_behind() {
+    let mut model = masts(200, 200);
+    for vertex in (2..=200).rev() {
+        model.edit(&Edit::Remove { vertex }, &mut Findings::default()).unwrap();
+    }
+    assert!(model.ids_at(1).len() == 200 && model.clauses.len() <= 201, "{}", model.clauses.len());
+}
+
+/// If each clause were sought in the other mast's list, this would take many minutes.
+#[test]
+fn a_mast_that_is_required_drops_a_million_clauses() {
+    let mut model = masts(2, 1_000_000);
+    assert_eq!(model.ids_at(1).len(), 1_000_001);
+    model.require(2);
+    assert!(model.ids_at(1).is_empty());
+}

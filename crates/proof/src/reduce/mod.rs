@@ -283,6 +283,7 @@ impl Piece {
             self.graph.isolate(vertex);
             self.graph.set_terminal(vertex, false);
         }
+        self.graph.shrink();
         self.child(id, graph)
     }
 

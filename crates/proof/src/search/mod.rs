@@ -37,6 +37,7 @@ use node::{Node, Packed};
 use problem::no_cover;
 use receipt::{Place, Receipt};
 use residual::Residual;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub const MAX_DEPTH: usize = 1 << 14;
@@ -66,7 +67,9 @@ struct Frame {
     place: Place,
     /// Where its facts start: the assumption, unless it is the root, and then what it has learned.
     first_fact: usize,
-    /// What is known before them.
+    /// What it has learned, to look up.
+    learned: BTreeSet<Literal>,
+    /// What is known before its facts.
     checkpoint: usize,
     first_inequality: usize,
     /// The tree costs at least this if it is here.
@@ -230,6 +233,7 @@ impl Search {
         let child = Frame {
             place: self.current.place.child(literal.vertex, literal.inside),
             first_fact,
+            learned: BTreeSet::new(),
             checkpoint,
             first_inequality: self.proved.len(),
             bound: self.current.bound,
@@ -250,11 +254,14 @@ impl Search {
         self.known.undo(child.checkpoint);
         self.residual.iter_mut().for_each(|residual| residual.return_to(self.above.len()));
         if child.bound >= self.target && !self.is_refuted() {
-            if self.facts[self.current.first_fact..].contains(&assumption) {
+            let is_own = self.depth() > 0 && self.facts[self.current.first_fact] == assumption;
+            if is_own || self.current.learned.contains(&assumption) {
                 self.current.bound = Cost::MAX;
             }
-            self.facts.push(assumption.opposite());
-            self.known.learn(assumption.opposite());
+            if self.current.learned.insert(assumption.opposite()) {
+                self.facts.push(assumption.opposite());
+                self.known.learn(assumption.opposite());
+            }
         }
         Ok(())
     }

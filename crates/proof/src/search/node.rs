@@ -4,7 +4,32 @@ use super::known::Known;
 use super::problem::Problem;
 use crate::format::Ends;
 use crate::{Cost, Vertex};
+use rustc_hash::FxHashMap;
 use std::ops::Range;
+
+/// A vertex with more edges than this is looked at again after so many losses, and then only when a loss matters.
+const FEW_EDGES: usize = 32;
+
+/// What one search for dead ends knows of such a vertex.
+#[derive(Default)]
+struct Hub {
+    losses: usize,
+    /// How many arcs into it and out of it are open.
+    ways: Option<[usize; 2]>,
+}
+
+impl Hub {
+    /// Whether it may have become a dead end, now that it has `lost` an arc in, one out, or both.
+    fn is_in_doubt(&mut self, lost: [bool; 2], count: impl Fn(usize) -> usize) -> bool {
+        self.losses += 1;
+        let Some(ways) = &mut self.ways else {
+            self.ways = (self.losses > FEW_EDGES).then(|| [0, 1].map(count));
+            return true;
+        };
+        *ways = [0, 1].map(|side| ways[side] - usize::from(lost[side]));
+        (0..2).any(|side| lost[side] && ways[side] < 2)
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Node {
@@ -83,7 +108,7 @@ impl Entries {
     }
 
     #[inline]
-    pub fn of(&self, head: Vertex) -> impl Iterator<Item = (usize, Vertex)> {
+    pub fn of(&self, head: Vertex) -> impl ExactSizeIterator<Item = (usize, Vertex)> {
         let range = self.first[head as usize] as usize..self.first[head as usize + 1] as usize;
         self.arcs[range].iter().map(|&(arc, tail)| (arc as usize, tail))
     }
@@ -214,6 +239,7 @@ impl Node {
         mut pending: Vec<Vertex>,
         mut closed: impl FnMut(usize),
     ) {
+        let mut hubs = FxHashMap::<Vertex, Hub>::default();
         while let Some(vertex) = pending.pop() {
             let is_terminal = problem.is_terminal[vertex as usize];
             let may_start = self.root.map_or(is_terminal, |root| root == vertex);
@@ -223,19 +249,28 @@ impl Node {
             if (ways_in > 1 || may_start) && (ways_out > 1 || is_terminal) {
                 continue;
             }
-            let waiting = pending.len();
+            let mut has_closed = false;
             for (arc, next) in entries.of(vertex) {
                 let (inward, outward) = (self.is_open[arc], self.is_open[arc ^ 1]);
                 self.is_open[arc] &= is_terminal || ways_out > usize::from(outward);
                 self.is_open[arc ^ 1] &= may_start || ways_in > usize::from(inward);
                 if (inward, outward) != (self.is_open[arc], self.is_open[arc ^ 1]) {
-                    pending.push(next);
+                    has_closed = true;
+                    let lost = [outward && !self.is_open[arc ^ 1], inward && !self.is_open[arc]];
+                    let count =
+                        |flip: usize| entries.of(next).filter(|&(arc, _)| self.is_open[arc ^ flip]).count();
+                    if entries.of(next).len() <= FEW_EDGES
+                        || hubs.entry(next).or_default().is_in_doubt(lost, count)
+                    {
+                        pending.push(next);
+                    }
                     let both = [(arc, inward), (arc ^ 1, outward)].into_iter();
                     both.filter(|&(arc, was_open)| was_open && !self.is_open[arc])
                         .for_each(|it| closed(it.0));
                 }
             }
-            if pending.len() > waiting {
+            if has_closed {
+                hubs.remove(&vertex);
                 pending.push(vertex);
             }
         }
