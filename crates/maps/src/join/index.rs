@@ -23,6 +23,16 @@ const ACCOUNTS: usize = 64;
 #[derive(Debug)]
 pub struct Crowded(pub Position);
 
+impl Crowded {
+    /// Of a search that is as wide as the sites' reach.
+    pub fn by_reach(self, metres: f64) -> ImportError {
+        ImportError(format!(
+            "a reach of {metres} m is too wide for so dense a map, since too much lies within reach of each site; \
+             use a shorter reach, or fewer sites"
+        ))
+    }
+}
+
 impl From<Crowded> for ImportError {
     fn from(Crowded([longitude, latitude]): Crowded) -> Self {
         Self(format!(

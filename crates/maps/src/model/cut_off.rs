@@ -2,6 +2,7 @@
 
 use super::draft::Draft;
 use super::legend::Entry;
+use super::slots::Slots;
 use crate::read::site::Demand;
 use disjoint::DisjointSet;
 use rayon::prelude::*;
@@ -41,20 +42,20 @@ impl Draft {
 
     /// Each site, with each part of the graph that it can be served from. Also the part that has the exchanges.
     fn homes(&self) -> (Vec<(usize, usize)>, Option<usize>) {
-        let (is_group, mut parts) =
-            (self.marks(self.groups.iter()), DisjointSet::with_len(self.positions.len()));
+        let slots = Slots::new(self);
+        let (is_group, mut parts) = (self.marks(self.groups.iter()), DisjointSet::with_len(slots.count));
         let mut homes =
             Vec::from_iter(self.demands.keys().filter(|&&site| !is_group[site]).map(|&site| (site, site)));
         for [one, other] in self.edges.iter().map(|edge| edge.ends) {
             match (is_group[one], is_group[other]) {
                 (true, _) => homes.push((one, other)),
                 (_, true) => homes.push((other, one)),
-                _ => _ = parts.join(one, other),
+                _ => _ = parts.join(slots.of(one), slots.of(other)),
             }
         }
-        let roots = Vec::from_iter(self.those(&Demand::Root));
+        let roots = Vec::from_iter(self.those(&Demand::Root).map(|root| slots.of(root)));
         roots.windows(2).for_each(|pair| _ = parts.join(pair[0], pair[1]));
-        homes.iter_mut().for_each(|(_, place)| *place = parts.root_of(*place));
+        homes.iter_mut().for_each(|(_, place)| *place = parts.root_of(slots.of(*place)));
         homes.dedup();
         homes.par_sort_unstable();
         homes.dedup();

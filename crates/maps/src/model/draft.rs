@@ -3,6 +3,7 @@
 use super::groups::Groups;
 use super::legend::{self, Entry};
 use super::order;
+use super::positions::Positions;
 use super::recipe::Recipe;
 use crate::earth::Position;
 use crate::error::quote;
@@ -33,8 +34,7 @@ pub struct Edge {
 
 #[derive(Clone, Default)]
 pub struct Draft {
-    /// One for each vertex.
-    pub positions: Vec<Option<Position>>,
+    pub positions: Positions,
     pub edges: Vec<Edge>,
     pub scale: Scale,
     pub demands: BTreeMap<usize, Demand>,
@@ -67,7 +67,10 @@ impl Draft {
         let numbers = (0..graph.vertex_count() as u32).map(|vertex| instance.number_of(vertex));
         let last =
             numbers.chain(named.filter(|&number| instance.coordinates(number).is_some())).max().unwrap_or(0);
-        budget.spend(BYTES_PER_VERTEX * last as usize)?;
+        // A line names each vertex that is in use, and a table of flags may still span them all.
+        budget.spend(
+            (BYTES_PER_VERTEX * last as usize).min(BYTES_PER_VERTEX * file.len() + 2 * last as usize),
+        )?;
         Ok(Self {
             positions: (1..=last).map(|number| instance.coordinates(number)).collect(),
             edges: graph.edges().par_iter().zip(0..graph.edges().len() as u32).map(edge).collect(),

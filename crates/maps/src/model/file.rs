@@ -33,9 +33,7 @@ impl Draft {
             let head = format!("Groups\nGroups {}", groups.len());
             add_section(&mut file, &head, &groups, |out, &site| writeln!(out, "G {}", site + 1));
         }
-        let places = Vec::from_iter(
-            self.positions.iter().zip(1usize..).filter_map(|(at, vertex)| Some((vertex, at.as_ref()?))),
-        );
+        let places = Vec::from_iter(self.positions.placed().map(|(vertex, at)| (vertex + 1, at)));
         if !places.is_empty() {
             add_section(&mut file, "Coordinates", &places, |out, (vertex, [x, y])| {
                 writeln!(out, "DD {vertex} {x} {y}")

@@ -4,6 +4,7 @@
 
 use super::draft::Draft;
 use super::legend::{Entry, Stretch};
+use super::slots::Slots;
 use super::spurs::{self, Spurs};
 use super::tips;
 use crate::earth::{self, Plane, Position};
@@ -29,6 +30,7 @@ struct Map<'a> {
     neighbours: Vec<(usize, u64)>,
     /// Where each vertex's begin, and where the last end.
     firsts: Vec<usize>,
+    slots: Slots,
     reach: f64,
     spurs: OnceLock<Spurs>,
 }
@@ -59,7 +61,7 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
         if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
             continue;
         }
-        let mut inside = trunk.around(map.at(site), reach)?;
+        let mut inside = trunk.around(map.at(site), reach).map_err(|crowded| crowded.by_reach(reach))?;
         inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
         inside.sort_unstable();
         budget.spend(BYTES_PER_EDGE * inside.len())?;
@@ -92,22 +94,24 @@ fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
 
 impl<'a> Map<'a> {
     fn new(draft: &'a Draft, reach: f64) -> Self {
-        let mut firsts = vec![0; draft.positions.len() + 1];
-        draft.edges.iter().flat_map(|edge| edge.ends).for_each(|end| firsts[end] += 1);
+        let slots = Slots::new(draft);
+        let mut firsts = vec![0; slots.count + 1];
+        draft.edges.iter().flat_map(|edge| edge.ends).for_each(|end| firsts[slots.of(end)] += 1);
         (1..firsts.len()).for_each(|vertex| firsts[vertex] += firsts[vertex - 1]);
         let mut neighbours = vec![(0, 0); 2 * draft.edges.len()];
         for edge in draft.edges.iter().rev() {
             let ([from, to], cost) = (edge.ends, draft.units(&edge.cost));
-            for (own, other) in [(to, from), (from, to)] {
+            for (own, other) in [(slots.of(to), from), (slots.of(from), to)] {
                 firsts[own] -= 1;
                 neighbours[firsts[own]] = (other, cost);
             }
         }
-        Self { draft, neighbours, firsts, reach, spurs: OnceLock::new() }
+        Self { draft, neighbours, firsts, slots, reach, spurs: OnceLock::new() }
     }
 
     fn neighbours(&self, vertex: usize) -> &[(usize, u64)] {
-        &self.neighbours[self.firsts[vertex]..self.firsts[vertex + 1]]
+        let slot = self.slots.of(vertex);
+        &self.neighbours[self.firsts[slot]..self.firsts[slot + 1]]
     }
 
     fn spurs(&self) -> &Spurs {
@@ -179,7 +183,8 @@ impl<'a> Map<'a> {
         let (prizes, sites) =
             (Index::new(prizes).for_wide_searches(), Vec::from_iter(self.draft.groups.iter()));
         let revenue = |&site: &usize| {
-            prizes.around(self.at(site), 2.0 * self.reach).map(|all| (site, all.into_iter().sum()))
+            let near = prizes.around(self.at(site), 2.0 * self.reach);
+            near.map(|all| (site, all.into_iter().sum())).map_err(|crowded| crowded.by_reach(self.reach))
         };
         let revenues: Vec<(usize, f64)> = budget.map(&sites, revenue).collect::<Result<_, _>>()?;
         let richest = revenues.iter().max_by(|one, other| one.1.total_cmp(&other.1));
@@ -213,23 +218,24 @@ impl<'a> Map<'a> {
         let onward =
             |&vertex: &usize| if is_site(vertex) { &[][..] } else { self.neighbours(vertex) }.iter().copied();
         let tree = dijkstra_all(&start, onward);
-        let mut children = vec![Vec::new(); self.draft.positions.len()];
-        tree.iter().for_each(|(&vertex, &(parent, _))| children[parent].push(vertex));
+        let (mut children, slot) = (vec![Vec::new(); self.slots.count], |vertex| self.slots.of(vertex));
+        tree.iter().for_each(|(&vertex, &(parent, _))| children[slot(parent)].push(vertex));
         let (mut order, mut next) = (vec![start], 0);
         while let Some(&vertex) = order.get(next) {
-            children[vertex].sort_unstable();
-            order.extend(&children[vertex]);
+            children[slot(vertex)].sort_unstable();
+            order.extend(&children[slot(vertex)]);
             next += 1;
         }
         let distance = |vertex: usize| tree.get(&vertex).map_or(0, |&(_, distance)| distance) as f64;
         let (mut worth, mut best) = (vec![0.0; children.len()], 0.0);
         for vertex in order.into_iter().rev() {
-            let branch = |&child: &usize| f64::max(0.0, worth[child] - (distance(child) - distance(vertex)));
-            worth[vertex] = self.prize(vertex) + children[vertex].iter().map(branch).sum::<f64>();
+            let branch =
+                |&child: &usize| f64::max(0.0, worth[slot(child)] - (distance(child) - distance(vertex)));
+            worth[slot(vertex)] = self.prize(vertex) + children[slot(vertex)].iter().map(branch).sum::<f64>();
             best = if is_site(vertex) || self.spurs().has(vertex) {
                 best
             } else {
-                f64::max(best, worth[vertex])
+                f64::max(best, worth[slot(vertex)])
             };
         }
         best

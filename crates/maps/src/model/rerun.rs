@@ -79,7 +79,8 @@ impl Recipe {
 
     /// Its first nodes are the draft's vertices. Those that only sites needed are on no piece.
     fn streets(&mut self, draft: &Draft, report: &mut Report) -> Option<Streets> {
-        let mut nodes: Vec<_> = draft.positions.iter().map(|at| at.unwrap_or_default()).collect();
+        let mut nodes: Vec<_> =
+            (0..draft.positions.len()).map(|at| draft.positions[at].unwrap_or_default()).collect();
         let spare = self.spare.take()?.restore(&mut nodes)?;
         let (mut ways, mut all, mut unpriced) = (Vec::new(), Vec::new(), Default::default());
         let roads = Vec::from_iter(self.roads(draft)?.into_iter().chain(spare));

@@ -35,7 +35,7 @@ impl<'a> Straights<'a> {
         let Some(rate) = self.ground.rate(leg)? else { return Ok(None) };
         let mut passed = Vec::new();
         if let Some(reach) = self.reach {
-            let near = self.sites.along(leg, reach)?;
+            let near = self.sites.along(leg, reach).map_err(|crowded| crowded.by_reach(reach))?;
             budget.borrow(BYTES_PER_PASSED_SITE * near.len())?;
             passed.extend(
                 near.into_iter().filter_map(|(site, at)| Some((site, Plane::at(at).span(leg, reach)?))),

@@ -12,4 +12,5 @@ pub mod site;
 pub mod sites;
 pub mod table;
 pub mod tags;
+mod walls;
 pub mod word;

@@ -1,5 +1,6 @@
 //! Where a drop may end: at a point, or anywhere on a building's walls.
 
+use super::walls::Walls;
 use crate::earth::{self, Plane, Position, STEPS_PER_DEGREE};
 use geo::line_intersection::{LineIntersection, line_intersection};
 use geo::{Coord, Line};
@@ -46,16 +47,16 @@ pub struct Place {
     /// From there to the farthest corner.
     pub radius: f64,
     plane: Plane,
-    walls: Vec<Line>,
+    walls: Walls,
 }
 
 impl Place {
     pub fn point(at: Position) -> Self {
-        Self { at, radius: 0.0, plane: Plane::at(at), walls: Vec::new() }
+        Self { at, radius: 0.0, plane: Plane::at(at), walls: Walls::default() }
     }
 
     pub fn new(at: Position, outline: &Outline) -> Self {
-        let mut place = Self::point(at);
+        let (mut place, mut walls) = (Self::point(at), Vec::new());
         for ring in &outline.0 {
             let follow = |last: &mut Position, step: &[i64; 2]| {
                 *last = [0, 1].map(|axis| last[axis] + step[axis] as f64 / STEPS_PER_DEGREE);
@@ -63,19 +64,20 @@ impl Place {
             };
             let corners = Vec::from_iter(ring.as_chunks().0.iter().scan(at, follow));
             let sides = corners.iter().zip(corners.iter().cycle().skip(1));
-            place.walls.extend(sides.map(|(&from, &to)| Line::new(from, to)));
+            walls.extend(sides.map(|(&from, &to)| Line::new(from, to)));
         }
-        place.radius = place.walls.iter().map(|wall| length(wall.start)).fold(0.0, f64::max);
+        place.radius = walls.iter().map(|wall| length(wall.start)).fold(0.0, f64::max);
+        place.walls = Walls::new(walls);
         place
     }
 
     pub fn is_point(&self) -> bool {
-        self.walls.is_empty()
+        self.walls.all.is_empty()
     }
 
     /// A point is its own one corner.
     pub fn corners(&self) -> impl Iterator<Item = Position> {
-        let corners = self.walls.iter().map(|wall| self.plane.position(wall.start));
+        let corners = self.walls.all.iter().map(|wall| self.plane.position(wall.start));
         corners.chain(self.is_point().then_some(self.at))
     }
 
@@ -103,14 +105,16 @@ impl Place {
         if self.is_point() {
             return Some(of_middle);
         }
-        let of_walls = self.approaches(segment).min_by(|one, other| one.1.total_cmp(&other.1));
-        of_walls.filter(|foot| foot.1 <= most)
+        let most = most.min(self.walls.range(self.plane.flat(segment[0])) + SAME_METRES);
+        self.approaches(segment, most).min_by(|one, other| one.1.total_cmp(&other.1))
     }
 
     /// The same for each spot where a segment may be nearest to a building: opposite a corner, through a wall, and at its ends.
-    pub fn approaches(&self, segment: [Position; 2]) -> impl Iterator<Item = (f64, f64)> {
+    pub fn approaches(&self, segment: [Position; 2], most: f64) -> impl Iterator<Item = (f64, f64)> {
         let road = Line::new(self.plane.flat(segment[0]), self.plane.flat(segment[1]));
-        let of_wall = move |&wall: &Line| {
+        let walls = self.walls.near(road, most);
+        let walls = (0..walls.len()).map(move |wall| walls[wall]);
+        let of_wall = move |wall: Line| {
             let crossing = match line_intersection(road, wall) {
                 Some(LineIntersection::SinglePoint { intersection, .. }) => Some(intersection),
                 _ => None,
@@ -121,7 +125,8 @@ impl Place {
             })
         };
         let ends = [(0.0, road.start), (1.0, road.end)].into_iter().filter(|_| !self.is_point());
-        self.walls.iter().flat_map(of_wall).chain(ends.map(|(share, end)| (share, self.nearest(end).1)))
+        let all = walls.flat_map(of_wall).chain(ends.map(|(share, end)| (share, self.nearest(end).1)));
+        all.filter(move |approach| approach.1 <= most)
     }
 
     /// Its nearest point, and how far that is.
@@ -130,10 +135,12 @@ impl Place {
             (wall.start.y > spot.y) != (wall.end.y > spot.y)
                 && spot.x < wall.start.x + (spot.y - wall.start.y) / wall.dy() * wall.dx()
         };
-        if self.walls.iter().filter(is_east).count() % 2 == 1 {
+        let eastward = Line::new(spot, Coord { x: self.radius, ..spot });
+        if self.walls.near(eastward, 0.0).iter().filter(is_east).count() % 2 == 1 {
             return (spot, 0.0);
         }
-        let feet = self.walls.iter().map(|&wall| foot(wall, spot).1).map(|foot| (foot, length(foot - spot)));
+        let walls = self.walls.near(Line::new(spot, spot), self.walls.range(spot));
+        let feet = walls.iter().map(|&wall| foot(wall, spot).1).map(|foot| (foot, length(foot - spot)));
         feet.min_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or((Coord::zero(), length(spot)))
     }
 }
@@ -151,4 +158,29 @@ fn foot(line: Line, from: Coord) -> (f64, Coord) {
     let step = line.delta();
     let share = (dot(from - line.start, step) / dot(step, step).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
     (share, line.start + step * share)
+}
+
+#[test]
+fn an_index_of_the_walls_changes_no_answer() {
+    use rand::{Rng, SeedableRng};
+    let (at, mut dice) = ([9.0, 48.0], rand_pcg::Pcg64Mcg::seed_from_u64(1));
+    let ring = Vec::from_iter((0..300).map(|step| {
+        let (angle, radius) = (f64::from(step) / 48.0, dice.random_range(0.001..0.002));
+        [at[0] + radius * angle.cos(), at[1] + radius * angle.sin()]
+    }));
+    let outline = Outline::new(at, &[ring, vec![[9.0025, 48.0]]]);
+    let (indexed, mut plain) = (Place::new(at, &outline), Place::point(at));
+    (plain.walls.all, plain.radius) = (indexed.walls.all.clone(), indexed.radius);
+    for _ in 0..2000 {
+        let segment = [at; 2].map(|end| end.map(|degrees| degrees + dice.random_range(-0.003..0.003)));
+        let most = dice.random_range(0.0..200.0);
+        let ask = |place: &Place| {
+            (
+                place.foot(segment, most),
+                place.drop_to(segment[0]),
+                Vec::from_iter(place.approaches(segment, most)),
+            )
+        };
+        assert_eq!(ask(&indexed), ask(&plain));
+    }
 }

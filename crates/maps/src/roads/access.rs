@@ -7,7 +7,7 @@ use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Streets};
 use crate::earth::Plane;
-use crate::join::{Crowded, Index, TOUCH_METRES};
+use crate::join::{Index, TOUCH_METRES};
 use crate::price::ground::Ground;
 use crate::price::role::Role;
 use crate::read::place::Place;
@@ -125,7 +125,7 @@ fn search(
             let own = Vec::from_iter(beyond.iter().map(|&part| Net::from([part])));
             nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?;
         }
-        Ok::<_, Crowded>(taps)
+        Ok::<_, ImportError>(taps)
     };
     let (mut all, mut of_exchanges) = (Vec::new(), feet.into_iter());
     for (site, taps) in sites.iter().zip(budget.map(&Vec::from_iter(sites.iter().zip(beyond)), tap)) {
@@ -142,12 +142,13 @@ fn search(
 
 impl Taps {
     /// A site gets drops unless a road is within reach. Existing cable takes none away.
-    fn add(&mut self, at: &Place, net: &Net, drops: Drops) -> Result<(), Crowded> {
+    fn add(&mut self, at: &Place, net: &Net, drops: Drops) -> Result<(), ImportError> {
         let (streets, is_wanted) = (drops.streets, |piece: &Piece| net.contains(&piece.part));
         let mut has_road = false;
         if let Some(reach) = drops.rules.reach {
             let plane = Plane::at(at.at);
-            for segment in streets.segments(at.at, reach + TOUCH_METRES)? {
+            let near = streets.segments(at.at, reach + TOUCH_METRES);
+            for segment in near.map_err(|crowded| crowded.by_reach(reach))? {
                 let (piece, ends) = (streets.piece_of(segment), streets.ends(segment));
                 if !is_wanted(piece) {
                     continue;

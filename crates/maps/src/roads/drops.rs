@@ -100,8 +100,7 @@ impl Drops<'_> {
             way.role != Role::ExistingDrop && way.price > 0.0 && way.level.is_on_ground && is_wanted(piece)
         };
         for Foot { segment, .. } in streets.feet_of(at, SAME_METRES, is_open)? {
-            for approach in at.approaches(streets.ends(segment)).filter(|approach| approach.1 <= SAME_METRES)
-            {
+            for approach in at.approaches(streets.ends(segment), SAME_METRES) {
                 let foot = streets.foot(segment, approach);
                 feet.extend(self.allows(at, foot)?.then_some(foot));
             }
@@ -117,7 +116,7 @@ impl Drops<'_> {
         }
         let road = streets.pieces[foot.spot.piece].whole.0;
         for Foot { segment, .. } in streets.feet_of(at, most, |piece| piece.whole.0 == road)? {
-            for approach in at.approaches(streets.ends(segment)).filter(|approach| approach.1 <= most) {
+            for approach in at.approaches(streets.ends(segment), most) {
                 let other = streets.foot(segment, approach);
                 front.extend(self.allows(at, other)?.then_some(other));
             }
@@ -232,7 +231,7 @@ impl Drops<'_> {
                     // The end of a barrier may only be where it was no longer drawn, so that is a last resort.
                     let rounds_barrier = !self.ground.areas.blocks(at.drop_to(foot.spot.at))?;
                     if (!rounds_barrier || (self.may_round && chosen.is_empty()))
-                        && let Some(other) = self.aslant(at, foot)?.filter(|other| other.metres <= most)
+                        && let Some(other) = self.aslant(at, foot, most)?.filter(|other| other.metres <= most)
                     {
                         feet.insert(
                             feet.partition_point(|own| own.metres > other.metres),
@@ -277,12 +276,12 @@ impl Drops<'_> {
     }
 
     /// The nearest spot of a segment that is allowed, if its foot is not.
-    fn aslant(self, at: &Place, foot: Foot) -> Result<Option<Foot>, Crowded> {
+    fn aslant(self, at: &Place, foot: Foot, most: f64) -> Result<Option<Foot>, Crowded> {
         let ([from, _], ends) = (at.drop_to(foot.spot.at), self.streets.ends(foot.segment));
         let in_sight = self.ground.in_sight(from, ends, foot.share, self.is_last_resort)?;
         let in_sight = in_sight.map(|share| (share, at.metres(self.streets.spot(foot.segment, share).at)));
         // Another corner of a building may have a clear way.
-        let mut others = Vec::from_iter(in_sight.into_iter().chain(at.approaches(ends)));
+        let mut others = Vec::from_iter(in_sight.into_iter().chain(at.approaches(ends, most)));
         others.sort_by(|one, other| one.1.total_cmp(&other.1));
         for other in others.into_iter().map(|other| self.streets.foot(foot.segment, other)) {
             if self.allows(at, other)? {

@@ -6,9 +6,12 @@ use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::Way;
 use crate::earth::{self, Position};
 use crate::parallel::in_order;
-use geo::{Distance, Euclidean, Simplify};
+use geo::{Distance, Euclidean};
 use rayon::prelude::*;
 use std::ops::Range;
+
+/// How often a line may be split anywhere. Real roads need fewer.
+const MOST_FREE_SPLITS: u32 = 100;
 
 #[derive(Clone)]
 pub struct Leg {
@@ -137,7 +140,7 @@ fn corners(positions: impl Iterator<Item = Position>) -> Vec<usize> {
     let scale = earth::metres_per_degree(all[0]);
     let flat = all.iter().map(|at| [0, 1].map(|axis| (at[axis] - all[0][axis]) * scale[axis]));
     let (line, mut corners) = (geo::LineString::from_iter(flat), Vec::new());
-    for next in line.simplify_idx(SAME_METRES) {
+    for next in simplified(&line.0) {
         // Of a side that is parallel to a chord, any point may have been kept as the farthest.
         if let [.., before, last] = corners[..]
             && Euclidean.distance(line[last], &geo::Line::new(line[before], line[next])) <= SAME_METRES
@@ -147,4 +150,27 @@ fn corners(positions: impl Iterator<Item = Position>) -> Vec<usize> {
         corners.push(next);
     }
     corners
+}
+
+/// The numbers of the points that Douglas and Peucker (1973) keep. Of a line that winds evenly, each split would take off only
+/// one point. So a part that has been split often is split within its middle half.
+fn simplified(points: &[geo::Coord]) -> Vec<usize> {
+    let (mut kept, mut parts) = (vec![0], vec![(0, points.len() - 1, 0)]);
+    while let Some((first, last, splits)) = parts.pop() {
+        let chord = geo::Line::new(points[first], points[last]);
+        let farthest = |margin: usize| {
+            let inner =
+                (first + 1 + margin..last - margin).map(|at| (at, Euclidean.distance(points[at], &chord)));
+            inner.max_by(|one, other| one.1.total_cmp(&other.1))
+        };
+        let split = match farthest(0).filter(|&(_, metres)| metres > SAME_METRES) {
+            Some(_) if splits >= MOST_FREE_SPLITS => farthest((last - first) / 4),
+            split => split,
+        };
+        match split {
+            Some((at, _)) => parts.extend([(at, last, splits + 1), (first, at, splits + 1)]),
+            None => kept.push(last),
+        }
+    }
+    kept
 }

@@ -40,7 +40,7 @@ pub fn is_of_pricing(note: &str) -> bool {
 
 /// Leaves of a priced variant only what a solve needs. That packs to a third.
 pub fn strip(draft: &mut Draft) {
-    draft.positions.fill(None);
+    draft.positions.forget();
     draft.legend.retain(|entry| match entry {
         Entry::Note(note) => !is_of_pricing(note),
         _ => matches!(entry, Entry::VariantOf(_) | Entry::Priced(_)),
