@@ -9,8 +9,9 @@ use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::share::workers_for;
-use crate::tuning::ASCENT_ROOTS_TRIED;
+use crate::tuning::{ASCENT_ROOTS_TRIED, ASCENT_WIDE_ARCS};
 use crate::tuning::{ASCENT_SCANS_PER_ARC, ITEMS_PER_TASK, WORK_PER_POLL};
+use rustc_hash::FxHashSet;
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -162,6 +163,8 @@ struct Ascent<'a> {
     sites: Option<Sites<'a>>,
     /// The component, if there are sites.
     members: Vec<Vertex>,
+    /// Its first junction with very many arcs. Once the root reaches that it is active, or each site would pass them all.
+    wide: Option<Vertex>,
     /// How much the current turn has raised.
     level: Cost,
     visit: u32,
@@ -189,6 +192,7 @@ impl<'a> Ascent<'a> {
             budget: u64::MAX,
             sites: None,
             members: Vec::new(),
+            wide: None,
             level: 0,
             sightings: vec![Sighting::default(); vertices],
             frontier: Vec::new(),
@@ -260,8 +264,8 @@ impl<'a> Ascent<'a> {
         self.start_turn(terminal);
         let mut scanned = 0;
         let growth = loop {
-            if self.absorb_pending(terminal) {
-                break Growth::Joined;
+            if let Some(growth) = self.absorb_pending(terminal, limit) {
+                break growth;
             } else if self.cut_size == 0 {
                 break Growth::Isolated;
             } else if self.dual.bound + self.level >= TOO_DEAR {
@@ -278,7 +282,22 @@ impl<'a> Ascent<'a> {
         };
         self.dual.work += 50 + 2 * scanned as u64;
         self.charge_cut();
+        if let Some(wide) = self.wide.take() {
+            self.active[wide as usize] |= self.is_reached(wide);
+        }
         growth
+    }
+
+    /// Whether arcs of no reduced cost lead there from the root.
+    fn is_reached(&mut self, vertex: Vertex) -> bool {
+        let (mut seen, mut heads) = (FxHashSet::from_iter([vertex]), vec![vertex]);
+        while let Some(head) = heads.pop().filter(|_| !seen.contains(&self.dual.root)) {
+            let ways = self.graph.neighbours(head);
+            self.dual.work += 10 + 5 * ways.len() as u64;
+            let paid = ways.iter().filter(|way| self.dual.reduced[arc(way.edge, way.vertex, head)] == 0);
+            heads.extend(paid.map(|way| way.vertex).filter(|&tail| seen.insert(tail)));
+        }
+        seen.contains(&self.dual.root)
     }
 
     fn start_turn(&mut self, terminal: Vertex) {
@@ -294,20 +313,30 @@ impl<'a> Ascent<'a> {
         }
     }
 
-    /// Adds all that reaches the pending vertices at no cost. True if that includes another active vertex.
-    fn absorb_pending(&mut self, terminal: Vertex) -> bool {
+    /// Adds all that reaches the pending vertices at no cost. Says so if that ends the turn.
+    fn absorb_pending(&mut self, terminal: Vertex, limit: usize) -> Option<Growth> {
         while let Some(head) = self.pending.pop() {
             if head != terminal && self.active[head as usize] {
-                return true;
+                return Some(Growth::Joined);
             }
             if let Some(sites) = &mut self.sites {
+                let arcs = self.graph.neighbours(head).len();
+                if arcs > ASCENT_WIDE_ARCS && !self.graph.is_terminal(head) {
+                    if arcs > limit {
+                        return Some(Growth::Paused(arcs));
+                    }
+                    self.wide.get_or_insert(head);
+                }
                 let has = &|vertex: Vertex| self.sightings[vertex as usize].is_inside(self.visit);
-                if sites.waits(
-                    terminal,
-                    head,
-                    Component { reduced: &self.dual.reduced, active: &self.active, has },
-                ) {
-                    return true;
+                // Past a wide junction it would wait for the next site, which would pass all those arcs to do the same.
+                if self.wide.is_none()
+                    && sites.waits(
+                        terminal,
+                        head,
+                        Component { reduced: &self.dual.reduced, active: &self.active, has },
+                    )
+                {
+                    return Some(Growth::Joined);
                 }
                 self.members.push(head);
             }
@@ -337,12 +366,12 @@ impl<'a> Ascent<'a> {
                         && tail != self.dual.root
                         && self.sites.is_none()
                     {
-                        return true;
+                        return Some(Growth::Joined);
                     }
                 }
             }
         }
-        false
+        None
     }
 
     /// Makes the outside vertices of the lowest level pending, and returns that level. The cut must have an arc.

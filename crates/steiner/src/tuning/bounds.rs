@@ -6,6 +6,8 @@ use search::Cost;
 
 /// A turn stops scanning its frontier, and keeps a heap, once the scans have cost this much for each arc.
 pub(crate) const ASCENT_SCANS_PER_ARC: usize = 24;
+/// Among sites, an ascent puts off a junction with more arcs than this. Streets have none.
+pub(crate) const ASCENT_WIDE_ARCS: usize = 1000;
 
 // ---- what the flow and star bounds share
 
