@@ -1,4 +1,4 @@
-//! The time limit and the signals of a command that searches on this machine. It ends within a second of either.
+//! What stops a command that searches on this machine: its time limit, a signal, or a lack of memory. It ends within a second.
 
 use anyhow::{Context, Result};
 use api::Status;
@@ -20,27 +20,42 @@ const FREEING_A_GIB: Duration = Duration::from_millis(300);
 /// A worker's last tree is verified, and then listed and printed.
 const LISTINGS_AT_THE_END: u32 = 3;
 
+const NO_MEMORY: &str = "stopped early, since the memory was about to run out";
+
 pub struct Stop {
     pub started: Instant,
     limit: Option<Duration>,
     interrupted: Arc<AtomicBool>,
     noticed: OnceCell<Instant>,
     listing: OnceCell<Duration>,
+    watches_memory: bool,
+    shortage: OnceCell<()>,
 }
 
 impl Stop {
     pub fn after(limit: Option<Duration>) -> Self {
-        let (interrupted, noticed, listing) = Default::default();
-        Self { started: Instant::now(), limit, interrupted, noticed, listing }
+        let (interrupted, noticed, listing, shortage) = Default::default();
+        Self {
+            started: Instant::now(),
+            limit,
+            interrupted,
+            noticed,
+            listing,
+            watches_memory: false,
+            shortage,
+        }
     }
 
-    /// A second signal does no more than the first, since `timeout` and shells often send two.
+    /// Or when memory runs short. A second signal does no more than the first, since `timeout` and shells often send two.
     pub fn or_at_a_signal(self) -> std::io::Result<Self> {
         signal_hook::flag::register(SIGTERM, self.interrupted.clone())?;
         signal_hook::flag::register(SIGINT, self.interrupted.clone())?;
         // Once caught, a limit on file sizes is an error of one save, like a full disk.
         signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-        Ok(self)
+        // The answer needs these threads, and later there may be no room for their stacks.
+        rayon::current_num_threads();
+        peer::shortage::watch();
+        Ok(Self { watches_memory: true, ..self })
     }
 
     pub fn time_left(&self) -> Option<Duration> {
@@ -82,7 +97,16 @@ impl Stop {
 
     /// Of a run that ends unproved.
     pub fn status(&self) -> Status {
-        if self.interrupted.load(Ordering::Relaxed) { Status::Cancelled } else { Status::TimeLimit }
+        let is_cut_short = self.interrupted.load(Ordering::Relaxed) || self.shortage().is_some();
+        if is_cut_short { Status::Cancelled } else { Status::TimeLimit }
+    }
+
+    /// In words, if that is why it stops. The first to ask has it said.
+    pub fn shortage(&self) -> Option<String> {
+        if self.watches_memory && self.noticed.get().is_none() && peer::shortage::is_short() {
+            self.shortage.get_or_init(|| eprintln!("{NO_MEMORY}"));
+        }
+        self.shortage.get().map(|()| NO_MEMORY.into())
     }
 
     /// `None` if patience runs out first. One pass over the largest files takes seconds, and looks for no stop.

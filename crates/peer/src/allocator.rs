@@ -3,6 +3,7 @@
 //! A solver's passes over a large map make and drop arrays of many megabytes. A peer must give memory back to stay within
 //! its budget, so it takes only the huge pages, and only if that is large.
 
+use crate::refused::insist;
 use libmimalloc_sys::{mi_any_heap_contains, mi_cfree, mi_malloc_aligned, mi_zalloc_aligned};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -83,22 +84,22 @@ fn is_small_of_a_map(size: usize) -> bool {
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match is_small_of_a_map(layout.size()) {
-            true => unsafe { mi_malloc_aligned(layout.size(), layout.align()).cast() },
-            false => advised(unsafe { System.alloc(layout) }, layout.size()),
+            true => insist(|| unsafe { mi_malloc_aligned(layout.size(), layout.align()).cast() }),
+            false => advised(insist(|| unsafe { System.alloc(layout) }), layout.size()),
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match is_small_of_a_map(layout.size()) {
-            true => unsafe { mi_zalloc_aligned(layout.size(), layout.align()).cast() },
-            false => advised(unsafe { System.alloc_zeroed(layout) }, layout.size()),
+            true => insist(|| unsafe { mi_zalloc_aligned(layout.size(), layout.align()).cast() }),
+            false => advised(insist(|| unsafe { System.alloc_zeroed(layout) }), layout.size()),
         }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         unsafe {
             if !(is_small_of_a_map(layout.size()) && mi_any_heap_contains(block.cast())) {
-                return advised(System.realloc(block, layout, size), size);
+                return advised(insist(|| System.realloc(block, layout, size)), size);
             }
             let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !new.is_null() {

@@ -22,7 +22,7 @@ const SHORTEST_LOOK: Duration = Duration::from_millis(2);
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const WHILE_SHORT: Duration = Duration::from_millis(50);
 /// A solver's step below this is only watched, since asking the system takes longer.
-const SMALL_STEP: u64 = MIB;
+pub(crate) const SMALL_STEP: u64 = MIB;
 
 /// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
 const SHARE_FRACTION: u64 = 8;
@@ -53,6 +53,17 @@ struct Step {
 
 /// The least of what the machine, the cgroup and the process's limits allow.
 pub fn available() -> u64 {
+    // Its own limits count stacks and spare capacity that are never touched.
+    let limits = of_system().into_iter().chain(of_process().map(|bytes| bytes / 2));
+    limits.min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
+}
+
+pub(crate) fn of_process() -> Option<u64> {
+    [Resource::As, Resource::Data].into_iter().filter_map(|limit| getrlimit(limit).current).min()
+}
+
+/// The less of the machine's and the cgroup's.
+pub(crate) fn of_system() -> Option<u64> {
     let machine = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let of_system = System::new_with_specifics(machine).ok().into_iter().flat_map(|mut system| {
         let cgroup = sysinfo::get_current_pid().ok().and_then(|me| {
@@ -62,10 +73,7 @@ pub fn available() -> u64 {
         });
         [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
     });
-    // These count stacks and spare capacity that are never touched.
-    let of_process =
-        [Resource::As, Resource::Data].map(|limit| getrlimit(limit).current.map(|bytes| bytes / 2));
-    of_system.chain(of_process).flatten().min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
+    of_system.flatten().min()
 }
 
 pub fn resident() -> u64 {

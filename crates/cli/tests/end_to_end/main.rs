@@ -6,6 +6,7 @@ mod booting;
 mod certificates;
 mod crashes;
 mod exporting;
+mod growth;
 mod harness;
 mod http;
 mod jobs;
