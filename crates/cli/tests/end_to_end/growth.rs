@@ -68,6 +68,16 @@ fn a_solve_that_outgrows_its_memory_gives_its_tree_and_says_why() {
 }
 
 #[test]
+fn a_solve_with_no_room_for_its_threads_is_only_stopped() {
+    let desk = town(20, 3000);
+    desk.run(&format!("{IMPORT} --reach 50")).exits(0);
+    let ran = within(&desk, 60, 400, "solve map.stp --json --no-save --threads 8");
+    known::fails("no-room-for-threads-fails-a-solve", "cannot start", || {
+        assert!(matches!(ran.code, Some(0 | 3)), "{}", ran.answer()["failure"]);
+    });
+}
+
+#[test]
 fn a_long_road_that_winds_evenly_is_imported() {
     let desk = town(1, 2);
     let road = degrees((0..100_000).map(|step| [2 * step, 3 * (step % 2)].map(f64::from)));

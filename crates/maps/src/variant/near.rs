@@ -3,6 +3,7 @@
 use super::ground::{ROUNDING_METRES, Route, Routes, SAME_METRES};
 use crate::earth::{self, Plane, Position};
 use crate::model::draft::Edge;
+use crate::model::slots::Slots;
 use std::collections::BTreeSet;
 
 /// From a route between towns, and from a road.
@@ -82,11 +83,12 @@ impl Routes<'_> {
     /// A road is cut wherever a site can tap it, and to force one such part would only lay a stub up to it. No plan needs all of
     /// a ring, so there it is only the one road, or as much of that as lies between two taps.
     fn between_junctions(&self, first: usize) -> Vec<usize> {
-        let (edges, mut at) = (&self.draft.edges, vec![Vec::new(); self.draft.positions.len()]);
+        let slots = Slots::new(self.draft);
+        let (edges, mut at) = (&self.draft.edges, vec![Vec::new(); slots.count]);
         let mut taps = BTreeSet::new();
         for (edge, Edge { ends, .. }) in edges.iter().enumerate() {
             if self.is_route(edge) && !self.is_drop(edge) && !self.is_drop(first) {
-                ends.iter().for_each(|&end| at[end].push(edge));
+                ends.iter().for_each(|&end| at[slots.of(end)].push(edge));
             } else if self.draft.positions[ends[0]].is_some() {
                 taps.insert(ends[1]);
             }
@@ -94,9 +96,9 @@ impl Routes<'_> {
         let open_run = |leads_on: &dyn Fn(usize, usize) -> bool| {
             let (mut run, mut ends) = (BTreeSet::from([first]), edges[first].ends.to_vec());
             while let Some(end) = ends.pop() {
-                let onward = at[end]
+                let onward = at[slots.of(end)]
                     .iter()
-                    .filter(|&&edge| at[end].len() == 2 && leads_on(end, edge) && run.insert(edge));
+                    .filter(|&&edge| at[slots.of(end)].len() == 2 && leads_on(end, edge) && run.insert(edge));
                 ends.extend(onward.flat_map(|&edge| edges[edge].ends));
             }
             let vertices = BTreeSet::from_iter(run.iter().flat_map(|&edge| edges[edge].ends));
