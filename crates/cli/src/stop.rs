@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use api::Status;
 use rustix::time::{ClockId, clock_gettime};
-use search::WORKER_STACK_BYTES;
+use search::{Failure, WORKER_STACK_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -109,6 +109,19 @@ impl Stop {
         self.shortage.get().map(|()| NO_MEMORY.into())
     }
 
+    /// The allocator does not see it when a thread is refused its stack, so it is asked for as much.
+    pub fn look_into(&self, failure: &Failure, threads: usize) {
+        if lacks_threads(failure) {
+            let stacks = WORKER_STACK_BYTES.saturating_mul(threads + 2);
+            _ = std::hint::black_box(&mut Vec::<u8>::new()).try_reserve_exact(stacks);
+        }
+    }
+
+    /// Whether it came only of the lack of memory.
+    pub fn explains(&self, failure: &Failure) -> bool {
+        lacks_threads(failure) && self.shortage().is_some()
+    }
+
     /// `None` if patience runs out first. One pass over the largest files takes seconds, and looks for no stop.
     pub fn wait_for<T: Send + 'static>(
         &self,
@@ -126,6 +139,10 @@ impl Stop {
             }
         }
     }
+}
+
+fn lacks_threads(failure: &Failure) -> bool {
+    failure.0.starts_with("cannot start")
 }
 
 #[test]

@@ -95,7 +95,8 @@ pub(super) fn prove(
     }
     let Some((input, settings)) = read_unless_stopped(file, start, settings, &stop)? else {
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
-        let answer = Answer { name, status: stop.status(), seconds, ..Answer::default() };
+        let answer =
+            Answer { name, status: stop.status(), failure: stop.shortage(), seconds, ..Answer::default() };
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
         return Ok((Exit::Unproved, None));
     };
@@ -174,18 +175,20 @@ struct Ending {
 impl Job {
     fn solve(&self, args: &Args, draft: Option<&Draft>, saves: &mut Saves) -> Result<Ending, Failure> {
         let line = Line::new(&MultiProgress::new(), &self.input.name);
-        self.run.finish(self.stop.patience(), || {
-            saves.save_if_due(&self.run);
-            match line.is_due().then(|| self.progress(saves.elapsed())) {
-                Some(answer) if args.json_progress => line.update_as_json(&answer),
-                Some(answer) => line.update(show::summary(&answer)),
-                None => {}
-            }
-            if self.run.has_solution() {
-                self.stop.rehearse(|| self.conclude(None, Duration::ZERO));
-            }
-            !self.stop.is_due()
-        })?;
+        self.run
+            .finish(self.stop.patience(), || {
+                saves.save_if_due(&self.run);
+                match line.is_due().then(|| self.progress(saves.elapsed())) {
+                    Some(answer) if args.json_progress => line.update_as_json(&answer),
+                    Some(answer) => line.update(show::summary(&answer)),
+                    None => {}
+                }
+                if self.run.has_solution() {
+                    self.stop.rehearse(|| self.conclude(None, Duration::ZERO));
+                }
+                !self.stop.is_due()
+            })
+            .inspect_err(|failure| self.stop.look_into(failure, args.threads.count()))?;
         drop(line);
         let preamble = self.run.preamble(&|| !self.stop.is_due())?;
         let was_cut_short =
@@ -231,10 +234,10 @@ impl Job {
         }
         let mut answer =
             Answer { time_left: None, failure: failure.map(Failure::to_string), ..self.outline(&view) };
-        if failure.is_some() {
+        if failure.is_some_and(|failure| !self.stop.explains(failure)) {
             answer.status = Status::Failed;
         } else if !answer.status.is_proved() {
-            answer.status = self.stop.status();
+            (answer.status, answer.failure) = (self.stop.status(), self.stop.shortage());
         }
         let invalid = || Answer {
             status: Status::Failed,

@@ -72,9 +72,7 @@ fn a_solve_with_no_room_for_its_threads_is_only_stopped() {
     let desk = town(20, 3000);
     desk.run(&format!("{IMPORT} --reach 50")).exits(0);
     let ran = within(&desk, 60, 400, "solve map.stp --json --no-save --threads 8");
-    known::fails("no-room-for-threads-fails-a-solve", "cannot start", || {
-        assert!(matches!(ran.code, Some(0 | 3)), "{}", ran.answer()["failure"]);
-    });
+    assert!(ran.exits(3).answer()["failure"].as_str().unwrap().contains("memory"));
 }
 
 #[test]
