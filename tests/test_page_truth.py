@@ -133,7 +133,7 @@ def test_jobs_are_newest_first_after_a_restart_of_the_fleet(page, lab, tmp_path)
     assert page.locator("#jobs b").all_text_contents() == names[::-1]
 
 
-def test_all_of_the_cable_that_is_named_is_banned_and_forced(page):
+def test_all_of_the_cable_that_is_named_is_banned_and_forced(page, lab):
     """A ladder. The cable runs along its south side, and a ban of one spot would only send it round one rung."""
     east, sides = [9, 9.002, 9.004, 9.006, 9.008, 9.01], [("track", 48), ("primary", 48.001)]
     roads = [road(kind, [x, y], [next_x, y]) for kind, y in sides for x, next_x in pairwise(east)]
@@ -166,8 +166,12 @@ def test_all_of_the_cable_that_is_named_is_banned_and_forced(page):
     assert metres_of_track() == 0
     # What is banned cannot be forced, and no road beside it is forced in its place.
     click_between(page, "West", "East")
-    page.click("text=Force it")
-    expect(page.locator(".question .error")).to_contain_text("it is banned")
+    expect(page.locator(".question")).to_contain_text("This cable is banned.")
+    expect(page.locator(".question button")).to_have_count(0)
+    force = json.dumps({"force": [";".join(f"48,{x}" for x in east)]})
+    with pytest.raises(urllib.error.HTTPError) as refused:
+        lab.request(f"/v1/jobs/{page.inner_text('#job-id')}/what-if", force.encode())
+    assert "it is banned" in json.load(refused.value)["message"]
 
     page.click(".maplibregl-popup-close-button")
     upload(
