@@ -135,7 +135,7 @@ fn torn_and_foreign_saves_are_passed_over() {
 /// However fast the solver is, this leaves a saved search: its certificate meets a full disk.
 fn save_a_certified_search(desk: &Desk) {
     std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
-    solve(desk, &format!("{BY_SEARCH} --certificate full")).complains(0, "the same command with --resume");
+    solve(desk, &format!("{BY_SEARCH} --certificate full")).complains(2, "the same command with --resume");
     fs::remove_file(desk.path("full")).unwrap();
 }
 
@@ -201,7 +201,12 @@ fn a_proof_after_rounding_does_not_cost_a_saved_run_its_cheaper_tree() {
     let desk = desk_with(&format!("SECTION Graph\nNodes 5\nEdges 6\n{edges}\nEND\n{terminals}\nEOF\n"));
     desk.write("good.json", r#"{"edges": [[1, 5], [2, 5], [3, 5]]}"#);
     std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
-    let cost = |flags: &str| solve(&desk, &format!("--round 0 {flags}")).exits(0).answer()["cost"].as_f64();
+    let cost = |flags: &str| {
+        solve(&desk, &format!("--round 0 {flags}"))
+            .exits(if flags.ends_with("full") { 2 } else { 0 })
+            .answer()["cost"]
+            .as_f64()
+    };
     assert_eq!(cost("--start good.json --certificate full"), Some(4.2));
     assert!(cost("--certificate proof") > Some(4.2));
     assert_eq!(cost("--certificate proof --resume"), Some(4.2));

@@ -28,10 +28,10 @@ async fn read(state: Arc<State>, job: JobId) {
     lock(&state.watch.readings).record(job, outcome.map_err(|refusal| refusal.0.message));
 }
 
-/// No older than what any peer has told anyone, so only a proved job's reading will do.
+/// A running job may have ended since its reading, so only that of an ended one will do.
 pub async fn current(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
-    let proved = lock(&state.watch.readings).settled(job);
-    or_read(state, job, proved).await
+    let ended = lock(&state.watch.readings).recent(job, Instant::now()).filter(|view| has_ended(view));
+    or_read(state, job, ended).await
 }
 
 /// It may be some seconds old, and so costs the fleet nothing while a page is open.

@@ -50,11 +50,6 @@ impl Readings {
         self.0.get(&job).map_or((None, None), |reading| (reading.view.clone(), reading.doubt.clone()))
     }
 
-    /// A view that no later read would change.
-    pub fn settled(&self, job: JobId) -> Option<Arc<JobView>> {
-        self.0.get(&job).filter(|reading| reading.due.is_none())?.view.clone()
-    }
-
     pub fn recent(&self, job: JobId, now: Instant) -> Option<Arc<JobView>> {
         self.0.get(&job).filter(|reading| reading.doubt.is_none() && !reading.is_overdue(now))?.view.clone()
     }
