@@ -42,7 +42,7 @@ pub struct Args {
     decimal_mark: Vec<String>,
 
     /// What your file calls a column, such as premises=flats, id=REF, cost=EUR, status=PHASE, class=KIND or shape=WAY.
-    /// status=none and shape=none say that there is no such column
+    /// shape=none says that there is no such column, and status=none that what is in doubt is built
     #[arg(long, value_name = "COLUMN=HEADING")]
     column: Vec<String>,
 

@@ -70,7 +70,7 @@ pub fn statuses(
     hints: &Hints,
     reader: Reader,
 ) -> Result<Vec<Status>, ImportError> {
-    let all = cables.iter().map(|(_, cable)| cable.attributes.fields());
+    let all = cables.iter().map(|(_, cable)| (cable.attributes.fields(), cable.folders()));
     let statuses = Statuses::read(all, hints, file.layer, reader.account(file.file), reader.budget)?;
     let of = |own: &Feature| statuses.of(&own.name(Purpose::Cables), &own.attributes.fields(), own.folders());
     cables.iter().map(|(_, cable)| of(cable)).collect()

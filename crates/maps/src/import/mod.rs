@@ -59,6 +59,7 @@ impl Import<'_> {
         ledger.check_flags()?;
         let mut imported = imported?;
         self.hints.columns.check_found(|heading| ledger.has_heading(heading))?;
+        ledger.check_built(&self.hints.built)?;
         let system = self.hints.crs.as_ref().and_then(|given| given.bare.as_ref());
         if system.is_some_and(|own| own.is_in_other_degrees()) && !ledger.is_taken(CRS_FLAG) {
             let fault = "--crs is for no file, since each has its own system, and `lat` and `lon` are in WGS 84. \

@@ -146,7 +146,7 @@ impl Import<'_> {
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
-            let cables = table.rows.iter().map(|row| table.fields(row));
+            let cables = table.rows.iter().map(|row| (table.fields(row), row.folders()));
             let statuses = Statuses::read(cables, &self.hints, existing.layer, table.account, budget)?;
             words.notes.extend(routes::leave_out_unbuilt(&mut table, &statuses)?);
             drawn.extend(routes::read_existing(&table, network)?);

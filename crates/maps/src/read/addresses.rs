@@ -51,7 +51,10 @@ pub fn leave_out_non_premises(
             .unwrap_or(POSITIONS.len())
     };
     let (mut best, mut repeats) = (HashMap::default(), Vec::new());
-    for (row, site) in sites.iter().enumerate().filter(|_| has_positions || has_own_ids) {
+    let has_id = |row: usize| !table.cell(&table.rows[row], ID).text.is_empty();
+    for (row, site) in
+        sites.iter().enumerate().filter(|&(row, _)| (has_positions || has_own_ids) && has_id(row))
+    {
         let kept = best.entry(&site.id).or_insert(row);
         if *kept != row && has_positions {
             repeats.push(if rank(row) < rank(*kept) { std::mem::replace(kept, row) } else { row });

@@ -31,6 +31,17 @@ struct Entries {
     headings: IndexSet<String>,
     /// The attributes that tariffs ask for.
     priced: IndexSet<String>,
+    /// The most that any file made of each `--built`.
+    built: IndexMap<String, Heed>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heed {
+    /// A column of statuses happens not to have it.
+    NotNeeded,
+    /// It stands in a column that is not taken for one.
+    Missed,
+    Used,
 }
 
 /// A feature that one flag passed over.
@@ -106,6 +117,13 @@ impl Account<'_> {
         });
     }
 
+    pub fn heed(self, built: &str, heed: Heed) {
+        self.enter(|all| {
+            let most = all.built.entry(built.into()).or_insert(heed);
+            *most = heed.max(*most);
+        });
+    }
+
     pub fn computed(self, column: &str) {
         self.enter(|all| all.computed.insert((self.file.into(), column.into())));
     }
@@ -140,6 +158,16 @@ impl Ledger {
             file,
             format!("its column {} is computed and not stored; export the layer", quote(name)),
         ))
+    }
+
+    /// Whoever says what is built counts on the rest being left out.
+    pub fn check_built(&self, given: &[String]) -> Result<(), ImportError> {
+        let is_lost = |own: &&String| self.entries().built.get(*own).is_none_or(|&heed| heed == Heed::Missed);
+        let Some(lost) = given.iter().find(is_lost) else { return Ok(()) };
+        Err(ImportError(format!(
+            "no existing cable has the status {}. Name its column, as --built HEADING=VALUE. To leave out roads, give them the price `never`",
+            quote(lost)
+        )))
     }
 
     pub fn has_heading(&self, heading: &str) -> bool {

@@ -59,8 +59,7 @@ pub fn read(
 pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<String>, ImportError> {
     let (before, mut unknown) = (table.rows.len(), None);
     for row in std::mem::take(&mut table.rows) {
-        let folders = row.folders.as_deref().map_or(&[][..], |names| names);
-        match statuses.of(&table.row_name(row.number), &table.fields(&row), folders)? {
+        match statuses.of(&table.row_name(row.number), &table.fields(&row), row.folders())? {
             Status::Unbuilt(_) => continue,
             Status::Assumed((key, value)) => _ = unknown.get_or_insert(format!("{key}={value}")),
             Status::Built if is_dropped(&table.fields(&row)) => continue,

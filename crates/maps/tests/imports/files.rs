@@ -84,7 +84,7 @@ pub fn workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
     workbook_with(sheets, "", "")
 }
 
-/// With more XML after each sheet's cells, and after the list of sheets. A cell may be XML too.
+/// With more XML after each sheet's cells, and after the list of sheets. A cell may be XML too, and `~` hides a row.
 pub fn workbook_with(sheets: &[(&str, &str)], in_sheet: &str, in_book: &str) -> Vec<u8> {
     let cell = |text: &str| match (text.strip_prefix('#'), text.strip_prefix('=')) {
         _ if text.starts_with('<') => format!("<c>{text}</c>"),
@@ -92,7 +92,10 @@ pub fn workbook_with(sheets: &[(&str, &str)], in_sheet: &str, in_book: &str) -> 
         (_, Some(formula)) => format!("<c><f>{formula}</f></c>"),
         _ => format!(r#"<c t="inlineStr"><is><t>{text}</t></is></c>"#),
     };
-    let row = |row: &str| format!("<row>{}</row>", row.split('|').map(cell).collect::<String>());
+    let row = |row: &str| {
+        let (hidden, row) = row.strip_prefix('~').map_or(("", row), |row| (" hidden='1'", row));
+        format!("<row{hidden}>{}</row>", row.split('|').map(cell).collect::<String>())
+    };
     let (mut members, mut listed, mut linked) = (Vec::new(), String::new(), String::new());
     let kind = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     for (number, (name, rows)) in sheets.iter().enumerate() {

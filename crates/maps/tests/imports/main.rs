@@ -7,6 +7,7 @@ mod bindings;
 mod chains;
 mod conventions;
 mod curves;
+mod doubts;
 mod drops;
 mod edits;
 mod fees;

@@ -4,6 +4,7 @@ mod cells;
 pub mod columns;
 pub mod decimal_mark;
 mod headings;
+mod hidden;
 mod pandas;
 pub mod renames;
 mod rows;

@@ -1,7 +1,9 @@
 //! One sheet of an .xlsx file.
 
 use super::cells::{NOT_WORKED_OUT, Value};
+use super::hidden;
 use super::rows::Sheet;
+use crate::error::first_few;
 use crate::read::choice;
 use crate::{Budget, ImportError};
 use calamine::{DataRef, Dimensions, Reader, Xlsx};
@@ -43,6 +45,7 @@ pub fn read(
         };
         fill(&mut workbook, &sheet, awaits, table, budget)?;
         table.take_headings()?;
+        name_hidden_rows(bytes, &sheet, table);
         workbook
             .merge_cells_by_sheet_name(&sheet)?
             .into_iter()
@@ -50,6 +53,18 @@ pub fn read(
     };
     let outcome = catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
     outcome.map_err(|fault| ImportError::in_file(file, fault))
+}
+
+/// A filter may be a choice of rows, or only a view that was left on. They count, as in a CSV that is saved from it.
+fn name_hidden_rows(bytes: &[u8], sheet: &str, table: &Sheet) {
+    let Ok(hidden) = hidden::rows(bytes, sheet) else {
+        return table.account.say("all its rows are read, even if it hides some");
+    };
+    let rows = table.rows.iter().filter(|row| hidden.binary_search(&row.number).is_ok());
+    let rows = first_few(rows.map(|row| row.number.to_string()));
+    if !rows.is_empty() {
+        table.account.warn(format!("these rows are hidden, and are read too: {rows}"));
+    }
 }
 
 /// Measured, since an archive may lie about it.

@@ -51,6 +51,10 @@ pub struct Row {
 }
 
 impl Row {
+    pub fn folders(&self) -> &[String] {
+        self.folders.as_deref().map_or(&[], |names| names)
+    }
+
     pub fn text(&self, place: usize) -> &str {
         self.cells.get(place).map_or("", |cell| cell.text.trim())
     }

@@ -6,6 +6,7 @@ mod overture;
 mod packed;
 pub mod road_status;
 pub mod status;
+mod status_column;
 mod status_words;
 mod words;
 

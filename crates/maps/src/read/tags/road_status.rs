@@ -41,8 +41,9 @@ impl<'a> RoadStatuses<'a> {
             let headings = named.map_or(USUAL.into(), |heading| vec![heading]);
             return Ok(Self { headings });
         }
-        let is_kept =
-            |name: &str| asked.is_some_and(|asked| is_asked(name, asked)) || hints.says_built("", name);
+        let is_kept = |name: &str| {
+            asked.is_some_and(|asked| is_asked(name, asked)) || hints.says_built("", name, account)
+        };
         let folders = features.chunk_by(|one, other| one.folders() == other.folders());
         let folders =
             Vec::from_iter(folders.map(|own| unbuilt_folder(own[0].folders(), Word::Absent, is_kept)));
@@ -55,7 +56,7 @@ impl<'a> RoadStatuses<'a> {
         }
         let mut others = if is_osm { IndexMap::new() } else { absent_words(features) };
         others.retain(|name, text| {
-            !(Heading::of(name) == Heading::Class || is_priced(name) || hints.says_built(name, text))
+            !(Heading::of(name) == Heading::Class || is_priced(name) || hints.says_built(name, text, account))
         });
         let is_status = |name: &String| {
             matches!(Heading::of(name), Heading::Status | Heading::Perhaps) && !name.contains(':')

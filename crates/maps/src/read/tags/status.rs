@@ -2,16 +2,16 @@
 //!
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
-use super::status_words::{Heading, Word, unbuilt_folder};
+use super::status_column::{Column, fits};
+use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
 use super::words::HIGHWAY;
 use crate::error::{first_few, quote, quote_all};
 use crate::hashing::HashMap;
 use crate::read::gis::{Fields, is_asked, is_of_plan, is_same_word};
-use crate::read::ledger::Account;
+use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::REMARKS;
 use crate::read::sheet::renames::STATUS;
-use crate::read::sheet::without_zero;
-use crate::read::table::{Hints, yes_or_no};
+use crate::read::table::Hints;
 use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
@@ -32,20 +32,21 @@ pub enum Status {
     Assumed(Saying),
 }
 
-struct Column {
-    heading: Heading,
-    /// Each value: how many cables have it, and what it means in a column of statuses.
-    values: IndexMap<String, (usize, Word)>,
-    /// What a blank means, if it is such a column.
-    blank: Option<Word>,
-}
+/// Why the user is asked, and the attribute that is the cause, if one is.
+struct Doubt(String, Option<Saying>);
 
 pub struct Statuses<'a> {
     columns: IndexMap<String, Column>,
     /// The places of those that hold statuses.
     bound: Vec<usize>,
-    /// Whether the user has said which counts, if any.
-    is_settled: bool,
+    /// Whether the user has said which counts.
+    is_named: bool,
+    /// Whether the user has said that none does. That may be meant for another file, so it only settles doubts.
+    is_lenient: bool,
+    /// Other columns in which some cable is called built, with that word.
+    marked: HashMap<String, String>,
+    /// A folder that is called so.
+    marked_folder: Option<String>,
     hints: &'a Hints,
     /// The layer or the folders that the user asked for.
     asked: Option<&'a str>,
@@ -66,74 +67,45 @@ fn sayings(fields: &Fields) -> impl Iterator<Item = Saying> {
     all.filter(|(name, text)| name != HIGHWAY && !is_blank(text))
 }
 
-impl Hints {
-    /// As `VALUE` or `HEADING=VALUE`.
-    pub(super) fn says_built(&self, heading: &str, value: &str) -> bool {
-        let is_it = |own: &str| is_same_word(own, value) || without_zero(value) == Some(own);
-        let fits = |own: &String| {
-            is_it(own)
-                || own.split_once('=').is_some_and(|(name, own)| is_same_word(name, heading) && is_it(own))
-        };
-        self.built.iter().any(fits)
+/// Finds those that hold statuses.
+fn bind(columns: &mut IndexMap<String, Column>, named: Option<&String>, hints: &Hints) {
+    for (name, column) in columns.iter_mut().filter(|(name, _)| named.is_none_or(|own| own == *name)) {
+        column.blank = column.read(name, named.is_some(), hints);
     }
-}
-
-impl Column {
-    fn has(&self, is_it: impl Fn(Word) -> bool) -> bool {
-        self.values.values().any(|&(_, word)| is_it(word))
-    }
-
-    /// Gives each value its meaning. Returns that of a blank, if it is a column of statuses.
-    fn read(&mut self, name: &str, is_named: bool, hints: &Hints) -> Option<Word> {
-        let flag = |text: &str| yes_or_no(text).or(text.eq_ignore_ascii_case("x").then_some(true));
-        // Among years, a 0 is no no.
-        let is_word =
-            |text: &String| text.len() > 1 && text.chars().all(char::is_alphabetic) && flag(text).is_some();
-        let are_flags =
-            self.values.keys().all(|text| flag(text).is_some()) || self.values.keys().any(is_word);
-        let flags = match self.heading {
-            Heading::Flag { means_built, is_prefix } if is_prefix || are_flags => Some(means_built),
-            _ => None,
-        };
-        // The user has then looked at the values, and the others are not built.
-        let is_given = self.values.keys().any(|text| hints.says_built(name, text));
-        let (heading, mut has_status) = (self.heading, false);
-        for (text, (_, word)) in self.values.iter_mut().filter(|_| is_named || heading != Heading::Other) {
-            *word = match (flags, flag(text) != Some(false)) {
-                (Some(_), _) if flag(text).is_none() && !name.contains(':') => Word::Unknown,
-                (Some(true), true) => Word::Built,
-                (Some(false), false) => Word::Blank,
-                (Some(_), _) => Word::Absent,
-                _ if heading == Heading::Class && !is_named => {
-                    Some(Word::alone(text)).filter(|&own| own > Word::Unknown).unwrap_or(Word::Blank)
-                }
-                _ => Word::of(text),
-            };
-            has_status |= *word != Word::Unknown && *word != Word::Blank && flag(text).is_none();
-            if hints.says_built(name, text) {
-                *word = Word::Built;
-            } else if is_given && *word == Word::Unknown {
-                *word = Word::Absent;
-            }
+    let is_known = |word| word != Word::Unknown;
+    if !columns.values().any(|own| own.blank.is_some() && own.has(|word| word == Word::Built)) {
+        for (name, column) in
+            columns.iter_mut().filter(|(name, own)| named.is_none() && own.may_hold_codes(name))
+        {
+            column.heading = Heading::Status;
+            column.blank = column.read(name, false, hints);
         }
-        // A column with a yes and no no can only be there to tell the blanks apart.
-        let is_marked = flags == Some(true) && !self.has(|word| word != Word::Built);
-        let is_status = is_named || heading == Heading::Status || flags.is_some() || has_status;
-        is_status.then_some(if is_marked { Word::Absent } else { Word::Blank })
+    }
+    // Beside a status that is understood, an `owner_status` with no word of one is about something else.
+    let statuses = || columns.values().filter(|own| own.heading == Heading::Status && own.blank.is_some());
+    let (has_known, has_telling) =
+        (statuses().any(|own| own.has(is_known)), statuses().any(Column::is_telling));
+    for (_, own) in columns.iter_mut().filter(|(name, _)| *name != STATUS) {
+        if (has_known && !own.has(is_known)) || (has_telling && !own.is_telling()) {
+            own.blank = None;
+        }
     }
 }
 
 impl<'a> Statuses<'a> {
-    /// Of all the cables of one file.
-    pub fn read(
-        cables: impl Iterator<Item = Fields>,
+    /// Of all the cables of one file, each with its folders.
+    pub fn read<'b>(
+        cables: impl Iterator<Item = (Fields, &'b [String])>,
         hints: &'a Hints,
         asked: Option<&'a str>,
         account: Account<'a>,
         budget: &'a Budget,
     ) -> Result<Self, ImportError> {
         let (mut columns, mut count) = (IndexMap::<String, Column>::new(), 0);
-        for fields in cables.filter(|fields| !is_planned_by_us(fields)) {
+        let mut marked_folder = None;
+        for (fields, folders) in cables.filter(|(fields, _)| !is_planned_by_us(fields)) {
+            marked_folder =
+                marked_folder.or_else(|| folders.iter().find(|own| is_plainly_built(own)).cloned());
             count += 1;
             for (name, text) in sayings(&fields) {
                 let is_new = columns.get(&name).is_none_or(|own| !own.values.contains_key(&text));
@@ -160,26 +132,54 @@ impl<'a> Statuses<'a> {
             })
         };
         let named = hints.columns.choice(STATUS, |heading| columns.contains_key(heading));
-        let named = named.map(|own| own.map(str::to_owned)).or_else(|| in_built().map(Some));
-        named.iter().flatten().for_each(|heading| account.has_named(heading));
-        for (name, column) in &mut columns {
-            if named.as_ref().is_none_or(|own| own.as_ref() == Some(name)) {
-                column.blank = column.read(name, named.is_some(), hints);
+        let is_lenient = named == Some(None);
+        let named = named.flatten().map(str::to_owned).or_else(in_built);
+        named.iter().for_each(|heading| account.has_named(heading));
+        bind(&mut columns, named.as_ref(), hints);
+        let bound = (0..columns.len()).filter(|&place| columns[place].blank.is_some()).collect();
+        let others =
+            columns.iter().filter(|(name, own)| own.blank.is_none() && !REMARKS.contains(&name.as_str()));
+        let mark = |(name, own): (&String, &Column)| {
+            Some((name.clone(), own.values.keys().find(|text| is_plainly_built(text))?.clone()))
+        };
+        let (marked, is_named) = (others.filter_map(mark).collect(), named.is_some());
+        let statuses = Self {
+            columns,
+            bound,
+            is_named,
+            is_lenient,
+            marked,
+            marked_folder,
+            hints,
+            asked,
+            account,
+            budget,
+        };
+        statuses.say(count);
+        statuses.heed();
+        Ok(statuses)
+    }
+
+    /// What became of each `--built`.
+    fn heed(&self) {
+        let is_in = |given: &str, is_bound: bool| {
+            let mut columns = self.columns.iter().filter(|(_, own)| own.blank.is_some() == is_bound);
+            columns.any(|(name, own)| own.values.keys().any(|text| fits(given, name, text)))
+        };
+        let is_any_used = self.hints.built.iter().any(|given| is_in(given, true));
+        for given in &self.hints.built {
+            let could_have = |(name, own): (&String, &Column)| {
+                own.blank.is_some()
+                    && given.split_once('=').is_none_or(|(heading, _)| is_same_word(heading, name))
+            };
+            if is_in(given, true) {
+                self.account.heed(given, Heed::Used);
+            } else if !is_any_used && is_in(given, false) {
+                self.account.heed(given, Heed::Missed);
+            } else if self.columns.iter().any(could_have) {
+                self.account.heed(given, Heed::NotNeeded);
             }
         }
-        // Beside a status that is understood, an `owner_status` with no word of one is about something else.
-        let is_known = |word| word != Word::Unknown;
-        if columns
-            .values()
-            .any(|own| own.heading == Heading::Status && own.blank.is_some() && own.has(is_known))
-        {
-            let others = columns.iter_mut().filter(|(name, own)| *name != STATUS && !own.has(is_known));
-            others.for_each(|(_, own)| own.blank = None);
-        }
-        let bound = (0..columns.len()).filter(|&place| columns[place].blank.is_some()).collect();
-        let statuses = Self { columns, bound, is_settled: named.is_some(), hints, asked, account, budget };
-        statuses.say(count);
-        Ok(statuses)
     }
 
     fn values(&self, name: &str) -> String {
@@ -211,10 +211,13 @@ impl<'a> Statuses<'a> {
     pub fn of(&self, name: &str, fields: &Fields, folders: &[String]) -> Result<Status, ImportError> {
         self.budget.go_on()?;
         let status = if is_planned_by_us(fields) { Ok(Status::Built) } else { self.stated(fields, folders) };
-        status.map_err(|fault| ImportError::in_file(self.account.file, format!("{name}: {fault}")))
+        status.or_else(|Doubt(fault, saying)| match saying.filter(|_| self.is_lenient) {
+            Some(saying) => Ok(Status::Assumed(saying)),
+            None => Err(ImportError::in_file(self.account.file, format!("{name}: {fault}"))),
+        })
     }
 
-    fn stated(&self, fields: &Fields, folders: &[String]) -> Result<Status, String> {
+    fn stated(&self, fields: &Fields, folders: &[String]) -> Result<Status, Doubt> {
         let own: HashMap<_, _> = sayings(fields).collect();
         let says = |place: &usize| {
             let (name, column) = self.columns.get_index(*place)?;
@@ -229,16 +232,23 @@ impl<'a> Statuses<'a> {
             find(|word| word == Word::Built),
         ) {
             (Some(no), _, Some(yes)) => {
+                let saying = (no.0.clone(), no.1.into());
                 let [yes, no] = [yes, no].map(|(name, text, _)| quote(&format!("{name}={text}")));
-                Err(format!("{yes} says that it is built, and {no} that it is not. {CHOOSE}"))
+                Err(Doubt(
+                    format!("{yes} says that it is built, and {no} that it is not. {CHOOSE}"),
+                    Some(saying),
+                ))
             }
             (Some(&(name, text, _)), ..) => Ok(Status::Unbuilt((name.clone(), text.into()))),
-            (_, Some((name, text, _)), _) => Err(format!(
-                "it is not known whether cable whose {} is {} is built. That column has {}. Give each value that means built as \
+            (_, Some(&(name, text, _)), _) => Err(Doubt(
+                format!(
+                    "it is not known whether cable whose {} is {} is built. That column has {}. Give each value that means built as \
                  --built VALUE, or name another column as --column status=HEADING, or give --column status=none",
-                quote(name),
-                quote(text),
-                self.values(name)
+                    quote(name),
+                    quote(text),
+                    self.values(name)
+                ),
+                Some((name.clone(), text.into())),
             )),
             (.., Some(_)) => Ok(Status::Built),
             _ => {
@@ -246,27 +256,40 @@ impl<'a> Statuses<'a> {
                     own.1.is_empty() && self.columns[own.0].has(|word| word == Word::Built)
                 };
                 let blank = said.iter().find(is_lacking).map(|own| (own.0.clone(), String::new()));
-                let hint = if self.is_settled { None } else { self.hinted(fields, folders)? };
+                let hint = if self.is_named { None } else { self.hinted(fields, folders)? };
                 Ok(hint.or(blank).map_or(Status::Built, Status::Assumed))
             }
         }
     }
 
     /// Of one with no status. Whatever else calls it unbuilt is a guess either way, so the user is asked. A remark may mention anything.
-    fn hinted(&self, fields: &Fields, folders: &[String]) -> Result<Option<Saying>, String> {
+    fn hinted(&self, fields: &Fields, folders: &[String]) -> Result<Option<Saying>, Doubt> {
         let is_kept = |name: &str| {
-            self.asked.is_some_and(|asked| is_asked(name, asked)) || self.hints.says_built("", name)
+            self.asked.is_some_and(|asked| is_asked(name, asked))
+                || self.hints.says_built("", name, self.account)
         };
         if let Some(folder) = unbuilt_folder(folders, Word::Unusable, is_kept) {
-            return Err(format!(
+            let fault = format!(
                 "it lies in {}, so it may not be built; choose a folder or a layer, as FILE:NAME",
                 quote(folder)
+            );
+            return Err(Doubt(fault, None));
+        }
+        let is_built = |name: &String| is_kept(name) || Word::of(name) == Word::Built;
+        if let Some(other) = self.marked_folder.as_ref().filter(|_| !folders.iter().any(is_built)) {
+            let advice = "choose a folder, as FILE:FOLDER or FILE:ONE,OTHER";
+            return Err(Doubt(
+                format!("it lies outside {}, so it may not be built; {advice}", quote(other)),
+                None,
             ));
         }
         let mut mention = None;
-        let others = sayings(fields)
-            .filter(|(name, text)| !self.hints.says_built(name, text) && !["from", "to"].contains(&&**name));
-        for (name, text) in others.filter(|(_, text)| Word::within(text) > Word::Unknown) {
+        for (name, text) in sayings(fields).filter(|(name, _)| !["from", "to"].contains(&&**name)) {
+            let is_unbuilt = Word::within(&text) > Word::Unknown;
+            let mark = self.marked.get(&name).filter(|_| Word::of(&text) != Word::Built);
+            if !(is_unbuilt || mark.is_some()) || self.hints.says_built(&name, &text, self.account) {
+                continue;
+            }
             let is_stated = |line: &str| {
                 let pair =
                     line.split_once([':', '=']).filter(|(_, value)| Word::of(value.trim()) > Word::Unknown);
@@ -275,9 +298,15 @@ impl<'a> Statuses<'a> {
             let is_label = ["name", "layer"].contains(&&*name)
                 || Heading::of(&name) != Heading::Other
                 || Word::alone(&text) > Word::Unknown;
-            if text.split(['\n', ';', ',']).any(is_stated) || (is_label && !REMARKS.contains(&&*name)) {
-                let [name, text] = [&name, &text].map(|own| quote(own));
-                return Err(format!("its {name} is {text}, so it may not be built. {CHOOSE}"));
+            if mark.is_some() || is_label || text.split(['\n', ';', ',']).any(is_stated) {
+                let beside =
+                    mark.map(|own| format!(" where another's is {}", quote(own))).unwrap_or_default();
+                let fault = format!(
+                    "its {} is {}{beside}, so it may not be built. {CHOOSE}",
+                    quote(&name),
+                    quote(&text)
+                );
+                return Err(Doubt(fault, Some((name, text))));
             }
             mention.get_or_insert((name, text));
         }

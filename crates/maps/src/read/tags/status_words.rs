@@ -25,12 +25,15 @@ const NOUNS: &str = "plan projet building approved";
 /// And those that are one only if they stand alone.
 const VAGUE: &str =
     "planning planung design designed projected concept draft construction permitting pending ordered";
-/// In the Open Fibre Data Standard an `inactive` span is complete, and only not lit yet.
-const BUILT: &str = "operational operating inoperation inactive active inservice inuse live lit dark spare leased \
-    rented owned built asbuilt constructed installed complete completed existing ready readyforservice rfs ok \
+/// These mean built under any heading, and as one.
+const PLAINLY_BUILT: &str = "built asbuilt existing installed constructed inservice operational inoperation \
     inbetrieb bestand gebaut enservice";
-/// Columns of yes and no.
-const BUILT_FLAGS: &str = "built asbuilt existing installed inservice operational operationa active";
+/// In the Open Fibre Data Standard an `inactive` span is complete, and only not lit yet.
+const BUILT: &str = "operating inactive active inuse live complete completed ready readyforservice rfs";
+/// Only built cable is so, but a column that has one may be about its use, its owner, its condition, or Oklahoma.
+const OF_USE: &str = "lit dark spare leased rented owned ok";
+/// Further columns of yes and no, some as a Shapefile cuts them.
+const BUILT_FLAGS: &str = "active complete completed operationa constructe";
 /// The longest status has so many.
 const MOST_WORDS: usize = 3;
 
@@ -67,9 +70,30 @@ fn letters(text: &str) -> String {
     bare(text).replace(|letter: char| letter.is_ascii_digit(), "")
 }
 
+pub fn is_plainly_built(text: &str) -> bool {
+    has(PLAINLY_BUILT, &letters(text))
+}
+
+pub fn is_of_use(text: &str) -> bool {
+    has(OF_USE, &letters(text))
+}
+
+/// Of a heading, however a Shapefile has cut it.
+pub fn mentions_status(name: &str) -> bool {
+    name.contains("status")
+        || name.ends_with("statu")
+        || name.split(|letter: char| !letter.is_alphabetic()).any(|word| word == "stat")
+}
+
 impl Word {
     fn listed(word: &str) -> Self {
-        let lists = [(ABSENT, Self::Absent), (UNUSABLE, Self::Unusable), (BUILT, Self::Built)];
+        let lists = [
+            (ABSENT, Self::Absent),
+            (UNUSABLE, Self::Unusable),
+            (PLAINLY_BUILT, Self::Built),
+            (BUILT, Self::Built),
+            (OF_USE, Self::Built),
+        ];
         lists.into_iter().find(|(list, _)| has(list, word)).map_or(Self::Unknown, |(_, meaning)| meaning)
     }
 
@@ -111,7 +135,7 @@ impl Heading {
         let (state, key) = name.split_once(':').map_or((name, None), |(state, key)| (state, Some(key)));
         let (name, word) = (name.replace(' ', "_"), bare(state));
         let word = word.strip_prefix("is").unwrap_or(&word);
-        if key.is_none() && has(BUILT_FLAGS, word) {
+        if key.is_none() && (has(PLAINLY_BUILT, word) || has(BUILT_FLAGS, word)) {
             Self::Flag { means_built: true, is_prefix: false }
         } else if Word::alone(word) > Word::Unknown && key.is_none_or(|key| has(CABLE_KEYS, key)) {
             Self::Flag { means_built: false, is_prefix: key.is_some() }

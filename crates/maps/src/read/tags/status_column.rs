@@ -1,0 +1,102 @@
+//! One attribute of a file's cables: whether it holds statuses, and what each of its values means.
+
+use super::status_words::{Heading, Word, is_of_use, mentions_status};
+use crate::read::gis::is_same_word;
+use crate::read::ledger::{Account, Heed};
+use crate::read::sheet::without_zero;
+use crate::read::table::{Hints, yes_or_no};
+use indexmap::IndexMap;
+
+const DIGITS_OF_A_YEAR: usize = 4;
+
+pub struct Column {
+    pub heading: Heading,
+    /// Each value: how many cables have it, and what it means in a column of statuses.
+    pub values: IndexMap<String, (usize, Word)>,
+    /// What a blank means, if it is such a column.
+    pub blank: Option<Word>,
+}
+
+/// Whether what the user gave, as `VALUE` or `HEADING=VALUE`, is this.
+pub fn fits(given: &str, heading: &str, value: &str) -> bool {
+    let is_it = |own: &str| is_same_word(own, value) || without_zero(value) == Some(own);
+    is_it(given) || given.split_once('=').is_some_and(|(name, own)| is_same_word(name, heading) && is_it(own))
+}
+
+impl Hints {
+    /// For a caller who acts on it.
+    pub(super) fn says_built(&self, heading: &str, value: &str, account: Account) -> bool {
+        let fitting = self.built.iter().filter(|given| fits(given, heading, value));
+        fitting.inspect(|given| account.heed(given, Heed::Used)).count() > 0
+    }
+}
+
+/// Access writes a yes as -1.
+fn flag(text: &str) -> Option<bool> {
+    yes_or_no(text).or(["x", "X", "-1"].contains(&text).then_some(true))
+}
+
+fn is_date(text: &str) -> bool {
+    text.matches(|letter: char| letter.is_ascii_digit()).count() >= DIGITS_OF_A_YEAR
+}
+
+impl Column {
+    pub fn has(&self, is_it: impl Fn(Word) -> bool) -> bool {
+        self.values.values().any(|&(_, word)| is_it(word))
+    }
+
+    /// Whether some value is about being built, and not only about who uses it.
+    pub fn is_telling(&self) -> bool {
+        self.values.iter().any(|(text, (_, word))| *word != Word::Unknown && !is_of_use(text))
+    }
+
+    /// As `status_code` does, and `status_date` does not.
+    pub fn may_hold_codes(&self, name: &str) -> bool {
+        mentions_status(name) && !self.values.keys().all(|text| is_date(text))
+    }
+
+    /// Gives each value its meaning. Returns that of a blank, if it is a column of statuses.
+    pub fn read(&mut self, name: &str, is_named: bool, hints: &Hints) -> Option<Word> {
+        // Among years, a 0 is no no.
+        let has_dates = self.values.keys().any(|text| is_date(text));
+        let is_sure =
+            |text: &String| flag(text).is_some() && (!has_dates || text.chars().all(char::is_alphabetic));
+        let flags = match self.heading {
+            Heading::Flag { means_built, is_prefix } if is_prefix || self.values.keys().any(is_sure) => {
+                Some(means_built)
+            }
+            _ => None,
+        };
+        // The code 1 of a status is not the 1 under `abandoned`.
+        let says_built = |text: &str| {
+            let is_plain = flags.is_some() && flag(text).is_some() && !is_named;
+            !is_plain && hints.built.iter().any(|given| fits(given, name, text))
+        };
+        // The user has then looked at the values, and the others are not built.
+        let is_given = self.values.keys().any(|text| says_built(text));
+        let (heading, mut has_status) = (self.heading, false);
+        for (text, (_, word)) in self.values.iter_mut().filter(|_| is_named || heading != Heading::Other) {
+            *word = match (flags, flag(text) != Some(false)) {
+                (Some(_), _) if flag(text).is_none() && !name.contains(':') => Word::Unknown,
+                (Some(true), true) => Word::Built,
+                (Some(false), false) => Word::Blank,
+                (Some(_), _) => Word::Absent,
+                _ if heading == Heading::Class && !is_named => {
+                    Some(Word::alone(text)).filter(|&own| own > Word::Unknown).unwrap_or(Word::Blank)
+                }
+                _ => Word::of(text),
+            };
+            has_status |=
+                *word != Word::Unknown && *word != Word::Blank && flag(text).is_none() && !is_of_use(text);
+            if says_built(text) {
+                *word = Word::Built;
+            } else if is_given && *word == Word::Unknown {
+                *word = Word::Absent;
+            }
+        }
+        // A column with a yes and no no can only be there to tell the blanks apart.
+        let is_marked = flags == Some(true) && !self.has(|word| word != Word::Built);
+        let is_status = is_named || heading == Heading::Status || flags.is_some() || has_status;
+        is_status.then_some(if is_marked { Word::Absent } else { Word::Blank })
+    }
+}

@@ -1,0 +1,142 @@
+//! Statuses that are easy to overlook, and flags that must settle no more than they were given for.
+
+use crate::addresses::hints;
+use crate::files::workbook_with;
+use crate::saved::{DIRECT, ROUND, block, folder, kml, placemark, shape};
+use crate::sheets::{assert_refused, town};
+use crate::statuses::{cables, road};
+use crate::town::{Solved, Town, dataset};
+use gridwise_maps::{Budget, Hints, Import};
+use serde_json::{Value, json};
+
+fn given(town: Town, columns: &[&str], built: &[&str]) -> Town {
+    Town { hints: Hints { built: built.iter().map(ToString::to_string).collect(), ..hints(columns) }, ..town }
+}
+
+fn column(heading: &str, values: Value) -> Town {
+    cables(&Vec::from_iter(values.as_array().unwrap().iter().map(|value| json!({heading: value}))))
+}
+
+#[test]
+fn no_status_for_one_file_frees_no_planned_cable_of_another() {
+    let roads = || road(json!({"resurfacing_status": "planned"}));
+    assert_refused(roads(), "--column status=none");
+    for own in [json!({"status": "planned"}), json!({"state": "planned"}), json!({"built": "no"})] {
+        let both = Town { existing: cables(&[own]).existing, ..roads() };
+        given(both, &["status=none"], &[]).plan().assert_costs(100.0);
+    }
+    let existing = Some(kml(&folder("Planned", &placemark(&shape("LineString", &DIRECT), ""))));
+    assert_refused(given(Town { existing, ..roads() }, &["status=none"], &[]), "lies in `Planned`");
+    given(column("status", json!(["planned"])), &["status=none"], &["planned"]).plan().assert_costs(0.0);
+    for own in [
+        json!({"name": "Future Park"}),
+        json!({"status": "B7"}),
+        json!({"status": "live", "repair_status": "planned"}),
+    ] {
+        let plan = given(cables(&[own]), &["status=none"], &[]).plan();
+        plan.assert_costs(0.0);
+        assert_eq!(plan.found("unknown_status").len(), 1);
+    }
+}
+
+#[test]
+fn a_code_for_built_is_not_the_yes_of_another_column() {
+    given(cables(&[json!({"abandoned": 1}), json!({"status": 1})]), &[], &["1"]).plan().assert_costs(100.0);
+    given(column("planned", json!([1])), &[], &["planned=1"]).plan().assert_costs(0.0);
+}
+
+#[test]
+fn a_value_for_built_that_nothing_heeds_is_refused() {
+    let with = |built| given(column("tila", json!(["kesken", "valmis"])), &[], &[built]);
+    assert_refused(with("valmis"), "--built HEADING=VALUE");
+    assert_refused(with("tlia=valmis"), "`tlia=valmis`");
+    with("tila=valmis").plan().assert_costs(100.0);
+    assert_refused(given(road(json!({"tila": "kesken"})), &["status=tila"], &["valmis"]), "`never`");
+    let this_quarter = cables(&[json!({"status": 8, "id": 9})]);
+    given(this_quarter, &[], &["8", "9"]).plan().assert_costs(0.0);
+    given(road(json!({"status_1": "proposed"})), &[], &["proposed"]).plan().assert_costs(100.0);
+}
+
+#[test]
+fn codes_under_any_heading_of_a_status_are_asked_about() {
+    for heading in ["status_code", "STATUS_CD", "fibre_stat", "Status 2"] {
+        assert_refused(column(heading, json!([1, 8])), "--built");
+        given(column(heading, json!([1, 8])), &[], &["8"]).plan().assert_costs(100.0);
+    }
+    column("status_dat", json!(["2020-01-01"])).plan().assert_costs(0.0);
+    cables(&[json!({"built": "yes", "status_by": "survey"})]).plan().assert_costs(0.0);
+}
+
+#[test]
+fn cable_that_is_set_apart_from_built_cable_is_asked_about() {
+    assert_refused(column("type", json!(["New", "Existing"])), "may not be built");
+    assert_refused(column("état", json!(["en étude", "en service"])), "may not be built");
+    given(column("type", json!(["New", "Existing"])), &[], &["type=existing"]).plan().assert_costs(100.0);
+    column("type", json!(["passive", "active"])).plan().assert_costs(0.0);
+    column("comment", json!(["48 fibres", "existing"])).plan().assert_costs(0.0);
+    let [direct, round] = [&DIRECT[..], &ROUND[..2]].map(|own| placemark(&shape("LineString", own), ""));
+    let beside = |name| Town {
+        existing: Some(kml(&(folder(name, &direct) + &folder("Existing", &round)))),
+        ..block()
+    };
+    assert_refused(beside("New build"), "choose a folder");
+    beside("Leased").plan().assert_costs(0.0);
+    assert_refused(column("description", json!(["Planned"])), "may not be built");
+}
+
+#[test]
+fn one_odd_value_does_not_turn_each_no_into_a_yes() {
+    for values in [json!(["N", "Y", "?"]), json!(["P", "Y"]), json!([0, 1, 2])] {
+        assert_refused(column("built", values), "it is not known");
+    }
+    column("built", json!([0, -1])).plan().assert_costs(100.0);
+    column("built", json!([-1, 0])).plan().assert_costs(0.0);
+    for heading in ["constructed", "constructe", "completed", "gebaut"] {
+        column(heading, json!([false, true])).plan().assert_costs(100.0);
+    }
+    column("installed", json!([0, 2019])).plan().assert_costs(0.0);
+    column("installed", json!(["aerial", "buried"])).plan().assert_costs(0.0);
+}
+
+#[test]
+fn oklahoma_and_an_owner_are_no_statuses() {
+    column("state", json!(["TX", "OK"])).plan().assert_costs(0.0);
+    let owned = ["third party", "leased"].map(|owner| json!({"status": "live", "owner_status": owner}));
+    cables(&owned).plan().assert_costs(0.0);
+    assert_refused(column("fibre_status", json!(["tendered", "dark"])), "it is not known");
+}
+
+#[test]
+fn a_blank_id_of_an_address_repeats_none() {
+    town("location_id,lat,lon\n3,48,9\n,48,9.00134\n").plan().assert_costs(100.0);
+}
+
+#[test]
+fn a_workbooks_hidden_rows_are_named() {
+    let rows = "lat|lon\n#48|#9\n#48|#9.00134";
+    let with = |rows: &str| town(workbook_with(&[("notes", "~a"), ("sites", rows)], "", ""));
+    assert!(!with(rows).said().contains("hidden"));
+    let filtered = with(&rows.replace("\n#48|#9.", "\n~#48|#9."));
+    assert!(filtered.said().contains("hidden, and are read too: 3"));
+    filtered.plan().assert_costs(100.0);
+}
+
+#[test]
+fn a_status_in_any_language_is_not_free() {
+    known::fails("a-status-in-an-unknown-language-is-built", "planned cable is free", || {
+        let town = column("tila", json!(["suunniteltu", "käytössä"]));
+        let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
+        assert!(cost.is_none_or(|cost| cost > 99.0), "planned cable is free");
+    });
+}
+
+#[test]
+fn a_northing_under_x_does_not_move_the_towns() {
+    known::fails("a-northing-under-x-moves-the-towns", "the towns have moved", || {
+        let towns = Some(dataset(b"id,X,Y\na,5540000,500000\nb,5640000,500000\n"));
+        let hints = Hints { crs: Some("EPSG:25832".parse().unwrap()), ..Hints::default() };
+        let imported = Import { towns, hints, ..Import::default() }.run(&Budget::unlimited());
+        let kilometres = imported.ok().map(|own| Solved::new(own.file).cost);
+        assert!(kilometres.is_none_or(|own| (own - 100.0).abs() < 1.0), "the towns have moved");
+    });
+}
