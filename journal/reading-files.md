@@ -34,7 +34,7 @@ These were weighed against the tests and the finds, and only the last was built.
 With this change alone, 22 imports of real extracts, cities and regions were compared with 0.4's. 21 instances are the same to the byte. The other has one building fewer, which was tagged twice.
 
 Since a road may end at any wall of a building that it runs through, 14 of 47 such imports have another graph than 0.4's. Both of each pair were solved to optimality.
-Four optima are the same, and ten are lower, by at most 0.23%.
+Four optima are the same, and ten are lower, by at most 0.23%. With that rule switched off, 13 of the graphs are 0.4's again, and the last lacks only that one site.
 
 Two properties in `crates/maps/tests/imports/unsaid.rs` guard the design, and both fail on 0.4's readers: to remove any record changes the instance or what is said, and a respelt
 or resaved file gives the same plan, or its column is named.
