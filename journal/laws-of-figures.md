@@ -19,11 +19,11 @@ a variant found its edges by nearness, and a plan was measured along whichever f
 |---|---|
 | A tiny cost on each free edge | Not built. It changes every instance and its optimum, and the solver could no longer contract them |
 | Move each site in reach to its nearest spot of the tree | Mends a reach, but not a ring of built cable |
-| **Shortest routes over the paid cable and all free edges** | Chosen, along roads. The cost is the answer's, but the free edges need not be |
+| **Shortest routes over the paid cable and all free edges** | Chosen. The cost is the answer's, but the free edges need not be |
 
-In a town of 6,000 sites with a reach of 50 m and no exchange, a rough outside measure found 1,836 routes over 20 m too long before, and 3 after. `gridwise plan` took 0.20 s before, and 0.26 s in a build with assertions.
+In a town of 6,000 sites with a reach of 50 m and no exchange, a rough outside measure found 1,836 routes over 20 m too long before, and 3 after. Those were within reach of the plan's middle, which now serves them. `gridwise plan` took 0.20 s before, and 0.26 s in a build with assertions.
 
 A first version served a site where its own built drop enters its reach. The plan then lost the rest of that drop, and the site's route was shorter than in the quarter that built it.
 Now it is served at the drop's end.
 
-Between towns a plan's routes are the answer's own, so a ring of routes that cost nothing is still opened where the solver chose.
+A graph that was not imported has no lengths, so its plan keeps the answer's own edges.

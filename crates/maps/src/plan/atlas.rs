@@ -148,6 +148,10 @@ impl Atlas {
         self.place_of_stretch(edge).map(|place| &self.stretches[place])
     }
 
+    pub(super) fn is_cable(&self, edge: usize) -> bool {
+        !self.is_of_roads() || self.stretch(edge).is_some()
+    }
+
     pub(super) fn place_of_stretch(&self, edge: usize) -> Option<usize> {
         let place = self.stretches.partition_point(|stretch| stretch.0.0 <= edge).checked_sub(1)?;
         let (first, count) = self.stretches[place].0;

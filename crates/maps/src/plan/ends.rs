@@ -70,7 +70,12 @@ impl Ends {
             atlas.stretch(feed.laid[edge].edge).is_some_and(is_drop).then_some((parent, number))
         });
         drops.clone().filter(|own| is_midway(own.1)).for_each(|(from, to)| span[to][0] = span[from][0]);
-        drops.rev().filter(|own| is_midway(own.0)).for_each(|(from, to)| span[from][1] = span[to][1]);
+        drops.clone().rev().filter(|own| is_midway(own.0)).for_each(|(from, to)| span[from][1] = span[to][1]);
+        // The middle of a plan may lie on a drop, which then runs both ways from there.
+        let mut walls = drops.filter(|own| own.0 == 0 && is_midway(0)).map(|(_, to)| span[to][1]);
+        if let Some(wall) = walls.find(|&end| !self.is_on_trunk[end as usize] && !is_midway(end as usize)) {
+            span.iter_mut().filter(|own| own[0] == 0).for_each(|own| own[0] = wall);
+        }
         span
     }
 

@@ -3,6 +3,7 @@
 //! With no exchange it is fed from its median, where one would make the routes to all premises shortest.
 
 use super::atlas::{Atlas, Laid};
+use super::middle;
 use crate::amounts::float;
 use crate::earth;
 use rayon::prelude::*;
@@ -80,8 +81,12 @@ impl Incidence {
 impl<'a> Feed<'a> {
     pub fn new(atlas: &'a Atlas, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
         let mut feed = Self::without_metres(&atlas.instance, laid, stops);
+        if let Some(spot) = middle::on_the_cable(atlas, &feed) {
+            feed.grow(vec![spot]);
+        }
+        middle::serve_within_reach(atlas, &mut feed);
         let measure = |&Laid { edge, ends, .. }: &Laid| {
-            let is_cable = atlas.is_geographic && (!atlas.is_of_roads() || atlas.stretch(edge).is_some());
+            let is_cable = atlas.is_geographic && atlas.is_cable(edge);
             if is_cable { earth::length(&atlas.polyline(edge, ends)) } else { 0.0 }
         };
         let metres = Vec::from_par_iter(laid.par_iter().map(measure));
@@ -93,22 +98,25 @@ impl<'a> Feed<'a> {
     }
 
     pub fn without_metres(instance: &'a Instance, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
-        let mut roots =
-            Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
-        let (incidence, nodes) = (
-            Incidence::of(instance, laid.iter().map(|laid| laid.edge)),
-            Vec::with_capacity(laid.len() + roots.len().max(1)),
-        );
-        let mut feed = Self { laid, stops, nodes, instance, node_of: vec![NONE; incidence.firsts.len()] };
+        let roots = Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
+        let nodes = Vec::with_capacity(laid.len() + roots.len().max(1));
+        let mut feed =
+            Self { laid, stops, nodes, instance, node_of: vec![NONE; instance.graph().vertex_count()] };
+        feed.grow(roots);
+        feed
+    }
+
+    fn grow(&mut self, mut roots: Vec<u32>) {
+        let laid = self.laid;
+        let incidence = Incidence::of(self.instance, laid.iter().map(|laid| laid.edge));
         if roots.is_empty() {
-            feed.walk(&[], &incidence);
-            roots.extend(feed.median());
+            self.walk(&[], &incidence);
+            roots.extend(self.median());
         }
-        feed.walk(&roots, &incidence);
-        feed.nodes
+        self.walk(&roots, &incidence);
+        self.nodes
             .par_iter_mut()
             .for_each(|node| node.cost = node.parent.map_or(0.0, |(_, edge)| float(&laid[edge].cost)));
-        feed
     }
 
     /// Breadth first. Whatever the roots do not lead to gets a root of its own.
@@ -153,7 +161,8 @@ impl<'a> Feed<'a> {
         }
     }
 
-    fn count(&mut self) {
+    pub(super) fn count(&mut self) {
+        self.nodes.iter_mut().for_each(|node| (node.premises, node.sites) = (0, 0));
         for (number, stop) in self.stops.iter().enumerate() {
             let Some(node) = self.node_of(stop) else { continue };
             let node = &mut self.nodes[node];

@@ -5,6 +5,7 @@ use super::atlas::{Atlas, Laid};
 use super::feed::{Feed, Incidence, Stop};
 use crate::earth;
 use crate::hashing::HashSet;
+use crate::join::TOUCH_METRES;
 use crate::price::role::Role;
 use crate::read::site;
 use rayon::prelude::*;
@@ -37,9 +38,9 @@ struct Network<'a> {
 type Routes = Vec<(Length, Option<(u32, u32)>)>;
 
 impl Atlas {
-    /// Between towns every edge is a route that the answer names, and so stays.
+    /// In a graph that is no map, no edge has a length, so the answer's stay.
     pub(super) fn rerouted(&self, mut laid: Vec<Laid>, stops: &[Stop], forgone: &HashSet<u32>) -> Vec<Laid> {
-        if !self.is_of_roads()
+        if !(self.is_of_roads() || self.is_geographic)
             || laid.is_empty()
             || !self.forgone.is_empty()
             || self.instance.tolls().total() > 0
@@ -65,7 +66,7 @@ impl Atlas {
             let is_at_it = || {
                 role(*edge).is_some()
                     || self.has_tip(own, its)
-                    || self.places.coordinates(own) == self.places.coordinates(its)
+                    || earth::length(&self.polyline(*edge, [own, its])) <= TOUCH_METRES
             };
             length[0] += u64::from(is_group[site as usize] && !(is_built[other as usize] && is_at_it()));
         }
@@ -101,8 +102,9 @@ impl<'a> Network<'a> {
         let usable = (1..=graph.edges().len()).into_par_iter().filter(|&edge| is_free(edge) || is_paid(edge));
         let usable = Some(Vec::from_par_iter(usable)).filter(|usable| usable.len() > laid.len())?;
         let length = |edge: usize| {
-            let is_there =
-                matches!(atlas.stretch(edge)?.1, Role::Existing | Role::ExistingDrop) || is_paid(edge);
+            atlas.is_cable(edge).then_some(())?;
+            let role = atlas.stretch(edge).map(|own| own.1);
+            let is_there = matches!(role, Some(Role::Existing | Role::ExistingDrop)) || is_paid(edge);
             let length = (1e3 * earth::length(&atlas.polyline(edge, atlas.ends(edge)?))).round() as u64;
             Some([if is_there { 0 } else { length }, length])
         };

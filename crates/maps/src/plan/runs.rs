@@ -61,8 +61,9 @@ struct Draft {
 pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     let described = Vec::from_iter(atlas.stretches.iter().map(|_| OnceLock::new()));
     let roads = roads(atlas, feed, &described);
-    let mut drafts =
-        Vec::from_par_iter(chains(feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)));
+    let mut drafts = Vec::from_par_iter(
+        chains(atlas, feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)),
+    );
     drafts.par_sort_by_cached_key(|draft| {
         draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
     });
@@ -145,7 +146,8 @@ fn roads<'a, 'b>(
 }
 
 /// The nodes of each run, outwards. One ends at every site that it serves, so that all of it has the same premises beyond.
-fn chains(feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>> {
+fn chains(atlas: &Atlas, feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>> {
+    let stretch = |node: usize| atlas.place_of_stretch(feed.laid[feed.nodes[node].parent?.1].edge);
     let mut branches = vec![0u32; feed.nodes.len()];
     for (node, road) in feed.nodes.iter().zip(roads) {
         node.parent.iter().for_each(|&(parent, _)| branches[parent] += u32::from(road.is_some()));
@@ -154,6 +156,9 @@ fn chains(feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>> {
     for (number, node) in feed.nodes.iter().enumerate() {
         let (Some((parent, _)), Some(road)) = (node.parent, &roads[number]) else { continue };
         let is_alike = roads[parent].as_ref().is_some_and(|above| above.kind == road.kind);
+        // Two drops that meet on a road are two sites'.
+        let is_drop = matches!(road.kind.role, Role::Drop | Role::ExistingDrop);
+        let is_alike = is_alike && (!is_drop || stretch(parent) == stretch(number));
         if is_alike && branches[parent] == 1 && feed.nodes[parent].sites == node.sites {
             chain_of[number] = chain_of[parent];
         } else {

@@ -73,7 +73,9 @@ impl Routes<'_> {
         };
         let found = match (self.places(text), both) {
             (Some(places), _) => at(self.all().collect(), places),
-            (_, Some((whose, places))) => self.edges_of(whose).and_then(|among| at(among, places)),
+            (_, Some((whose, places))) => self.edges_of(whose).and_then(|among| {
+                at(among, places.clone()).or_else(|fault| at(self.through_drops(), places).or(Err(fault)))
+            }),
             _ => self.by_ends(text),
         };
         found.map_err(|fault| ImportError(format!("{}: {fault}", quote(text))))
@@ -94,6 +96,13 @@ impl Routes<'_> {
         let places = &self.draft.positions;
         let is_own = |[first, _]: [usize; 2]| places[self.ends(first)[0]] == places[site];
         Ok(self.all().filter(|&edge| self.drop_of(edge).is_some_and(is_own)).collect())
+    }
+
+    /// Those of an exchange, or of a site that lets cable through. A plan may lay a part of one for another site's sake, and
+    /// then calls it that site's.
+    fn through_drops(&self) -> Vec<usize> {
+        let lets_through = |[first, _]: [usize; 2]| !self.draft.groups.contains(&self.ends(first)[0]);
+        self.all().filter(|&edge| self.drop_of(edge).is_some_and(lets_through)).collect()
     }
 
     fn by_ends(&self, text: &str) -> Result<Route, String> {

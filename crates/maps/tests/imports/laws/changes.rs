@@ -1,7 +1,7 @@
 //! To force a cable of the best plan, or to ban what it does not use, costs nothing. A ban removes what was named, and no more.
 
 use super::village::{cables, course, number, place, site, street, villages};
-use crate::town::{Solved, Town, area, dataset, layer, line, lines, point};
+use crate::town::{Solved, Town, area, dataset, layer, line, lines, point, variant};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\ndrop,10\n*,50";
@@ -165,4 +165,17 @@ fn built_cable_is_forced_before_a_route_that_is_free_for_now() {
     for name in ["a:b", "48.05,9"] {
         plan.what_if(json!({"force": [name]})).what_if(json!({"tariff": ["a:b=900"]})).assert_costs(0.0);
     }
+}
+
+#[test]
+fn to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan() {
+    known::fails("forcing-with-no-plan-guesses-among-twins", "its twin was forced", || {
+        for (seed, _, plan) in villages(60) {
+            for (polyline, cable) in cables(&plan) {
+                let forced = variant(&plan.file, json!({"force": [course(&polyline)]})).unwrap();
+                let cost = Solved::new(forced.imported.file).cost;
+                assert_eq!(cost, plan.cost, "seed {seed}: its twin was forced: {cable}");
+            }
+        }
+    });
 }

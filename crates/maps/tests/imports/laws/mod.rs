@@ -1,6 +1,7 @@
 //! The solver's proof covers an instance. These laws cover the way from a question to one, and from its tree to a figure.
 
 mod changes;
+mod drops;
 mod figures;
 mod quarters;
 mod routes;

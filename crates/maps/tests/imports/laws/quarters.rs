@@ -3,7 +3,7 @@
 use super::village::{cables, number, site, street, villages};
 use crate::town::{Solved, Town, area, dataset, layer, line};
 use gridwise_maps::gis::Dataset;
-use gridwise_maps::{Budget, Import};
+use gridwise_maps::{Budget, Import, Rules};
 use serde_json::{Value, json};
 
 const FEES: &str = "class,price\nconnection,500\n*,10";
@@ -109,4 +109,28 @@ fn a_plans_geopackage_may_be_given_layer_by_layer() {
         ..Import::default()
     };
     Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(0.0);
+}
+
+fn with_reach(sites: impl IntoIterator<Item = Value>) -> Town {
+    Town { sites: layer(sites), rules: Rules { reach: Some(30.0), ..Rules::default() }, ..street(FEES, []) }
+}
+
+#[test]
+fn a_plans_cables_alone_pay_the_fee_of_a_site_in_reach() {
+    let town = with_reach([site("a", [100.0, 20.0]), site("b", [500.0, 20.0])]);
+    let next = Town { existing: Some(layer_of(&town.plan(), "cables")), ..town }.plan();
+    let fees = next.billed("connection", "cost");
+    known::fails("cables-alone-pay-some-fees-again", "paid again", || assert_eq!(fees, 0.0, "paid again"));
+}
+
+#[test]
+fn a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it() {
+    let town = with_reach([site("a", [100.0, 200.0]), site("b", [100.0, 210.0])]);
+    let first =
+        with_reach([site("a", [100.0, 200.0]), site("b", [100.0, 210.0]), site("c", [500.0, 0.0])]).plan();
+    let second = Town { existing: Some(first.geopackage), ..town.clone() }.plan();
+    let cost = Town { existing: Some(second.geopackage), ..town }.plan().cost;
+    known::fails("a-plan-with-no-cable-forgets-what-was-built", "dug again", || {
+        assert_eq!(cost, 0.0, "dug again")
+    });
 }

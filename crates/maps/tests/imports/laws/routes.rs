@@ -1,7 +1,7 @@
 //! No route, share or phase depends on which of several free edges the solver took.
 
 use super::village::{cables, number, site, street, villages};
-use crate::town::{Solved, Town, layer, lines, point};
+use crate::town::{Solved, Town, dataset, layer, lines, point};
 use api::{Answer, Edge};
 use gridwise_maps::Rules;
 use gridwise_maps::plan::Detail;
@@ -92,5 +92,36 @@ fn a_drop_is_its_own_sites_though_it_is_built_or_serves_another_on_the_way() {
                 assert_eq!(drop["site"], if polyline[0][0] < 9.004 { "x" } else { "a" }, "{drop}");
             }
         }
+    }
+}
+
+#[test]
+fn a_site_within_reach_of_the_middle_has_no_route() {
+    let sites = [("west", 100.0), ("a", 480.0), ("b", 500.0), ("c", 520.0), ("east", 900.0)];
+    let rules = Rules { reach: Some(50.0), ..Rules::default() };
+    let layer = layer(sites.map(|(id, east)| site(id, [east, 30.0])));
+    let plan = Town { sites: layer, rules, ..street("class,price\n*,1", []) }.plan();
+    let route = |name| number(plan.those("name", name)[0], "route_metres").round();
+    // Each is within reach from 40 m before it to 40 m after it.
+    let middle = 140.0 + route("west");
+    for (name, east) in sites {
+        assert_eq!(route(name), ((east - middle).abs() - 40.0).max(0.0), "{name} from {middle}");
+    }
+}
+
+#[test]
+fn a_ring_of_built_cable_between_towns_gives_each_its_shortest_route() {
+    let import = gridwise_maps::Import {
+        towns: Some(dataset(b"id,lat,lon,source\na,48,9,1\nb,48.1,9,0\nc,48,9.1,0\n")),
+        routes: Some(dataset(b"from,to,cost\na,b,5\n")),
+        existing: vec![dataset(b"from,to\na,b\nb,c\na,c\n")],
+        ..Default::default()
+    };
+    let plan = Solved::new(import.run(&gridwise_maps::Budget::unlimited()).unwrap().file);
+    for tree in [[(1, 2), (1, 3)], [(1, 2), (2, 3)], [(1, 3), (2, 3)]] {
+        let edges = Some(tree.map(|(from, to)| (from, to, "0".parse().unwrap())).into());
+        let drawn = plan.atlas.plan(&Answer { edges, ..plan.answer.clone() });
+        let starts = drawn.cables.rows.iter().filter_map(|cable| cable.fields.text(&["from"]));
+        assert_eq!(Vec::from_iter(starts), ["a", "a"], "{tree:?}");
     }
 }
