@@ -29,6 +29,7 @@ A forgotten job's record cannot be old, so it is only counted. At first it kept 
 | Ledgers, a job's age | Its checksum fails. Others' copies are merged, or work is repeated | Work is repeated |
 | `vouched` | Its checksum fails, and the late peer asks again | It counts only for the revocations that it names |
 | `sites`, `site-`, `fleet-` | They are made again. The records still name the sites | Sites are only added |
+| `changes-of-sites` | Its signatures fail, and it is made again from `revocations` | The same |
 | `roster`, `filled`, `machines`, `in-touch`, proofs, the notes of deaths | No vote rests on them | |
 
 **Cost.**

@@ -6,7 +6,7 @@ Class 2. Fixed.
 
 **Cause.** A damaged line was dropped unsaid. The disk kept its identity, so a quorum formed in which nobody had the revocation.
 
-**Fix.** The file has a [witness](../witnesses.md). If it is torn, emptied, deleted or old, the disk counts as a copy, and forgets when it was last in touch. What is left of the file counts as news, since it may have lost that a machine's revocation was missed. A file of an earlier release must consist of whole lines. The note by which a late peer restarts had no checksum either, and has one now.
+**Fix.** The file has a [witness](../witnesses.md). If it is torn, emptied, deleted or old, the disk counts as a copy, and forgets when it was last in touch. If a line is broken, what is left counts as news, since it may have lost that a machine's revocation was missed. A file of an earlier release must consist of whole lines. The note by which a late peer restarts had no checksum either, and has one now.
 
 **Test.** `a_disk_answers_for_nothing_that_harm_to_any_file_has_taken` and `a_late_peers_note_is_not_believed_with_any_bit_flipped`, in `peer/store/tests.rs`.
 

@@ -95,9 +95,12 @@ pub fn run(mut options: Options) -> Result<Ending> {
     let (store, records, revocations, site) = once_there_is_room(|| {
         let (store, mut records) = Store::open(&options.data, &options.fleet.id)?;
         let has_jobs = records.iter().any(|(key, _)| key.job().is_some());
-        let revocations = Revocations::open(&options.fleet, Some(store.revocations()), has_jobs);
+        let mut fleet = options.fleet.clone();
+        fleet.revocations.extend(store.changes_of_sites().lines().map(String::from));
+        let revocations = Revocations::open(&fleet, Some(store.revocations()), has_jobs);
         let site = revocations.sites.find(&options.site)?;
         store.claim_for_site(&options.site, &revocations.sites.names, &records)?;
+        store.keep_changes_of_sites(&revocations.text_of_sites());
         store.keep_only_vouched(&mut records, &revocations).context("cannot write to the disk")?;
         Ok((store, records, revocations, site))
     })?;

@@ -101,3 +101,18 @@ fn a_fleet_that_has_heard_of_a_second_site_no_longer_acknowledges_from_one() {
     fleet.start(1);
     assert_eq!(fleet.ask(&format!("status {job}")).exits(0).answer()["acknowledged"], "by_quorum");
 }
+
+#[test]
+fn a_peer_with_the_old_file_keeps_an_added_site_when_its_revocations_are_torn() {
+    let mut fleet = Fleet::stopped_with_sites("abc", "a,b");
+    fleet.desk.write("machine-0.toml", fleet.desk.read("fleet.toml"));
+    fleet.start(0);
+    fleet.desk.run("site add c --keys .").exits(0);
+    (1..3).for_each(|peer| fleet.start(peer));
+    await_readiness(&fleet, 0..3);
+    fleet.kill(0);
+    assert!(fleet.desk.read("data-0/revocations").contains("added-site.c."));
+    fleet.desk.write("data-0/revocations", "added-si");
+    fleet.start(0);
+    await_readiness(&fleet, 0..3);
+}

@@ -25,10 +25,10 @@ impl Default for Stored {
 /// What a line says, whichever key has signed it.
 pub(super) fn unsigned(line: &str) -> Option<&str> {
     let (statement, signature) = line.rsplit_once('.')?;
-    (signature.len() == SIGNATURE_LETTERS).then_some(statement)
+    (signature.len() == SIGNATURE_LETTERS && !statement.contains(' ')).then_some(statement)
 }
 
-/// For a file from before 0.5, which has nothing to be held against. Its signatures may be those of earlier keys.
+/// For a copy, or a file from before 0.5, which has nothing to be held against. Its signatures may be those of earlier keys.
 pub fn looks_whole(text: &[u8]) -> bool {
     let is_whole = |line: &str| unsigned(line).is_some() || Lateness::read(line) != Lateness::default();
     str::from_utf8(text)

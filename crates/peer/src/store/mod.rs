@@ -39,6 +39,8 @@ pub(crate) const IN_TOUCH: &str = "in-touch";
 const SITE: &str = "site-";
 /// The names of the fleet's sites. Records know a site only by its place in this list.
 const SITES: &str = "sites";
+/// A second copy of the signed changes of the sites. Without them a peer could not start, to mend its revocations.
+const CHANGES_OF_SITES: &str = "changes-of-sites";
 /// Folders of records that earlier builds put out of use.
 const SET_ASIDE: &str = "set-aside-";
 const DRAFT: &str = ".draft";
@@ -140,6 +142,18 @@ impl Store {
                 draft.write_all(text.as_bytes())?;
                 draft.commit_by(|rename| witnesses.replace(Subject::Revocations, text.as_bytes(), rename))
             }),
+        }
+    }
+
+    /// One a line. Some may be damaged.
+    pub fn changes_of_sites(&self) -> String {
+        String::from_utf8_lossy(&read_at_start(&self.path.join(CHANGES_OF_SITES)).unwrap_or_default()).into()
+    }
+
+    /// A write that fails is left to the next start.
+    pub fn keep_changes_of_sites(&self, text: &str) {
+        if self.changes_of_sites() != text {
+            let _ = durable::replace(&self.path.join(CHANGES_OF_SITES), text.as_bytes(), 0o600);
         }
     }
 

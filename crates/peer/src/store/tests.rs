@@ -246,3 +246,15 @@ fn a_late_peers_note_is_not_believed_with_any_bit_flipped() {
         assert!(Note::read(&flipped).is_none());
     }
 }
+
+#[test]
+fn a_new_record_is_refused_if_no_inode_is_left_for_its_witness() {
+    let (machine, job) = (Machine::new(Times::of), Digest([2; 16]));
+    machine.write_all("old");
+    let ((store, _), before) = (machine.boot(), machine.names());
+    // A write that fails leaves the witness, and so gives away its name.
+    store.witnesses.replace(Subject::Job(job), &record("new"), || Err(StorageFull.into())).unwrap_err();
+    let witness = machine.names().into_iter().find(|name| !before.contains(name)).unwrap();
+    machine.run(&format!("rm data/{witness}; mkdir data/{witness}"));
+    assert!(store.write(Key::Job(job), &record("new")).is_err() && !store.file(Key::Job(job)).exists());
+}

@@ -80,6 +80,8 @@ struct Current {
     hashes: HashMap<Subject, u64>,
     /// How many records have no witness. They are tombstones, or damaged.
     bare: usize,
+    /// The last try to write it has failed.
+    is_tally_behind: bool,
 }
 
 impl Current {
@@ -178,8 +180,9 @@ impl Witnesses {
             current.bare += 1;
             self.retire(subject, hash)?;
         }
+        let has_tally = current.hashes.contains_key(&Subject::Tally) && !current.is_tally_behind;
         match current.count() {
-            count if count == before && current.hashes.contains_key(&Subject::Tally) => Ok(()),
+            count if count == before && has_tally => Ok(()),
             count => self.recount(&mut current, count),
         }
     }
@@ -206,11 +209,13 @@ impl Witnesses {
     }
 
     fn recount(&self, current: &mut Current, count: usize) -> io::Result<()> {
-        self.change(current, Subject::Tally, &tally(count), || {
-            let path = self.folder.join(Subject::Tally.file_name());
-            File::create(path.with_extension("draft"))?;
-            fs::rename(path.with_extension("draft"), path)
-        })
+        let path = self.folder.join(Subject::Tally.file_name());
+        let draft = path.with_extension("draft");
+        current.is_tally_behind = true;
+        File::create(&draft)?;
+        self.change(current, Subject::Tally, &tally(count), || fs::rename(draft, path))?;
+        current.is_tally_behind = false;
+        Ok(())
     }
 
     fn change(
@@ -221,9 +226,17 @@ impl Witnesses {
         put_in_place: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let advance = hash(contents, None);
-        // A disk with no inode to spare gets one back from the old record.
-        let _ = File::create(self.path(subject, advance));
-        put_in_place()?;
+        let is_new = !self.folder.join(subject.file_name()).exists();
+        // A disk with no inode to spare gets one back from the old record. A new one must bring its witness's along,
+        // or its next write would use up the spare room for good.
+        match File::create(self.path(subject, advance)) {
+            Err(error) if is_new => return Err(error),
+            _ => put_in_place()?,
+        }
+        if is_new {
+            let witness = self.path(subject, self.hash_in_place(subject, contents)?);
+            fs::rename(self.path(subject, advance), witness)?;
+        }
         self.renew(current, subject, contents)?;
         self.retire(subject, advance)
     }

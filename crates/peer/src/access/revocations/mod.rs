@@ -7,7 +7,7 @@
 
 use super::lateness::Lateness;
 use super::statement::{Statement, User, Verifier};
-use super::stored::{Save, Stored, unsigned};
+use super::stored::{Save, Stored, looks_whole, unsigned};
 use super::{FleetFile, Sites};
 use crate::lock;
 use api::{Ended, Holder, Kind, RevokedMachines, Serial, Subject};
@@ -103,8 +103,8 @@ impl Revocations {
             has_jobs: false.into(),
         };
         revocations.merge("");
-        // What is left of a damaged file may lack that it was missed.
-        revocations.has_jobs = (has_jobs && !is_whole).into();
+        // What is left of a damaged file may lack that it was missed. That comes first, so whole lines cannot.
+        revocations.has_jobs = (has_jobs && !is_whole && !looks_whole(text.as_bytes())).into();
         revocations.merge(&text);
         revocations.saved = Mutex::new(is_whole.then(|| revocations.held.borrow().state()));
         // After new keys the file has the disk's statements under other signatures. Those are no news.
@@ -224,7 +224,7 @@ impl Revocations {
 
     /// Those that change the sites, one a line.
     pub fn text_of_sites(&self) -> String {
-        let is_of_sites = |line: &&str| !matches!(self.verify(line), Some(Statement::Revoked(_)));
+        let is_of_sites = |line: &&str| !line.starts_with("revoked-");
         self.text().lines().filter(is_of_sites).flat_map(|line| [line, "\n"]).collect()
     }
 

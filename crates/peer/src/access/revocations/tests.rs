@@ -84,3 +84,24 @@ fn a_name_gets_no_credential_that_no_number_is_left_to_revoke() {
     authority.record(&Statement::Revoked(last)).unwrap();
     assert!(authority.add_user("ann", api::Role::Admin, None).is_err());
 }
+
+#[test]
+fn a_copy_is_late_only_if_its_original_was_or_damage_may_hide_that() {
+    let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
+    let revoke = |step| authority.revoke(Kind::Machine, "old", step).unwrap().remove(0) + "\n";
+    let in_time = [Step::Short, Step::Long, Step::Long].map(revoke).concat();
+    let is_late = |text: &[u8]| {
+        let copy =
+            Stored { text: String::from_utf8_lossy(text).into(), is_whole: false, ..Stored::default() };
+        let revocations = Revocations::open(&fleet, Some(copy), true);
+        revocations.learn(&in_time);
+        revocations.is_late()
+    };
+    assert!(!is_late(in_time.as_bytes()));
+    let late = format!("missed 4398113619968\n{in_time}").into_bytes();
+    for at in 0..late.len() {
+        let mut flipped = late.clone();
+        flipped[at] ^= 1;
+        assert!(is_late(&flipped) && is_late(&late[..=at]), "{at}");
+    }
+}
