@@ -7,8 +7,8 @@ use crate::base::activity::Activity;
 use crate::base::disk_format::{self, OLDEST_DISK_FORMAT};
 use crate::base::epochs::Epochs;
 use crate::base::message::{
-    Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Former, Input, Marks, Scope, Sketch,
-    Tasks, VotersFile,
+    Ailment, Attachment, Body, Change, Completeness, Envelope, Flooring, Former, Input, Marks, Motive, Scope,
+    Sketch, Tasks, VotersFile,
 };
 use crate::base::record::{seal, unseal};
 use crate::base::verdict::EndKind;
@@ -100,6 +100,7 @@ fn messages_change_only_with_the_version() {
             Activity,
             Ailment,
             Attachment,
+            Motive,
             Completeness,
             EndKind,
             Flooring,

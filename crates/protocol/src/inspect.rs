@@ -1,6 +1,6 @@
 //! Looks inside messages and records, for the simulator's transcripts and checks.
 
-use crate::base::message::{Body, Change, Envelope, JobGossip, Subtree, Summary};
+use crate::base::message::{Body, Change, Envelope, JobGossip, Motive, Subtree, Summary};
 use crate::base::record::{seal, unseal};
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::wire;
@@ -123,7 +123,9 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
         Body::Acknowledged(_, it) => format!("acknowledged {}", mark(it)),
         Body::Canvass(_) => "canvass".into(),
         Body::Canvassed(_) => "canvassed".into(),
-        Body::Steal(steal) => if steal.lifeline { "steal (lifeline)" } else { "steal" }.into(),
+        Body::Steal(steal) => {
+            if steal.motive == Motive::Lifeline { "steal (lifeline)" } else { "steal" }.into()
+        }
         Body::Gift(gift) => {
             let subtree = |(subtree, generation): &(Subtree, u32)| match subtree.part {
                 Some(_) => format!("a subtree at depth {}, generation {generation}", subtree.code.len()),

@@ -9,6 +9,7 @@ use super::Pool;
 use super::thief::{ask, claimant, readiness};
 use super::victim::give;
 use crate::PeerId;
+use crate::base::message::Motive;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LARGEST_GIFT, LEAST_SHARE_GAP, SEARCHERS_PER_HELPER, THIEVES_PER_HOLDER};
 use crate::overlay::Overlay;
@@ -98,7 +99,7 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     if chance.is_some_and(|chance| out.rng.random_bool(chance.min(1.0)))
         && let Some(victim) = other_holder(job, overlay, out)
     {
-        ask(victim, vec![readiness(job)], Duration::ZERO, false, out);
+        ask(victim, vec![readiness(job)], Duration::ZERO, Motive::Joining, out);
     }
 }
 

@@ -8,7 +8,7 @@
 
 use super::Pool;
 use crate::base::holder::Holder;
-use crate::base::message::{Body, Gift, Steal};
+use crate::base::message::{Body, Gift, Motive, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD,
@@ -108,7 +108,7 @@ impl Thief {
             ask_abroad(ready_jobs(jobs), self.task_time * ABROAD_AGE_FACTOR, jobs, overlay, out);
         }
         if let Some(victim) = anyone_at_home(overlay, out).filter(|_| threads > 1) {
-            ask(victim, ready_jobs(jobs), self.task_time * HOME_AGE_FACTOR, false, out);
+            ask(victim, ready_jobs(jobs), self.task_time * HOME_AGE_FACTOR, Motive::Idle, out);
         }
     }
 
@@ -181,7 +181,7 @@ impl Idle {
             && let Some(victim) = anyone_at_home(overlay, out)
         {
             self.tries_left -= 1;
-            ask(victim, self.ready.clone(), Duration::ZERO, false, out);
+            ask(victim, self.ready.clone(), Duration::ZERO, Motive::Idle, out);
             (self.asked, self.next_try) = (Some(victim), out.timer(out.timing.steal()));
             return;
         }
@@ -190,7 +190,7 @@ impl Idle {
         let steps = steps.take_while(|&step| step < home.len());
         self.lifelines = steps.map(|step| home[(overlay.place() + step) % home.len()]).collect();
         for &lifeline in &self.lifelines {
-            ask(lifeline, self.ready.clone(), Duration::ZERO, true, out);
+            ask(lifeline, self.ready.clone(), Duration::ZERO, Motive::Lifeline, out);
         }
         (self.asked, self.tries_left, self.registered) = (None, 1, out.now());
         self.next_try = out.timer(out.timing.lifeline_renewal());
@@ -246,7 +246,7 @@ fn ask_abroad(
             .map(|&&peer| peer)
     };
     if let Some(victim) = claimant(jobs.running(), true, overlay, out).or_else(|| anyone(out)) {
-        ask(victim, ready, age, false, out);
+        ask(victim, ready, age, Motive::Idle, out);
     }
 }
 
@@ -254,14 +254,14 @@ pub(super) fn ask(
     victim: PeerId,
     ready: Vec<(JobId, Option<Digest>)>,
     age: Duration,
-    lifeline: bool,
+    motive: Motive,
     out: &mut Outbox,
 ) {
     let worth_moving =
         if out.is_abroad(victim) { out.timing.least_age_abroad() } else { out.timing.least_age_at_home() };
     if !ready.is_empty() {
         out.stats.steal_requests += 1;
-        out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), lifeline }));
+        out.send(victim, Body::Steal(Steal { ready, min_age: age.max(worth_moving), motive }));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Pool;
 use super::queue::End;
-use crate::base::message::{Body, Gift, Steal};
+use crate::base::message::{Body, Gift, Motive, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CLOCK_OFFSET, MOST_WAITING_THIEVES, SMALL_GIFT, SMALLER_PEER};
 use crate::overlay::Overlay;
@@ -31,12 +31,22 @@ fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> b
     // A presolve that was placed here waits for its file, or it would go straight back to those that have that.
     let awaits_file =
         |job: &Job| !job.file.is_held() && out.since(job.hints.watched_since()) < out.timing.retry();
+    // A search's last subtree would only wait for its turn there instead, and be stolen back before that came.
+    let would_only_move = |job: &Job| {
+        steal.motive == Motive::Joining
+            && job.search().is_some()
+            && pool.workers_on(job.id) == 0
+            && pool.queue.len_of(job.id) == 1
+    };
     is_wanted(steal, job, jobs)
-        && jobs.get(job).is_some_and(|job| !awaits_file(job) && !pool.is_kept_from_thieves(job, out))
+        && jobs.get(job).is_some_and(|job| {
+            !awaits_file(job) && !would_only_move(job) && !pool.is_kept_from_thieves(job, out)
+        })
 }
 
 fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
-    !steal.lifeline && !pool.might_share(|job| suits(steal, job, pool, jobs, out), steal.min_age, out)
+    steal.motive != Motive::Lifeline
+        && !pool.might_share(|job| suits(steal, job, pool, jobs, out), steal.min_age, out)
 }
 
 impl Victim {
@@ -46,8 +56,9 @@ impl Victim {
         if is_hopeless(&steal, pool, jobs, out) {
             return out.send(thief, Body::NothingToGive);
         }
-        self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.lifeline != steal.lifeline);
-        let until = out.now() + if steal.lifeline { out.timing.lifeline() } else { out.timing.steal() };
+        self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.motive != steal.motive);
+        let until = out.now()
+            + if steal.motive == Motive::Lifeline { out.timing.lifeline() } else { out.timing.steal() };
         if self.waiting.len() < MOST_WAITING_THIEVES {
             self.waiting.push(Waiting { thief, steal, until });
         }
@@ -66,7 +77,11 @@ impl Victim {
         let Some(made) = made.filter(|_| jobs.running().filter_map(Job::search).count() == 1) else { return };
         let abroad = (0..out.config().sites).filter(|&site| site != out.me().site);
         for &thief in abroad.filter_map(|site| overlay.usable(site).first()) {
-            let steal = Steal { ready: vec![made], min_age: out.timing.least_age_at_home(), lifeline: true };
+            let steal = Steal {
+                ready: vec![made],
+                min_age: out.timing.least_age_at_home(),
+                motive: Motive::Lifeline,
+            };
             self.forget(thief);
             self.waiting.insert(0, Waiting { thief, steal, until: out.now() + out.timing.lifeline() });
         }

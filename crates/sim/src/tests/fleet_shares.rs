@@ -70,3 +70,16 @@ fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
         assert_eq!(fleet.answer_for(bobs).status, Status::Optimal, "it has too few machines");
     });
 }
+
+#[test]
+fn busy_peers_do_not_steal_a_light_jobs_last_subtree_to_and_fro() {
+    for nodes in [61, 71, 81] {
+        let mut fleet = Stage::new(2, 1, 4 * NODE, vec![job(1 << 30, 0), job(nodes, 0)]);
+        add(&mut fleet, 0, "ann", 5);
+        fleet.wait(10.0);
+        let light = add(&mut fleet, 1, "ann", 0);
+        // At its share it takes 270 s at most.
+        fleet.wait(600.0);
+        assert_eq!(fleet.answer_for(light).status, Status::Optimal, "{nodes} nodes");
+    }
+}

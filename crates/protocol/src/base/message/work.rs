@@ -21,8 +21,17 @@ pub struct Steal {
     pub ready: Vec<(JobId, Option<Digest>)>,
     /// Only a node that has been open for this long is wanted. Its age is the best guess at its size.
     pub min_age: Duration,
-    /// A lifeline is remembered for a few beats, even by a peer with nothing to give.
-    pub lifeline: bool,
+    pub motive: Motive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Motive {
+    /// The thief has a free thread.
+    Idle,
+    /// The same, and it is remembered for a few beats, even by a peer with nothing to give.
+    Lifeline,
+    /// It is busy, and would be one more holder of a job that has too few.
+    Joining,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
