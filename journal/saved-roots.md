@@ -1,5 +1,7 @@
 # A root outlives its process
 
+Drafts now carry [the root itself](paused-roots.md). The hint below serves a plan's workers, and the drafts that 0.4 wrote.
+
 **Problem.** A draft held only what presolve had removed, so a death or `--resume` began the LP again. On a real map that can be all of the job.
 And when a root was handed to the shared search, every worker solved it again.
 

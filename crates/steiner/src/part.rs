@@ -128,7 +128,7 @@ impl Part {
 
     /// Offers a tree that follows a dual ascent, and returns the work.
     pub fn follow_ascent(&self, seed: u64, context: &mut dyn Context) -> u64 {
-        let (graph, terminals) = (&self.graph, self.graph.terminals());
+        let (graph, terminals) = (&self.graph, crate::hub::roots(&self.graph));
         let stop = || context.interrupted();
         let dual = dual_ascent(graph, terminals[seed as usize % terminals.len()], &stop);
         let Some(guided) = dual.and_then(|dual| follow_dual(graph, &dual)) else { return 0 };

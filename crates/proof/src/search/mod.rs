@@ -16,6 +16,7 @@ mod node;
 mod parents;
 mod problem;
 mod residual;
+mod root;
 mod streets;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ pub use coverage::Coverage;
 pub(crate) use detours::Detours;
 pub(crate) use first_place::bounds_by_first_place;
 pub use problem::Problem;
+pub use root::Root;
 
 use crate::argument::{self, Follow};
 use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};

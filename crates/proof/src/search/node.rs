@@ -5,6 +5,7 @@ use super::problem::Problem;
 use crate::format::Ends;
 use crate::{Cost, Vertex};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// A vertex with more edges than this is looked at again after so many losses, and then only when a loss matters.
@@ -45,24 +46,24 @@ pub(super) struct Node {
 }
 
 /// A node as bits, since a deep search keeps one for each ancestor.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Packed {
     /// By the problem's own numbers.
     open: Bits,
     root: Option<Vertex>,
 }
 
-#[derive(Clone)]
-struct Bits(Vec<u64>);
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Bits(Vec<u64>);
 
 impl Bits {
-    fn new(length: usize, flags: impl Iterator<Item = (usize, bool)>) -> Self {
+    pub fn new(length: usize, flags: impl Iterator<Item = (usize, bool)>) -> Self {
         let mut words = vec![0; length.div_ceil(64)];
         flags.for_each(|(index, flag)| words[index / 64] |= u64::from(flag) << (index % 64));
         Self(words)
     }
 
-    fn has(&self, index: usize) -> bool {
+    pub fn has(&self, index: usize) -> bool {
         self.0[index / 64] >> (index % 64) & 1 == 1
     }
 }

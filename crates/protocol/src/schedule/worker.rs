@@ -231,13 +231,13 @@ fn presolve(
     match slice {
         Slice::Draft(whole) => {
             let whole = Bytes::from(whole);
-            let Some((id, bytes)) = to_send(instance, &whole, MAX_BLOB_BYTES) else { return Ok(None) };
+            let Some((id, bytes)) = to_send(instance, &whole) else { return Ok(None) };
             window.line.report(Report::Draft(id, bytes));
             follow(warm, (id, whole)).map(|()| None)
         }
         Slice::Bookmark(place) => {
             let (id, bytes) = bookmark::pack(&place);
-            if bytes.len() <= MAX_BLOB_BYTES {
+            if bytes.len() <= MAX_PACKED_BYTES {
                 warm.draft = Some(id);
                 window.line.report(Report::Draft(id, bytes));
             }
@@ -264,8 +264,8 @@ fn open(
         Presolved::Infeasible => Ok(Ending::Infeasible),
         Presolved::Plan(whole) => {
             let whole = Bytes::from(whole);
-            let (id, bytes) = to_send(instance, &whole, MAX_PACKED_BYTES)
-                .ok_or_else(|| Failure("the plan is too large".into()))?;
+            let (id, bytes) =
+                to_send(instance, &whole).ok_or_else(|| Failure("the plan is too large".into()))?;
             let plan = instance.open(&whole)?;
             if plan.is_certifying() {
                 line.keep(ProofPiece { job, plan: id.digest, plan_bytes: whole, fragment: None });
@@ -276,10 +276,10 @@ fn open(
 }
 
 /// A proof of presolve that is too large to travel stays with its author, as fragments do.
-fn to_send(instance: &dyn Instance, plan: &Bytes, most: usize) -> Option<(BlobId, Bytes)> {
+fn to_send(instance: &dyn Instance, plan: &Bytes) -> Option<(BlobId, Bytes)> {
     let shorter = (plan.len() > MAX_BLOB_BYTES).then(|| instance.without_proof(plan)).flatten();
     let bytes = shorter.map_or_else(|| plan.clone(), Bytes::from);
-    (bytes.len() <= most).then(|| (BlobId::of(&bytes), bytes))
+    (bytes.len() <= MAX_PACKED_BYTES).then(|| (BlobId::of(&bytes), bytes))
 }
 
 impl Inbox {
@@ -468,9 +468,8 @@ mod tests {
     }
 
     #[test]
-    fn a_plan_with_no_proof_to_leave_out_may_be_larger_than_a_draft() {
+    fn a_draft_or_plan_with_no_proof_to_leave_out_may_be_larger_than_a_block() {
         let (tree, plan) = (search::synthetic::Synthetic::new(1, 2), vec![0; MAX_BLOB_BYTES + 1].into());
-        assert!(to_send(&tree, &plan, MAX_BLOB_BYTES).is_none());
-        assert!(to_send(&tree, &plan, MAX_PACKED_BYTES).is_some_and(|(_, sent)| sent.len() == plan.len()));
+        assert!(to_send(&tree, &plan).is_some_and(|(_, sent)| sent.len() == plan.len()));
     }
 }

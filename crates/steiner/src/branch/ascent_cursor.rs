@@ -48,7 +48,8 @@ impl AscentCursor {
     fn examine(&mut self, graph: &mut Graph, context: &mut dyn Context) -> Expansion {
         let part = &*self.part;
         loop {
-            let root = graph.terminals()[self.random.random_range(0..graph.terminals().len())];
+            let roots = crate::hub::roots(graph);
+            let root = roots[self.random.random_range(0..roots.len())];
             let stop = || context.interrupted();
             let Some(mut dual) = noted_dual_ascent(graph, root, &stop, &self.notes) else {
                 return Expansion::Closed;

@@ -50,6 +50,14 @@ pub(crate) trait Searcher: Send {
         None
     }
 
+    /// The root just as it stands, with all that it has ruled out.
+    fn pause_root(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Goes on from there, after a jump to the root. The graph and the notes must be the same, and the cutoff no higher.
+    fn resume_root(&mut self, _paused: Vec<u8>) {}
+
     /// All work so far, in the units of [`crate::effort::Effort`].
     fn work(&self) -> u64;
 }

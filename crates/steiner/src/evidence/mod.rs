@@ -26,7 +26,7 @@ mod walks;
 mod windows;
 
 pub(crate) use audit::{Audit, Auditor};
-pub(crate) use condensing::{Condensing, checks_beside};
+pub(crate) use condensing::{Condensing, SavedNotes, checks_beside};
 pub(crate) use derivation::{Derivation, Evidence, checked_bound};
 pub(crate) use inner::Inner;
 pub(crate) use layers::Raises;

@@ -5,7 +5,7 @@ use super::digraph::Digraph;
 use super::gradient::Steps;
 use super::row::{Kind, Row};
 use super::tests::covering;
-use super::{CutLp, Endgame};
+use super::{CutLp, Endgame, Paused};
 use crate::effort::Effort;
 use crate::evidence::{Notes, bound_of_notes};
 use crate::graph::{Edge, Graph, Role};
@@ -133,4 +133,35 @@ fn steps_on_several_shards_move_the_arcs_that_are_only_charged() {
         steps.end(run, map, &mut rows, &mut values);
     });
     assert_eq!(sites.filter(|site| values[arc(0, site - 2) as usize] > 0.01).count(), 0);
+}
+
+#[test]
+fn an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof() {
+    let mut closed = 0;
+    for seed in 0..8 {
+        let ((graph, tree), effort) =
+            (hard_places(seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+        (0..12).for_each(|_| relaxation.improve(effort));
+        let (mut endgame, dearest) = (Endgame::new(&relaxation), tree.cost - 1);
+        endgame.aim_at(&graph, &tree);
+        let was_open = !endgame.is_over(dearest);
+        while !endgame.is_over(dearest) {
+            endgame.pass(dearest, effort);
+            let bytes = postcard::to_stdvec(&Paused::new(&relaxation, Some(&endgame))).unwrap();
+            let paused: Paused = postcard::from_bytes(&bytes).unwrap();
+            let (again, resumed) = paused.resume(Digraph::new(&graph, 0), true, effort);
+            let resumed = resumed.unwrap();
+            let [before, after] =
+                [(&relaxation, &endgame), (&again, &resumed)].map(|(relaxation, endgame)| {
+                    let notes = Notes::new(true);
+                    endgame.evaluate(&graph, &mut relaxation.clone(), dearest, &notes, effort);
+                    bound_of_notes(&graph, &notes, tree.cost)
+                });
+            assert_eq!(before, after, "seed {seed}");
+            closed += u32::from(was_open && after == tree.cost);
+            (relaxation, endgame) = (again, resumed);
+        }
+    }
+    assert!(closed > 0);
 }

@@ -8,7 +8,7 @@ use super::digraph::Arc;
 use super::row::Row;
 use crate::graph::Vertex;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) enum Case<Leaf> {
     Leaf(Leaf),
     /// Without the vertex, and with it.

@@ -15,7 +15,7 @@ pub(super) struct Focus {
 }
 
 /// The focused runs of one round.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Spell {
     pub runs: u32,
     pub has_stepped: bool,

@@ -28,6 +28,7 @@ mod places;
 mod region;
 mod rims;
 pub(crate) mod row;
+mod row_table;
 mod saved;
 mod separate;
 mod shard;
@@ -43,6 +44,8 @@ mod zero_half;
 
 pub(crate) use ascent::first_cuts;
 pub(crate) use cut_lp::Stretch;
-pub use cut_lp::{CutLp, Endgame, Rivals, threads_for};
+pub use cut_lp::{CutLp, Endgame, Paused, Rivals, threads_for};
+#[cfg(test)]
+pub(crate) use mesh::tests::mesh;
 pub use saved::Saved;
 pub(crate) use windows::{Extent, Window};

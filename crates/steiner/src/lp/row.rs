@@ -7,7 +7,7 @@ use crate::graph::Vertex;
 use crate::tuning::{PLAIN_JUNCTION_MOST_WAYS, ZERO_HALF_NEGLIGIBLE, ZERO_HALF_TIGHT_SLACK};
 use search::{Cost, mix};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
     /// Some arc enters a set that holds this sink and not the root (Wong 1984).
     Cut(Vertex),

@@ -1,4 +1,4 @@
-//! What is worth keeping of an LP, so that a root outlives its process and every worker of a search starts from it.
+//! What is worth keeping of an LP, so that every worker of a shared search starts from its root.
 //!
 //! It is only a hint (rule 4). A cut lacks the arcs that had been ruled out when it was found, and the new LP has no
 //! proof of that. So the cuts of each sink are turned into potentials, and the new cuts are those round their levels. These are
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 /// Values are kept in so many steps.
 const GRAIN: f64 = u16::MAX as f64;
 
-/// Arcs are named by their rank in the order of their ends, since presolve numbers a draft's edges afresh.
+/// Arcs are named by their rank in the order of their ends, which holds however the edges are numbered.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
     pub root: Vertex,

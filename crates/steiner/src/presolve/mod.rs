@@ -6,6 +6,8 @@ mod first_tree;
 mod progress;
 mod source;
 mod subproblem;
+#[cfg(test)]
+mod tests;
 mod tiled;
 mod turns;
 mod workers;
@@ -20,8 +22,8 @@ use crate::reduce::History;
 use crate::schedule::{Scheduled, saved_root};
 use crate::tiles::{Round, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, NETWORK_BYTES_PER_ITEM,
-    SLICE_WORK, WORK_BETWEEN_SAVED_ROOTS,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, LEAST_SAVED_ROOT_WORK,
+    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVES,
 };
 use crate::{Settings, Technique};
 use progress::Progress;
@@ -56,6 +58,9 @@ pub(crate) struct Presolver {
     undrafted: u64,
     /// The work since it last looked for a root to save.
     unsaved: u64,
+    /// All its own, and whether it began from another's draft.
+    work: u64,
+    took_over: bool,
     /// Of its latest slice.
     threads: usize,
     has_helpers: bool,
@@ -78,6 +83,8 @@ impl Presolver {
             root_bytes: 0,
             undrafted: 0,
             unsaved: 0,
+            work: 0,
+            took_over: false,
             threads: 1,
             has_helpers: false,
         }
@@ -134,6 +141,7 @@ impl Presolver {
         for mut scheduled in pieces {
             self.undrafted += scheduled.work;
             self.unsaved += scheduled.work;
+            self.work += scheduled.work;
             subproblems[scheduled.subproblem].work += std::mem::take(&mut scheduled.work);
             subproblems[scheduled.subproblem].pieces.push(scheduled);
         }
@@ -176,17 +184,27 @@ impl Presolver {
         self.source.slice.unwrap_or(SLICE_WORK.max(for_bytes))
     }
 
+    /// A large draft waits longer, but never for longer than this presolve had lasted by its last. So each of
+    /// many short lives leaves something, and a long one spends little on saving.
     fn saving_work(&self, threads: usize) -> u64 {
         let haste = if self.has_helpers { FLEET_SAVING_HASTE } else { 1 };
-        (self.work_for(self.last_draft.1) / haste)
-            .max((WORK_BETWEEN_SAVED_ROOTS * (threads as f64).sqrt()) as u64)
+        let [first, usual, most] = WORK_BETWEEN_SAVES.map(|work| (work * (threads as f64).sqrt()) as u64);
+        let (for_bytes, first) =
+            (self.work_for(self.last_draft.1) / haste, if self.took_over { first } else { usual });
+        self.source.slice.unwrap_or(for_bytes.clamp(usual, most).min(first.max(self.work - self.unsaved)))
     }
 
-    /// Whether it is time for a draft that is no smaller, but saves a root.
-    fn saves_root(&mut self, subproblems: &[Subproblem], threads: usize) -> bool {
+    fn has_unsaved_root(&self, scheduled: &Scheduled) -> bool {
+        scheduled.has_unsaved_root(self.source.slice.unwrap_or(LEAST_SAVED_ROOT_WORK))
+    }
+
+    /// Whether it is time for a draft that is hardly smaller, or only saves a root.
+    fn saves(&mut self, subproblems: &[Subproblem], threads: usize) -> bool {
         let is_due = self.unsaved >= self.saving_work(threads);
         self.unsaved *= u64::from(!is_due);
-        is_due && subproblems.iter().flat_map(|subproblem| &subproblem.pieces).any(Scheduled::is_at_long_root)
+        let pieces = || subproblems.iter().flat_map(|subproblem| &subproblem.pieces);
+        let has_shrunk = || pieces().map(Scheduled::open_edges).sum::<usize>() < self.last_draft.0;
+        is_due && (has_shrunk() || pieces().any(|scheduled| self.has_unsaved_root(scheduled)))
     }
 
     /// By the work that no draft holds, and the open edges.
@@ -228,7 +246,11 @@ impl Presolver {
                 return Ok(Slice::Done(Presolved::Plan(
                     self.blueprint(subproblems)?.with_few_parts().encode()?,
                 )));
-            } else if !is_finished && (self.has_news(subproblems) || self.saves_root(subproblems, threads)) {
+            } else if !is_finished && (self.has_news(subproblems) || self.saves(subproblems, threads)) {
+                let pieces = subproblems.iter_mut().flat_map(|subproblem| &mut subproblem.pieces);
+                for scheduled in pieces.filter(|scheduled| self.has_unsaved_root(scheduled)) {
+                    scheduled.pause_root(&|| context.interrupted());
+                }
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
                 (self.undrafted, self.unsaved) = (0, 0);
@@ -343,6 +365,7 @@ impl search::Presolver for Presolver {
         let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
         self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
         self.root_bytes = parts.iter().map(|part| saved_root(&part.forecasts).len() as u64).sum();
+        self.took_over |= self.work == 0;
         let current = self.subproblems.as_ref().map(Vec::len);
         let mut subproblems = self.subproblems.take().unwrap_or_default();
         subproblems.append(&mut self.finished);

@@ -2,7 +2,7 @@
 //! different subproblems adds up.
 
 use crate::blueprint::PartBlueprint;
-use crate::evidence::{Derivation, Evidence, Trail};
+use crate::evidence::{Derivation, Evidence};
 use crate::graph::capped_sum;
 use crate::heuristic::Tree;
 use crate::lift::Settled;
@@ -32,8 +32,8 @@ impl Subproblem {
 
     pub fn cold(part: PartBlueprint, history: &Arc<History>, assurance: Assurance, seed: u64) -> Self {
         let graph = part.graph();
-        let mut network = Network::new(&graph, history.clone(), Trail::default());
-        network.rename_edges(|edge| history.join_all(part.origins.of(edge)));
+        let mut network =
+            Network::of_snapshot(&graph, history.clone(), |edge| history.join_all(part.origins.of(edge)));
         network.remember_tree(&graph, &Tree::new(&graph, part.first_tree.clone()));
         let scheduled = Scheduled::resume(Piece::new(network, seed), &part);
         let has_roles = part.roles.is_some();

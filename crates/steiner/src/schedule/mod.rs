@@ -8,6 +8,7 @@ mod forecasts;
 mod held;
 mod leader;
 mod pace;
+mod paused;
 mod prover;
 mod race;
 mod search;
@@ -67,7 +68,7 @@ pub(crate) struct Scheduled {
     race: Option<Box<Race>>,
     /// The bound that led the last race.
     engine: Option<Engine>,
-    /// The cut LP of a race that has ended, for the next one on the same graph.
+    /// The cut LP as it was last saved, for the next race or search on the same graph.
     saved_root: std::sync::Arc<[u8]>,
     /// The rest is left to the shared search.
     pub is_handed_over: bool,
@@ -126,13 +127,19 @@ impl Scheduled {
         self.race.as_ref().map(|race| race.work())
     }
 
-    /// Whether a draft would now save a root that is still being worked on.
-    pub fn is_at_long_root(&self) -> bool {
-        let goes_on = |race: &&Race| race.pruning().is_none_or(|pruning| !pruning.is_decisive);
-        self.race
-            .as_deref()
-            .filter(goes_on)
-            .is_some_and(|race| race.long_root().is_some_and(|search| search.is_at_root()))
+    /// Whether it has a root of at least this work, which has gone on since it was last paused.
+    pub fn has_unsaved_root(&self, least_work: u64) -> bool {
+        let search = self.race.as_deref().and_then(Race::cuts);
+        search.is_some_and(|search| {
+            search.is_worth_saving(least_work) && search.root_work() > search.saved_work
+        })
+    }
+
+    /// Has the next blueprint hold its root as it now stands.
+    pub fn pause_root(&mut self, stop: &dyn Fn() -> bool) {
+        if let Some(paused) = self.race.as_mut().and_then(|race| race.pause_root(stop)) {
+            self.saved_root = paused.into();
+        }
     }
 
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
@@ -158,12 +165,10 @@ impl Scheduled {
     pub fn blueprint(&mut self) -> Option<PartBlueprint> {
         let (graph, tree) = snapshot(&mut self.piece, self.race.as_deref())?;
         let last_race = self.race.as_ref().map_or(self.forecasts.last_race, |race| race.summary());
-        let saved_root = self.race.as_ref().and_then(|race| race.save_root());
         Some(PartBlueprint {
             piece: self.piece.network.trail.hand_over(&graph),
             first_tree: tree.edges,
-            forecasts: Forecasts { last_race, ..self.forecasts }
-                .encode(saved_root.as_deref().unwrap_or(&self.saved_root)),
+            forecasts: Forecasts { last_race, ..self.forecasts }.encode(&self.saved_root),
             ..self.outline_of(&graph)
         })
     }
@@ -215,6 +220,7 @@ impl Scheduled {
 
     /// Ends the race, and leaves the piece to a search with the bound that led it.
     fn hand_over(&mut self, conditions: Conditions) {
+        self.saved_root = [].into();
         // The workers gain more by starting from the root's LP than by losing edges that it soon rules out again.
         match self
             .race
@@ -318,7 +324,7 @@ impl Scheduled {
 
     fn bar(&mut self, technique: Technique, failure: Failure, run: Run) {
         if !run.stopped() {
-            self.engine = None;
+            (self.engine, self.saved_root) = (None, [].into());
         }
         self.piece.bar(technique, failure, run);
     }
@@ -352,6 +358,7 @@ impl Scheduled {
         if let Err(failure) = network.prune(&useless, race.gap().cutoff, &pruning.notes, run) {
             return self.bar(pruning.technique, failure, run);
         }
+        self.saved_root = [].into();
         crate::share::discard(race);
         reduce::tidy(network, run);
         tracing::trace!(edges, left = network.edge_count(), "pruned");

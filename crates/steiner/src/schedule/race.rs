@@ -19,7 +19,7 @@ use crate::method::{Gap, Method, Pruning, Turn};
 use crate::part::{Part, Size};
 use crate::separator::Regions;
 use crate::tuning::{
-    ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, SLICE_WORK, TRAILING_UNBEGUN, TURN_SHARE,
+    ASCENT_WORK_PER_EDGE, HEAVY_PROGRAM_WORK, MOST_LAG, SLICE_WORK, TRAILING_UNBEGUN, TURN_SHARE,
     UNFINISHED_ROOT_FACTOR, UNPAID_RATIO,
 };
 use crate::virtual_edges::VirtualEdges;
@@ -140,7 +140,7 @@ impl Race {
         };
         let lags = !matches!(state, State::Search(search) if search.will_catch_up);
         let (gap, shortfall) = (self.gap(), self.shortfall(prover).filter(|_| lags).unwrap_or(0));
-        let lag = 1.0 + shortfall as f64 / (gap.cutoff - gap.bound).max(1) as f64;
+        let lag = (1.0 + shortfall as f64 / (gap.cutoff - gap.bound).max(1) as f64).min(MOST_LAG);
         // One that is always nearly done must not keep the others waiting.
         (lag * method.forecast(gap)).max(method.work() as f64 / 2.0).min(f64::MAX)
     }
@@ -173,16 +173,23 @@ impl Race {
         leader::best(&estimates, known_gap.max(1) as f64, ASCENT_WORK_PER_EDGE * edges as f64)
     }
 
-    /// The search with the cut LP, if its root is worth keeping.
-    pub fn long_root(&self) -> Option<&Search> {
+    /// The search with the cut LP, if it has begun.
+    pub fn cuts(&self) -> Option<&Search> {
         match &self.states[Prover::Search(Engine::Cuts).index()] {
-            State::Search(search) if search.is_worth_saving() => Some(search),
+            State::Search(search) => Some(search),
             _ => None,
         }
     }
 
     pub fn save_root(&self) -> Option<Vec<u8>> {
-        self.long_root()?.save_root()
+        self.cuts()?.save_root()
+    }
+
+    pub fn pause_root(&mut self, stop: &dyn Fn() -> bool) -> Option<Vec<u8>> {
+        let State::Search(search) = &mut self.states[Prover::Search(Engine::Cuts).index()] else {
+            return None;
+        };
+        search.pause_root(self.held.gap().cutoff, stop)
     }
 
     /// What the next race should know.

@@ -4,9 +4,10 @@
 //! tree that is finished gives an estimate of the rest.
 
 use super::leader::Estimate;
+use super::paused::PausedRoot;
 use crate::aside::Aside;
 use crate::branch::{DepthFirst, Engine, Searcher};
-use crate::evidence::{Condensing, Notes, checks_beside};
+use crate::evidence::{Condensing, Notes, SavedNotes, checks_beside};
 use crate::method::{Gap, Method, Pruning, Turn, Witness, ready};
 use crate::part::{Part, Size};
 use crate::tuning::{
@@ -22,6 +23,8 @@ pub(super) struct Search {
     part: Arc<Part>,
     /// Whether its root is sure to pass the best bound, however far below it its first runs are.
     pub will_catch_up: bool,
+    /// Its root's work when that was last paused.
+    pub saved_work: u64,
     searcher: Box<dyn Searcher>,
     notes: Notes,
     condensing: Condensing,
@@ -39,14 +42,21 @@ impl Search {
     pub fn new(engine: Engine, part: Arc<Part>, notes: Notes) -> Self {
         let mut searcher = engine.searcher(part.clone(), notes.clone());
         searcher.jump(&[]);
+        let paused = (engine == Engine::Cuts).then(|| PausedRoot::of(&part)).flatten();
+        let bound = paused.and_then(|paused| {
+            paused.notes.restore(&notes, part.graph(), part.first.cost)?;
+            searcher.resume_root(paused.searcher);
+            Some(paused.bound)
+        });
         Self {
             engine,
             will_catch_up: engine == Engine::Cuts && Size::of(part.graph()).is_fine_mesh(),
             part,
+            saved_work: 0,
             searcher,
             notes,
             condensing: Condensing::default(),
-            bound: 0,
+            bound: bound.unwrap_or(0),
             pruning: None,
             tree: None,
             earlier_nodes: 0,
@@ -58,14 +68,34 @@ impl Search {
         self.tree.is_none()
     }
 
-    /// A root that is swept starts afresh.
-    pub fn is_worth_saving(&self) -> bool {
-        let is_swept = self.will_catch_up && self.part.settings().uses(Technique::Sweeps);
-        !is_swept && (self.root_work() >= LEAST_SAVED_ROOT_WORK || !self.part.saved_root.is_empty())
+    /// Whether its root has taken at least this work, or goes on from one that had.
+    pub fn is_worth_saving(&self, least_work: u64) -> bool {
+        self.root_work() >= least_work || !self.part.saved_root.is_empty()
     }
 
+    /// For the workers of a shared search. There a root that is swept starts afresh.
     pub fn save_root(&self) -> Option<Vec<u8>> {
-        self.searcher.save_root()
+        let is_swept = self.will_catch_up && self.part.settings().uses(Technique::Sweeps);
+        (!is_swept && self.is_worth_saving(LEAST_SAVED_ROOT_WORK)).then(|| self.searcher.save_root())?
+    }
+
+    /// For the presolve that takes over from this one.
+    pub fn pause_root(&mut self, cutoff: Cost, stop: &dyn Fn() -> bool) -> Option<Vec<u8>> {
+        let (root, is_at_root, graph) = (self.root_notes().clone(), self.is_at_root(), self.part.graph());
+        let notes = match self.part.settings().assurance {
+            Assurance::Verify if is_at_root => self.condensing.save(&root, graph, cutoff, stop)?,
+            Assurance::Verify => Condensing::default().save(&root, graph, cutoff, stop)?,
+            _ => SavedNotes::Whole(root.copy().take()),
+        };
+        self.saved_work = self.root_work();
+        PausedRoot { cutoff, bound: self.bound, notes, searcher: self.searcher.pause_root()? }
+            .encode(&self.part)
+    }
+
+    fn root_notes(&self) -> &Notes {
+        // A root that is taken up again rules out more than its pruning has noted.
+        let split = self.pruning.as_ref().filter(|_| !self.is_at_root());
+        split.map_or(&self.notes, |pruning| &pruning.notes)
     }
 
     pub fn estimate(&self, gap: Gap) -> Estimate {
@@ -183,9 +213,7 @@ impl Method for Search {
     }
 
     fn witness(&self) -> Option<Witness<'_>> {
-        // A root that is taken up again rules out more than its pruning has noted.
-        let split = self.pruning.as_ref().filter(|_| !self.is_at_root());
-        let root = split.map_or(&self.notes, |pruning| &pruning.notes);
+        let root = self.root_notes();
         let notes = Box::new(move |stop: &dyn Fn() -> bool| {
             let notes = root.copy();
             let is_beside = checks_beside(self.part.graph().edges().len());

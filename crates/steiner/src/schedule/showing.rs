@@ -96,14 +96,15 @@ impl Showing {
         };
         let due = witnesses.filter(|witness| is_due(witness.bound, witness.work));
         // Some methods have no bound until they end, and some keep no witness for their first. An ascent stands in.
+        let half = |cost: Cost| tolls.min(cost).midpoint(cost);
         let ascent =
-            if 2 * known < gap.bound { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
+            if known < half(gap.bound) { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
         Some(match due.max_by_key(|witness| witness.bound) {
             Some(witness) => {
                 self.claimed = witness.bound;
                 (witness.notes)(stop)
             }
-            None if !self.has_ascended && is_due(gap.cutoff / 2 + 1, ascent as u64) => {
+            None if !self.has_ascended && is_due(half(gap.cutoff) + 1, ascent as u64) => {
                 self.has_ascended = true;
                 let (graph, notes) = (graph.clone(), Notes::new(true));
                 Box::new(move |stop| {

@@ -51,7 +51,8 @@ pub fn map<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBool) ->
 
 fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBool) -> Option<Vec<T::Output>> {
     let stopped = || stop.load(Relaxed);
-    let Some(fleet) = share::fleet().filter(|fleet| fleet.helpers > 0 && tasks.len() > 1) else {
+    // They are posted even if nobody can help, since only then are their outputs saved.
+    let Some(fleet) = share::fleet().filter(|_| tasks.len() > 1) else {
         let next = |(place, task): (usize, T)| {
             (!stopped()).then(|| (place, timed(T::KIND, stop, || task.run(settings, stop))))
         };
@@ -114,7 +115,10 @@ mod tests {
                 |stop| map((0..50).map(Square).collect(), Settings::default(), &AtomicBool::new(stop));
             assert_eq!(pool.install(|| squares(false)), Some((0..50).map(|it| it * it).collect()));
             assert_eq!(pool.install(|| squares(true)), None);
-            assert_eq!(board.take_notices().iter().any(|it| matches!(it, Notice::Posted(_))), helpers > 0);
+            assert_eq!(
+                board.take_notices().iter().filter(|it| matches!(it, Notice::Finished(..))).count(),
+                50
+            );
         }
     }
 }

@@ -66,6 +66,8 @@ pub(crate) const PASS_WORK_PER_EDGE: u64 = 150;
 pub(crate) const TURN_SHARE: f64 = 0.125;
 /// Once a search leads, the guess of a prover that has not begun counts this many times.
 pub(crate) const TRAILING_UNBEGUN: f64 = 4.0;
+/// A search whose root lags waits at most so many times as long for its turn, or it could never catch up.
+pub(crate) const MOST_LAG: f64 = 64.0;
 /// A dynamic program has taken up to 100 MB by the time that it has done this much work.
 pub(crate) const HEAVY_PROGRAM_WORK: u64 = 400_000_000;
 /// For each edge, about the least work in which a node can have the bound of a dual ascent.

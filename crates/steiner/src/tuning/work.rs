@@ -57,8 +57,11 @@ pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
 /// A draft must be smaller than the last by one part in this many.
 pub(crate) const DRAFT_SHRINKING: usize = 16;
-/// Or else it saves a root's LP, after some five seconds. This grows as the square root of the threads, as speed does.
-pub(crate) const WORK_BETWEEN_SAVED_ROOTS: f64 = 2e9;
+/// Or else it saves whatever has changed: about a second after it has taken over, usually after four, and after twenty
+/// however large the draft. These grow as the square root of the threads, as speed does.
+pub(crate) const WORK_BETWEEN_SAVES: [f64; 3] = [5e8, 2e9, 1e10];
+/// The level of zstd for a saved root. All threads wait for it.
+pub(crate) const PAUSED_ROOT_COMPRESSION: i32 = 1;
 /// A planner with helpers saves a large root so many times as often, for its death to cost a region under 10 s.
 pub(crate) const FLEET_SAVING_HASTE: u64 = 2;
 /// An LP that has taken less is not saved.

@@ -8,7 +8,7 @@ use crate::tuning::{
 };
 
 /// One entry for each round.
-#[derive(Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Convergence {
     best_bounds: Vec<f64>,
     saddle_values: Vec<f64>,

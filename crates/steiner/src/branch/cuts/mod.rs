@@ -2,6 +2,7 @@
 
 mod convergence;
 mod incumbent;
+mod node;
 mod passes;
 mod probing;
 mod root;
@@ -103,6 +104,14 @@ impl Searcher for CutCursor {
 
     fn save_root(&self) -> Option<Vec<u8>> {
         self.search.save_root(self.part.graph())
+    }
+
+    fn pause_root(&self) -> Option<Vec<u8>> {
+        self.search.pause_root()
+    }
+
+    fn resume_root(&mut self, paused: Vec<u8>) {
+        self.search.resume_root(paused);
     }
 
     fn root_bound_work(&self) -> u64 {

@@ -4,7 +4,7 @@ use super::incumbent::Incumbent;
 use super::rounding::Rounding;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::lp::{CutLp, Endgame, Rivals};
+use crate::lp::{Endgame, Rivals};
 use crate::tuning::{ENDGAME_AWAITED_GAIN, ENDGAME_TREE_FACTOR};
 use search::Cost;
 
@@ -17,8 +17,8 @@ pub(super) struct Passes {
 }
 
 impl Passes {
-    pub fn new(relaxation: &CutLp) -> Self {
-        Self { endgame: Endgame::new(relaxation), awaits_trees: true, pending: None }
+    pub fn new(endgame: Endgame) -> Self {
+        Self { endgame, awaits_trees: true, pending: None }
     }
 
     pub fn next(

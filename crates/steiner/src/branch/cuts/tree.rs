@@ -3,8 +3,8 @@
 //! A child starts from its parent's rows, values and duals. Everything that it rules out cannot beat the
 //! cutoff or has a needless leaf, so no optimum is lost to a tie (rule 3).
 
-use super::convergence::Convergence;
 use super::incumbent::Incumbent;
+use super::node::{Node, PausedNode};
 use super::passes::Passes;
 use super::probing::{self, Candidate, Prober};
 use super::root;
@@ -16,7 +16,7 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
-use crate::lp::{CutLp, Saved};
+use crate::lp::{CutLp, Endgame, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
     ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_NARROW_GAP, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
@@ -25,41 +25,6 @@ use crate::tuning::{
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
 use std::ops::ControlFlow;
-
-struct Node {
-    relaxation: CutLp,
-    convergence: Convergence,
-    /// The rounds that `convergence` has heard of.
-    recorded: u32,
-    /// If it has been judged since its last round, the dearest tree that was wanted then.
-    paused_at: Option<Cost>,
-    /// Whether it has ruled out nearly all the edges that the best tree does without.
-    is_nearly_decided: bool,
-    /// The gap when its last endgame began.
-    gap_at_endgame: f64,
-    /// While it is under way, the LP waits.
-    endgame: Option<Passes>,
-    /// Of the round that is under way.
-    work: u64,
-    /// The vertex that it was split on, and where probing left each side.
-    probed: Option<(Vertex, [Option<CutLp>; 2])>,
-}
-
-impl Node {
-    fn new(relaxation: CutLp) -> Self {
-        Self {
-            relaxation,
-            convergence: Convergence::default(),
-            recorded: 0,
-            paused_at: None,
-            is_nearly_decided: false,
-            gap_at_endgame: f64::INFINITY,
-            endgame: None,
-            work: 0,
-            probed: None,
-        }
-    }
-}
 
 pub(super) struct BranchAndCut {
     settings: Settings,
@@ -74,6 +39,8 @@ pub(super) struct BranchAndCut {
     warm_start: Option<CutLp>,
     /// An earlier root's, if there was one.
     saved: std::sync::Arc<[u8]>,
+    /// A root to go on with, until it is built.
+    paused: Option<Vec<u8>>,
 }
 
 impl BranchAndCut {
@@ -89,12 +56,14 @@ impl BranchAndCut {
             rounding: Rounding::new(settings, part.solver),
             warm_start: None,
             saved: part.saved_root.clone(),
+            paused: None,
         }
     }
 
     pub fn jump(&mut self, code: &[Decision]) {
         self.code = code.to_vec();
         self.path.clear();
+        self.paused = None;
     }
 
     pub fn descend(&mut self, decision: Decision) {
@@ -119,6 +88,14 @@ impl BranchAndCut {
     /// The LP of the root, if that is where the last jump was.
     pub fn save_root(&self, graph: &Graph) -> Option<Vec<u8>> {
         Some(self.path.first().filter(|_| self.code.is_empty())?.relaxation.save(graph).encode())
+    }
+
+    pub fn pause_root(&self) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&PausedNode::new(self.path.first().filter(|_| self.code.is_empty())?)).ok()
+    }
+
+    pub fn resume_root(&mut self, paused: Vec<u8>) {
+        self.paused = Some(paused);
     }
 
     pub fn has_long_chains(&self) -> bool {
@@ -155,6 +132,10 @@ impl BranchAndCut {
 
     /// `None` if the effort runs out first, or there is no room.
     fn build(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
+        if self.paused.is_some() {
+            let resume = || effort.to_the_end(|effort| self.resume(graph, held, effort));
+            return search::with_room(LP_BYTES_PER_EDGE * graph.edges().len(), resume)?;
+        }
         let mut relaxation = self.warm_start.take().or_else(|| {
             let begin = || effort.to_the_end(|effort| self.first_relaxation(graph, held, effort));
             search::with_room(LP_BYTES_PER_EDGE * graph.edges().len(), begin)
@@ -181,14 +162,24 @@ impl BranchAndCut {
         Some(Node::new(relaxation))
     }
 
+    fn resume(&mut self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> Option<Node> {
+        let paused: PausedNode = postcard::from_bytes(&self.paused.take()?).ok()?;
+        let digraph = self.orient(graph, &held.tree(), Some(paused.relaxation.root), effort);
+        tracing::trace!(edges = graph.edges().len(), "resumed");
+        Some(paused.resume(digraph, self.settings.uses(Technique::FeedRows), effort))
+    }
+
+    fn is_swept(&self, graph: &Graph) -> bool {
+        self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh()
+    }
+
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
         let (saved, feeds) = (Saved::decode(&self.saved, graph), self.settings.uses(Technique::FeedRows));
-        let is_swept = self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh();
+        let is_swept = self.is_swept(graph);
         // Saved cuts lack the arcs that had been ruled out. A mesh would lose most of them, and never get back.
         let saved = saved.filter(|_| !is_swept);
         let tree = held.tree();
-        let mut digraph = self.orient(graph, &tree, saved.as_ref().map(|saved| saved.root), effort);
-        digraph.is_swept = is_swept;
+        let digraph = self.orient(graph, &tree, saved.as_ref().map(|saved| saved.root), effort);
         let mut relaxation = match &saved {
             Some(saved) => CutLp::restore(graph, digraph, feeds, saved, effort),
             None => CutLp::new(digraph, feeds, effort),
@@ -206,7 +197,8 @@ impl BranchAndCut {
         let uses_leaves = self.settings.uses(Technique::Leaves);
         let given = Hub::of(graph).map(|hub| hub.vertex).or(saved);
         let root = given.unwrap_or_else(|| root::choose(graph, tree, uses_leaves, effort));
-        let digraph = Digraph::new(graph, root);
+        let mut digraph = Digraph::new(graph, root);
+        digraph.is_swept = self.is_swept(graph);
         if uses_leaves { digraph.with_leaves(graph) } else { digraph }
     }
 
@@ -301,7 +293,7 @@ impl BranchAndCut {
         let must_not_split = awaits_endgame && relaxation.has_long_chains();
         let is_due = is_settled || relaxation.share_of(gap, dearest) < ENDGAME_NARROW_GAP;
         if awaits_endgame && is_due && relaxation.is_ready_for_endgame() || must_not_split && is_stuck {
-            (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(relaxation)));
+            (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(Endgame::new(relaxation))));
             return ControlFlow::Continue(());
         }
         if self.path.is_empty() && relaxation.is_well_swept() {

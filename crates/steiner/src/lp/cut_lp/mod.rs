@@ -4,6 +4,8 @@ mod abroad;
 mod endgame;
 mod evaluation;
 mod invariants;
+mod paused;
+mod resuming;
 mod round;
 mod separation;
 mod start;
@@ -12,6 +14,7 @@ mod stretches;
 mod sweeping;
 
 pub use endgame::{Endgame, Rivals};
+pub use resuming::Paused;
 pub(crate) use stretches::Stretch;
 
 use crate::effort::Effort;

@@ -24,7 +24,7 @@ pub(super) struct Sweeping {
     /// It is made from the rows when it is first needed. From then on those only show what its last round left.
     pub(super) mesh: Option<Box<MeshLp>>,
     pub(super) ahead: Option<Ahead>,
-    /// How many of the rows it knows.
+    /// How many of the rows it knows. Before it is made, those are an earlier mesh's [borders](MeshLp::borders).
     pub(super) known: usize,
     /// What flows take the values to be.
     pub(super) widths: Option<Vec<f64>>,

@@ -25,6 +25,11 @@ impl Cut {
         self.slots.iter().map(|&slot| values[slot as usize]).sum()
     }
 
+    pub fn border(&self, mesh: &Mesh) -> Row {
+        let arcs = self.slots.iter().map(|&slot| mesh.arcs[slot as usize]);
+        Row::new(Kind::Cut(mesh.vertices[self.sink as usize]), arcs, []).with_dual(self.dual)
+    }
+
     pub fn row(&self, mesh: &Mesh) -> Row {
         let mut arcs = Vec::with_capacity(self.slots.len());
         let live = self.slots.iter().map(|&slot| slot as usize).filter(|&slot| mesh.is_alive(slot));

@@ -18,12 +18,26 @@ const PADDING: usize = 32;
 
 impl MeshLp {
     /// `feeds` allows [`Kind::Feed`] rows. If there is no cut, a dual ascent makes the first.
-    pub fn new(digraph: &Digraph, feeds: bool, rows: &[Row], values: &[f64], effort: &mut Effort) -> Self {
+    /// So many of the rows come first that are another mesh's [borders](Self::borders).
+    pub fn new(
+        digraph: &Digraph,
+        feeds: bool,
+        (rows, borders): (&[Row], usize),
+        values: &[f64],
+        effort: &mut Effort,
+    ) -> Self {
         let mesh = Mesh::new(digraph);
         let values = mesh.arcs.iter().map(|&arc| values[arc as usize] as f32).collect();
         let duals = Vec::from_iter(rows.iter().filter_map(|row| Some((rule(&mesh, row)?, row.dual as f32))));
         let mut own = Self::without_rows(mesh, (digraph, feeds), values, &[duals], effort);
-        own.add(rows, effort);
+        let border = |row: &Row| {
+            let slots = row.first_arcs.iter().map(|&arc| own.mesh.slots[arc as usize]);
+            let slots = Vec::from_iter(slots.filter(|&slot| slot != NOWHERE));
+            Some(Cut::new(own.mesh.numbers[row.sink()? as usize], &slots, row.dual))
+        };
+        own.add_cuts(vec![rows[..borders].iter().filter_map(border).collect()]);
+        own.add(&Vec::from_iter(rows[..borders].iter().filter(|row| row.sink().is_none()).cloned()), effort);
+        own.add(&rows[borders..], effort);
         if rows.iter().all(|row| row.sink().is_none()) {
             own.add_cuts(ascent::first_cuts(&own.mesh, digraph, effort));
         }
@@ -141,6 +155,15 @@ impl MeshLp {
 
     /// The rows that have a price.
     pub fn rows(&self, digraph: &Digraph, effort: &mut Effort) -> Vec<Row> {
+        self.rows_with(digraph, Cut::row, effort)
+    }
+
+    /// The same, but each cut has its dead arcs too. Without those it would take a flood to find its set again.
+    pub fn borders(&self, digraph: &Digraph) -> Vec<Row> {
+        self.rows_with(digraph, Cut::border, &mut Effort::new(u64::MAX, &|| false).on_threads(1))
+    }
+
+    fn rows_with(&self, digraph: &Digraph, of_cut: fn(&Cut, &Mesh) -> Row, effort: &mut Effort) -> Vec<Row> {
         let mesh = &self.mesh;
         let row = |(rule, dual): (Rule, f32)| {
             let row = match rule {
@@ -152,7 +175,7 @@ impl MeshLp {
             row.with_dual(self.stiffness * f64::from(dual))
         };
         self.collect(effort, |tile| {
-            let cuts = tile.cuts.iter().filter(|cut| cut.dual > 0.0).map(|cut| cut.row(mesh));
+            let cuts = tile.cuts.iter().filter(|cut| cut.dual > 0.0).map(|cut| of_cut(cut, mesh));
             let others = tile.others.iter().filter(|row| row.dual > 0.0).cloned();
             cuts.chain(tile.junctions.duals().map(row)).chain(others).collect()
         })

@@ -40,7 +40,7 @@ fn every_grown_or_mended_cut_parts_its_sink_from_the_root_and_is_violated() {
             Digraph::new(&graph, 0).with_leaves(&graph),
             &mut Effort::new(u64::MAX, &|| false).on_threads(1),
         );
-        let mut own = MeshLp::new(&digraph, true, &[], &vec![0.0; digraph.alive.len()], effort);
+        let mut own = MeshLp::new(&digraph, true, (&[], 0), &vec![0.0; digraph.alive.len()], effort);
         own.growths.push(Growth::default());
         for (generation, count) in counts.iter_mut().enumerate() {
             digraph.alive.iter_mut().for_each(|is_alive| *is_alive &= random.random_bool(0.95));

@@ -73,6 +73,19 @@ impl Network {
         Self { trail, ..network }
     }
 
+    /// For a snapshot, whose edges keep their numbers. They have these origins.
+    pub fn of_snapshot(graph: &Graph, history: Arc<History>, origin: impl Fn(EdgeId) -> Origin) -> Self {
+        let mut network = Self::empty(history);
+        for vertex in 0..graph.vertex_count() as Vertex {
+            let links = Vec::with_capacity(graph.neighbours(vertex).len());
+            network.add_node(Node { links, role: graph.role(vertex), source: vertex, ..Node::default() });
+        }
+        for (id, edge) in (0..).zip(graph.edges()) {
+            network.add_edge(edge.ends, edge.cost, origin(id));
+        }
+        network
+    }
+
     /// Also returns the edges that it has contracted, each with the end that stays first.
     pub fn without_trail(graph: &Graph, history: Arc<History>) -> (Self, Vec<[Vertex; 2]>) {
         let (mut network, mut free) = (Self::empty(history), Vec::new());
@@ -127,11 +140,6 @@ impl Network {
             edges.iter().for_each(|&edge| _ = self.detach(edge));
         }
         Ok(())
-    }
-
-    /// For a new network whose graph is not the instance's.
-    pub fn rename_edges(&mut self, origin: impl Fn(EdgeId) -> Origin) {
-        self.wires.iter_mut().flatten().for_each(|wire| wire.origin = origin(wire.origin));
     }
 
     /// All vertices are below this. Those that are gone have no links, and are not terminals.

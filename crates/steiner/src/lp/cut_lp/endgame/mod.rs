@@ -5,6 +5,7 @@
 
 mod deepen;
 mod districts;
+mod paused;
 mod plan;
 mod polish;
 mod small;
@@ -25,6 +26,7 @@ use crate::tuning::{
     ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
     ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
 };
+pub(super) use paused::PausedEndgame;
 use plan::{Place, Plan};
 use search::Cost;
 use small::Small;

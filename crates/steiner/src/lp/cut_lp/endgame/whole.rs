@@ -22,7 +22,7 @@ pub(super) struct Whole {
     /// The vertices on which a place has been split in vain.
     pub ties: Set,
     pub merges: u32,
-    tails: Vec<Vertex>,
+    pub tails: Vec<Vertex>,
 }
 
 /// One place's search, as it is kept between visits.
@@ -44,12 +44,14 @@ pub(super) struct Search {
 }
 
 /// The edges whose use is in doubt, and others whose direction is. Those only pass the doubt on.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Doubt {
     pub used: Vec<u32>,
     pub turned: Vec<u32>,
 }
 
 /// Where a leaf goes on from.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Start {
     /// One for each arc of the cases.
     pub values: Vec<f32>,
@@ -194,13 +196,8 @@ impl Whole {
                 && leaves * search.core.len() > 3 * search.earned_size
         };
         relaxation.rows.extend(searches.extract_if(.., is_outgrown).flat_map(|search| search.remains));
-        let mut paid = vec![0.0; relaxation.values.len()];
-        searches
-            .iter()
-            .flat_map(|search| search.cases.charges())
-            .for_each(|(arc, charge)| paid[arc] += charge);
-        relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
-        relaxation.purge(effort);
+        self.pay_searches();
+        self.relaxation.purge(effort);
         let best = rivals.iter().map(|rival| rival.0).max_by(f64::total_cmp)?;
         let from = |least: f64| {
             Vec::from_iter(rivals.iter().filter(|it| it.0 >= least).flat_map(|it| it.1.iter().copied()))
@@ -208,6 +205,17 @@ impl Whole {
         let (all, likeliest) = (from(0.0), from(best / RIVAL_RANGE));
         let likeliest = (2 * likeliest.len() < all.len()).then(|| self.with_values(&likeliest));
         Some(Rivals { all: self.cut_off(&all, effort), likeliest })
+    }
+
+    /// Takes their charges off the costs.
+    pub fn pay_searches(&mut self) {
+        let Self { relaxation, searches, .. } = self;
+        let mut paid = vec![0.0; relaxation.values.len()];
+        searches
+            .iter()
+            .flat_map(|search| search.cases.charges())
+            .for_each(|(arc, charge)| paid[arc] += charge);
+        relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
     }
 
     /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced. So of

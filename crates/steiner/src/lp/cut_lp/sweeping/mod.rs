@@ -140,11 +140,12 @@ impl CutLp {
         let Self { sweeping, digraph, feeds, rows, values, .. } = self;
         let sweeping = sweeping.as_mut()?;
         let Sweeping { runs, mesh, known, .. } = std::mem::take(sweeping);
+        let (borders, first_run) = if mesh.is_none() { (known, runs) } else { (0, 0) };
         // A decision may have made another sink.
         let Some(mut mesh) = mesh.filter(|mesh| mesh.sink_count() == digraph.sinks.len()) else {
-            let new = || Box::new(MeshLp::new(digraph, *feeds, rows, values, effort));
+            let new = || Box::new(MeshLp::new(digraph, *feeds, (rows, borders), values, effort));
             let mesh = search::with_room(MESH_BYTES_PER_EDGE * digraph.edge_count(), new)?;
-            return Some((mesh, 0));
+            return Some((mesh, first_run));
         };
         mesh.keep_up_with(digraph, *feeds, effort);
         mesh.add(&rows[known..], effort);
