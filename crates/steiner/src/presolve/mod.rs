@@ -22,8 +22,8 @@ use crate::reduce::History;
 use crate::schedule::{Scheduled, saved_root};
 use crate::tiles::{Round, Tiling};
 use crate::tuning::{
-    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, LEAST_SAVED_ROOT_WORK,
-    NETWORK_BYTES_PER_ITEM, SLICE_WORK, WORK_BETWEEN_SAVES,
+    DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, NETWORK_BYTES_PER_ITEM,
+    SLICE_WORK, WORK_BETWEEN_SAVES,
 };
 use crate::{Settings, Technique};
 use progress::Progress;
@@ -58,9 +58,8 @@ pub(crate) struct Presolver {
     undrafted: u64,
     /// The work since it last looked for a root to save.
     unsaved: u64,
-    /// All its own, and whether it began from another's draft.
+    /// All that it has done itself.
     work: u64,
-    took_over: bool,
     /// Of its latest slice.
     threads: usize,
     has_helpers: bool,
@@ -84,7 +83,6 @@ impl Presolver {
             undrafted: 0,
             unsaved: 0,
             work: 0,
-            took_over: false,
             threads: 1,
             has_helpers: false,
         }
@@ -189,13 +187,12 @@ impl Presolver {
     fn saving_work(&self, threads: usize) -> u64 {
         let haste = if self.has_helpers { FLEET_SAVING_HASTE } else { 1 };
         let [first, usual, most] = WORK_BETWEEN_SAVES.map(|work| (work * (threads as f64).sqrt()) as u64);
-        let (for_bytes, first) =
-            (self.work_for(self.last_draft.1) / haste, if self.took_over { first } else { usual });
+        let for_bytes = self.work_for(self.last_draft.1) / haste;
         self.source.slice.unwrap_or(for_bytes.clamp(usual, most).min(first.max(self.work - self.unsaved)))
     }
 
     fn has_unsaved_root(&self, scheduled: &Scheduled) -> bool {
-        scheduled.has_unsaved_root(self.source.slice.unwrap_or(LEAST_SAVED_ROOT_WORK))
+        scheduled.has_unsaved_root(self.source.slice.unwrap_or(SLICE_WORK))
     }
 
     /// Whether it is time for a draft that is hardly smaller, or only saves a root.
@@ -365,7 +362,6 @@ impl search::Presolver for Presolver {
         let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
         self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
         self.root_bytes = parts.iter().map(|part| saved_root(&part.forecasts).len() as u64).sum();
-        self.took_over |= self.work == 0;
         let current = self.subproblems.as_ref().map(Vec::len);
         let mut subproblems = self.subproblems.take().unwrap_or_default();
         subproblems.append(&mut self.finished);

@@ -51,7 +51,8 @@ fn a_draft_keeps_the_work_of_a_long_root() {
     let fresh = || Scheduled::new(piece_of(&graph));
     let (begun, _) = advance_until(fresh(), |own| own.piece.lower_bound() > 0);
     let (mut first, work) = advance_until(fresh(), |own| own.race_work() > Some(1_500_000_000));
-    assert!(first.is_at_long_root());
+    assert!(first.has_unsaved_root(crate::tuning::LEAST_SAVED_ROOT_WORK));
+    first.pause_root(&|| false);
     let (least, bound) = (begun.piece.lower_bound(), first.piece.lower_bound());
 
     let part = PartBlueprint { bound: 0, ..first.blueprint().unwrap() };

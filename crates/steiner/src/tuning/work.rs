@@ -57,14 +57,14 @@ pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
 /// A draft must be smaller than the last by one part in this many.
 pub(crate) const DRAFT_SHRINKING: usize = 16;
-/// Or else it saves whatever has changed: about a second after it has taken over, usually after four, and after twenty
+/// Or else it saves whatever has changed: at first after about a second, usually after four, and after twenty
 /// however large the draft. These grow as the square root of the threads, as speed does.
 pub(crate) const WORK_BETWEEN_SAVES: [f64; 3] = [5e8, 2e9, 1e10];
 /// The level of zstd for a saved root. All threads wait for it.
 pub(crate) const PAUSED_ROOT_COMPRESSION: i32 = 1;
 /// A planner with helpers saves a large root so many times as often, for its death to cost a region under 10 s.
 pub(crate) const FLEET_SAVING_HASTE: u64 = 2;
-/// An LP that has taken less is not saved.
+/// An LP that has taken less is not handed to the workers of a search.
 pub(crate) const LEAST_SAVED_ROOT_WORK: u64 = 500_000_000;
 /// Each part costs every peer a ledger.
 pub(crate) const MOST_PARTS: usize = 256;
