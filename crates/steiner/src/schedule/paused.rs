@@ -39,25 +39,3 @@ fn seal(Part { graph, settings, .. }: &Part, body: &[u8]) -> Option<[u8; blake3:
     let subject = postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), settings, subject)).ok()?;
     Some(blake3::Hasher::new().update(&subject).update(body).finalize().into())
 }
-
-#[test]
-fn it_is_ignored_if_damaged_or_for_another_graph_or_a_dearer_tree() {
-    use crate::graph::{Edge, Graph};
-    let part = |cost| {
-        let graph = Graph::new(2, vec![Edge { ends: [0, 1], cost }], vec![0, 1]);
-        Part::clone(&crate::bare_search(graph, Default::default()).part)
-    };
-    let paused = |cutoff| {
-        let notes = SavedNotes::Whole(vec![]);
-        PausedRoot { cutoff, bound: 1, notes, searcher: vec![7] }.encode(&part(5)).unwrap()
-    };
-    let opens =
-        |bytes: Vec<u8>, cost| PausedRoot::of(&Part { saved_root: bytes.into(), ..part(cost) }).is_some();
-    assert!(opens(paused(5), 5) && opens(paused(6), 5));
-    assert!(!opens(paused(4), 5) && !opens(paused(5), 4));
-    for at in 0..paused(5).len() {
-        let mut bytes = paused(5);
-        bytes[at] ^= 1;
-        assert!(!opens(bytes, 5));
-    }
-}

@@ -1,5 +1,7 @@
+use super::paused::PausedRoot;
 use super::{Conditions, Scheduled, Sharing, new_solver};
 use crate::blueprint::PartBlueprint;
+use crate::evidence::SavedNotes;
 use crate::graph::{Edge, Graph, Role};
 use crate::reduce::{History, Network, Piece};
 use crate::{Settings, Technique};
@@ -56,7 +58,8 @@ fn a_draft_keeps_the_work_of_a_long_root() {
     let (least, bound) = (begun.piece.lower_bound(), first.piece.lower_bound());
 
     let part = PartBlueprint { bound: 0, ..first.blueprint().unwrap() };
-    let second = Scheduled::resume(piece_of(&part.graph()), &part);
+    let network = Network::of_snapshot(&part.graph(), History::new(part.edges.len()).into(), |edge| edge);
+    let second = Scheduled::resume(Piece::new(network, 0), &part);
     let (_, again) = advance_until(second, |own| own.piece.lower_bound() >= bound - (bound - least) / 10);
     assert!(3 * again < work, "{again} after {work}");
 }
@@ -100,4 +103,25 @@ fn a_large_root_that_has_ruled_out_most_gives_way_to_the_reductions() {
     let (reduced, _) = advance_until(decided, |own| own.race.is_none());
     assert!(10 * reduced.piece.network.edge_count() < 9 * edges);
     assert!(reduced.piece.lower_bound() >= bound);
+}
+
+#[test]
+fn a_paused_root_is_ignored_if_damaged_or_for_another_graph_or_a_dearer_tree() {
+    let part = |cost| {
+        let graph = Graph::new(2, vec![Edge { ends: [0, 1], cost }], vec![0, 1]);
+        Part::new(graph, vec![0], Default::default(), new_solver)
+    };
+    let paused = |cutoff| {
+        let notes = SavedNotes::Whole(vec![]);
+        PausedRoot { cutoff, bound: 1, notes, searcher: vec![7] }.encode(&part(5)).unwrap()
+    };
+    let opens =
+        |bytes: Vec<u8>, cost| PausedRoot::of(&Part { saved_root: bytes.into(), ..part(cost) }).is_some();
+    assert!(opens(paused(5), 5) && opens(paused(6), 5));
+    assert!(!opens(paused(4), 5) && !opens(paused(5), 4));
+    for at in 0..paused(5).len() {
+        let mut bytes = paused(5);
+        bytes[at] ^= 1;
+        assert!(!opens(bytes, 5));
+    }
 }

@@ -57,6 +57,8 @@ pub struct CutLp {
     pub allows_zero_half: bool,
     /// After about so much work, [`CutLp::go_on`] and [`CutLp::evaluate`] pause the search for cuts, or the steps.
     pub quota: u64,
+    /// Whether it has yet to take a step since it was resumed. A run is not saved, so the first must not pause.
+    is_resumed: bool,
     round: Round,
     /// While sweeps stand in for the steps.
     sweeping: Option<Sweeping>,

@@ -41,6 +41,7 @@ impl Paused {
         own.kill((0..).zip(self.alive).filter(|arc| !arc.1).map(|arc| arc.0).collect(), effort);
         own.assert_invariants();
         let endgame = self.endgame.map(|endgame| endgame.resume(&own, &table));
+        own.is_resumed = !own.is_sweeping() && endgame.is_none();
         (own, endgame)
     }
 }

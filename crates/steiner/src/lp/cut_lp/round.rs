@@ -28,7 +28,11 @@ impl CutLp {
             }
             let until = effort.spent().saturating_add(self.quota);
             loop {
-                let Some(has_stepped) = self.seek_and_step(effort) else { return false };
+                let quota = self.quota;
+                self.quota = if std::mem::take(&mut self.is_resumed) { u64::MAX } else { quota };
+                let has_stepped = self.seek_and_step(effort);
+                self.quota = quota;
+                let Some(has_stepped) = has_stepped else { return false };
                 if !has_stepped || effort.interrupted() || !self.renew_spell() {
                     break;
                 } else if effort.spent() > until {

@@ -106,6 +106,7 @@ impl CutLp {
             wants_zero_half: false,
             allows_zero_half: false,
             quota: u64::MAX,
+            is_resumed: false,
             round: Round::Due,
             sweeping: None,
             steps,
