@@ -10,9 +10,9 @@ use std::time::Duration;
 pub const CLOCK_OFFSET: Duration = Duration::from_secs(365 * 24 * 3600);
 /// The largest message. A whole ledger or solution must fit.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-/// The largest draft or block, and the largest plan that travels with its proof.
+/// The largest block, and the largest plan that travels with its proof.
 pub const MAX_BLOB_BYTES: usize = 256 << 20;
-/// The largest plan, and the largest file once it is packed. The most text that a job may have packs to a quarter of this or so.
+/// The largest plan or draft, and the largest file once it is packed. The most text that a job may have packs to a quarter of this or so.
 pub const MAX_PACKED_BYTES: usize = 2 << 30;
 /// Workers that were told to yield and have not yet, because they are in a long node or a long step of presolve.
 pub const LINGERING_WORKERS: usize = 2;
