@@ -3,6 +3,7 @@ use super::{Conditions, Scheduled, Sharing, new_solver};
 use crate::blueprint::PartBlueprint;
 use crate::evidence::SavedNotes;
 use crate::graph::{Edge, Graph, Role};
+use crate::part::Part;
 use crate::reduce::{History, Network, Piece};
 use crate::{Settings, Technique};
 use rand::{Rng, SeedableRng};
