@@ -59,7 +59,9 @@ fn a_draft_keeps_the_work_of_a_long_root() {
     let (least, bound) = (begun.piece.lower_bound(), first.piece.lower_bound());
 
     let part = PartBlueprint { bound: 0, ..first.blueprint().unwrap() };
-    let network = Network::of_snapshot(&part.graph(), History::new(part.edges.len()).into(), |edge| edge);
+    let graph = part.graph();
+    let mut network = Network::of_snapshot(&graph, History::new(part.edges.len()).into(), |edge| edge);
+    network.remember_tree(&graph, &crate::heuristic::Tree::new(&graph, part.first_tree.clone()));
     let second = Scheduled::resume(Piece::new(network, 0), &part);
     let (_, again) = advance_until(second, |own| own.piece.lower_bound() >= bound - (bound - least) / 10);
     assert!(3 * again < work, "{again} after {work}");
