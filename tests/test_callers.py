@@ -3,8 +3,10 @@
 import base64
 import json
 import os
+import random
 import signal
 import subprocess
+import time
 import urllib.error
 from pathlib import Path
 from xml.etree import ElementTree
@@ -31,8 +33,10 @@ def stp(edges, terminals):
 
 
 def write_cube():
-    """No solve proves it within a test."""
-    edges = [(at + 1, (at | 1 << bit) + 1, 1) for at in range(512) for bit in range(9) if not at >> bit & 1]
+    """No solve proves it within a test. With equal costs, the root would at once."""
+    draw = random.Random(1)
+    ends = [(at + 1, (at | 1 << bit) + 1) for at in range(512) for bit in range(9) if not at >> bit & 1]
+    edges = [(*pair, draw.randrange(100, 111)) for pair in ends]
     Path("cube.stp").write_text(stp(edges, [at + 1 for at in range(512) if at.bit_count() % 2]))
 
 
@@ -59,12 +63,31 @@ def test_a_plan_is_never_older_than_an_answer_that_was_told(lab):
         assert (figures["status"], figures["cost"]) == ("cancelled", last["cost"])
 
 
+def test_a_stopped_jobs_plan_follows_a_better_tree_at_once(lab):
+    write_cube()
+    job = json.loads(lab.request("/v1/jobs", b"SECTION Start\nEND\n" + Path("cube.stp").read_bytes(), peer=1))["job"]
+    # Peer 1 betters that poor start alone, and is paused while the others cancel the job.
+    lab.signal(signal.SIGSTOP, 0, 2)
+    time.sleep(6)
+    lab.signal(signal.SIGSTOP, 1)
+    lab.signal(signal.SIGCONT, 0, 2)
+    where = f"--json --patience {PATIENCE_SECONDS} --client {lab.client} --peer {lab.apis[0]}"
+    first = json.loads(run(f"cancel {job} {where}").stdout)["cost"]
+    eventually(lambda: [own for own in json.loads(lab.request("/v1/watch"))["jobs"] if own["answer"]])
+    lab.signal(signal.SIGCONT, 1)
+    deadline = time.monotonic() + 15
+    while (told := json.loads(run(f"result {job} {where}").stdout)["cost"]) == first and time.monotonic() < deadline:
+        time.sleep(0.1)
+    assert json.loads(lab.request(f"/v1/watch/{job}/plan?format=figures"))["cost"] <= told
+
+
 def test_a_target_with_no_plan_leaves_no_earlier_plan():
     Path("apart.stp").write_text(stp([(1, 2, 4), (3, 4, 1)], ["RootP 1", "TP 2 9", "TP 3 9"]))
     for share, has_plan in ("50%", True), ("100%", False):
         assert run(f"curve apart.stp --coverage {share} --bill bill.csv --cables cables.csv").returncode == 0
         assert ("no plan" not in Path("bill.csv").read_text()) == has_plan
         assert len(Path("cables.csv").read_text().splitlines()) == 1 + has_plan
+    assert "no plan,infeasible," in Path("bill.csv").read_text()
 
 
 def test_solve_neither_overwrites_its_start_nor_succeeds_without_its_certificate():
@@ -108,7 +131,7 @@ def test_phases_are_shown_or_said_to_be_idle(lab):
     lab.run("submit", "q.stp", "--wait")
     assert "phase 2" in run("result q --phases 60", lab).stdout
     assert run("result q --phases junk", lab).returncode == 2
-    for words in "solve q.stp --json", "curve q.stp":
+    for words in "solve q.stp --json", "curve q.stp", "what-if q.stp --per-premise 5 -o other.stp":
         assert "show nothing here" in run(f"{words} --phases 60").stderr
 
 

@@ -6,7 +6,7 @@ Class 2. Fixed.
 
 **Cause.** Plans were drawn from the readings of `/v1/watch`, which only that route renewed. The cache of plans did not go by the bound.
 
-**Fix.** A plan, a comparison or a table of variants reads its job afresh, unless a recent reading says that it has ended. Reading stopped jobs afresh too made 50 watchers cost 115 messages a second, against 25 for one, so a stopped job that turns out to be proved may show its last tree for 40 s more. Renewing only a reading that is due would leave a second in which one peer says optimal and another draws the tree before. The timeline takes a recent reading, or else reads. The bound is part of a plan's version.
+**Fix.** A plan, a comparison or a table of variants reads its job afresh, unless a recent reading says that it has ended, and [the peer has heard nothing new of it](a-stopped-jobs-plan-was-of-an-older-tree.md). Renewing only a reading that is due would leave a second in which one peer says optimal and another draws the tree before. The timeline takes a recent reading, or else reads. The bound is part of a plan's version.
 
 **Test.** `test_a_plan_is_never_older_than_an_answer_that_was_told` in `tests/test_callers.py`, `test_the_bill_is_the_optimums_though_another_peer_draws_it` in `tests/test_page_forms.py`, and `a_plan_is_written_again_for_a_higher_bound` in `peer`.
 

@@ -16,10 +16,10 @@ const DOWNLOADS = {
   "report.geojson": planAs("report"),
   json: (job) => `jobs/${job}`,
   stp: (job) => `jobs/${job}/file`,
-  proof: (job) => `jobs/${job}/certificate`,
 };
 
 const MOST_PRIORITY = 8;
+const MOST_COLLECTIONS = 10;
 
 let shown = null;
 const priority = find("#set-priority");
@@ -56,6 +56,25 @@ async function collectCertificate(job) {
   }
 }
 
+const download = (path) => api.request(path, { seconds: 3600 });
+
+/** Behind one address, a download may reach a peer that has not collected it. So it is tried ever more often. */
+async function certificate(job) {
+  let refusal;
+  for (let round = 1; round <= MOST_COLLECTIONS; round++) {
+    await collectCertificate(job);
+    for (let tries = 0; tries <= round; tries++) {
+      try {
+        return await download(`jobs/${job}/certificate`);
+      } catch (error) {
+        if (error.kind !== "unavailable") throw error;
+        refusal = error;
+      }
+    }
+  }
+  throw refusal;
+}
+
 function onClick(button, action) {
   button.onclick = async () => {
     button.disabled = true;
@@ -68,9 +87,8 @@ function onClick(button, action) {
 for (const button of document.querySelectorAll("[data-download]")) {
   const kind = button.dataset.download;
   onClick(button, async ({ job, name }) => {
-    if (kind === "proof") await collectCertificate(job);
     const file = `${name}${target ? `, ${target.words}` : ""}.${kind}`;
-    save(await api.request(DOWNLOADS[kind](job), { seconds: 3600 }), file);
+    save(await (kind === "proof" ? certificate(job) : download(DOWNLOADS[kind](job))), file);
   });
 }
 

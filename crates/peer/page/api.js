@@ -26,7 +26,7 @@ export function withToken(link) {
 
 /** Returns a blob. The options and the errors are those of `send`. */
 export const request = (path, options = {}) =>
-  send(token(), path, options, (response) => response.blob()).catch((error) => {
+  send(token(), path, options, "blob").catch((error) => {
     throw Object.assign(error, { message: forPage(error.message) });
   });
 

@@ -43,6 +43,7 @@ pub enum Question {
     JobCount(oneshot::Sender<usize>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
     IsForgotten(JobId, oneshot::Sender<bool>),
+    Mark(JobId, oneshot::Sender<Option<protocol::Mark>>),
     /// The jobs that search the gaps in the proof of a forgotten one.
     Orphans(oneshot::Sender<Vec<JobId>>),
     Options(JobId, oneshot::Sender<Option<JobOptions>>),
@@ -193,6 +194,7 @@ impl Host {
             Question::JobCount(caller) => drop(caller.send(self.peer.job_count())),
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
             Question::IsForgotten(job, caller) => drop(caller.send(self.peer.is_forgotten(job))),
+            Question::Mark(job, caller) => _ = caller.send(self.peer.mark(job)),
             Question::Orphans(caller) => {
                 let is_orphan = |settings: &str| {
                     JobSettings::parent(settings).is_some_and(|job| self.peer.is_forgotten(job))

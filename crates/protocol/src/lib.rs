@@ -57,7 +57,7 @@ pub use base::tuning::{
     MAX_BLOB_BYTES, MAX_MESSAGE_BYTES, MAX_PACKED_BYTES, MOST_TEXT_BYTES, MOST_WAITING_REQUESTS,
 };
 pub use base::units::{Bytes, Mib, RequestId, Time, WorkerId, WriteId};
-pub use base::verdict::{Status, Verified};
+pub use base::verdict::{Mark, Status, Verified};
 pub use base::wire::WIRE_VERSION;
 pub use base::writes::ONLY_SPARE_ROOM;
 pub use conversion::{

@@ -82,6 +82,9 @@ pub fn run(args: Args) -> Result<Exit> {
     let inputs = Vec::from_iter(start.iter().map(|start| &start.path).chain([file]));
     output::ensure_usable(outputs().chain([output]), &inputs)?;
     let solves = args.solve || outputs().next().is_some() || original.plan_files.are_wanted();
+    if !solves {
+        original.plan_files.warn_of_idle_detail();
+    }
     let input = Input::read_map(file)?;
     let own_plan = || {
         let answer = start.as_ref()?.own_answer(&input)?;

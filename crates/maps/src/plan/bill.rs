@@ -36,7 +36,7 @@ const COLUMNS: &[&str] = &[
 #[derive(Default)]
 pub struct Bill {
     /// The answer's status, if it has no tree. Such a bill has no amounts.
-    lack: Option<String>,
+    pub(super) lack: Option<String>,
     pub(super) has_sites: bool,
     items: BTreeMap<Heading, Item>,
     /// The fixed costs of connections.

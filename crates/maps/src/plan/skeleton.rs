@@ -110,6 +110,7 @@ impl Plan {
             .with("name", name)
             .with("status", status)
             .with("cost", decimal(&cost).filter(|_| self.bill.has_plan()));
+        self.bill.lack = self.bill.lack.as_ref().map(|_| status.into());
         self.notes.insert(0, note);
     }
 

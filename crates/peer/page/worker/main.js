@@ -10,8 +10,7 @@ const scene = new Scene();
 /** By name, the layers that have come, until the page says that it still wants them. */
 const loaded = {};
 
-const fetchBytes = async (path, token) =>
-  new Uint8Array(await send(token, path, { seconds: 600 }, (response) => response.arrayBuffer()));
+const fetchBytes = async (path, token) => new Uint8Array(await send(token, path, { seconds: 600 }, "arraybuffer"));
 
 const CALLS = {
   async load(name, path, token) {

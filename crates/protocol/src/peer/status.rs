@@ -96,6 +96,11 @@ impl Peer {
         self.jobs.mark(job).is_some_and(Mark::is_forgotten)
     }
 
+    /// Of the verdict that is held here. It covers all that this peer has shown, and costs no message.
+    pub fn mark(&self, job: JobId) -> Option<Mark> {
+        self.jobs.mark(job)
+    }
+
     /// The jobs that are not forgotten, with their settings.
     pub fn settings(&self) -> impl Iterator<Item = (JobId, String)> {
         self.jobs.listed().map(|(job, options)| (job, options.settings))

@@ -1,11 +1,12 @@
 //! Reads the watched jobs that are due.
 
+use crate::host::Question;
 use crate::http::answer;
 use crate::http::refusal::Outcome;
 use crate::http::state::State;
 use crate::http::watched::readings::has_ended;
 use crate::lock;
-use protocol::{JobId, JobView, Request};
+use protocol::{JobId, JobView, Mark, Request};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -23,14 +24,20 @@ pub async fn refresh(state: &Arc<State>, jobs: Vec<JobId>) {
     }
 }
 
-async fn read(state: Arc<State>, job: JobId) {
-    let outcome = answer::view(&state, Request::Status { job, seen: None }).await;
-    lock(&state.watch.readings).record(job, outcome.map_err(|refusal| refusal.0.message));
+async fn mark(state: &State, job: JobId) -> Outcome<Option<Mark>> {
+    state.question(|caller| Question::Mark(job, caller)).await
 }
 
-/// A running job may have ended since its reading, so only that of an ended one will do.
+async fn read(state: Arc<State>, job: JobId) {
+    let mark = mark(&state, job).await.ok().flatten();
+    let outcome = answer::view(&state, Request::Status { job, seen: None }).await;
+    lock(&state.watch.readings).record(job, mark, outcome.map_err(|refusal| refusal.0.message));
+}
+
+/// A running job may have ended since its reading, and a stopped one may have got a better tree or a proof.
 pub async fn current(state: &State, job: JobId) -> Outcome<Arc<JobView>> {
-    let ended = lock(&state.watch.readings).recent(job, Instant::now()).filter(|view| has_ended(view));
+    let mark = mark(state, job).await?;
+    let ended = lock(&state.watch.readings).unchanged(job, mark, Instant::now());
     or_read(state, job, ended).await
 }
 

@@ -4,7 +4,7 @@
 use super::plans::version;
 use crate::http::settings::settings;
 use api::Answer;
-use protocol::{JobId, JobView, Status};
+use protocol::{JobId, JobView, Mark, Status};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,10 +23,13 @@ const GRACE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Readings(HashMap<JobId, Reading>);
 
+#[derive(Default)]
 struct Reading {
     view: Option<Arc<JobView>>,
     /// Of that view. A rounded job's takes a pass over its file.
     answer: Option<Box<Answer>>,
+    /// Of this peer's own verdict, just before that view was read.
+    mark: Option<Mark>,
     doubt: Option<String>,
     due: Option<Instant>,
     is_under_way: bool,
@@ -54,6 +57,17 @@ impl Readings {
         self.0.get(&job).filter(|reading| reading.doubt.is_none() && !reading.is_overdue(now))?.view.clone()
     }
 
+    /// An ended job's view, unless this peer's `mark` has moved since. It is then due at once.
+    pub fn unchanged(&mut self, job: JobId, mark: Option<Mark>, now: Instant) -> Option<Arc<JobView>> {
+        let view = self.recent(job, now).filter(|view| has_ended(view))?;
+        let reading = self.0.get_mut(&job)?;
+        if reading.mark == mark {
+            return Some(view);
+        }
+        reading.due = Some(reading.due.map_or(now, |due| due.min(now)));
+        None
+    }
+
     /// The place for the answer of a view, while that is the latest.
     pub fn answer_of(&mut self, view: &Arc<JobView>) -> Option<&mut Option<Box<Answer>>> {
         let reading = self.0.get_mut(&view.job)?;
@@ -67,8 +81,7 @@ impl Readings {
             MOST_READS_AT_ONCE.saturating_sub(self.0.values().filter(|reading| reading.is_under_way).count());
         let mut due = Vec::new();
         for &job in jobs.iter().rev() {
-            let unread =
-                Reading { view: None, answer: None, doubt: None, due: Some(now), is_under_way: false };
+            let unread = Reading { due: Some(now), ..Reading::default() };
             let reading = self.0.entry(job).or_insert(unread);
             due.extend(reading.due.filter(|&due| due <= now && !reading.is_under_way).map(|due| (due, job)));
         }
@@ -80,10 +93,10 @@ impl Readings {
         due
     }
 
-    pub fn record(&mut self, job: JobId, outcome: Result<JobView, String>) {
+    pub fn record(&mut self, job: JobId, mark: Option<Mark>, outcome: Result<JobView, String>) {
         let running = self.0.values().filter(|reading| reading.is_running()).count() as u32;
         let Some(reading) = self.0.get_mut(&job) else { return };
-        reading.is_under_way = false;
+        (reading.is_under_way, reading.mark) = (false, mark);
         reading.doubt = outcome.map(|view| reading.show(without_long_tree(view))).err();
         let pause = match reading.view.as_ref().map(|view| view.status) {
             Some(Status::Optimal | Status::Infeasible | Status::Forgotten) => None,
@@ -128,12 +141,24 @@ mod tests {
         let (job, mut readings) = (view.job, Readings::default());
         readings.take_due(&[job], Instant::now());
         let mut was_kept = |view: &JobView| {
-            readings.record(job, Ok(view.clone()));
+            readings.record(job, None, Ok(view.clone()));
             let latest = readings.latest(job).0.unwrap();
             readings.answer_of(&latest).unwrap().replace(Box::default()).is_some()
         };
         let proved = JobView { status: Status::Optimal, ..view.clone() };
         assert_eq!([&view, &view, &proved].map(&mut was_kept), [false, true, false]);
+    }
+
+    #[test]
+    fn a_stopped_job_is_read_again_once_this_peer_has_heard_of_a_better_tree() {
+        let view = JobView { status: Status::Cancelled, ..running_job() };
+        let (job, mut readings, now) = (view.job, Readings::default(), Instant::now());
+        let [old, new] = [9, 8].map(|cost| Some(Mark::of_cost(cost)));
+        readings.take_due(&[job], now);
+        readings.record(job, old, Ok(view));
+        assert!(readings.unchanged(job, old, now).is_some() && readings.take_due(&[job], now).is_empty());
+        assert!(readings.unchanged(job, new, now).is_none());
+        assert_eq!(readings.take_due(&[job], now), [job]);
     }
 
     #[test]
@@ -143,9 +168,9 @@ mod tests {
         let is_due_soon =
             |readings: &mut Readings| readings.take_due(&[job], Instant::now() + BETWEEN_READS) == [job];
         assert!(is_due_soon(&mut readings));
-        readings.record(job, Ok(view));
+        readings.record(job, None, Ok(view));
         assert!(!is_due_soon(&mut readings));
-        readings.record(job, Err("cut off".into()));
+        readings.record(job, None, Err("cut off".into()));
         assert!(is_due_soon(&mut readings));
     }
 }
