@@ -92,6 +92,7 @@ impl Routes<'_> {
         let mut edges = self.on_top_of(&cable, &courses, metres)?;
         let has_rivals = edges.len() > cable.len();
         self.spare_the_neighbours(&mut edges, &cable, line);
+        self.spare_built_drops(&mut edges, &cable, &courses, metres);
         let cable = Vec::from_iter(BTreeSet::from_iter(cable.iter().map(|course| course.edge)));
         let road = self.words(cable[0], earth::between([line[0], line[1]], 0.5));
         Ok(Route { edges, cable, has_rivals, words: format!("{metres:.0} m of {road}") })
@@ -184,6 +185,24 @@ impl Routes<'_> {
             }
         }
         Ok(edges.into_iter().collect())
+    }
+
+    /// Built drops from one spot may lie on one another for metres. One that turns off a drop's line is a neighbour's.
+    fn spare_built_drops(&self, edges: &mut Vec<usize>, cable: &[&Course], courses: &[Course], metres: f64) {
+        let built =
+            |edge: usize| self.stretches[edge].filter(|own| own.1 == Role::ExistingDrop).map(|own| own.0);
+        let is_new = cable.iter().all(|course| self.is_drop(course.edge));
+        if !is_new && cable.iter().any(|course| built(course.edge).is_none()) {
+            return;
+        }
+        let leaves = |course: &&Course| course.overhangs() && (is_new || course.is_doubtful(metres));
+        let mut others = BTreeSet::from_iter(courses.iter().filter(leaves).filter_map(|own| built(own.edge)));
+        let own = courses.iter().filter(|course| course.is_exact).chain(cable.iter().copied());
+        own.filter_map(|course| built(course.edge)).for_each(|drop| _ = others.remove(&drop));
+        // A line that ends within an edge does not say whose drop it is.
+        if cable.iter().all(|course| !course.overhangs()) {
+            edges.retain(|&edge| built(edge).is_none_or(|drop| !others.contains(&drop)));
+        }
     }
 
     /// The line of a drop is that site's. A longer or shorter drop that lies on it begins at another.

@@ -70,3 +70,17 @@ fn a_site_in_reach_that_has_most_premises_owns_no_neighbours_drop() {
     assert!(drops(&plan).iter().all(|drop| drop.0 == "farm"), "{:?}", drops(&plan));
     assert!(plan.those("name", "flats")[0]["served_at"].is_string());
 }
+
+#[test]
+fn a_banned_drop_leaves_a_neighbours_built_one() {
+    let built = |to: [f64; 2]| line(&[[0.0, 0.0], to], json!({"class": "drop"}));
+    let far = [1.0, 60.0];
+    for is_built in [true, false] {
+        let near = point([0.0, 50.0], json!({"id": "near", "revenue": 0}));
+        let town = town(None, [point([0.0, 0.0], json!({"id": "x", "source": 1})), near, site("far", far)]);
+        let existing = layer([far].into_iter().chain(is_built.then_some([0.0, 50.0])).map(built));
+        let plan = Town { existing: Some(existing), ..town }.plan();
+        plan.assert_costs(0.0);
+        plan.what_if(json!({"ban": [course(&[[0.0, 0.0], [0.0, 50.0]].map(degrees))]})).assert_costs(0.0);
+    }
+}
