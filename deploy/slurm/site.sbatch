@@ -18,13 +18,20 @@ nodes=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 neighbours=$(sed -n '1,3s/$/:7400/p' <<< "$nodes" | paste -sd,)
 export GRIDWISE_JOIN=$neighbours${4:+,$4}
 
-# The nodes that this site's directories are named after, the last used first. A running peer locks its own.
+# A running peer locks its own.
+is_free() { flock --nonblock --conflict-exit-code 99 "$1" true || [ $? -ne 99 ]; }
+
+# The nodes that this site's directories are named after, the last used first.
 free_directories() {
-    local path
+    # The last job's peers may still be leaving. Slurm gives them 30 s by default.
+    local path seconds_left=120
     while IFS= read -r path; do
         # Another site's name may begin with this one's.
         [ -e "$path/site-$GRIDWISE_SITE" ] || ! compgen -G "$path/site-*" > /dev/null || continue
-        flock --nonblock --conflict-exit-code 99 "$path" true || [ $? -ne 99 ] || continue
+        until is_free "$path"; do
+            ((seconds_left-- > 0)) || continue 2
+            sleep 1
+        done
         echo "${path#"$DATA_ROOT/$GRIDWISE_SITE-"}"
     done < <(ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null)
 }

@@ -11,6 +11,9 @@ scontrol() { tr , '\n' <<< "$3"; }
 srun() { for node in ${SLURM_JOB_NODELIST//,/ }; do SLURMD_NODENAME=$node bash -c supervise || true; done; }
 gridwise() { mkdir -p "$3"; touch "$3/site-$GRIDWISE_SITE"; basename "$3"; return 2; }
 export -f gridwise
+# The peer of this directory exits once it is waited for.
+if [ -d "$3/a-leaving" ]; then exec 7< "$3/a-leaving"; flock 7; fi
+sleep() { flock --unlock 7 2> /dev/null || true; }
 "#;
 
 /// The directory that each node's peer is given.
@@ -36,4 +39,11 @@ fn new_nodes_take_over_the_directories_that_were_last_used() {
     let in_use = directory("a-b-n9");
     in_use.lock().unwrap();
     assert_eq!(allocate(&desk, "a-b", "n8"), ["a-b-n8"]);
+}
+
+#[test]
+fn a_new_job_waits_for_the_peers_of_the_last_to_leave() {
+    let desk = Desk::new();
+    assert_eq!(allocate(&desk, "a", "leaving"), ["a-leaving"]);
+    assert_eq!(allocate(&desk, "a", "n2"), ["a-leaving"]);
 }
