@@ -3,6 +3,7 @@
 
 use crate::harness::{Fleet, eventually, reply, request};
 use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
 use std::fmt::Write;
 
 const SMALL: u64 = 100;
@@ -74,6 +75,28 @@ fn a_failed_job_gives_exit_code_1_in_result_and_curve() {
     fleet.ask(&format!("result {job} --wait")).exits(1);
     fleet.ask(&format!("result {job}")).exits(1);
     fleet.ask("curve job.stp --points 2").exits(1);
+}
+
+#[test]
+fn no_file_is_refused_for_good_while_a_peer_of_unknown_size_may_return() {
+    let mut fleet = fleet_of([SMALL, SMALL, 1000]);
+    fleet.submit(&star(3));
+    let (_, ticket) = fleet.http(0, "POST /v1/tickets", b"");
+    let ticket: serde_json::Value = serde_json::from_str(&ticket).unwrap();
+    fleet.ask("may-wipe --site c --wait").exits(0);
+    fleet.kill(2);
+    for peer in 0..2 {
+        fleet.end(peer, Signal::TERM);
+    }
+    for peer in 0..2 {
+        let words = format!("{} --join {} --memory {SMALL}M", fleet.peer_command(peer), fleet.address(0));
+        fleet.spawn(peer, &words);
+    }
+    let alive = || fleet.http(0, "GET /v1/fleet", b"").1.matches("\"alive\":true").count();
+    eventually("the two have met", || alive() == 2);
+    let submit = format!("POST /v1/jobs?ticket={}", ticket["ticket"].as_str().unwrap());
+    let (status, why) = fleet.http(0, &submit, star(600_000).as_bytes());
+    assert_eq!(status, 503, "{why}");
 }
 
 #[test]

@@ -346,7 +346,8 @@ async fn has_met_the_fleet(state: &State) -> Outcome<bool> {
     let members = state.members().await?.0;
     let is_met = |(site, _): &(_, &str)| members.iter().any(|it| it.peer.site == *site && it.memory > 0);
     let sites = &state.revocations.sites;
-    Ok(sites.in_use().filter(is_met).count() >= sites.in_use().count().min(2))
+    let knows_sizes = !members.iter().any(|it| it.may_be_larger);
+    Ok(knows_sizes && sites.in_use().filter(is_met).count() >= sites.in_use().count().min(2))
 }
 
 /// In MiB for jobs.

@@ -226,5 +226,7 @@ pub struct MemberView {
     pub threads: u16,
     pub busy: u16,
     pub memory: crate::Mib,
+    /// It is only remembered from the disk, so its size is not known, and it may yet return.
+    pub may_be_larger: bool,
     pub api_port: Option<u16>,
 }

@@ -122,7 +122,7 @@ impl<'a> Detector<'a> {
 
     pub fn members(&self) -> Vec<MemberView> {
         let all = (0..self.out.config().sites).flat_map(|site| in_order_of_roles(self.roster.site(site)));
-        all.map(|member| member.view(self.health(member), self.out)).collect()
+        all.map(|member| member.view(self.health(member), self.roster.booted, self.out)).collect()
     }
 }
 

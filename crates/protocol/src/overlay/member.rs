@@ -222,7 +222,7 @@ impl Member {
         out.since(self.heard)
     }
 
-    pub(super) fn view(&self, health: Health, out: &Outbox) -> MemberView {
+    pub(super) fn view(&self, health: Health, booted: Time, out: &Outbox) -> MemberView {
         let Self { peer, identity, incarnation, .. } = *self;
         let Profile { threads, busy, is_behind, memory, api_port, .. } = self.profile;
         MemberView {
@@ -236,6 +236,7 @@ impl Member {
             threads,
             busy,
             memory,
+            may_be_larger: memory == 0 && out.since(booted) < out.timing.large_peer_absence(),
             api_port,
         }
     }
