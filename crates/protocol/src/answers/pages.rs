@@ -38,6 +38,10 @@ impl Pages {
         jobs: &mut Jobs,
         out: &mut Outbox,
     ) {
+        if self.inventories.len() >= MOST_INVENTORIES {
+            // A further page of one that has been answered only costs another survey.
+            self.inventories.retain(|_, it| it.question.is_some());
+        }
         match &question.charge {
             None if question.marks == Marks::Files && self.inventories.len() >= MOST_INVENTORIES => {}
             None if question.marks == Marks::Files => {

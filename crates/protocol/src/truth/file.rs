@@ -126,10 +126,6 @@ impl File {
         self.on_disk != OnDisk::No
     }
 
-    pub fn is_unreadable(&self) -> bool {
-        self.on_disk == OnDisk::Unreadable
-    }
-
     pub fn is_torn(&self) -> bool {
         self.is_torn && self.on_disk == OnDisk::No
     }

@@ -11,7 +11,9 @@ pub fn look_at_disk(jobs: &Jobs, out: &mut Outbox) {
     for id in ids {
         if let Some(job) = jobs.get(id) {
             expected.extend(job.expected());
-        } else if let Some((file, true)) = jobs.graves.file(id) {
+        } else if let Some((file, is_checked)) = jobs.graves.file(id)
+            && (is_checked || !Fit::fetches(out.config().memory, file))
+        {
             expected.extend([(Key::Job(id), None), (Key::File(id), Some(file))]);
         }
     }
@@ -31,9 +33,7 @@ pub fn on_looked(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
 pub fn holdings(jobs: &Jobs, out: &Outbox) -> impl Iterator<Item = (JobId, Holding)> {
     let of_grave = |id| {
         let file = match jobs.graves.file(id) {
-            Some((file, is_checked)) => {
-                FileCopy::of(is_checked, Fit::fetches(out.config().memory, file), &out.writes)
-            }
+            Some((_, is_checked)) => FileCopy::of(is_checked, true, &out.writes),
             None => FileCopy::None,
         };
         Holding { file, ..Holding::default() }

@@ -2,8 +2,11 @@
 
 use super::stage::{Stage, job};
 use crate::setup::options;
+use crate::workload::Subject;
 use crate::world::Damage;
-use protocol::{Bytes, Hazard, Inventory, JobId, JobOptions, Key, Needs, Reply, Request, Status};
+use protocol::{
+    BlobId, Bytes, Hazard, Inventory, JobId, JobOptions, Key, Needs, Reply, Request, Spec, Status,
+};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +15,11 @@ const ENDLESS: u64 = 1 << 20;
 
 /// Machines are numbered by site. It has a ticket, and no job yet.
 fn fleet(per_site: usize, nodes: u64, file_bytes: usize) -> Stage {
-    let mut fleet = Stage::new(3, per_site, Duration::from_millis(200), vec![job(nodes, file_bytes)]);
+    fleet_for(per_site, job(nodes, file_bytes))
+}
+
+fn fleet_for(per_site: usize, subject: Subject) -> Stage {
+    let mut fleet = Stage::new(3, per_site, Duration::from_millis(200), vec![subject]);
     (0..3 * per_site).for_each(|machine| fleet.world.machines[machine].join.clone_from(&fleet.ranked));
     fleet.submit(0, 0..0);
     fleet.wait(5.0);
@@ -27,11 +34,15 @@ fn with_job(nodes: u64) -> (Stage, JobId) {
     (fleet, job)
 }
 
-/// Each call repeats the first. It needs more memory than a [shrunk](shrink) peer has.
+/// It needs more memory than a [shrunk](shrink) peer has.
+fn large() -> JobOptions {
+    JobOptions { needs: Needs { to_read: 3, to_work: 3 }, ..options(0) }
+}
+
+/// Each call repeats the first.
 fn submit(fleet: &mut Stage) -> Option<JobId> {
     let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[0].file.clone());
-    let options = JobOptions { needs: Needs { to_read: 3, to_work: 3 }, ..options(0) };
-    match fleet.ask(0, Request::Submit { ticket, options, file }) {
+    match fleet.ask(0, Request::Submit { ticket, options: large(), file }) {
         Reply::Job(view) => Some(view.job),
         _ => None,
     }
@@ -188,4 +199,108 @@ fn an_inventory_hears_the_leaves_that_it_is_about() {
     fleet.wait(10.0);
     let inventory = inventory(&mut fleet, 14..21);
     assert_eq!(inventory.heard().iter().filter(|one| one.peer.site == 2).count(), 7);
+}
+
+/// Only the first site holds the file.
+fn with_last_copy(nodes: u64) -> (Stage, JobId) {
+    let (mut fleet, job) = with_job(nodes);
+    set_room(&mut fleet, 1..3, false);
+    restart(&mut fleet, 1..3, Damage::Wiped);
+    (fleet, job)
+}
+
+#[test]
+fn a_file_that_its_peer_has_become_too_small_for_is_a_copy_for_what_goes() {
+    for nodes in [1, ENDLESS] {
+        let (mut fleet, job) = with_last_copy(nodes);
+        shrink(&mut fleet, 0..1);
+        assert!(hazards(&mut fleet, 0..1).contains(&Hazard::LastCopies(vec![job])));
+        assert_eq!(inventory(&mut fleet, 0..0).nowhere(), []);
+        fleet.world.machines[0].disk.set(Key::File(job), None);
+        assert_eq!(inventory(&mut fleet, 0..0).nowhere(), [job]);
+    }
+}
+
+#[test]
+fn so_is_one_that_cannot_be_read_just_now() {
+    let (mut fleet, job) = with_last_copy(1);
+    fleet.world.machines[0].disk.unreadable_until = fleet.world.now() + Duration::from_secs(60);
+    for _ in 0..5 {
+        assert!(hazards(&mut fleet, 0..1).contains(&Hazard::LastCopies(vec![job])));
+    }
+}
+
+#[test]
+fn inventories_that_are_over_hold_up_no_other() {
+    let mut fleet = Stage::new(1, 1, Duration::from_millis(200), vec![job(1, 0)]);
+    fleet.submit(0, 0..1);
+    fleet.wait(10.0);
+    (0..2000).for_each(|_| assert_eq!(inventory(&mut fleet, 0..0).job_count(), 1));
+}
+
+#[test]
+fn a_file_that_has_rotted_without_a_trace_is_no_copy() {
+    let (mut fleet, job) = with_job(1);
+    for disk in fleet.world.machines[1..].iter_mut().map(|machine| &mut machine.disk) {
+        let rotten = disk.get(Key::File(job)).map(|bytes| bytes.iter().map(|byte| !byte).collect());
+        disk.set(Key::File(job), rotten);
+    }
+    let hazards = hazards(&mut fleet, 0..1);
+    known::fails("silent-rot-counts-as-a-copy", "may be wiped", || {
+        assert_ne!(hazards, [], "the last sound copy may be wiped");
+    });
+}
+
+#[test]
+fn a_machine_that_is_down_may_hold_the_last_search() {
+    let mut fleet = fleet(1, ENDLESS, 0);
+    shrink(&mut fleet, 1..3);
+    let job = submit(&mut fleet).unwrap();
+    fleet.wait(30.0);
+    (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    for machine in 1..3 {
+        for key in [Key::Plan(job), Key::Ledgers(job)] {
+            fleet.world.machines[machine].disk.set(key, None);
+        }
+    }
+    // It lets the others vote again, and cannot give them the search.
+    fleet.world.boot(0);
+    fleet.world.machines[0].disk.unreadable_until = fleet.world.now() + Duration::from_secs(20);
+    (1..3).for_each(|machine| fleet.world.boot(machine));
+    fleet.wait(15.0);
+    fleet.world.crash(0, Damage::None);
+    fleet.wait(30.0);
+    assert_eq!([&[0][..], &[1, 2]].map(|some| fleet.have_stored(some, Key::Ledgers(job))), [1, 0]);
+    let Reply::Inventory(inventory) = fleet.ask(1, Request::Inventory(Vec::new())) else { panic!("none") };
+    let hazards = inventory.hazards(|one| one.peer.site == 0, true);
+    known::fails("may-wipe-overlooks-a-dead-machines-search", "may be wiped", || {
+        assert_ne!(hazards, [], "the last search may be wiped");
+    });
+}
+
+#[test]
+fn an_upload_that_broke_off_leaves_no_record_for_good() {
+    let mut fleet = fleet(1, 1, FILE_BYTES);
+    set_room(&mut fleet, 0..3, false);
+    assert_eq!(submit(&mut fleet), None);
+    let file = BlobId::of(&fleet.world.library.subjects[0].file);
+    let job = Spec { ticket: fleet.ticket.clone().unwrap(), options: large(), file }.id();
+    fleet.blackout();
+    set_room(&mut fleet, 0..3, true);
+    fleet.wait(600.0);
+    assert_eq!(fleet.listed(0), Some(Vec::new()));
+    known::fails("a-broken-uploads-record-stays", "it stays", || {
+        assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Job(job)), 0, "it stays");
+    });
+}
+
+#[test]
+fn the_last_answer_is_shown_while_a_newer_one_waits_for_its_file() {
+    let (mut fleet, job) = with_last_copy(ENDLESS);
+    assert!(fleet.status_at(0, job).is_some());
+    fleet.ask(0, Request::Cancel { job });
+    let status = fleet.status_at(0, job);
+    known::fails("a-waiting-answer-hides-the-last", "none is shown", || {
+        assert!(status.is_some(), "none is shown");
+    });
 }

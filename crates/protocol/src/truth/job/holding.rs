@@ -14,11 +14,8 @@ impl Job {
     /// As of the last look.
     pub fn holding(&self, out: &Outbox) -> Holding {
         let is_sound = out.writes.keeps_what_it_has() && self.disk.has_intact_record();
-        // A boot takes it that each record has its file, and never checks those that are too large for this peer.
-        let may_have_file =
-            self.on_disk().is_some() && !self.file.is_unreadable() && self.fit.can_fetch(self.spec.file);
         let is_checked = self.file.is_surely_on_disk() && self.disk.has_intact_record();
-        let file = FileCopy::of(is_checked, may_have_file, &out.writes);
+        let file = FileCopy::of(is_checked, self.on_disk().is_some(), &out.writes);
         let search = match self.disk.progress.stored() {
             Some(_) if !is_sound || self.doubts_progress => SearchCopy::InDoubt,
             Some(plan) if plan.is_draft() => SearchCopy::Draft,
@@ -56,9 +53,12 @@ impl Job {
 
     pub(in crate::truth) fn expected(&self) -> impl Iterator<Item = Expected> + use<> {
         let (id, plan) = (self.id, self.disk.progress.stored());
+        // A boot takes it that each record has its file, and never reads one that is too large for this peer.
+        let has_file =
+            self.file.is_surely_on_disk() || (self.file.is_at_rest() && !self.fit.can_fetch(self.spec.file));
         let all = [
             self.disk.has_intact_record().then_some((Key::Job(id), None)),
-            self.file.is_surely_on_disk().then_some((Key::File(id), Some(self.spec.file))),
+            has_file.then_some((Key::File(id), Some(self.spec.file))),
             plan.map(|_| (Key::Ledgers(id), None)),
             plan.map(|plan| (Key::Plan(id), Some(plan.id))),
         ];
