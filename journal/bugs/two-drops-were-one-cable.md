@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** A run went on while its class and its price stayed the same.
 
-**Fix.** A run of drops ends with its stretch.
+**Fix.** A run of drops ends with its stretch. Each keeps its site, also once that road is banned.
 
 **Test.** `two_drops_that_meet_on_a_road_are_two_cables` in `crates/maps/tests/imports/laws/drops.rs`.
 

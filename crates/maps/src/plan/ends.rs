@@ -56,6 +56,13 @@ impl Ends {
                 .filter_map(|vertex| feed.node_at(vertex))
                 .for_each(|node| is_on_trunk[node] = true);
         }
+        // Two new drops may meet on a road that has since been banned.
+        let mut is_foot = vec![false; nodes.len()];
+        let drops =
+            feed.laid.iter().filter(|laid| atlas.stretch(laid.edge).is_some_and(|own| own.1 == Role::Drop));
+        for foot in drops.filter_map(|laid| feed.node_at(laid.ends[1])) {
+            is_on_trunk[foot] |= std::mem::replace(&mut is_foot[foot], true) && stop[first[foot]].is_none();
+        }
         let nearest = nearest.into_iter().map(|found| found.map(|(_, stop)| stop)).collect();
         let mut ends = Self { first, stop, nearest, is_on_trunk, span: Vec::new() };
         ends.span = ends.spans(atlas, feed);

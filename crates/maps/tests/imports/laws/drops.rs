@@ -23,7 +23,8 @@ fn two_drops_that_meet_on_a_road_are_two_cables() {
     for source in [0, 1] {
         let first = point([100.0, 30.0], json!({"id": "a", "source": source}));
         let town = town(None, [first, site("b", [100.0, -20.0])]);
-        for plan in [town.plan(), Town { existing: Some(town.plan().geopackage), ..town }.plan()] {
+        let banned = town.plan().what_if(json!({"ban": [course(&[[0.0, 0.0], [1000.0, 0.0]].map(degrees))]}));
+        for plan in [banned, town.plan(), Town { existing: Some(town.plan().geopackage), ..town }.plan()] {
             assert_eq!(drops(&plan), [("a", 30.0), ("b", 20.0)]);
         }
     }
