@@ -49,7 +49,11 @@ pub fn read(
     }
     cables.retain(|(_, cable)| !is_dropped(&cable.attributes.fields()));
     let (mut earlier, is_served): (Vec<_>, Vec<_>) = customers.into_iter().unzip();
-    let mut sites = Vec::from_iter(sites.iter_mut().filter(|site| !site.is_source && site.at.is_some()));
+    // A customer that has become an exchange keeps its own fee, which would otherwise pay for a neighbour.
+    let was_one = |site: &Site| earlier.iter().any(|own| own.id.as_ref() == Some(&site.id));
+    let mut sites = Vec::from_iter(
+        sites.iter_mut().filter(|site| (!site.is_source || was_one(site)) && site.at.is_some()),
+    );
     if earlier.is_empty() {
         earlier = at_the_ends_of_drops(&cables, &sites)?;
     }

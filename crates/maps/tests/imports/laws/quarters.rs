@@ -1,7 +1,7 @@
 //! A plan that is given back as existing cable digs nothing, pays no fee again, and pays the same rent.
 
 use super::village::{cables, number, site, street, villages};
-use crate::town::{Solved, Town, area, dataset, layer, line};
+use crate::town::{Solved, Town, area, dataset, layer, line, point};
 use gridwise_maps::gis::Dataset;
 use gridwise_maps::{Budget, Import, Rules};
 use serde_json::{Value, json};
@@ -133,4 +133,11 @@ fn a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it() {
     known::fails("a-plan-with-no-cable-forgets-what-was-built", "dug again", || {
         assert_eq!(cost, 0.0, "dug again")
     });
+}
+
+#[test]
+fn a_customer_that_becomes_an_exchange_pays_for_no_neighbour() {
+    let existing = Some(street(FEES, [site("a", [100.0, 20.0])]).plan().geopackage);
+    let sites = [point([100.0, 20.0], json!({"id": "a", "source": 1})), site("b", [100.0, 20.0])];
+    assert_eq!(Town { existing, ..street(FEES, sites) }.plan().billed("connection", "cost"), 500.0);
 }
