@@ -1,6 +1,7 @@
 //! The exit codes that scripts rely on.
 
 use api::{ErrorKind, Status};
+use std::io::Write;
 
 pub const HELP: &str = "Exit codes: 0 done, 1 a check failed, 2 bad input or usage, 3 stopped unproved, 4 unavailable or refused";
 
@@ -34,6 +35,17 @@ impl Exit {
     /// The code for a command that shows a job. Unless it `has_waited`, the job need not be proved.
     pub fn showing(status: Status, has_waited: bool) -> Self {
         if has_waited || status == Status::Failed { Self::after(status) } else { Self::Done }
+    }
+
+    /// If the `work` of a command that solves runs out of memory, the process prints `output`, says `why`, and ends with this code.
+    pub fn unless_it_fits<T>(self, output: Vec<u8>, why: &'static str, work: impl FnOnce() -> T) -> T {
+        let stdout = std::io::stdout();
+        let end = move || {
+            _ = stdout.lock().write_all(&output);
+            _ = writeln!(std::io::stderr(), "error: {why}");
+            signal_hook::low_level::exit(self as i32)
+        };
+        peer::shortage::with_last_resort(end, work)
     }
 
     /// The code for several jobs. Nothing hides a failed check, and otherwise the greatest wins.

@@ -1,5 +1,6 @@
 //! A plan as files for QGIS and for spreadsheets.
 
+use crate::exit::Exit;
 use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
@@ -8,7 +9,11 @@ use maps::Atlas;
 use maps::gis::write;
 use maps::plan::{Detail, Plan};
 use peer::loader::Loaded;
+use std::io::stdout;
 use std::path::PathBuf;
+
+const NO_ROOM: &str = "the memory ran out while the plan was drawn, so its bill and files are missing or old. \
+                       `gridwise plan` makes them from an answer in JSON";
 
 /// What `solve` and `result` share.
 #[derive(Clone, clap::Args)]
@@ -137,10 +142,21 @@ impl PlanFiles {
         Ok(())
     }
 
-    /// Writes the files and prints the answer. A file that cannot be written does not cost the answer.
+    /// Writes the files and prints the answer. A plan that cannot be drawn or written does not cost the answer.
     pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
-        let plan = atlas.map(|atlas| atlas.plan_of_its_job(answer));
-        let written = plan.as_ref().map_or(Ok(()), |plan| self.write(plan));
+        let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
+        // Along roads, vertex numbers tell a planner nothing.
+        let edges = answer.edges.as_deref().filter(|_| !is_of_roads).unwrap_or_default();
+        let (mut plan, mut written) = (None, Ok(()));
+        if let Some(atlas) = atlas {
+            let mut bare = Vec::new();
+            match as_json {
+                true => bare = (serde_json::to_string(answer)? + "\n").into(),
+                false => show::write_answer(&mut bare, answer, edges)?,
+            }
+            let draw = || self.write(plan.insert(atlas.plan_of_its_job(answer)));
+            written = Exit::after(answer.status).worst(Exit::BadInput).unless_it_fits(bare, NO_ROOM, draw);
+        }
         if let Some(plan) = &plan {
             if answer.edges.is_none() {
                 eprintln!("{} has no tree, so the plan has no cables.", answer.name);
@@ -151,15 +167,13 @@ impl PlanFiles {
                 .filter(is_news)
                 .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
         }
-        let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
         let has_bill = |plan: &Plan| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
         match plan.as_ref().filter(|plan| answer.edges.is_some() && has_bill(plan)) {
             _ if as_json => show::json(answer)?,
             Some(plan) => {
-                // Along roads, vertex numbers tell a planner nothing.
-                answer.edges.iter().filter(|_| !is_of_roads).try_for_each(|edges| show::edges(edges))?;
+                show::write_edges(stdout(), edges)?;
                 show_bill(plan)?;
-                show::answer(&Answer { edges: None, ..answer.clone() })?;
+                show::write_answer(stdout(), answer, &[])?;
             }
             None => show::answer(answer)?,
         }

@@ -19,13 +19,17 @@ pub fn json(value: &impl serde::Serialize) -> Result<()> {
 
 /// The tree comes first, so that the summary is what stays on the screen.
 pub fn answer(answer: &Answer) -> Result<()> {
-    edges(answer.edges.as_deref().unwrap_or_default())?;
-    answer.notes.iter().try_for_each(|note| line(format_args!("note: {note}")))?;
-    line(format_args!("{}: {}", answer.name, summary(answer)))
+    write_answer(stdout(), answer, answer.edges.as_deref().unwrap_or_default())
 }
 
-pub fn edges(edges: &[api::Edge]) -> Result<()> {
-    let mut out = std::io::BufWriter::new(stdout());
+pub fn write_answer(mut out: impl Write, answer: &Answer, edges: &[api::Edge]) -> Result<()> {
+    write_edges(&mut out, edges)?;
+    answer.notes.iter().try_for_each(|note| writeln!(out, "note: {note}"))?;
+    writeln!(out, "{}: {}", answer.name, summary(answer))
+}
+
+pub fn write_edges(out: impl Write, edges: &[api::Edge]) -> Result<()> {
+    let mut out = std::io::BufWriter::new(out);
     if !edges.is_empty() {
         writeln!(out, "{:>8} {:>8} {:>12}", "from", "to", "cost")?;
     }

@@ -5,6 +5,7 @@
 
 use crate::memory::{LEAST_BUDGET, MIB, SMALL_STEP, of_process, of_system, resident, return_freed_memory};
 use crate::refused::{self, IS_SHORT};
+pub use crate::refused::{answers, with_last_resort};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

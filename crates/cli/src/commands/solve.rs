@@ -100,7 +100,9 @@ pub(super) fn prove(
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
         return Ok((Exit::Unproved, None));
     };
-    let atlas = args.plan_files.atlas(&input.bytes, &input.loaded, args.json)?;
+    let atlas = || args.plan_files.atlas(&input.bytes, &input.loaded, args.json);
+    let atlas =
+        Exit::BadInput.unless_it_fits(Vec::new(), "the memory ran out while the map was read", atlas)?;
 
     let hash = blake3::hash(&input.bytes);
     let instance = input.loaded.instance();

@@ -68,6 +68,42 @@ fn a_solve_that_outgrows_its_memory_gives_its_tree_and_says_why() {
 }
 
 #[test]
+fn a_solve_with_no_room_to_draw_its_plan_still_answers() {
+    let desk = town(50, 20_000);
+    desk.run(&format!("{IMPORT} --reach 50")).exits(0);
+    let mut undrawn = 0;
+    for (mib, flags) in (170..=240).step_by(10).zip(["", "--json --geojson plan.geojson"].iter().cycle()) {
+        let ran =
+            within(&desk, 60, mib, &format!("solve map.stp --threads 1 --time-limit 30 {flags}")).exits(3);
+        assert_eq!(ran.stdout.matches("cancelled").count(), 1, "{mib}: {}", ran.stderr);
+        undrawn += usize::from(ran.stderr.contains("while the plan was drawn"));
+    }
+    assert!(undrawn > 0);
+}
+
+/// Each of its 10,000 sites has a revenue.
+fn market() -> Desk {
+    let desk = town(36, 10_000);
+    let sites = std::fs::read_to_string(desk.path("sites.geojson")).unwrap();
+    desk.write("sites.geojson", sites.replace("{}", r#"{"revenue": 30}"#));
+    desk.run(&format!("{IMPORT} --reach 50")).exits(0);
+    desk
+}
+
+#[test]
+fn a_curve_that_outgrows_its_memory_is_not_aborted() {
+    let (desk, mut lost) = (market(), 0);
+    for mib in (240..=480).step_by(15) {
+        let ran = within(&desk, 60, mib, "curve map.stp --threads 1 --time-limit 2");
+        assert!(!ran.stderr.contains("memory allocation"), "{mib}: {}", ran.stderr);
+        lost += usize::from(ran.stderr.contains(", cost ") && ran.stdout.is_empty());
+    }
+    known::may_fail("a-curve-short-of-memory-shows-no-points", "lost their points", || {
+        assert!(lost == 0, "{lost} runs lost their points");
+    });
+}
+
+#[test]
 fn a_solve_with_no_room_for_its_threads_is_only_stopped() {
     let desk = town(20, 3000);
     desk.run(&format!("{IMPORT} --reach 50")).exits(0);

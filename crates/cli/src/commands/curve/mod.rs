@@ -113,7 +113,8 @@ pub fn run(args: Args) -> Result<Exit> {
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
-    let is_whole = args.trace(&mut curve, fleet, stop, bytes.len())?;
+    let trace = || args.trace(&mut curve, fleet, stop, bytes.len());
+    let is_whole = Exit::BadInput.unless_it_fits(Vec::new(), "the memory ran out", trace)?;
 
     let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
     let outcomes = curve.targets().par_iter().map(outcome).collect::<Result<Vec<_>, _>>()?;

@@ -43,6 +43,7 @@ impl Round<'_> {
         let lanes = threads.min(self.prices.len()).min(fit as usize).max(1);
         let (next, is_stopped, started) = (AtomicUsize::new(0), AtomicBool::new(false), Instant::now());
         let lane = || {
+            peer::shortage::answers();
             let mut trials = Vec::new();
             // The highest prices are first, since with more to serve they take longest.
             while let Some(left) = self.prices.len().checked_sub(next.fetch_add(1, Ordering::Relaxed) + 1) {
