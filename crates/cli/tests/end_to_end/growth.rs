@@ -151,15 +151,53 @@ fn the_numbers_that_a_file_skips_take_no_memory_in_its_variants() {
     within(&desk, 60, 1000, "curve pair.stp --threads 1").exits(0);
 }
 
-#[test]
-fn a_large_star_with_prizes_and_no_root_is_proved() {
+/// Their middles are in a row, and there is no root.
+fn assert_stars_are_proved(stars: u32, tips: u32) {
+    let last = stars + tips;
     let (desk, mut random) = (Desk::new(), Pcg64Mcg::seed_from_u64(1));
     let tips = Vec::from_iter(
-        (2..100_002).map(|tip| (tip, random.random_range(1..100u64), random.random_range(1..200))),
+        (stars + 1..=last).map(|tip| (tip, random.random_range(1..100u64), random.random_range(1..200))),
     );
-    let edges = Vec::from_iter(tips.iter().map(|(tip, cost, _)| format!("E 1 {tip} {cost}")));
+    let mut edges =
+        Vec::from_iter(tips.iter().map(|(tip, cost, _)| format!("E {} {tip} {cost}", 1 + tip % stars)));
+    edges.extend((1..stars).map(|middle| format!("E {middle} {} 50", middle + 1)));
     let prizes = Vec::from_iter(tips.iter().map(|(tip, _, prize)| format!("TP {tip} {prize}")));
-    desk.write("star.stp", stp(100_001, &edges, &prizes));
+    desk.write("star.stp", stp(last, &edges, &prizes));
     let answer = within(&desk, 20, 4000, "solve star.stp --json --no-save --threads 1").exits(0).answer();
-    assert_eq!(answer["cost"], tips.iter().map(|tip| tip.1.min(tip.2)).sum::<u64>());
+    let row = 50 * u64::from(stars - 1);
+    assert_eq!(answer["cost"], row + tips.iter().map(|tip| tip.1.min(tip.2)).sum::<u64>());
+}
+
+#[test]
+fn a_large_star_with_prizes_and_no_root_is_proved() {
+    assert_stars_are_proved(1, 100_000);
+}
+
+#[test]
+fn a_row_of_large_stars_is_proved() {
+    assert_stars_are_proved(30, 60_000);
+}
+
+#[test]
+fn a_town_with_a_site_that_has_very_many_drops_is_proved() {
+    let (desk, mut random) = (Desk::new(), Pcg64Mcg::seed_from_u64(1));
+    let mut edges = Vec::new();
+    let mut join = |a: u32, b: u32, cost: u32| edges.push(format!("E {a} {b} {cost}"));
+    let (east, south) = ((1..2500).filter(|at| at % 50 > 0), 1..=2450);
+    for (a, b) in east.map(|at| (at, at + 1)).chain(south.map(|at| (at, at + 50))) {
+        join(a, b, random.random_range(5000..15_000));
+    }
+    for site in 2501..3100 {
+        let at = random.random_range(2..2400);
+        [at, at + 51].into_iter().for_each(|at| join(at, site, random.random_range(1000..9000)));
+    }
+    for tip in 3101..=3700 {
+        join(random.random_range(2..2500), tip, 3800 - tip);
+        join(tip, 3100, 0);
+    }
+    let sites = Vec::from_iter((2501..=3100).chain([1]).map(|site| format!("T {site}")));
+    let groups = String::from_iter((2501..=3100).map(|site| format!("G {site}\n")));
+    let groups = format!("SECTION Groups\nGroups 600\n{groups}END\nEOF");
+    desk.write("town.stp", stp(3700, &edges, &sites).replace("EOF", &groups));
+    within(&desk, 20, 4000, "solve town.stp --json --no-save --threads 1").exits(0);
 }

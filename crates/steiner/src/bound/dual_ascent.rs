@@ -11,7 +11,7 @@ use crate::hub::Hub;
 use crate::share::workers_for;
 use crate::tuning::{ASCENT_ROOTS_TRIED, ASCENT_WIDE_ARCS};
 use crate::tuning::{ASCENT_SCANS_PER_ARC, ITEMS_PER_TASK, WORK_PER_POLL};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -165,6 +165,8 @@ struct Ascent<'a> {
     members: Vec<Vertex>,
     /// Its first junction with very many arcs. Once the root reaches that it is active, or each site would pass them all.
     wide: Option<Vertex>,
+    /// By such junction, the size of the cut that last paused beyond it. Its other sites need not pass it to learn that.
+    paused_beyond: FxHashMap<Vertex, usize>,
     /// How much the current turn has raised.
     level: Cost,
     visit: u32,
@@ -193,6 +195,7 @@ impl<'a> Ascent<'a> {
             sites: None,
             members: Vec::new(),
             wide: None,
+            paused_beyond: FxHashMap::default(),
             level: 0,
             sightings: vec![Sighting::default(); vertices],
             frontier: Vec::new(),
@@ -282,8 +285,10 @@ impl<'a> Ascent<'a> {
         };
         self.dual.work += 50 + 2 * scanned as u64;
         self.charge_cut();
-        if let Some(wide) = self.wide.take() {
-            self.active[wide as usize] |= self.is_reached(wide);
+        match (self.wide.take(), &growth) {
+            (Some(wide), &Growth::Paused(size)) => _ = self.paused_beyond.insert(wide, size),
+            (Some(wide), _) => self.active[wide as usize] |= self.is_reached(wide),
+            (None, _) => {}
         }
         growth
     }
@@ -322,8 +327,9 @@ impl<'a> Ascent<'a> {
             if let Some(sites) = &mut self.sites {
                 let arcs = self.graph.neighbours(head).len();
                 if arcs > ASCENT_WIDE_ARCS && !self.graph.is_terminal(head) {
-                    if arcs > limit {
-                        return Some(Growth::Paused(arcs));
+                    let size = self.paused_beyond.get(&head).map_or(arcs, |&size| size.max(arcs));
+                    if size > limit {
+                        return Some(Growth::Paused(size));
                     }
                     self.wide.get_or_insert(head);
                 }

@@ -4,6 +4,7 @@
 
 use super::model::{Clause, Members, Model, Way, Weight, is_subset};
 use crate::graph::Vertex;
+use crate::tuning::PROBE_MOST_FOLDED_MEMBERS;
 use proof::format::Edit;
 
 /// What must be known of the edits to map a tree back. A window keeps none.
@@ -105,7 +106,9 @@ impl Model {
             |a: &Clause, b: &Clause| is_subset(&a.members, &b.members) || is_subset(&b.members, &a.members);
         net <= 0
             || self.clauses_at(vertex).map(worth).fold(0, Weight::saturating_add) < net
-            || self.clauses_at(vertex).all(|a| self.clauses_at(vertex).all(|b| is_nested(a, b)))
+            || self.clauses_at(vertex).map(|clause| clause.members.len()).sum::<usize>()
+                <= PROBE_MOST_FOLDED_MEMBERS
+                && self.clauses_at(vertex).all(|a| self.clauses_at(vertex).all(|b| is_nested(a, b)))
     }
 
     /// The dead end is worth its edge once the clause is lost at which the weights come to that.
