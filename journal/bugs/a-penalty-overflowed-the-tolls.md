@@ -6,8 +6,8 @@ Class 5. Fixed.
 
 **Cause.** Tolls beat the longest way across the map, over any edge.
 
-**Fix.** Where even lean tolls overflow, the solver and the checker leave out the edges that cost more than all cheaper ones and all prizes together, if the rest make a plan (`format/penalties.rs`). Every such file was refused, so all that is stored means what it did, and `--round auto` rounds where it did. A refusal that remains names the tolls.
+**Fix.** Where even lean tolls overflow, the solver and the checker leave out the edges that cost more than all cheaper ones and all prizes together, if the rest make a plan (`format/penalties.rs`). Every such file was refused in those units, so all that is stored means what it did, and `--round auto` rounds where it did. A refusal that remains names the tolls.
 
 **Test.** `penalties_that_no_best_plan_needs_do_not_overflow_the_tolls` and `a_dear_stray_edge_does_not_refuse_a_map_with_no_root_and_auto_rounds_as_ever`.
 
-**Cost.** A penalty with which the tolls just fit, and the tree does not, is still refused.
+**Cost.** Certificates have the number 4, since 0.4 took some of these files with fewer decimals, and would call their new proofs false. A new job with `--round` may keep more decimals for its prizes than it did. A penalty with which the tolls just fit [is still refused](a-penalty-that-just-fits-refuses-a-map.md).

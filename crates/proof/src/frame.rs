@@ -6,9 +6,9 @@ use crate::format::{Record, items};
 use crate::rejection::{ensure, rejection};
 use std::io::{self, Read};
 
-pub const MAGIC: &[u8; 16] = b"gridwise proof 3";
-/// Its steps are all among today's.
-const EARLIER_MAGIC: &[u8; 16] = b"gridwise proof 2";
+pub const MAGIC: &[u8; 16] = b"gridwise proof 4";
+/// Each version has only added to the one before.
+const EARLIER_MAGICS: [&[u8]; 2] = [b"gridwise proof 2", b"gridwise proof 3"];
 
 /// The most that a record may take, compressed or not.
 pub const MAX_RECORD_BYTES: u64 = 1 << 30;
@@ -43,7 +43,10 @@ pub fn pad(packed: &mut Vec<u8>, least: usize) {
 
 pub fn read_magic(input: &mut dyn Read) -> Checked {
     let magic = read_up_to(input, MAGIC.len() as u64)?;
-    ensure!(magic == MAGIC || magic == EARLIER_MAGIC, "this is not a Gridwise certificate of this version");
+    ensure!(
+        magic == MAGIC || EARLIER_MAGICS.contains(&&magic[..]),
+        "this is not a Gridwise certificate of this version"
+    );
     Ok(())
 }
 

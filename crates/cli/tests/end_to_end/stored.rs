@@ -162,9 +162,10 @@ fn grid() -> String {
 #[test]
 fn a_certificate_still_passes() {
     let desk = Desk::new();
-    for kind in ["plain", "groups", "prizes", "tiles"] {
+    for kind in ["plain", "groups", "prizes", "tiles", "0.4-groups"] {
         let of = |extension| stored(&format!("certificates/{kind}.{extension}"));
-        desk.write("job", if kind == "tiles" { grid().into_bytes() } else { of("stp") });
+        let file = || stored(&format!("certificates/{}.stp", kind.trim_start_matches("0.4-")));
+        desk.write("job", if kind == "tiles" { grid().into_bytes() } else { file() });
         desk.write("answer.json", of("json"));
         desk.write("proof", of("proof"));
         let checked = desk.run("check job answer.json --certificate proof").exits(0);
