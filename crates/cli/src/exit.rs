@@ -37,7 +37,7 @@ impl Exit {
         if has_waited || status == Status::Failed { Self::after(status) } else { Self::Done }
     }
 
-    /// If the `work` of a command that solves runs out of memory, the process prints `output`, says `why`, and ends with this code.
+    /// If the `work` runs out of memory, the process prints `output`, says `why`, and ends with this code.
     pub fn unless_it_fits<T>(self, output: Vec<u8>, why: &'static str, work: impl FnOnce() -> T) -> T {
         let stdout = std::io::stdout();
         let end = move || {
@@ -46,6 +46,11 @@ impl Exit {
             signal_hook::low_level::exit(self as i32)
         };
         peer::shortage::with_last_resort(end, work)
+    }
+
+    /// For `work` that has no answer to give until it is done.
+    pub fn refusing_what_does_not_fit<T>(work: impl FnOnce() -> T) -> T {
+        Self::BadInput.unless_it_fits(Vec::new(), "the memory ran out", work)
     }
 
     /// The code for several jobs. Nothing hides a failed check, and otherwise the greatest wins.

@@ -47,15 +47,16 @@ pub fn with_last_resort<T>(last_resort: impl Fn() + Send + 'static, work: impl F
 #[inline]
 pub(crate) fn insist(allocate: impl Fn() -> *mut u8) -> *mut u8 {
     let block = allocate();
-    if block.is_null() && HOLDS.load(Relaxed) { try_again(&allocate) } else { block }
+    if block.is_null() { try_again(&allocate) } else { block }
 }
 
 #[cold]
 fn try_again(allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
-    IS_SHORT.store(true, Relaxed);
+    let holds = HOLDS.load(Relaxed);
+    IS_SHORT.fetch_or(holds, Relaxed);
     if ANSWERS.get() {
         *lock(&RESERVE) = Vec::new();
-    } else {
+    } else if holds {
         std::thread::sleep(LONGEST_HOLD);
     }
     let block = allocate();

@@ -54,6 +54,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
+    Exit::refusing_what_does_not_fit(|| show_estimate(args))
+}
+
+fn show_estimate(args: Args) -> Result<Exit> {
     let (stop, assurance) = (Stop::after(args.time_limit), args.verifying.assurance());
     let settings = JobSettings {
         without: args.without.clone(),

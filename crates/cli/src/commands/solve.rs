@@ -93,7 +93,8 @@ pub(super) fn prove(
     if certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let Some((input, settings)) = read_unless_stopped(file, start, settings, &stop)? else {
+    let read = || read_unless_stopped(file, start, settings, &stop);
+    let Some((input, settings)) = Exit::refusing_what_does_not_fit(read)? else {
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer =
             Answer { name, status: stop.status(), failure: stop.shortage(), seconds, ..Answer::default() };
@@ -101,8 +102,7 @@ pub(super) fn prove(
         return Ok((Exit::Unproved, None));
     };
     let atlas = || args.plan_files.atlas(&input.bytes, &input.loaded, args.json);
-    let atlas =
-        Exit::BadInput.unless_it_fits(Vec::new(), "the memory ran out while the map was read", atlas)?;
+    let atlas = Exit::refusing_what_does_not_fit(atlas)?;
 
     let hash = blake3::hash(&input.bytes);
     let instance = input.loaded.instance();

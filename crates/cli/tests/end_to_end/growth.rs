@@ -201,3 +201,38 @@ fn a_town_with_a_site_that_has_very_many_drops_is_proved() {
     desk.write("town.stp", stp(3700, &edges, &sites).replace("EOF", &groups));
     within(&desk, 20, 4000, "solve town.stp --json --no-save --threads 1").exits(0);
 }
+
+#[test]
+fn an_estimate_that_outgrows_its_memory_says_so() {
+    let desk = market();
+    let said = |mib| within(&desk, 60, mib, "estimate map.stp --time-limit 20").stderr;
+    assert!((70..=250).step_by(6).any(|mib| said(mib).contains("the memory ran out")));
+}
+
+#[test]
+fn a_penalty_with_which_the_tolls_just_fit_is_left_out() {
+    let desk = Desk::new();
+    let edges = ["E 1 2 65".into(), "E 2 4 3".into(), format!("E 2 3 {}", (1u64 << 60) - 100)];
+    let file = stp(4, &edges, &["T 1".into(), "T 4".into()]);
+    desk.write("map.stp", file.replace("EOF", "SECTION Groups\nGroups 1\nG 4\nEND\nEOF"));
+    known::fails("a-penalty-that-just-fits-refuses-a-map", "cost overflow", || {
+        let ran = desk.run("solve map.stp --json");
+        assert!(ran.stdout.contains("optimal"), "{}", ran.stderr);
+    });
+}
+
+#[test]
+fn a_plan_that_costs_nothing_is_optimal_at_any_time_limit() {
+    let desk = Desk::new();
+    let edges =
+        Vec::from_iter((1..100_000).flat_map(|at| [1, 300].map(|step| format!("E {at} {} 0", at + step))));
+    desk.write("free.stp", stp(100_299, &edges, &["T 1".into(), "T 500".into(), "T 90000".into()]));
+    let answers = [0.02, 0.05, 0.1]
+        .map(|limit| desk.run(&format!("solve free.stp --json --time-limit {limit}")).answer());
+    known::may_fail("a-free-plan-is-left-unproved", "has no gap", || {
+        assert!(
+            answers.iter().all(|it| it["cost"] != 0 || it["status"] == "optimal"),
+            "an unproved plan has no gap"
+        );
+    });
+}

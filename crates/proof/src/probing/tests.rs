@@ -228,3 +228,15 @@ fn a_mast_that_is_required_drops_a_million_clauses() {
     model.require(2);
     assert!(model.ids_at(1).is_empty());
 }
+
+/// The site has a drop to each of many dead ends, and each of those hangs from a pole of its own.
+#[test]
+fn dead_ends_that_are_folded_leave_no_copies_of_a_wide_clause() {
+    let edges =
+        (1..=100).flat_map(|tip| [([0, 100 + tip], 1), ([tip, 100 + tip], tip.into()), ([tip, 201], 9999)]);
+    let mut model =
+        Model::new(&Graph::simplified(202, edges, [0, 201].into_iter()).with_leaves([201])).unwrap();
+    (1..=100).for_each(|vertex| model.edit(&Edit::Remove { vertex }, &mut Findings::default()).unwrap());
+    let members = model.clauses.iter().map(|clause| clause.members.len()).sum::<usize>();
+    known::fails("folds-copy-a-wide-clause", "members", || assert!(members <= 16 * 300, "{members} members"));
+}

@@ -114,7 +114,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
     let trace = || args.trace(&mut curve, fleet, stop, bytes.len());
-    let is_whole = Exit::BadInput.unless_it_fits(Vec::new(), "the memory ran out", trace)?;
+    let is_whole = Exit::refusing_what_does_not_fit(trace)?;
 
     let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
     let outcomes = curve.targets().par_iter().map(outcome).collect::<Result<Vec<_>, _>>()?;
