@@ -13,6 +13,6 @@ A limit of the process's own counts pages that are never touched, so there the r
 
 **Cost.** A solve may use all but a sixteenth of the machine and 512 MiB, or three quarters of a small one, and no swap. A limit of its own loses up to an eighth. If a held thread has a lock that the answer needs, the process still aborts, after two minutes. What other processes hold is not seen.
 
-**Tried.** The first mend forgot the threads' stacks, which the allocator never sees. The answer's own threads now start first, and a solver's that finds no room stops the run.
+**Tried.** The first mend forgot the threads' stacks, which the allocator never sees. The answer's own threads now start first, and a solver's that finds no room stops the run. So does a task's, which comes as a panic, and at first still failed it.
 
 **Not chosen.** A peer's budget is three eighths of such a limit, which would stop solves that fit. The status `time_limit` would hand an unproved tree to a Python caller who set no limit.

@@ -141,8 +141,9 @@ impl Stop {
     }
 }
 
+/// Some steps can only panic at that.
 fn lacks_threads(failure: &Failure) -> bool {
-    failure.0.starts_with("cannot start")
+    failure.0.contains("cannot start")
 }
 
 #[test]
