@@ -34,7 +34,7 @@ The record's flag `settled` carries this, so the format is unchanged. It used to
 
 ## What it costs
 
-- A read that brings a new tree takes one more round trip, unless a poll has counted the files within 2.5 s. While the file is in one site it takes 0.4 s more, and shows the old tree.
+- A read that brings a new tree takes one more round trip. [Going by an earlier count](bugs/a-watched-job-became-unreadable.md) failed. While the file is in one site it takes 0.4 s more, and shows the old tree.
 - Each tree that is shown, and each end, is written once more at each keeper. No answer waits for that.
 - An end, or a tree from presolve, cannot be left out. Such a job is refused until a second site has its file. If none can hold it, that is until a large enough peer joins, or the job is forgotten.
 - A stopped job from an earlier release has no flag. Its first poll after the upgrade needs its file in two sites.

@@ -2,7 +2,7 @@
 
 Class 5. Open. Found by the outside test of the fixes for copies.
 
-**Seen.** Only two sites have the memory for a file, and one is lost. The job then ends, or its presolve finds a tree. Every read gets 503 until a second site has the file again. Nothing is lost or goes back.
+**Seen.** Only two sites have the memory for a file, and one is lost. The job then ends, or its presolve finds a tree. Every read gets 503 until a second site has the file again. On a real fleet that befell five of five jobs that were a few seconds old at the loss. Nothing is lost or goes back.
 
 **Cause.** A job's register holds one verdict, which only rises. A peer that finds a newer one there cannot tell whether another peer has shown it, so it may not show the older. By the code, a search's tree also gets there when its peer closes the job or changes its plan.
 

@@ -54,8 +54,6 @@ pub struct Register {
     pub polls_at_peer: u32,
     /// When a poll was last seen to have read a quorum.
     quorum_heard: Option<Time>,
-    /// When two sites were last seen to hold the file.
-    copies_seen: Time,
     /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
     lacks_tree: bool,
     next_ask: Time,
@@ -169,7 +167,7 @@ impl Register {
         if self.polling.is_none() && end.is_none() && !out.is_due(self.last_poll + gap) {
             return;
         }
-        let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, keepers, out));
+        let mut polling = self.polling.take().unwrap_or_else(|| self.start_poll(job, false, keepers, out));
         polling.is_behind = is_behind;
         polling.least_gap = (out.timing.retry_per_poll() * self.polls_at_peer)
             .clamp(out.timing.retry(), out.timing.silence());
@@ -185,11 +183,8 @@ impl Register {
         let is_new =
             job.acknowledged.lacks_answer_of(mark) && (mark.needed_the_file() || !job.was_stored_twice());
         polling.counts_files |= is_new || self.waiters.iter().any(|it| it.in_poll && it.needs_copies);
-        if polling.has_heard_of_copies(out) {
-            self.copies_seen = out.now();
-        }
         if polling.is_wary && polling.has_heard_of_copies(out) {
-            self.polling = Some(self.start_poll(job, keepers, out));
+            self.polling = Some(self.start_poll(job, true, keepers, out));
             return self.advance_poll(job, keepers, overlay, out);
         }
         let awaits_copies = is_new || polling.awaits_word_of_copies(out);
@@ -226,11 +221,17 @@ impl Register {
         self.polling = Some(polling);
     }
 
-    fn start_poll(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) -> Polling {
+    fn start_poll(
+        &mut self,
+        job: &mut Job,
+        has_heard_of_copies: bool,
+        keepers: &Keepers,
+        out: &mut Outbox,
+    ) -> Polling {
         let mark = job.verdict().mark();
-        let is_wary = job.best_cost().is_some_and(|cost| cost < mark.cost)
+        let is_wary = !has_heard_of_copies
+            && job.best_cost().is_some_and(|cost| cost < mark.cost)
             && !job.acknowledged.lacks_answer_of(mark)
-            && out.since(self.copies_seen) > out.timing.silence()
             && out.config().sites_to_store() > 1;
         if !is_wary {
             job.assemble_best(out);

@@ -7,6 +7,7 @@ use crate::world::Damage;
 use protocol::{
     BlobId, Bytes, Hazard, Inventory, JobId, JobOptions, Key, Needs, Reply, Request, Spec, Status,
 };
+use search::synthetic::Synthetic;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -303,4 +304,27 @@ fn the_last_answer_is_shown_while_a_newer_one_waits_for_its_file() {
     known::fails("a-waiting-answer-hides-the-last", "none is shown", || {
         assert!(status.is_some(), "none is shown");
     });
+}
+
+#[test]
+fn a_watched_job_stays_readable_when_its_file_drops_to_one_site() {
+    let tree = Synthetic { improvements: 100_000, ..Synthetic::new(ENDLESS, 2) };
+    let mut fleet = fleet_for(1, Subject::synthetic(tree, 1, FILE_BYTES));
+    shrink(&mut fleet, 2..3);
+    let job = submit(&mut fleet).unwrap();
+    fleet.wait(30.0);
+    let watch = |fleet: &mut Stage| {
+        for _ in 0..50 {
+            let reply = fleet.ask(0, Request::Status { job, seen: None });
+            assert!(matches!(reply, Reply::Job(_)), "{reply:?}");
+            fleet.wait(0.1);
+        }
+    };
+    for _ in 0..5 {
+        watch(&mut fleet);
+        fleet.world.crash(1, Damage::None);
+        watch(&mut fleet);
+        fleet.world.boot(1);
+        fleet.wait(30.0);
+    }
 }
