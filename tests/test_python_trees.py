@@ -27,6 +27,27 @@ def test_an_undirected_view_of_streets_has_the_optimum_of_those_streets(kind):
         assert [tree.graph["cost"], tree.size("length"), plan.cost, plan.tree.size("length")] == [optimum] * 4
 
 
+def test_an_edge_of_a_view_has_nothing_of_the_street_that_runs_the_other_way():
+    for short in "ab", "ba":
+        streets = nx.MultiDiGraph(crs="epsg:4326")
+        streets.add_nodes_from("ab")
+        streets.add_edges_from([(*short, {"length": 1}), (*reversed(short), {"length": 9, "geometry": "a crescent"})])
+        view = nx.to_undirected(streets)
+        for tree in gridwise.solve(view, "ab"), gridwise.Study(view, "ab").plan.tree:
+            assert tree.edges["a", "b", 0] == {"length": 1}
+
+
+def test_a_study_takes_a_view_that_hides_one_way_of_a_street():
+    view = nx.to_undirected(nx.DiGraph([("a", "b", {"weight": 1}), ("b", "a", {"weight": 9})]))
+    cheap = nx.subgraph_view(view, filter_edge=lambda *ends: ends == ("a", "b"))
+    assert gridwise.Study(cheap, "ab").plan.cost == cheap["a"]["b"]["weight"]
+
+
+def test_a_study_may_skip_every_site():
+    plan = gridwise.Study(path("abc"), "ac").what_if(sites={"a": "skip", "c": "skip"})
+    assert (plan.cost, len(plan.tree)) == (0, 0)
+
+
 def test_a_studys_tree_has_the_sites_that_need_no_edge():
     graph = path("abcd")
     assert set(gridwise.Study(graph, "a", prizes={"d": 1}).plan.tree) == {"a"}
@@ -34,6 +55,7 @@ def test_a_studys_tree_has_the_sites_that_need_no_edge():
     assert set(gridwise.Study(graph, "ad").what_if(sites={"d": "skip"}).tree) == {"a"}
     lone = gridwise.Study(graph, prizes={"a": 2, "d": 3})
     assert [set(plan.tree) for plan in (lone.plan, lone.what_if(sites={"a": 4}))] == [{"d"}, {"a"}]
+    assert [set(lone.what_if(sites={"a": own}, revenue_factor=factor).tree) for own, factor in [(4, 2), (2, 0.5)]] == [{"d"}, {"a"}]
 
 
 def test_two_studies_in_one_folder_keep_their_own_plans(tmp_path):

@@ -10,6 +10,7 @@ import networkx as nx
 
 from .answer import Answer
 from .instance import BITS, MASK, Edge, Instance, Node
+from .weights import value
 
 # The numbers of two vertices.
 Pair = tuple[int, int]
@@ -26,7 +27,8 @@ class Bundles(Instance[Node]):
         self._middles: dict[int, tuple[Any, ...]] = {}
         listed: Any = graph.edges(keys=True) if isinstance(graph, nx.MultiGraph) else graph.edges
         for name in listed:
-            back = [(name[1], name[0], *name[2:])] if self._has_two_sides and not graph.is_directed() else []
+            sides = self._names(name[1], name[0]) if self._has_two_sides and not graph.is_directed() else []
+            back = [side for side in sides if side[2:] == name[2:]]
             edge, (start, end) = self._cheapest_of([name, *back]), self._ends(name)
             bundle = self._bundles.get((start, end), [])
             if edge.weight != math.inf and start != end and not any(self._is_same(name, own.name) for own, _ in bundle):
@@ -74,11 +76,16 @@ class Bundles(Instance[Node]):
     def describe(self, number: int) -> str:
         return f"the edge {self._middles[number]!r}" if number in self._middles else repr(self.node(number))
 
-    def plan(self, answer: Answer, forced: Iterable[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Node, Any]) -> nx.Graph[Node]:
+    def terms(self, sites: Mapping[Node, Any], revenue_factor: float | None) -> dict[Node, Any]:
+        """Of every site in a variant."""
+        factor = value(1 if revenue_factor is None else revenue_factor)
+        prizes = self._prizes if factor == 1 else {node: value(prize) * factor for node, prize in self._prizes.items()}
+        return {**prizes, **dict.fromkeys(self._required, "serve"), **sites}
+
+    def plan(self, answer: Answer, forced: Iterable[Edge], tariffs: Mapping[Any, Any], terms: Mapping[Node, Any]) -> nx.Graph[Node]:
         """A variant has edges of its own, which bear the costs of those that are forced."""
         pairs = {(min(edge[:2]), max(edge[:2])) for edge in answer["edges"] or ()}
         laid = [edge for bundle in self._bundles.values() for edge, own in bundle if pairs.issuperset(own)]
-        terms = {**self._prizes, **dict.fromkeys(self._required, "serve"), **sites}
         required = [node for node in terms if terms[node] in ("serve", "source")]
         prizes = {node: terms[node] for node in sorted(terms, key=self.number) if terms[node] and not isinstance(terms[node], str)}
         tree = self._subgraph([*laid, *forced], required, prizes)

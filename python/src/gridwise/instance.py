@@ -185,6 +185,7 @@ class Instance(Generic[Node]):
         for figure in FIGURES if "lower_bound" in tree.graph else ():
             tree.graph.pop(figure, None)
         for edge in edges if self._has_two_sides else ():
+            tree.edges[edge.name].clear()
             tree.edges[edge.name].update(self._graph.edges[edge.name])
         # A tree that may lie anywhere and has no edge is the node of the highest prize.
         sites = list(required) or ([] if edges else sorted(prizes, key=lambda node: -value(prizes[node]))[:1])

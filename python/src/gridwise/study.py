@@ -81,7 +81,7 @@ class Study:
         self.plans: list[Plan] = []
         name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
         durable.replace(self._path(name, "stp"), [self._graph.file if self._graph else Path(str(source)).read_bytes()])
-        self.plan = self._solve(name, [], {}, {}, may_be_rounded=False)
+        self.plan = self._solve(name, [], {}, {}, None, may_be_rounded=False)
 
     def what_if(
         self,
@@ -117,7 +117,7 @@ class Study:
         for warning in said["warnings"]:
             warnings.warn(self._with_nodes(warning), stacklevel=2)
         amounts = [*(tariffs or {}).values(), *(sites or {}).values(), revenue_factor or 0]
-        return self._solve(name, forced, tariffs or {}, sites or {}, not all(isinstance(each, str) or is_decimal(type(each)) for each in amounts))
+        return self._solve(name, forced, tariffs or {}, sites or {}, revenue_factor, not all(isinstance(each, str) or is_decimal(type(each)) for each in amounts))
 
     def table(self) -> list[dict[str, Any]]:
         """A row for each plan, such as `pandas.DataFrame` takes."""
@@ -175,7 +175,9 @@ class Study:
         flags += [f"--tariff={_route(pair)}={price}" for pair, price in priced.items()]
         return flags, [edge for edge, _ in forced]
 
-    def _solve(self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Any, Any], may_be_rounded: bool) -> Plan:
+    def _solve(
+        self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Any, Any], factor: float | None, may_be_rounded: bool
+    ) -> Plan:
         file, on, options = self._path(name, "stp").read_bytes(), self._on, dict(self._options)
         if may_be_rounded or (self._graph and self._graph.may_be_rounded):
             options["round"] = "auto"
@@ -199,13 +201,13 @@ class Study:
         plan = Plan(
             name=name,
             status=row["status"],
-            sites=row["sites"],
+            sites=row.get("sites", 0),
             sites_served=row.get("sites_served"),
-            premises=row["premises"],
+            premises=row.get("premises", 0),
             premises_served=row.get("premises_served"),
             per_premise_served=row.get("per_premise_served"),
             proved=row["proved"],
-            tree=self._graph.plan(answer, forced, tariffs, sites) if self._graph and answer["edges"] is not None else None,
+            tree=self._graph.plan(answer, forced, tariffs, self._graph.terms(sites, factor)) if self._graph and answer["edges"] is not None else None,
             **{key: row.get(key) for key in figures},
         )
         self.plans.append(plan)
