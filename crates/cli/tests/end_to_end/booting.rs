@@ -30,6 +30,16 @@ fn nor_is_a_fleet_file_that_the_disk_fails_to_read() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn nor_is_a_companys_certificate_or_key_that_it_fails_to_read() {
+    let fleet = Fleet::stopped("a");
+    let command = format!("{} --fleet fleet.toml", fleet.peer_command(0));
+    for (chain, key) in [("/proc/self/mem", "/dev/null"), ("/dev/null", "/proc/self/mem")] {
+        fleet.desk.run(&format!("{command} --tls-cert {chain} --tls-key {key}")).complains(4, "os error 5");
+    }
+}
+
+#[test]
 fn a_wrong_path_or_site_is_one() {
     let fleet = Fleet::stopped("a");
     let command = format!("{} --fleet fleet.toml", fleet.peer_command(0));

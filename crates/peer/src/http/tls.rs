@@ -60,10 +60,12 @@ fn has_our_name(key: &CertifiedKey) -> Option<()> {
 
 impl CompanyCertificate {
     fn read(&self) -> Result<Arc<CertifiedKey>> {
-        let chain = CertificateDer::pem_file_iter(&self.chain).and_then(Iterator::collect);
+        // The parser would hide the system's error, by which the exit code goes.
+        let read = |path: &PathBuf| std::fs::read(path).with_context(|| path.display().to_string());
+        let chain: Result<_, _> = CertificateDer::pem_slice_iter(&read(&self.chain)?).collect();
         let chain = chain.with_context(|| self.chain.display().to_string())?;
         // The parser's own errors may quote the key.
-        let key = PrivateKeyDer::from_pem_file(&self.key).ok();
+        let key = PrivateKeyDer::from_pem_slice(&read(&self.key)?).ok();
         let key = key.with_context(|| format!("{}: cannot read a private key in PEM", self.key.display()))?;
         let pair = CertifiedKey::from_der(chain, key, &api::cryptography());
         Ok(pair
