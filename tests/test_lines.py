@@ -1,9 +1,12 @@
 """The command and Python, behind one address for all peers, and on lines that are slow or go dead."""
 
+import contextlib
 import json
 import random
+import socket
 import threading
 import time
+from types import SimpleNamespace
 
 import gridwise
 import networkx as nx
@@ -101,3 +104,75 @@ def test_python_hears_why_a_file_is_refused_in_the_middle(lab):
     with pytest.raises(gridwise.GridwiseError, match="priority") as refusal:
         gridwise.Fleet(lab.client, lab.apis).submit(b"# a remark\n" * 5_000_000, "large", {"priority": "high"})
     assert not isinstance(refusal.value, gridwise.Unavailable)
+
+
+def test_python_leaves_a_collector_that_freezes_behind_one_address(lab, tmp_path, monkeypatch):
+    graph, terminals = star(2)
+    job = gridwise.submit(graph, terminals, on=gridwise.Fleet(lab.client, lab.apis), certify=True)
+    lab.run("result", job, "--wait")
+    carriers, frozen, thawed = set(), set(), threading.Event()
+
+    def hold_frozen_connections(is_reply, _):
+        carriers.add(threading.current_thread())
+        if is_reply and threading.current_thread() in frozen:
+            thawed.wait(100)
+
+    def freeze_at_the_first_pause(seconds):
+        frozen.update(() if frozen else carriers)
+        time.sleep(seconds)
+
+    monkeypatch.setattr("gridwise.fleet.time", SimpleNamespace(sleep=freeze_at_the_first_pause))
+    with Proxy(lab.apis, hold_frozen_connections) as address:
+        began = time.monotonic()
+        gridwise.collect(job, graph, terminals, on=gridwise.Fleet(lab.client, [address]), certificate=tmp_path)
+        thawed.set()
+    assert frozen and (tmp_path / "graph.proof").exists() and time.monotonic() - began < 60
+
+
+def test_python_does_not_race_a_file_that_is_still_in_a_tunnel(lab):
+    copies = []
+
+    def hold_the_last_bytes(_, span):
+        if 1_090_000 in span:
+            copies.append(span)
+            time.sleep(7.5)
+
+    with Proxy(lab.apis, hold_the_last_bytes) as address:
+        gridwise.Fleet(lab.client, [address]).submit(b"# a remark\n" * 100_000 + ONE_EDGE, "large", {})
+    assert len(copies) == 1
+
+
+def test_the_uploads_of_a_batch_share_their_probes(lab, tmp_path):
+    draw, held, probes, released = random.Random(1), [], [], threading.Event()
+    files = [tmp_path / f"{number}.stp" for number in range(40)]
+    for file in files:
+        file.write_bytes(b"# " + draw.randbytes(8000).hex().encode() + b"\n" + ONE_EDGE)
+
+    def hold_uploads(is_reply, span):
+        if not is_reply and 7000 in span:
+            held.append(span)
+            released.wait(8)
+            released.set()
+        elif not is_reply and len(held) == len(files) and not released.is_set():
+            probes.append(span)
+
+    with Proxy(lab.apis[:1], hold_uploads) as address:
+        run("submit", *files, "--client", lab.client, "--peer", address)
+    assert len(probes) < len(files) <= len(held)
+
+
+def test_the_time_that_an_upload_took_is_not_taken_from_the_patience(lab, tmp_path):
+    file, broken = tmp_path / "one.stp", threading.Event()
+    file.write_bytes(b"# " + random.Random(1).randbytes(40_000).hex().encode() + b"\n" + ONE_EDGE)
+
+    def break_once(_, span):
+        if 30_000 in span and not broken.is_set():
+            broken.set()
+            time.sleep(3)
+            for each in list(proxy.sockets):
+                with contextlib.suppress(OSError):
+                    each.shutdown(socket.SHUT_RDWR)
+
+    with (proxy := Proxy(lab.apis[:1], break_once)) as address:
+        run("submit", file, "--patience", 2, "--client", lab.client, "--peer", address)
+    assert broken.is_set() and len(lab.jobs()) == 1

@@ -235,8 +235,12 @@ impl Client {
         self.has_asked_around.get_or_init(|| self.ask_around()).await;
         let Self { peers, connections, favourite, .. } = self;
         let race = Race { peers, connections, favourite, expected: call.expected };
-        let started = Instant::now();
-        let is_patient = || started.max(*self.progress.borrow()).elapsed() < self.patience;
+        // The time that a file took to send was no outage, so its patience runs from the first failure.
+        let mut started = call.body.is_empty().then(Instant::now);
+        let mut is_patient = || {
+            let started = *started.get_or_insert_with(Instant::now);
+            started.max(*self.progress.borrow()).elapsed() < self.patience
+        };
         loop {
             match race.round(&send).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && is_patient() => {

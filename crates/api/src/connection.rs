@@ -1,7 +1,7 @@
 //! One request to one peer, over TLS connections that are kept for the next.
 
 use crate::distrust::Distrust;
-use crate::pulse::{Pulse, Stage};
+use crate::pulse::{Latest, Pulse, Stage};
 use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject};
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
@@ -68,6 +68,9 @@ impl Reply {
 }
 
 pub struct Connections {
+    /// All calls share these, or the probes of a batch would fill a slow line.
+    pub answered: Latest,
+    pub probed: Latest,
     /// A peer has ended an upload as too slow. From then on they take turns at the `uplink`.
     is_line_slow: AtomicBool,
     uplink: Semaphore,
@@ -97,6 +100,8 @@ impl Connections {
         let distrust = Distrust::new(credential, notes).into();
         let (is_line_slow, uplink) = (AtomicBool::new(false), Semaphore::new(UPLOADS_ON_A_SLOW_LINE));
         Ok(Self {
+            answered: Latest::default(),
+            probed: Latest::default(),
             is_line_slow,
             uplink,
             tls,
@@ -147,6 +152,7 @@ impl Connections {
         }
         let reply = Reply { body, connection };
         if head.status.is_success() {
+            self.answered.note(peer);
             return Ok(reply);
         }
         Err(serde_json::from_slice(&self.read(reply, &pulse).await?)

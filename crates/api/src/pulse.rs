@@ -1,5 +1,6 @@
 //! How far one request has come, and when it last moved. Only silence is timed, and never a whole call.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -28,5 +29,20 @@ impl Pulse {
     pub fn stage(&self) -> (Stage, Duration) {
         let (stage, moved) = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
         (stage, moved.elapsed())
+    }
+}
+
+/// When something last happened at each address.
+#[derive(Default)]
+pub struct Latest(Mutex<HashMap<String, Instant>>);
+
+impl Latest {
+    pub fn note(&self, peer: &str) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(peer.to_owned(), Instant::now());
+    }
+
+    pub fn is_within(&self, peer: &str, span: Duration) -> bool {
+        let times = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        times.get(peer).is_some_and(|time| time.elapsed() < span)
     }
 }

@@ -92,12 +92,22 @@ impl<'a> Race<'a> {
         if self.expected <= ASK_AGAIN_AFTER {
             sleep(self.expected + UNPROBED).await;
         }
-        let mut answered = Instant::now();
+        let Connections { answered, probed, .. } = self.connections;
+        let mut unanswered = Duration::ZERO;
         loop {
+            let began = Instant::now();
             sleep(PROBE_EVERY).await;
-            let probing = timeout(SILENCE - PROBE_EVERY, self.connections.send(peer, &probe, Pulse::new()));
-            if pulse.stage().1 >= PROBE_EVERY && matches!(probing.await, Ok(Ok(_))) {
-                answered = Instant::now();
+            // Not by the clock, since this process may have been suspended.
+            unanswered += PROBE_EVERY;
+            if pulse.stage().1 >= PROBE_EVERY && !probed.is_within(peer, PROBE_EVERY) {
+                probed.note(peer);
+                let asked = Instant::now();
+                let _ =
+                    timeout(SILENCE - PROBE_EVERY, self.connections.send(peer, &probe, Pulse::new())).await;
+                unanswered += asked.elapsed();
+            }
+            if answered.is_within(peer, began.elapsed()) {
+                unanswered = Duration::ZERO;
             }
             let (stage, quiet) = pulse.stage();
             let longest = match stage {
@@ -105,7 +115,7 @@ impl<'a> Race<'a> {
                 Stage::Asking => self.expected + LONGEST_WORK,
                 Stage::Replying => STALLED_REPLY,
             };
-            if quiet.min(answered.elapsed()) >= SILENCE || quiet > longest {
+            if quiet.min(unanswered) >= SILENCE || quiet > longest {
                 return;
             }
         }

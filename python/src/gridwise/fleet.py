@@ -28,6 +28,9 @@ RESUME_SECONDS = 60
 POLL_SECONDS = 0.2
 # The slowest that a file is copied to a second site. Another peer is sent it only after that.
 SLOWEST_BYTES_PER_SECOND = 1_000_000
+# Sockets and a tunnel take so much of a file at once, and it seems quiet while a slow line drains them.
+BUFFERED_BYTES = 8_000_000
+SLOWEST_LINE_BYTES_PER_SECOND = 100_000
 
 
 class Fleet:
@@ -73,7 +76,7 @@ class Fleet:
         """Submits a SteinLib file."""
         ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
         target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **options})
-        seconds = len(instance) / SLOWEST_BYTES_PER_SECOND
+        seconds = len(instance) / SLOWEST_BYTES_PER_SECOND + min(len(instance), BUFFERED_BYTES) / SLOWEST_LINE_BYTES_PER_SECOND
         return parse_answer(self._ask("POST", target, self._patience, seconds, instance))
 
     def read(self, job: str) -> Answer:

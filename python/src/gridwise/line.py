@@ -21,6 +21,8 @@ PROBE_SECONDS = 1
 UNPROBED_SECONDS = 2.5
 # Those questions may reach another peer behind the same address, so even they do not keep a call for ever.
 LONGEST_WORK_SECONDS = 600
+# Only the first call on a connection is raced, so a later one has less time.
+FOLLOW_UP_SECONDS = 10
 # A peer hangs up on a reply that has not moved for this long.
 STALLED_REPLY_SECONDS = 30
 PIECE_BYTES = 1 << 16
@@ -41,6 +43,7 @@ class Line:
     def __init__(self, socket: ssl.SSLSocket, is_alive: Callable[[], bool]) -> None:
         socket.settimeout(PROBE_SECONDS)
         self._socket, self._is_alive, self._longest = socket, is_alive, 0.0
+        self._time_to_work = LONGEST_WORK_SECONDS
         self.moved = time.monotonic()
         self.is_wanted = True
 
@@ -48,7 +51,8 @@ class Line:
         """Returns once the head of the reply has come."""
         connection = http.client.HTTPConnection(SERVER_NAME)
         connection.sock = cast(Any, self)
-        self.moved, self._longest = time.monotonic(), call.seconds + LONGEST_WORK_SECONDS
+        self.moved, self._longest = time.monotonic(), call.seconds + self._time_to_work
+        self._time_to_work = FOLLOW_UP_SECONDS
         # A peer that refuses a file hangs up in the middle of it, and its reason can still be read.
         with contextlib.suppress(ConnectionError, ssl.SSLError):
             connection.request(call.method, call.target, call.body, dict(headers))
