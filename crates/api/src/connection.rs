@@ -57,6 +57,8 @@ impl Call {
 pub struct Reply {
     body: Incoming,
     connection: Connection,
+    /// A peer that refuses an upload hangs up, and a slow line brings that news late.
+    is_reusable: bool,
 }
 
 impl Reply {
@@ -150,7 +152,7 @@ impl Connections {
         {
             self.fetch_revoked_machines(peer).await;
         }
-        let reply = Reply { body, connection };
+        let reply = Reply { body, connection, is_reusable: head.status.is_success() || call.body.is_empty() };
         if head.status.is_success() {
             self.answered.note(peer);
             return Ok(reply);
@@ -165,7 +167,9 @@ impl Connections {
             pulse.beat(Stage::Replying);
             whole.extend_from_slice(&piece);
         }
-        self.keep(reply.connection);
+        if reply.is_reusable {
+            self.keep(reply.connection);
+        }
         Ok(whole.into())
     }
 
