@@ -9,7 +9,7 @@ On busy cores `test_a_batch_does_not_starve_its_own_uploads` lost up to 7 files 
 It failed since it was sent again on a connection whose upload the peer had refused, and which was closing.
 
 **Fix.** All calls to an address share one probe a second, and any good reply from it is a sign of life (`api/src/race.rs`). That batch now takes 91 s and 11.4 MB.
-An upload's patience runs from its first failed round, as in Python (`client.rs`). Such a connection is not used again (`connection.rs`).
+An upload's patience runs from its first failed round, as in Python (`client.rs`). Such a connection is not used again, and an upload that stalls in its turn gets two more (`connection.rs`).
 
 **Test.** `test_the_uploads_of_a_batch_share_their_probes` and the test after it, in `tests/test_lines.py`.
 

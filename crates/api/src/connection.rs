@@ -29,8 +29,10 @@ const KEEP_IDLE: Duration = Duration::from_secs(5);
 
 /// One keeps the line full while the other waits for its acknowledgement.
 const UPLOADS_ON_A_SLOW_LINE: usize = 2;
-/// No peer ends an upload as too slow before this.
-const LEAST_TIME_TO_STALL: Duration = Duration::from_secs(10);
+/// The first to take their turns may stall too, while the line drains of the others.
+const RETRIES_ON_A_SLOW_LINE: usize = 3;
+/// A peer waits ten seconds for a request, of which a kept connection may have spent `KEEP_IDLE`.
+const LEAST_TIME_TO_STALL: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 64 << 10;
 
 /// For a list of revoked machines.
@@ -119,19 +121,24 @@ impl Connections {
         if call.body.is_empty() {
             return send().await;
         }
-        if !self.is_line_slow.load(Ordering::Relaxed) {
+        let mut retries = 0..RETRIES_ON_A_SLOW_LINE;
+        loop {
+            let mut _turn = None;
+            if self.is_line_slow.load(Ordering::Relaxed) {
+                pulse.beat(Stage::Queued);
+                _turn = Some(self.uplink.acquire().await);
+                pulse.beat(Stage::Asking);
+            }
             let (began, outcome) = (Instant::now(), send().await);
             // A peer that hangs up on unread bytes resets the connection, and its reason may be lost with that.
             let broke_off = pulse.stage().0 == Stage::Asking && began.elapsed() > LEAST_TIME_TO_STALL;
-            if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::TooSlow || broke_off) {
+            let has_stalled =
+                outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::TooSlow || broke_off);
+            if !has_stalled || retries.next().is_none() {
                 return outcome;
             }
             self.is_line_slow.store(true, Ordering::Relaxed);
         }
-        pulse.beat(Stage::Queued);
-        let _turn = self.uplink.acquire().await;
-        pulse.beat(Stage::Asking);
-        send().await
     }
 
     pub async fn begin(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Reply, Error> {
