@@ -105,6 +105,13 @@ def test_a_forgotten_job_is_refused_by_name(lab):
         assert refusal(lab, path, body) == (409, f"job {gone} is forgotten, and its file with it")
 
 
+def test_a_certificate_that_can_never_come_is_refused(lab):
+    job, gone = (lab.run("submit", "q.stp", "--wait", *flags)["job"] for flags in ([], ["--certify"]))
+    assert refusal(lab, f"jobs/{gone}/certificate") == (503, "this peer has not collected it")
+    lab.run("forget", gone)
+    assert [refusal(lab, f"jobs/{own}/certificate")[0] for own in (job, gone)] == [409, 409]
+
+
 def test_no_route_drops_a_parameter(lab):
     job = lab.run("submit", "q.stp", "--wait")["job"]
     watched = [f"{job}/plan?format=report&optical-reach=9", f"{job}/compare?with={job}&a=1", f"variants?jobs={job}&a=1"]

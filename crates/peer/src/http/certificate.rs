@@ -8,11 +8,12 @@ use super::refusal::Outcome;
 use super::settings::settings;
 use super::state::{Shared, State};
 use crate::host::Question;
+use crate::loader::JobSettings;
 use crate::proofs::{Certificate, Commission, Order, Searcher};
 use api::{Assurance, ByteRange, Collection, ErrorKind};
 use axum::Json;
 use axum::body::Body;
-use protocol::{JobId, Request, Status};
+use protocol::{JobId, JobView, Request, Status};
 use std::io;
 use std::sync::Arc;
 
@@ -53,7 +54,8 @@ async fn start_later(state: Arc<State>, job: JobId, commission: Arc<Commission>)
     }
 }
 
-async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
+/// Refuses a job that has no certificate.
+async fn certified(state: &State, job: JobId) -> Outcome<(JobView, JobSettings)> {
     let view = view(state, Request::Status { job, seen: None }).await?;
     match view.status {
         Status::Optimal | Status::Infeasible => {}
@@ -66,6 +68,11 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     if settings.assurance != Assurance::Certify {
         return Err(ErrorKind::Refused.because("the job was submitted without --certify").into());
     }
+    Ok((view, settings))
+}
+
+async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
+    let (view, settings) = certified(state, job).await?;
     let _turn = state.queues.for_the_file(&view.options).await;
     let (file, library) = (packed_file(state, job).await?, state.library.clone());
     let fleet = Box::new(GapJobs::new(state.clone(), &view, file.clone())?);
@@ -89,9 +96,10 @@ pub async fn download(
     JobPath(job): JobPath,
     Parameters(range): Parameters<ByteRange>,
 ) -> Outcome<Body> {
-    let certificate = state.desk.certificate(job);
-    let certificate =
-        certificate.ok_or_else(|| ErrorKind::Unavailable.because("this peer has not collected it"))?;
+    let Some(certificate) = state.desk.certificate(job) else {
+        certified(&state, job).await?;
+        return Err(ErrorKind::Unavailable.because("this peer has not collected it").into());
+    };
     let start = range.offset.unwrap_or(0);
     let end = certificate.length.min(start.saturating_add(range.length.unwrap_or(u64::MAX)));
     let chunks =
