@@ -293,12 +293,17 @@ pub(crate) fn return_freed_memory() {
     }
 }
 
+/// Tests share one process, so those that measure it or fill it take turns.
+#[cfg(test)]
+pub static WHOLE_PROCESS: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
     #[tokio::test]
     async fn memory_that_nobody_declared_is_noticed_and_so_is_its_return() {
+        let _alone = WHOLE_PROCESS.lock().await;
         let (memory, (events, mut heard)) = (Memory::new(256 * MIB), mpsc::channel(1));
         memory.clone().watch(1, events).unwrap();
         assert!(memory.take(100 * MIB).is_ok());

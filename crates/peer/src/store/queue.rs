@@ -160,6 +160,7 @@ mod tests {
 
     #[test]
     fn a_value_as_large_as_the_queue_gets_in_and_leaves_room() {
+        let _alone = crate::memory::WHOLE_PROCESS.blocking_lock();
         let large = Operation::Write(0, std::iter::repeat_n(0, MOST_BYTES).collect());
         assert!(large.bytes() + Operation::Read.bytes() <= MOST_BYTES);
     }
