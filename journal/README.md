@@ -54,6 +54,8 @@ Read these five first:
 | [who-gets-drafts](who-gets-drafts.md) | Drafts were half of what crossed between sites, so most peers put them off |
 | [memory](memory.md) | A job's start is predicted, the rest is measured, and roles go to the largest peers |
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
+| [holding-now](holding-now.md) | One rule for what a disk holds now, and which answers wait for two copies |
+| [witnesses](witnesses.md) | Telling a restart from a restore, and what damage to each kind of file costs |
 
 | The solver | |
 |---|---|
@@ -115,6 +117,7 @@ Read these five first:
 | [finding-trees](finding-trees.md) | Weights on the terminals, rounding and dives, and how much work they get |
 | [large-costs](large-costs.md) | Only a tree has to fit in 60 bits, and rounding is down and never unsaid |
 | [odd-shapes](odd-shapes.md) | Hubs, remote terminals and deep searches: what broke, and what is still slow |
+| [paused-roots](paused-roots.md) | A draft carries the root itself: its LP, its sweeps and its endgame |
 
 | Proofs | |
 |---|---|
@@ -165,6 +168,8 @@ Read these five first:
 | [tasks](tasks.md) | A planner leases tasks to helpers, who need only their blocks. They replace rounds of tiles |
 | [time-left](time-left.md) | The time left, from samples of what is open |
 | [lower-bound](lower-bound.md) | A lower bound that moves, and a gap that prunes |
+| [reading-files](reading-files.md) | One ledger for all that is read, one binding of columns, and no default for a status |
+| [laws-of-figures](laws-of-figures.md) | Which edges a cable is, and which free edges a plan has |
 
 | Testing and measuring | |
 |---|---|
