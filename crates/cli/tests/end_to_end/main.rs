@@ -32,6 +32,7 @@ mod soak;
 mod solve;
 mod starting;
 mod stored;
+mod tight_memory;
 mod tls;
 mod upgrades;
 mod uploading;

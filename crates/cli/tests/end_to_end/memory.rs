@@ -9,7 +9,7 @@ use std::fmt::Write;
 const SMALL: u64 = 100;
 
 /// A peer of each of these sizes in MiB, one a site.
-fn fleet_of(sizes: [u64; 3]) -> Fleet {
+pub fn fleet_of(sizes: [u64; 3]) -> Fleet {
     let mut fleet = Fleet::stopped("abc");
     for (peer, size) in sizes.into_iter().enumerate() {
         fleet.spawn(
@@ -50,7 +50,7 @@ fn file(vertices: u32, edges: impl Iterator<Item = (u32, u32)>, terminals: [u32;
 }
 
 /// As large as is wanted, and easy.
-fn star(vertices: u32) -> String {
+pub fn star(vertices: u32) -> String {
     file(vertices, (2..=vertices).map(|leaf| (1, leaf)), [2, vertices])
 }
 
@@ -202,7 +202,7 @@ fn strangers_with_unfinished_heads_leave_room_for_a_job() {
 }
 
 /// An easy job whose file packs to three quarters of so many MiB.
-fn padded(mebibytes: usize, seed: u64) -> String {
+pub fn padded(mebibytes: usize, seed: u64) -> String {
     let mut letters =
         rand_pcg::Pcg64Mcg::seed_from_u64(seed).sample_iter(rand::distr::Alphanumeric).map(char::from);
     let mut remark = || format!("Remark \"{}\"\n", letters.by_ref().take(1014).collect::<String>());

@@ -151,3 +151,35 @@ fn a_shared_block_enters_each_site_once() {
     // It has 16 whole chunks.
     assert_eq!((abroad, fleet.chunks().count()), (2 * 16, 23 * 16));
 }
+
+#[test]
+fn a_helper_starts_no_more_tasks_than_fit_its_memory() {
+    let mut subject = job(1, 0).with_tiles(6000, 1);
+    subject.worker_memory = 60;
+    let mut fleet = Stage::new(1, 3, TILE, vec![subject]);
+    fleet.world.crash(2, Damage::None);
+    fleet.submit(0, 0..1);
+    fleet.wait(10.0);
+    (fleet.world.machines[2].threads, fleet.world.machines[2].memory) = (8, 100);
+    fleet.world.boot(2);
+    let (end, mut most) = (fleet.world.now() + Duration::from_secs(10), 0);
+    while fleet.world.now() < end {
+        fleet.step();
+        most = most.max(fleet.world.machines[2].process.as_ref().unwrap().workers());
+    }
+    known::fails("a-small-helper-outgrows-its-memory", "at once", || assert!(most <= 2, "{most} at once"));
+}
+
+#[test]
+fn a_planner_stops_sharing_before_it_blames_its_job_for_a_shortage() {
+    let (mut fleet, ..) = tiled(1, 3, 60, 100);
+    fleet.wait(20.0);
+    let plans = |&machine: &usize| fleet.world.machines[machine].process.as_ref().unwrap().presolves();
+    let planner = (0..3).find(plans).unwrap();
+    fleet.world.tell(planner, protocol::Event::ShortOfMemory { requests: 0, cursors: false });
+    fleet.wait(5.0);
+    let blames = |seen: &Sighting| matches!(seen, Sighting::Noted(Note::Trouble { message, .. }) if message.contains("outgrew"));
+    known::fails("three-peers-fail-a-job-that-one-proves", "is blamed", || {
+        assert!(!fleet.log.iter().any(|(.., seen)| blames(seen)), "the job is blamed");
+    });
+}

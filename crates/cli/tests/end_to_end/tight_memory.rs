@@ -1,0 +1,112 @@
+//! Expected failures of peers whose memory, or whose disk, is all but used up.
+#![cfg(target_os = "linux")]
+
+use crate::harness::{Fleet, eventually, request};
+use crate::memory::{fleet_of, padded, peak_mib, star};
+use rustix::process::{Resource, Rlimit, prlimit};
+use std::thread::sleep;
+use std::time::Duration;
+
+fn limit(fleet: &Fleet, peer: usize, resource: Resource, bytes: u64) {
+    prlimit(Some(fleet.pid(peer)), resource, Rlimit { current: Some(bytes), maximum: Some(bytes) }).unwrap();
+}
+
+/// A figure of the process's status, in bytes. `None` once it has died.
+fn figure(fleet: &Fleet, peer: usize, name: &str) -> Option<u64> {
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", fleet.pid(peer).as_raw_nonzero())).ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix(name))?.trim_end_matches("kB").trim();
+    kib.parse().ok().map(|kib: u64| kib << 10)
+}
+
+fn solved(fleet: &Fleet, file: &str) -> String {
+    fleet.desk.write("job.stp", file);
+    fleet.ask_at(&fleet.api(0), "submit job.stp --wait").exits(0).answer()["job"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_peer_whose_disk_is_full_stays_within_its_memory() {
+    let fleet = fleet_of([1000, 1000, 80]);
+    fleet.await_founding();
+    limit(&fleet, 2, Resource::Fsize, 1 << 20);
+    for seed in 0..20 {
+        solved(&fleet, &format!("SYNTHETIC nodes=101 seed={seed} pace_us=10000\n{}", padded(4, seed)));
+    }
+    let peak = peak_mib(&fleet, 2);
+    // A busy machine may not fetch a file before its job has ended.
+    known::may_fail("a-full-disk-fills-the-memory", "it took", || assert!(peak <= 80, "it took {peak} MiB"));
+}
+
+#[test]
+fn a_peer_whose_disk_is_full_holds_up_no_easy_job() {
+    let fleet = fleet_of([128; 3]);
+    fleet.await_founding();
+    limit(&fleet, 2, Resource::Fsize, 1 << 20);
+    let submit = |peer, file: String, flags| {
+        fleet.desk.write("job", file);
+        fleet.ask_at(&fleet.api(peer), &format!("submit job {flags}")).answer()
+    };
+    for seed in 0..6 {
+        let search = format!("SYNTHETIC nodes=3600001 seed={seed} pace_us=10000 plan_bytes=3000000");
+        submit(0, search, "--time-limit 1.5 --wait");
+    }
+    for peer in 0..2 {
+        submit(peer, format!("SYNTHETIC nodes=1 seed={peer} tiles=1 rounds=1000 tile_us=200000"), "");
+        sleep(Duration::from_secs(4));
+    }
+    let read = format!("GET /v1/jobs/{}?wait=15", submit(2, star(3), "")["job"].as_str().unwrap());
+    let answer = fleet.http(0, &read, b"").1;
+    // It shows only if the two long presolves went to the sound peers.
+    known::may_fail("a-full-disk-holds-an-easy-job-up", "it waits", || {
+        assert!(answer.contains("optimal"), "it waits: {answer}");
+    });
+}
+
+#[test]
+fn a_job_that_was_set_aside_is_shown_by_a_peer_that_cannot_read_its_file() {
+    let mut fleet = Fleet::stopped("a");
+    fleet.spawn(0, &format!("{} --memory 100M", fleet.peer_command(0)));
+    let notes: String = (0..9).map(|note| format!("#map {{\"note\":\"Finding {note}.\"}}\n")).collect();
+    let job = fleet.submit(&(notes + &star(200_000)));
+    fleet.await_job(&job, "it is set aside", |answer| answer["status"] == "failed");
+    fleet.kill(0);
+    fleet.spawn(0, &format!("{} --memory 64M", fleet.peer_command(0)));
+    eventually("it is listed", || fleet.http(0, "GET /v1/jobs", b"").1.contains(&job));
+    let answer = fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").1;
+    known::fails("a-failed-job-that-barely-fits-is-never-shown", "it is refused", || {
+        assert!(answer.contains("\"failed\""), "it is refused: {answer}");
+    });
+}
+
+#[test]
+fn a_small_peer_with_a_few_mebibytes_to_spare_asks_a_larger_one_for_two_edges() {
+    let fleet = fleet_of([1000, 1000, 64]);
+    let read = format!("GET /v1/jobs/{}", solved(&fleet, &star(300_000)));
+    // Unfinished uploads stand for the pages that long use leaves resident. The peer's limit is 48 MiB.
+    let headers = format!("Authorization: Bearer {}\r\nContent-Length: 999999", fleet.token());
+    let mut uploads = Vec::new();
+    while figure(&fleet, 2, "VmRSS:").unwrap() + ((uploads.len() as u64) << 18) < 44 << 20 {
+        uploads.push(request(&fleet.api(2), "POST /v1/jobs", &headers, b"SECTION"));
+        sleep(Duration::from_millis(20));
+    }
+    let (status, answer) = fleet.http(2, &read, b"");
+    known::may_fail("the-smallest-peers-cannot-ask-for-edges", "it is refused", || {
+        assert_eq!(status, 200, "it is refused: {answer}");
+    });
+}
+
+#[test]
+fn a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for() {
+    let mut fleet = fleet_of([1000, 1000, 340]);
+    solved(&fleet, &star(3));
+    let idle = figure(&fleet, 2, "VmData:").unwrap();
+    fleet.kill(2);
+    solved(&fleet, &padded(60, 1));
+    fleet.launch(2, &format!("{} --join {} --memory 340M", fleet.peer_command(2), fleet.address(0)));
+    limit(&fleet, 2, Resource::Core, 0);
+    limit(&fleet, 2, Resource::Data, idle + (20 << 20));
+    sleep(Duration::from_secs(10));
+    known::may_fail("a-peer-short-of-memory-aborts-at-every-start", "it aborts", || {
+        assert!(!fleet.desk.read("log-2").contains("memory allocation of"), "it aborts");
+    });
+}
