@@ -424,10 +424,67 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 
 ## When polls began to count the files
 
-[That change](holding-now.md) took back the loosening of the simulator's `durability`, and added a check of submissions. Nobody else has yet read these:
+[That change](holding-now.md) took back the loosening of the simulator's `durability`, and added a check of submissions. These tests changed with it:
 
 | Test | Why |
 |---|---|
 | `keepers_that_are_too_small_for_a_file_take_over_and_vote` cancels its job before it demands a refusal | With the file in one site, the tree that was already shown is now shown again. The cancel is new, and both it and the next read must be refused |
 | `small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart` passes over the new hazard of searches, when all three large peers go | They may hold the only search too. Every other hazard is held to the same list |
 | In the model of uploads a small keeper can hear that two disks have the file | It no longer votes before that. The properties are the same |
+
+## A second reading after 0.4: copies
+
+| Test | As strict? |
+|---|---|
+| `keepers_that_are_too_small_for_a_file_take_over_and_vote` | Yes for ends, and the old one was wrong: it demanded the refusal of an answer that was already acknowledged. It no longer asserts anything of a running job's read with the file in one site. A new tree there is left to `durability` |
+| `small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart` | Yes. It passes over only a hazard that did not exist, and only when all three go. `a_search_that_only_one_site_can_work_on_is_kept_by_another_before_that_may_go` demands that one |
+| The model of uploads | Yes for safety: the properties, fleets and planted flaws are the same. `ALL_VOTE` now assumes that a small keeper hears of two disks, which the model grants and only the simulator shows |
+| The simulator's `durability` | Stricter. A verdict counts only on a disk that held the file with it, and a submission is held to copies that existed when it was sent |
+| `stored.rs`, `upgrades.rs`, `refilling.rs`, `transcripts/end.txt` | Yes. The first two gain cases, the third follows a new argument, and the transcript gains four votes |
+| `a_peer_that_has_yet_to_meet_the_fleet_denies_no_machine` (b8f182a1) | Yes. It is new, and by its author its first form passed on 0.4. It keeps both assertions |
+
+## A second reading after 0.4: disks
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Once damage has left no disk with a deletion, only a new acknowledgement binds (`checks/changes.rs`) | Yes. It already excused a deletion that was on no disk, and then held a read to the first acknowledgement as soon as a second, unacknowledged `forget` reached one | Yes wherever a disk has held it throughout, and a unit test shows both sides. Only damage empties the set |
+| A sole keeper's copy is excused only if no seed could know better (`checks/lost_disks.rs`) | Too loose: it hid a real bug | Stricter. It ignores the roster, which the product asks too |
+| Two tests of a record that is gone beside its ledgers or file became three of witnesses | No, but they tested a sticky bit and times that are no longer written | Yes. A deletion is noticed until it is noted, a record that was never stored is no damage, and 0.4's signs are still read |
+| `damage_to_the_disk_costs_one_line` is given its text | No. The store now owns the file | Not by itself: it no longer saves and reopens. `a_revocation_survives_a_blackout_a_wipe_and_a_peer_that_missed_it` and the store's tests do |
+| In the seal's unit tests, a final job is a forgotten one | Yes, for a proved job: a deletion beats a proof | Yes. The assertions are the same, and the proved case is in the simulator's `spoilt_disks` |
+
+## A second reading after 0.4: reading files
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| schemas.rs `only_cable_that_is_built_is_free` | Yes: it required cable with the unknown status `B7` to be free | Yes: it requires a refusal that names the cable |
+| saved.rs `routes_that_name_their_towns_do_without_shapes_that_cannot_be_placed`, now `…do_not_lose_shapes…` | Yes: it required shapes to be dropped, which makes routes straight | Yes: it requires a refusal that names `--crs`. flags.rs has the same sheet for `shape=none` |
+| statuses.rs `what_is_no_status_takes_no_cable_away` (06b24059): `owner_status` went from `leased` to `third party` | No, but `leased` became a known word, so the case needed another | As strict. It missed that the two values together were now refused. That is fixed, and doubts.rs tests it |
+
+## A second reading after 0.4: figures
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `Solved::variant` in `crates/maps/tests/imports/town.rs` now passes the plan's edges | No, but it was not what `--start`, `--solve` and the page do | The same assertions hold. Forcing twins with no plan lost its cover, and now has an expected failure |
+| The outside fuzzer's `whose drop` (not edited) | In part. It is wrong where a customer's drop leaves the very spot of the plan's root, and is cut before the customer. It was right about three bugs: two drops as one cable or one site's, a built drop cut short, and a site in reach that named a neighbour's drop | Not replaced. `crates/maps/tests/imports/laws/drops.rs` has the right owners |
+| The outside fuzzer's `variant`, after `primary=never` (not edited) | Yes, there. A last-resort drop has no tariff, and what has none keeps its price. Otherwise forbidding the dearest class would make unrelated cable cheaper | Not replaced. The manual now names such drops |
+
+## A second reading after 0.4: scheduling and transport
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_data_directory_has_one_peer` expects exit code 4, not 2 | Yes. The lock's holder may be a process that is still dying, and no supervisor restarts after 2 | Yes. The scene and the message are the same, and one exact code is expected |
+| `a_lighter_job_gets_on_at_two_peers_that_beat_in_step_and_both_hold_a_heavier` | No. It was an expected failure | Stricter. Its body is unchanged, and must pass |
+| `one_peers_word_rules_out_itself_and_a_second_all_that_are_no_larger` | No. Only the type that names a peer changed | Yes. Its values and assertions are the same |
+| The outside script `python-denies-a-cancelled-jobs-tree`, for which `test_a_cancelled_job_is_not_said_to_have_no_tree` stands | In part. "Gave no tree" was false, and is mended. But `cancel` promises the tree "for `solve(resume=job)`", not from `collect`, which raised in 0.4 too | For the false message, yes. It does not ask for the tree, so the script still shows |
+
+## A second reading after 0.4: the command and the page
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_proof_that_outgrows_its_limit_does_not_cost_the_answer` | Yes. It wanted exit code 0 with no certificate | Yes. It wants 2, and still checks the answer and that no file is left |
+| `save_a_certified_search` and `a_proof_after_rounding_does_not_cost_a_saved_run_its_cheaper_tree` in `saves.rs` | Yes. They wanted 0 for a certificate on a full disk | Yes. They want exactly 2 there, and 0 elsewhere |
+| `assert_old_or_new` in `writing.rs` | Yes. It excused an old certificate with exit code 0 | Stricter |
+| `test_all_of_the_cable_that_is_named_is_banned_and_forced` | Yes. It pressed a button that could only fail | Yes. It wants the words, no button, and the same refusal from the API |
+| `test_a_failed_job_gives_exit_code_1`, now `a_failed_job_gives_exit_code_1_in_result_and_curve` | It was new, and was moved | Nearly. It checks `result --wait` in place of `submit --wait`, which shares `Exit::showing` |
+| `a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers` | No. It was moved | The same |

@@ -7,44 +7,86 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
+| [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Open |
+| [A plan with no cable forgets what was built before it](a-plan-with-no-cable-forgets-what-was-built.md) | Open |
+| [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Open |
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Cannot be fixed |
+| [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Open |
+| [With no plan at hand, forcing guesses among cables on one line](forcing-with-no-plan-guesses-among-twins.md) | Open |
 | [Two bridges that fork just where two roads meet are taken to pass over them](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
+| [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
+| [A ban by line took more than was named](a-ban-took-more-than-its-line.md) | Fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
+| [A blank `serve` beside ones was a yes](a-blank-serve-beside-ones.md) | Fixed |
+| [A building whose outer way was tagged too was two sites](a-building-tagged-twice.md) | Fixed |
+| [A building's built drop was cut short, or passed over](a-built-drop-lost-to-a-neighbours.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [A built `Drop` served the neighbours](a-built-drop-with-a-capital.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
+| [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
+| [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
+| [A curve left another map's plan in place](a-curve-left-another-maps-plan.md) | Fixed |
+| [A curve never asked again for a missing solve](a-curve-never-asked-again.md) | Fixed |
+| [A curve proved a coverage impossible that could be met](a-curve-sought-all-premises-on-the-wrong-part.md) | Fixed |
 | [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
+| [A decimal comma made two targets](a-decimal-comma-made-two-targets.md) | Fixed |
+| [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
+| [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
+| [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
+| [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
+| [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
+| [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
+| [A plan left out built cable that it needed](a-plan-left-out-the-built-drop-that-it-needed.md) | Fixed |
+| [A cost at a price for each premise was subtracted from another](a-priced-cost-was-subtracted.md) | Fixed |
+| [A tree from Python kept the figures of the solve that its graph came from](a-python-tree-kept-an-earlier-solves-figures.md) | Fixed |
 | [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
+| [A user's attribute was lost, or taken for ours](a-renamed-attribute-took-anothers-place.md) | Fixed |
+| [A ring of built cable between towns was opened where the solver chose](a-ring-between-towns-was-opened-anywhere.md) | Fixed |
 | [An area to avoid whose ring was made of several lines held nothing](a-ring-of-several-lines-held-nothing.md) | Fixed |
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
 | [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
+| [A road through a building was dug to its far wall](a-road-was-dug-to-a-buildings-far-wall.md) | Fixed |
 | [A road with an arc was skipped](a-road-with-an-arc-was-skipped.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
+| [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
+| [A stream got a class, and was dug](a-stream-got-a-class.md) | Fixed |
 | [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
+| [A study's tree lacked the served sites that have no edge](a-studys-tree-lacked-its-lone-sites.md) | Fixed |
 | [A coordinate system's name beat its parameters, and any number passed for EPSG's](a-systems-name-beat-its-parameters.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [A table within a case lifted the bound, or stopped the checker](a-table-within-a-case-was-not-checked.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
+| [A town that was taken in lost its revenue](a-town-that-was-taken-in-lost-its-revenue.md) | Fixed |
 | [A layer with each street once for each direction lost its bridges](a-two-way-bridge-was-cut-off.md) | Fixed |
+| [A user's own column was added to an old plan's spend](a-users-column-was-taken-for-a-fee.md) | Fixed |
+| [`--built` was ignored where no column of statuses had its value](a-value-for-built-was-ignored.md) | Fixed |
+| [In Python's tree of a view, an edge had one street's length and another's course](a-views-edge-had-another-streets-course.md) | Fixed |
+| [An edge that was added by hand was in no bill](an-added-edge-was-in-no-bill.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
+| [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
 | [Exchanges marked `WAHR` or `x` were no exchanges, and `1,200` was 1 where rows leave out their last cells](cells-that-were-still-misread.md) | Fixed |
+| [`check` passed a false gap](check-passed-a-false-gap.md) | Fixed |
+| [Codes under `status_code` all counted as built](codes-under-status-code-were-built.md) | Fixed |
 | [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
+| [A GeoPackage's computed status was lost unsaid](computed-status-was-lost.md) | Fixed |
 | [A default in `--config` beat the command line](config-beats-the-command-line.md) | Fixed |
 | [Two costs over different sites were compared, "and that is proved"](costs-over-other-sites-compared.md) | Fixed |
 | [A cable that came to a road could not change to the cable along it](crossing-cables-met-only-at-a-vertex.md) | Fixed |
@@ -55,9 +97,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An export with one flipped bit was restored as another problem](damaged-export-restores-another-problem.md) | Fixed |
 | [The date line split a map](date-line-splits-the-map.md) | Fixed |
 | [Some coordinate systems were hundreds of metres off, and one in seven was refused](datum-shift-left-out.md) | Fixed |
+| [A decimal mark was taken against the evidence, or with none](decimal-mark-beat-the-evidence.md) | Fixed |
 | [Roads across a river hid the one that a site could reach](dense-far-bank-hides-the-road.md) | Fixed |
 | [A drop crossed a forbidden motorway at the plain price](drop-crosses-a-forbidden-road.md) | Fixed |
 | [A drop ran to the middle of its building](drop-runs-to-the-middle.md) | Fixed |
+| [A map of changes made dropped cable free](dropped-cable-counted-as-built.md) | Fixed |
 | [A site's drops depended on where ways were cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
 | [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
@@ -71,15 +115,26 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Addresses at one point each paid for the same trench](flats-each-pay-a-trench.md) | Fixed |
 | [A drop was laid across a railway that the tariffs forbade](forbidden-crossing-is-laid.md) | Fixed |
 | [`--tariff crosses:yes=never` still laid drops across a river that had a row of its own](forbidding-all-crossings-spared-a-river.md) | Fixed |
+| [Forcing a plan's own cable forced another on its line](forcing-a-laid-cable-forced-its-twin.md) | Fixed |
 | [A gap in existing duct was neither reported nor closed](gap-in-a-duct.md) | Fixed |
 | [A GeoPackage's generated column was left out without a word](geopackage-computed-column-dropped.md) | Fixed |
 | [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
+| [One layer of a plan, or one with edited figures, was proved](half-a-plan-was-proved.md) | Fixed |
+| [Headings in two rows lost their columns](headings-in-two-rows.md) | Fixed |
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
+| [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
+| [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
+| [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
 | [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
+| [Cable called `New` beside `Existing` was free](new-cable-beside-existing-was-free.md) | Fixed |
 | [A customer at an exchange's own point paid no fee](no-fee-at-an-exchanges-own-point.md) | Fixed |
+| [`--column status=none` for one file freed another's planned cable](no-status-for-one-file-freed-anothers-planned-cable.md) | Fixed |
 | [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
 | [`--crs` in degrees moved a GeoJSON that it was not meant for, or nothing](old-degrees-taken-for-the-wrong-file.md) | Fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Fixed |
+| [One shape that was cut short made every route straight](one-bad-shape-straightened-every-route.md) | Fixed |
+| [A `--crs` for one file moved another](one-crs-moved-another-file.md) | Fixed |
+| [One odd value under `built` made each no a yes](one-odd-value-made-each-no-a-yes.md) | Fixed |
 | [With no exchange, built cable was dug again if a road was nearer, and a variant lost a cheap road](one-tree-was-held-to-the-nearest-part.md) | Fixed |
 | [A wrong merge could show a false bound, or stop a job at its gap](open-bounds-had-no-receipts.md) | Fixed |
 | [In an extract, a bridge was joined to the road beneath it](osm-bridge-joined-by-position.md) | Fixed |
@@ -89,23 +144,37 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
 | [A PBF with locations on its ways lost nearly all its roads](pbf-with-locations-on-ways.md) | Fixed |
 | [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
+| [On an undirected view of streets, Python called the dearer direction optimal](python-called-a-dear-edge-of-a-view-optimal.md) | Fixed |
 | [Python reported a negative optimal cost for weights of int32](python-cost-overflows.md) | Fixed |
 | [In a study of a multigraph, a change to one parallel edge hit all, or the wrong one](python-study-ignores-edge-keys.md) | Fixed |
 | [A revoked machine gave the fleet a job or a false proof, through a peer that had missed the revocation](revoked-machine-submits-through-one-peer.md) | Fixed |
 | [A road with a `layer`, or a `bridge` of "none", got no drops](road-on-a-layer-gets-no-drops.md) | Fixed |
 | [A road passed between two areas to avoid, and through a narrow one](road-passes-between-areas.md) | Fixed |
+| [A roundabout that was saved as a polygon cut its road](roundabout-as-a-polygon.md) | Fixed |
 | [`check` passed a tree of 1,000 as `optimal_rounded` where the optimum is 2](rounded-parallel-edge.md) | Fixed |
 | [A drawn route that named one of its towns cost half](route-with-one-town-costs-half.md) | Fixed |
+| [Routes and shares followed the solver's choice of free edges](routes-followed-the-solvers-free-edges.md) | Fixed |
 | [Routes joined the wrong towns, if a layer's ids were not called `id`](routes-went-by-the-features-numbers.md) | Fixed |
+| [Rows above a row of headings were dropped as a title](rows-passed-for-a-title.md) | Fixed |
+| [Rows of an address file that are no premises were served](rows-that-are-no-premises.md) | Fixed |
 | [A Shapefile that was edited in place was read with a road's old course](shapefile-edit-not-seen.md) | Fixed |
 | [A Shapefile's numbers lost digits](shapefile-float-has-seven-digits.md) | Fixed |
 | [A Shapefile's names were read as Windows-1252 without a word](shapefile-names-garbled.md) | Fixed |
+| [Sites within reach of a plan's middle had routes](sites-beside-the-middle-had-routes.md) | Fixed |
 | [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
 | [The bill misled](the-bill-misled.md) | Fixed |
+| [The first heading that matched won, whatever it held](the-first-heading-won.md) | Fixed |
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
+| [Two drops that met on a road were one cable](two-drops-were-one-cable.md) | Fixed |
+| [A connection was paid twice, or not at all](two-rules-for-the-same-site.md) | Fixed |
+| [Two studies in one folder gave each other's optimum as proved](two-studies-in-one-folder-swapped-their-plans.md) | Fixed |
 | [Two coordinate systems were still misplaced, and those on a sphere were refused](two-systems-were-still-misplaced.md) | Fixed |
+| [Cable was free unless a listed word stood under a listed heading](unbuilt-cable-was-free.md) | Fixed |
+| [`compare` said that no site was served](unknown-counts-were-zero.md) | Fixed |
+| [A KMZ's unlinked members were read](unlinked-members-of-a-kmz.md) | Fixed |
 | [After the upgrade, a stored job's edges did not add up to its cost, or could not be read](upgrade-reads-old-jobs-otherwise.md) | Fixed |
+| [*Variants* measured from a job that had been stopped](variants-measured-from-a-stopped-job.md) | Fixed |
 | [Streams were dug as roads, bridges priced as streets, and planned spans were free](what-a-layer-said-was-ignored.md) | Fixed |
 | [A variant rewrote dear edges that nobody had asked it to touch](what-if-clamps-dear-edges.md) | Fixed |
 | [Forbidding a road "cost less, and that is proved"](what-if-forbidding-a-road-saves-money.md) | Fixed |
@@ -124,42 +193,62 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
 | [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
+| [`may-wipe` says yes for a machine that is down, and holds the last copy of a search](may-wipe-overlooks-a-dead-machines-search.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
-| [Three rare seeds of the simulator break a promise, with no proved cause](three-seeds-with-no-proved-cause.md) | Open |
+| [A file that has rotted without a trace counts as a copy until it is read back](silent-rot-counts-as-a-copy.md) | Open |
+| [Behind one address a certificate was spliced from several peers' proofs](a-certificate-was-spliced-from-several-peers.md) | Fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
+| [A job whose every record was torn dropped out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Fixed |
 | [A keeper counted before it held the files](a-keeper-counted-before-it-held-the-files.md) | Fixed |
 | [A peer that was only down during a revocation dropped its proofs, if it happened to ask a new machine](a-late-peer-asks-a-newcomer.md) | Fixed |
 | [Two guards of a plan's file went by the name as it was typed](a-log-behind-a-link-went-unseen.md) | Fixed |
 | [A job whose record was lost on every disk stopped the list](a-lost-job-stops-the-list.md) | Fixed |
+| [A plan over HTTP was of an older tree, for good](a-plan-over-http-was-of-an-older-tree.md) | Fixed |
+| [Under Slurm, a job that began before the last had ended started an empty fleet](a-quick-sbatch-started-an-empty-fleet.md) | Fixed |
+| [A requeue under Slurm started an empty fleet on other nodes](a-requeue-started-an-empty-fleet.md) | Fixed |
+| [A backup from a fleet's first days took answers back, and obeyed a revoked user](a-restored-sole-keeper-believed-itself.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
+| [A sound job was set aside when its one well peer was away for 15 s](a-short-absence-failed-a-sound-job.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [Keepers that stood still now and then never moved a dead one's weight](a-stall-began-the-grace-again.md) | Fixed |
+| [A stopped job's plan was of an older tree, for 40 s](a-stopped-jobs-plan-was-of-an-older-tree.md) | Fixed |
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
+| [A peer that mended a torn plan wrote older ledgers over newer ones](a-torn-plan-put-older-ledgers-back.md) | Fixed |
 | [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
+| [A job or a tree was acknowledged while its file was in one site](acknowledged-with-its-file-in-one-site.md) | Fixed |
 | [A keeper that nothing could reach kept its weight, since it answered at its old address](an-answer-from-an-old-address.md) | Fixed |
 | [What an earlier release stored was not used whole](an-earlier-release-was-not-used-whole.md) | Fixed |
+| [An idle peer that came back from a cut of 3 s made a sound planner throw its presolve away](an-idle-peer-ousted-a-sound-planner.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
+| [Frequent deaths kept a map from ever ending](deaths-keep-a-map-from-ending.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
 | [A fleet refused to restore its own export](export-cannot-be-restored.md) | Fixed |
 | [On a full disk, writing a plan destroyed the old plan of that name](failed-write-destroys-the-old-plan.md) | Fixed |
 | [Peers whose disks took no writes deleted what their records still needed](failing-disks-delete-the-progress.md) | Fixed |
+| [Forgetting a resumed job deleted the search of a site that was away](forgetting-cost-a-line-its-late-progress.md) | Fixed |
 | [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
 | [Peers that restarted on full disks could never make room](full-disks-could-not-restart.md) | Fixed |
 | [A fleet that might go back took files whose new lines changed nothing](idle-lines-break-the-way-back.md) | Fixed |
 | [A fresh `solve` that had done next to nothing deleted a better saved run](idle-run-deletes-saved-run.md) | Fixed |
+| [A job was listed while its file was on no disk](listed-with-its-file-on-no-disk.md) | Fixed |
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
+| [`may-wipe` counted deleted files, and those on hung disks](may-wipe-counted-from-memory.md) | Fixed |
+| [`may-wipe` let the only copies of a search go](may-wipe-overlooked-a-search.md) | Fixed |
+| [`may-wipe` let the last copy of a file go, if its peer could not read it just then](may-wipe-overlooked-files-that-could-not-be-read.md) | Fixed |
 | [A full disk still destroyed a plan that could not be renamed over](mounted-file-lost-on-a-full-disk.md) | Fixed |
 | [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
 | [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
+| [After new keys, peers that started late dropped their searches](new-keys-made-a-site-drop-its-search.md) | Fixed |
 | [Nobody called a seed that had just gone, so it founded a rival when it came back wiped](nobody-called-a-quiet-seed.md) | Fixed |
 | [One disk from a backup voted, and a cancelled job ran again](old-disk-takes-a-read-back.md) | Fixed |
 | [A plan that was written over an open GeoPackage was read as the old plan](old-log-corrupts-the-new-plan.md) | Fixed |
 | [One peer's bad route moved the keepers' weight, and a well majority then needed an operator](one-flaky-machine-takes-the-quorum-along.md) | Fixed |
 | [One job's record, damaged on most disks, stopped every job](one-lost-record-stopped-every-job.md) | Fixed |
+| [A job that outgrew one machine before and after its restart was set aside](one-restart-ruled-out-all-peers-of-a-size.md) | Fixed |
 | [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
 | [Python destroyed an earlier certificate before it had a new one](python-empties-the-certificates-folder.md) | Fixed |
 | [A search that only one peer had the memory for lived on that peer alone](ready-peers-lack-the-progress.md) | Fixed |
@@ -176,16 +265,21 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [During an upgrade, small peers kept no copy of a large search](small-peers-kept-no-search-in-an-upgrade.md) | Fixed |
+| [An output of solve overwrote its start](solve-overwrote-its-start.md) | Fixed |
 | [Some restored disks were taken for the originals](some-restores-went-unnoticed.md) | Fixed |
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
 | [A `Study` wrote its instance and its answers in place](study-writes-in-place.md) | Fixed |
 | [The page's plan of a rounded job could cost more than the figure beside it](the-page-kept-a-dearer-rounded-plan.md) | Fixed |
 | [A fleet that speaks version 9 keeps some of 0.2's faults](the-previous-protocol-keeps-its-faults.md) | Fixed |
+| [Restores and purges went unnoticed, and restarts passed for restores](the-times-of-files-stood-for-a-disks-history.md) | Fixed |
 | [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
+| [One site's torn records brought a forgotten job back](torn-records-brought-a-forgotten-job-back.md) | Fixed |
+| [Peers with torn revocations let a revoked admin delete a job](torn-revocations-let-a-revoked-user-in.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
 | [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
 | [`what-if` deleted the original's saved run while its answer was in no file](what-if-deleted-the-originals-run.md) | Fixed |
+| [`what-if` wrote the original's certificate over the variant's](what-if-wrote-the-originals-certificate.md) | Fixed |
 | [Wiped seeds vouched for an empty list, though nothing was cut](wiped-seeds-found-before-they-are-called.md) | Fixed |
 
 ## Class 3: A security hole
@@ -194,6 +288,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Cannot be fixed |
 | [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
+| [Adding a user again left a token that only looked expired](adding-a-user-again-left-the-old-token.md) | Fixed |
+| [A user who had had 115 tokens could not be revoked](an-often-renewed-user-could-not-be-revoked.md) | Fixed |
 | [With the default flags, a revoked user downloaded every job from a peer that was cut off](cut-off-peer-serves-a-revoked-reader.md) | Fixed |
 | [A peer whose disk hung never learnt of a revocation, dropped out of the fleet, and went on serving the revoked user](hung-disk-deafens-a-peer-to-revocations.md) | Fixed |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
@@ -215,29 +311,47 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
+| [The record of an upload that broke off stays for good](a-broken-uploads-record-stays.md) | Open |
+| [A curve that runs out of memory may show no points](a-curve-short-of-memory-shows-no-points.md) | Open |
+| [The end of a job that its peer can only just read is never shown](a-failed-job-that-barely-fits-is-never-shown.md) | Open |
+| [A peer whose disk is full keeps every new file in memory](a-full-disk-fills-the-memory.md) | Open |
+| [A peer whose disk is full claims presolves and never starts them](a-full-disk-holds-an-easy-job-up.md) | Open |
+| [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Open |
+| [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Open |
+| [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Cannot be fixed |
-| [Two peers that beat in step swap a lighter job, which hardly advances](two-peers-swap-a-lighter-job.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
+| [An upload that broke off kept its memory, and its user's share](a-broken-upload-kept-memory-and-share.md) | Fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |
+| [The page could not ban or force some drops](a-drop-was-not-found-by-its-site.md) | Fixed |
 | [A site's first cut had a dead arc, and a build with assertions panicked](a-first-cut-had-a-dead-arc.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A forced route that was cut off named a vertex that the planner never made](a-forced-route-named-a-vertex-of-its-own.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
+| [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |
 | [A poll took a keeper's old boot for its new one, and its peer refused for ever](a-poll-took-an-old-boot-for-a-new-one.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
+| [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
+| [A site that lost keys had added ended every peer for good](a-site-from-lost-keys-ended-every-peer.md) | Fixed |
+| [One site with hundreds of drops kept presolve from ending](a-site-with-many-drops-stood-still.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
+| [A town with duct, a reach and no exchange stood still](a-town-with-duct-stands-still.md) | Fixed |
+| [Clients timed a whole call, so a slow line or a large job never got its answer](a-whole-call-was-timed.md) | Fixed |
+| [A long road that wound evenly overflowed the stack of `import`](a-winding-road-overflowed-the-stack.md) | Fixed |
+| [No job could be forgotten once a submission had taken the disks' last inodes](a-witness-used-up-the-spare-room.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |
 | [A job whose upload broke off was listed for ever if it had a time limit](an-ended-broken-upload-haunts-the-list.md) | Fixed |
 | [An import that a small peer used to serve was refused now and then](an-import-at-the-edge-of-its-memory.md) | Fixed |
 | [A peer that could not read an ended job's record refused the job for good](an-unreadable-record-hides-its-tree.md) | Fixed |
+| [A disk's error at `--tls-cert` or `--tls-key` gave the exit code that no supervisor restarts](an-unreadable-tls-file-ended-a-peer-for-good.md) | Fixed |
 | [A job whose upload broke off was listed for ever, and `status` and `export --all` failed from then on](broken-upload-haunts-the-fleet.md) | Fixed |
 | [A small peer that was asked for a certificate searched far past its memory](certificate-outgrows-memory.md) | Fixed |
 | [A certificate stayed at `searching` for good if its collector could not start a thread](certificate-waits-for-a-thread.md) | Fixed |
@@ -245,7 +359,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certified job ended `failed` if the proof of its presolve was over 256 MiB](certified-plan-too-large.md) | Fixed |
 | [A job that only its challenger could end ran for ever beside others](challengers-starve-among-many-jobs.md) | Fixed |
 | [A small certificate made `check` take gigabytes](contraction-memory-bomb.md) | Fixed |
+| [One dual took `check` the square of a hub's edges](dead-ends-took-the-square-of-a-hub.md) | Fixed |
 | [One very dear tariff and one very cheap made an import run for ever](dear-tariff-loops-the-import.md) | Fixed |
+| [A search that kept killing peers of many threads was never set aside](deaths-on-many-threads-were-not-counted.md) | Fixed |
+| [A solve that was short of memory lost its answer while it drew the plan](drawing-a-plan-cost-the-answer.md) | Fixed |
 | [One planner blocked everyone's submissions, with uploads that dripped](dripping-upload-blocks-every-submission.md) | Fixed |
 | [An easy job stayed queued for as long as two jobs with large files ran](easy-job-starves-behind-held-files.md) | Fixed |
 | [With long existing cable, probing took minutes on one thread, and then gave up](existing-cable-made-probing-quadratic.md) | Fixed |
@@ -267,6 +384,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [Many threads that began together, or one long step, took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
+| [`check` kept a copy of the graph for each `Detach`](moved-pieces-kept-their-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
@@ -274,18 +392,25 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
 | [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |
 | [Four abandoned requests for a plan stopped all submissions](plan-wedges-submissions.md) | Fixed |
+| [The check of probing kept every clause that was gone](probing-kept-dead-clauses.md) | Fixed |
 | [Pruning a deep tree took a minute, and no stop reached it](pruning-ignores-the-stop.md) | Fixed |
+| [Behind one address, Python waited ten minutes for a peer that froze while it collected a certificate](python-waited-for-a-frozen-collector.md) | Fixed |
 | [Decoding a certificate took time by the square of its length](quadratic-decoding.md) | Fixed |
 | [One reader kept every other client from a peer, even after being revoked](reader-locks-everyone-out.md) | Fixed |
 | [One user's many requests outgrew the memory, and kept others waiting](requests-at-once-outgrow-memory.md) | Fixed |
 | [A fine mesh whose root was restored did not get back to its bound](restored-mesh-never-got-back.md) | Fixed |
+| [`check` took the square of the refuted children of a node](retracting-took-the-square.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
+| [A solve that outgrew its memory aborted, though it had a tree](solve-aborted-with-its-tree.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
+| [The page timed a whole call, so on a slow line it never showed the jobs](the-page-timed-a-whole-call.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [A thread waited for a task that it was in the middle of](thread-waited-for-its-own-task.md) | Fixed |
+| [A peer whose revocations were torn exited for good, if a site had been added](torn-revocations-lost-an-added-site.md) | Fixed |
 | [Every ended job's tree stayed in every peer's memory](trees-of-ended-jobs-fill-the-memory.md) | Fixed |
 | [Two keepers that had moved were heard in turn, and never taken in](two-moved-keepers-were-heard-in-turn.md) | Fixed |
+| [Two peers that beat in step swapped a lighter job, which hardly advanced](two-peers-swap-a-lighter-job.md) | Fixed |
 | [A peer with no memory for two rounds of tiles spun](two-rounds-without-room-spin.md) | Fixed |
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
@@ -296,21 +421,40 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Open |
-| [A job whose every record is torn may drop out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Open |
+| [A plan that costs nothing may be left unproved](a-free-plan-is-left-unproved.md) | Open |
+| [A name that looks like an id is not found](a-name-that-looks-like-an-id-is-not-found.md) | Open |
+| [A penalty with which the tolls just fit refuses a map](a-penalty-that-just-fits-refuses-a-map.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
+| [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Open |
+| [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
+| [Python refuses huge floats](python-refuses-huge-floats.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
+| [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Open |
+| [Three peers set aside a map that one of the same size proves alone](three-peers-fail-a-job-that-one-proves.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
+| [On a slow line a batch's probes took the place of its files, and an upload that broke late was not sent again](a-batchs-probes-filled-its-line.md) | Fixed |
+| [After a blackout, a small peer refused for good a file that the fleet takes](a-blackout-made-a-file-too-large.md) | Fixed |
+| [A blank `location_id` was refused as a repeat](a-blank-address-id-was-a-repeat.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
+| [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
+| [A copied directory believed that it had missed a machine's revocation](a-copied-disk-took-itself-for-late.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
+| [A curve misread its flags](a-curve-misread-its-flags.md) | Fixed |
+| [A curve outran its time limit](a-curve-outran-its-time-limit.md) | Fixed |
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
+| [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
+| [A file that packs to over 1 GiB was never stored](a-file-over-a-gibibyte-was-never-stored.md) | Fixed |
+| [A file picker closed the form for a new job](a-file-picker-closed-the-form.md) | Fixed |
+| [A forgotten job passed for an outage](a-forgotten-job-passed-for-an-outage.md) | Fixed |
 | [A fleet that is founded while peers stall has too few keepers at first](a-founding-leaves-out-stalled-peers.md) | Fixed |
 | [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
 | [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Fixed |
@@ -323,38 +467,52 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
+| [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
 | [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
+| [A job's name broke the plot of variants](a-name-broke-a-plot.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
+| [A peer waited for a file that its new feeder had already](a-new-feeder-offered-nothing.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
 | [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Fixed |
 | [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
+| [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
+| [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
+| [A restored job got a second successor](a-restored-job-got-a-second-successor.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
+| [A retry with prizes and `round` became a second job after the upgrade](a-retry-with-rounded-prizes-made-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A small upload waited behind a batch](a-small-upload-waited-behind-a-batch.md) | Fixed |
+| [A star with prizes and no root took the square of its size](a-star-with-prizes-took-the-square.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
+| [`plan` forgot that costs were rounded](a-stored-plan-lost-its-rounding.md) | Fixed |
 | [A stream of easy jobs beside heavier searches was begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Fixed |
 | [A stream of easy jobs now and then finishes a little less than its share](a-stream-falls-just-short-of-its-share.md) | Fixed |
 | [A job that had to run alone got no helpers for its tasks](a-suspects-tasks-had-no-helpers.md) | Fixed |
 | [A test's certificate held the fragments of a plan that had been replaced](a-test-kept-the-fragments-of-a-replaced-plan.md) | Fixed |
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
+| [Cable was laid to a town at 0,0](a-town-at-0-0.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
+| [A job that was being watched became unreadable when its file dropped to one site](a-watched-job-became-unreadable.md) | Fixed |
+| [A wide reach was refused for repeated lines that were not there](a-wide-reach-was-blamed-on-lines.md) | Fixed |
 | [On slow disks, a wiped site refused for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
 | [An easy job that came just as memory ran short now and then took over 3 s](an-easy-job-meets-a-shortage.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
+| [The bill of a target with no plan said that it was queued](an-empty-bill-said-queued.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
+| [An exchange's built drop had a customer for its site](an-exchanges-drop-was-given-to-a-customer.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [Answers waited for a refill, and an acknowledged job was denied](answers-waited-for-a-refill.md) | Fixed |
@@ -362,6 +520,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | ["Ban it" named a whole cable, and banned one spot](ban-names-a-cable-and-bans-a-spot.md) | Fixed |
 | [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |
 | [A blackout started a job's time limit again, if it had no checkpoint](blackout-starts-a-time-limit-again.md) | Fixed |
+| [Cable in Oklahoma and Texas was refused](cable-in-oklahoma-was-refused.md) | Fixed |
 | [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
 | [A peer whose audit log was full went on making changes](change-goes-on-without-its-audit-line.md) | Fixed |
@@ -377,6 +536,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a shortage of memory, an easy job waited for a whole presolve](easy-job-waits-after-a-shortage.md) | Fixed |
 | [An easy job waited about a second for each hard job submitted just before it](easy-job-waits-for-a-fresh-batch.md) | Fixed |
 | [`estimate` advised `--round`, and did not take it](estimate-names-a-flag-that-it-lacks.md) | Fixed |
+| [Exit code 0 hid a missing certificate or a failed job](exit-code-0-hid-a-failure.md) | Fixed |
 | [A failed `revoke` said that it held at a peer, which still took the user's token](failed-revoke-leaves-the-current-token.md) | Fixed |
 | [A `user add` that failed half way could not be repeated](failed-user-add-cannot-be-repeated.md) | Fixed |
 | [One peer's passing trouble was given as a final refusal](final-refusals-for-one-peers-trouble.md) | Fixed |
@@ -391,7 +551,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A fleet's job ignored its gap for the whole of presolve](gap-ignored-at-the-root.md) | Fixed |
 | [`--gap 0.7%` asked for 0.6999%](gap-in-per-cent-loses-a-millionth.md) | Fixed |
 | [A fleet stopped a job at a wider gap than was asked for](gap-is-rounded-up.md) | Fixed |
+| [A GeoPackage of over 2 GiB was refused](geopackage-over-2-gib.md) | Fixed |
 | [After `site add`, an answer that only one site held was labelled `by_quorum`](grown-fleet-says-by-quorum.md) | Fixed |
+| [PostGIS's hexadecimal was refused under most headings](hexadecimal-under-another-heading.md) | Fixed |
+| [A workbook's hidden rows were read unsaid](hidden-rows-were-read-unsaid.md) | Fixed |
+| [An import refused escapes in base64](import-refused-escapes-in-base64.md) | Fixed |
 | [A key command that failed half way could not be repeated](interrupted-key-command-cannot-be-repeated.md) | Fixed |
 | [`user add --json` printed plain text](json-flag-prints-text.md) | Fixed |
 | [A job was deleted, and no log said by whom](killed-peer-leaves-a-change-out-of-the-audit-log.md) | Fixed |
@@ -400,18 +564,26 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
 | [A map with no exchange was not rooted once its tolls were lean, and its proof stalled](lean-tolls-lose-the-rooting.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
+| [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
+| [Inventories that were over shut out new ones](old-inventories-shut-out-new-ones.md) | Fixed |
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
 | [On a cover of 50,000 terminals one round of the cut LP kept all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
+| [A packed file was refused for a fault that it did not have](packed-files-were-blamed-for-their-cells.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page's form went on after Close, and did not say which files became jobs](page-form-outlives-its-dialog.md) | Fixed |
 | [The page showed one job's figures under another's name](page-keeps-the-last-comparison.md) | Fixed |
 | [The page showed what was stale, or unknown, as a fact](page-shows-stale-or-unknown-as-fact.md) | Fixed |
 | [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |
+| [Parameters and flags were dropped unsaid](parameters-were-dropped-unsaid.md) | Fixed |
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
+| [`plan` refused every answer and plan of 0.2](plan-refused-the-answers-of-0-2.md) | Fixed |
+| [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
+| [Through a tunnel, Python sent a file to peer after peer while the first copy was on its way](python-raced-its-own-upload.md) | Fixed |
+| [Python took the refusal of a large file for an outage](python-took-a-refusal-for-an-outage.md) | Fixed |
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
 | [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
 | [A long presolve could get few racers, or none, by its job's hash](racers-drawn-among-relays.md) | Fixed |
@@ -422,16 +594,19 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator failed a fleet for a slow recovery while it was busy with tiles](recovery-check-ignores-tiles.md) | Fixed |
 | [Release 0.3 called itself 0.2.0](release-has-the-old-version.md) | Fixed |
 | [A fleet that had fallen behind stayed so, since its peers repeated their questions](repeated-questions-kept-a-fleet-behind.md) | Fixed |
+| [`restore` left a job with a worse tree than its export](restore-left-a-worse-tree.md) | Fixed |
 | [Restoring made a job twice, and broke the name of a resumed job](restore-makes-twins.md) | Fixed |
 | [A valid export was refused for good during an upgrade](restore-refused-during-an-upgrade.md) | Fixed |
 | [Each retry without a ticket gave a fleet that was too busy one more job](retries-without-a-ticket-fed-the-load.md) | Fixed |
 | [Changes after a forced route missed its towns, or freed the route](revenue-factor-skips-forced-towns.md) | Fixed |
+| [Revenues steered which flats a target's plan served](revenues-steered-a-targets-flats.md) | Fixed |
 | [Where memory is full, an urgent job can wait for minutes behind all that came before it](rooms-go-in-the-order-of-waiting.md) | Fixed |
 | [`check` and `--round auto` refused a file that `--round 3` had solved](rounded-answer-fails-own-certificate.md) | Fixed |
 | [`check` called a fleet's own rounded answer wrong](rounded-certificate-rejected.md) | Fixed |
 | [With prizes, rounded bounds were much further apart than promised](rounded-prizes-exceed-the-stated-gap.md) | Fixed |
 | [A rounded answer cost more than its start](rounding-worsens-the-start.md) | Fixed |
 | [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
+| [A user who was due half of the fleet got 7%](shares-were-fair-only-at-one-peer.md) | Fixed |
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
 | [A peer that was told to stop before it served died of the signal](sigterm-kills-a-starting-peer.md) | Fixed |
 | [A small job waited for three presolves that were slow to yield](small-jobs-waited-for-lingering-workers.md) | Fixed |
@@ -440,12 +615,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
+| [Behind one address, the page's download of a certificate failed](the-page-asked-another-peer-for-a-certificate.md) | Fixed |
+| [The page dropped fields, and took no Shapefile of towns](the-page-dropped-fields.md) | Fixed |
+| [The page offered a banned cable, and named false causes](the-page-named-false-causes.md) | Fixed |
+| [The page parsed every rounded job again](the-page-parsed-every-rounded-job-again.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
 | [An LP that had settled left a group cut off for some rounds](threads-leave-a-group-cut-off-for-some-rounds.md) | Fixed |
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
 | [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
+| [A variant took memory by the highest number of a vertex](variants-took-memory-by-the-highest-number.md) | Fixed |
+| [what-if dropped its phases unsaid](what-if-dropped-phases-unsaid.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
 | [On a real graph, throughput counted as under 90% while every worker was busy](work-has-no-one-unit.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |
