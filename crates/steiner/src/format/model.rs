@@ -70,11 +70,16 @@ impl Model {
         if whole.offset < TOO_DEAR {
             return whole;
         }
+        // A peer allows for one model while it reads a file.
+        drop(whole);
         let cheaper = penalties::left_out(file, sites).find_map(|file| {
             let builder = Builder::new(&file, sites);
             builder.homes.iter().any(Option::is_some).then(|| Self::built(builder))
         });
-        cheaper.map_or(whole, |model| Self { lacks_penalties: true, ..model })
+        cheaper.map_or_else(
+            || Self::built(Builder::new(file, sites)),
+            |model| Self { lacks_penalties: true, ..model },
+        )
     }
 
     fn built(mut builder: Builder) -> Self {
