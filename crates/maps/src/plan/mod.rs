@@ -13,7 +13,6 @@ mod feed;
 mod figures;
 mod items;
 mod layers;
-mod middle;
 pub(crate) mod order;
 mod outliers;
 mod phases;
