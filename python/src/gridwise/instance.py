@@ -195,7 +195,7 @@ class Instance(Generic[Node]):
     def tree(self, answer: Answer) -> nx.Graph[Node]:
         if answer["status"] == "infeasible":
             raise Infeasible("no tree joins the terminals")
-        if answer["status"] == "cancelled" and answer["edges"] is not None:
+        if answer["status"] == "cancelled" and answer["edges"] is not None and not answer["failure"]:
             raise GridwiseError(f"job {answer['job']} was cancelled before its tree was proved. `solve(resume=...)` goes on from that tree")
         if answer["edges"] is None or answer["status"] not in ("optimal", "optimal_rounded", "time_limit"):
             raise GridwiseError(answer["failure"] or f"job {answer['job']} gave no tree: {answer['status']}")
