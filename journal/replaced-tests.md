@@ -488,3 +488,7 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 | `test_all_of_the_cable_that_is_named_is_banned_and_forced` | Yes. It pressed a button that could only fail | Yes. It wants the words, no button, and the same refusal from the API |
 | `test_a_failed_job_gives_exit_code_1`, now `a_failed_job_gives_exit_code_1_in_result_and_curve` | It was new, and was moved | Nearly. It checks `result --wait` in place of `submit --wait`, which shares `Exit::showing` |
 | `a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers` | No. It was moved | The same |
+
+## When the page began to keep a rounded job's price
+
+`a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job` demanded that a page lose a price which it had shown, once the larger peer died. It now demands the reason from a third peer, which never had the price, and that the first keep it.

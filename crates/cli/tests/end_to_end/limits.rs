@@ -204,18 +204,20 @@ fn abandoned_requests_for_a_slow_plan_hold_up_no_submission() {
 
 #[test]
 fn a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job() {
-    let mut fleet = Fleet::stopped("aa");
+    let mut fleet = Fleet::stopped("aaa");
     start(&mut fleet, 0, 2048);
-    start(&mut fleet, 1, 64);
+    (1..3).for_each(|peer| start(&mut fleet, peer, 64));
     let job = submit(&fleet, &path(200_000, "1.25", &[1, 200_000], &[]), "--no-verify --round 0");
     fleet.await_job(&job, "it ends", |answer| answer["status"] == "optimal_rounded");
-    let shows = |fleet: &Fleet, words| {
-        let (code, overview) = fleet.http(1, "GET /v1/watch", b"");
+    let shows = |fleet: &Fleet, peer, words| {
+        let (code, overview) = fleet.http(peer, "GET /v1/watch", b"");
         code == 200 && overview.contains(words)
     };
-    eventually("the larger peer prices its tree", || shows(&fleet, "\"cost\":249998.75"));
+    eventually("the larger peer prices its tree", || shows(&fleet, 1, "\"cost\":249998.75"));
+    eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
     fleet.kill(0);
-    eventually("the page says why", || shows(&fleet, "memory"));
+    eventually("a page that has no price says why", || shows(&fleet, 2, "--memory"));
+    eventually("the other keeps its price", || shows(&fleet, 1, "\"cost\":249998.75"));
 }
 
 #[test]
