@@ -96,15 +96,15 @@ impl Showing {
         };
         let due = witnesses.filter(|witness| is_due(witness.bound, witness.work));
         // Some methods have no bound until they end, and some keep no witness for their first. An ascent stands in.
-        let half = |cost: Cost| tolls.min(cost).midpoint(cost);
+        // The tolls count here on purpose: among sites with a wide reach an ascent takes minutes, and the race waits.
         let ascent =
-            if known < half(gap.bound) { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
+            if 2 * known < gap.bound { 0.0 } else { ASCENT_WORK_PER_EDGE * graph.edges().len() as f64 };
         Some(match due.max_by_key(|witness| witness.bound) {
             Some(witness) => {
                 self.claimed = witness.bound;
                 (witness.notes)(stop)
             }
-            None if !self.has_ascended && is_due(half(gap.cutoff) + 1, ascent as u64) => {
+            None if !self.has_ascended && is_due(gap.cutoff / 2 + 1, ascent as u64) => {
                 self.has_ascended = true;
                 let (graph, notes) = (graph.clone(), Notes::new(true));
                 Box::new(move |stop| {
@@ -121,4 +121,21 @@ impl Showing {
 fn tolls(graph: &Graph) -> Cost {
     let tolled = graph.roles().filter(|&(_, role)| role.is_site() || role == Role::HangingHub);
     capped_sum(tolled.map(|(at, _)| graph.toll(at)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::Edge;
+
+    #[test]
+    fn no_ascent_holds_up_a_race_whose_tolls_are_shown() {
+        let graph = Graph::new(2, vec![Edge { ends: [0, 1], cost: 1100 }], vec![0, 1]);
+        let ascends = |checked| {
+            let mut showing = Showing { earned: u64::MAX, tolls: Some(1000), ..Showing::default() };
+            let gap = Gap { bound: 1060, cutoff: 1100 };
+            showing.choose(&graph, checked, gap, std::iter::empty(), &|| false).is_some()
+        };
+        assert!(ascends(0) && !ascends(1000));
+    }
 }
