@@ -492,3 +492,5 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 ## When the page began to keep a rounded job's price
 
 `a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job` demanded that a page lose a price which it had shown, once the larger peer died. It now demands the reason from a third peer, which never had the price, and that the first keep it.
+A second reader, who ran nothing, found the old test wrong and the new one stricter. Neither submits a second job, so "no other job" rests on the reply's 200.
+The same reader accepted the seeded costs of `write_cube` in `tests/test_callers.py`: with equal costs that cube is proved at its root, so its tests raced its end.
