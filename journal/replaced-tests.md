@@ -494,3 +494,13 @@ By a reviewer who wrote none of these changes, and who read each test that lost 
 `a_job_that_a_small_peer_cannot_read_costs_its_page_no_other_job` demanded that a page lose a price which it had shown, once the larger peer died. It now demands the reason from a third peer, which never had the price, and that the first keep it.
 A second reader, who ran nothing, found the old test wrong and the new one stricter. Neither submits a second job, so "no other job" rests on the reply's 200.
 The same reader accepted the seeded costs of `write_cube` in `tests/test_callers.py`: with equal costs that cube is proved at its root, so its tests raced its end.
+
+## A second reading after 0.4: saved roots
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_draft_keeps_the_work_of_a_long_root` | Outdated: a root is now paused before its draft, and needs the draft's tree | Yes. The same graph and limit on work |
+| `a_map_gives_the_same_with_a_fleet_and_without` | Yes. It required that nothing be posted without helpers, so no output was saved | Not quite. It counts 50 finished outputs, but no longer asserts a `Posted` notice when there are helpers |
+| `a_plan_with_no_proof_to_leave_out_may_be_larger_than_a_draft` | Yes. It required that a draft of over 256 MiB be dropped | For what is sent, yes. It no longer tests the refusal above the limit |
+
+The assertion of a `Posted` notice has since been put back.

@@ -345,6 +345,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
 | [A town with duct, a reach and no exchange stood still](a-town-with-duct-stands-still.md) | Fixed |
 | [Clients timed a whole call, so a slow line or a large job never got its answer](a-whole-call-was-timed.md) | Fixed |
+| [A town with a wide reach waited for an ascent](a-wide-reach-waits-for-an-ascent.md) | Fixed |
 | [A long road that wound evenly overflowed the stack of `import`](a-winding-road-overflowed-the-stack.md) | Fixed |
 | [No job could be forgotten once a submission had taken the disks' last inodes](a-witness-used-up-the-spare-room.md) | Fixed |
 | [One reader made a peer refuse others' requests, and stop keeping its list of machines](abandoned-reads-fill-the-queue.md) | Fixed |

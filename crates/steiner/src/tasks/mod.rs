@@ -115,10 +115,9 @@ mod tests {
                 |stop| map((0..50).map(Square).collect(), Settings::default(), &AtomicBool::new(stop));
             assert_eq!(pool.install(|| squares(false)), Some((0..50).map(|it| it * it).collect()));
             assert_eq!(pool.install(|| squares(true)), None);
-            assert_eq!(
-                board.take_notices().iter().filter(|it| matches!(it, Notice::Finished(..))).count(),
-                50
-            );
+            let notices = board.take_notices();
+            assert!(notices.iter().any(|it| matches!(it, Notice::Posted(_))));
+            assert_eq!(notices.iter().filter(|it| matches!(it, Notice::Finished(..))).count(), 50);
         }
     }
 }
