@@ -433,3 +433,8 @@ P14's fault [was mended afterwards](../bugs/a-suspects-tasks-had-no-helpers.md).
 
 Two stale scripts are [those above](#the-reproducers-at-bd935941). The third, `large-batch-stalls-the-fleet`, counts each line of standard error as a refusal, and `submit` now tells its acknowledgements there.
 All 760 jobs were acknowledged, with no refusal and no false death. A copy that passes over those lines holds.
+
+## At a7323319, with the first fixes for 0.5
+
+Seed 408006350, each part once, on ten shared cores: 40 runs, 3,370 jobs, 107,474 calls and 906 faults. The upgrades began from 0.3.
+P21 broke in `absences` and `return-into-a-loss`, as at the earlier checks, where [it gives way to P2](../bugs/old-disk-takes-a-read-back.md). The other 38 held.
