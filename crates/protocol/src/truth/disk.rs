@@ -271,7 +271,9 @@ impl Disk {
         );
 
         let record = || seal(&JobRecord::of(spec, verdict, version));
-        let mut unsaved = match verdict.is_abridged() {
+        // A vote may rest on the stored record as soon as the file is synced, though this write were still under way.
+        let would_go_back = version.3 == Upload::AtOneSite && self.upload() >= Some(Upload::Abroad);
+        let mut unsaved = match verdict.is_abridged() || would_go_back {
             true => !self.record.holds(version),
             false => self.record.keep(version, Key::Job(job), record, out),
         };

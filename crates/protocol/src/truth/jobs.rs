@@ -276,8 +276,9 @@ impl Jobs {
     /// Returns the job's heir if that got anything.
     fn hand_on(&mut self, id: JobId, is_leaf: bool, out: &mut Outbox) -> Option<JobId> {
         let successor = self.all.get(&id)?.spec.options.next_in_line(id).map(Lineage::id);
-        let mut next = successor;
+        let (mut next, mut may_come_back) = (successor, false);
         while let Some(forgotten) = next.filter(|&next| self.mark(next).is_some_and(Mark::is_forgotten)) {
+            may_come_back |= self.all.get(&forgotten).is_some_and(|job| !job.has_ended_for_good());
             next = self.look_at(forgotten, |job| job.spec.options.next_in_line(forgotten))?.map(Lineage::id);
         }
         let is_direct = next == successor;
@@ -285,7 +286,7 @@ impl Jobs {
         let job = self.all.get_mut(&id)?;
         let got_any =
             heir.as_mut().is_some_and(|heir| self.inheritances.hand_on(job, heir, is_direct, is_leaf, out));
-        if !job.is_running() {
+        if !job.is_running() && !may_come_back {
             let sequel = match (heir.as_deref(), next) {
                 (Some(heir), _) => Sequel::Heir(heir),
                 (None, Some(next)) if self.graves.mark(next).is_some() => Sequel::Proved,

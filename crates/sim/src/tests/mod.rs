@@ -38,6 +38,7 @@ mod rolling;
 mod rooms;
 mod shares;
 mod sick;
+mod slow_files;
 mod spoilt_disks;
 mod stage;
 mod starting;

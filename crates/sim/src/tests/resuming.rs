@@ -263,6 +263,21 @@ fn forgetting_the_last_of_a_line_frees_the_progress_of_all() {
 }
 
 #[test]
+fn a_deletion_that_no_disk_has_frees_no_progress_of_its_line() {
+    let (mut fleet, job) = searching(1);
+    fleet.shown(0, Request::Cancel { job });
+    let resumed = fleet.shown(0, resume(job)).job;
+    fleet.shown(0, Request::Cancel { job: resumed });
+    fleet.wait(5.0);
+    let stall = Some((Key::Job(resumed), fleet.world.now() + Duration::from_secs(20)));
+    fleet.world.machines.iter_mut().for_each(|machine| machine.disk.stalled = stall);
+    assert!(!matches!(fleet.ask(0, Request::Forget { job: resumed }), Reply::Job(_)));
+    assert_eq!([job, resumed].map(|job| fleet.holders_of_progress(job)), [3, 3]);
+    fleet.wait(30.0);
+    assert_eq!([job, resumed].map(|job| fleet.holders_of_progress(job)), [0, 0]);
+}
+
+#[test]
 fn a_proved_jobs_plan_goes_though_a_power_cut_undid_its_deletion() {
     let (mut fleet, job) = searching(1);
     let plan = fleet.world.machines[0].disk.get(Key::Plan(job)).cloned();

@@ -87,12 +87,16 @@ impl Stage {
         self.ticket = Some(ticket.clone());
         let submit = |subject| {
             let (options, file) = (options(subject), self.world.library.subjects[subject].file.clone());
-            let spec = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) };
             let request = Request::Submit { ticket: ticket.clone(), options, file };
             self.world.tell(machine, Event::Request(subject as u64, request));
-            spec.id()
+            self.spec(&ticket, subject).id()
         };
         subjects.map(submit).collect()
+    }
+
+    pub fn spec(&self, ticket: &Ticket, subject: usize) -> Spec {
+        let file = BlobId::of(&self.world.library.subjects[subject].file);
+        Spec { ticket: ticket.clone(), options: options(subject), file }
     }
 
     pub fn have_stored(&self, machines: &[usize], key: Key) -> usize {

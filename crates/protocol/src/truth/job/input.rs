@@ -72,8 +72,9 @@ impl Job {
             && !out.is_due(self.submitted + out.timing.retry())
     }
 
-    pub(super) fn follow_upload(&mut self) {
-        if self.acknowledged.is_any() || self.verdict.mark().is_forgotten() {
+    pub(super) fn follow_upload(&mut self, out: &Outbox) {
+        let needs_no_other_site = out.config().sites_to_store() == 1 && self.file.is_surely_on_disk();
+        if needs_no_other_site || self.acknowledged.is_any() || self.verdict.mark().is_forgotten() {
             self.on_crossed();
         }
         if self.elsewhere == Elsewhere::StoredAbroad && self.stored().is_some() {

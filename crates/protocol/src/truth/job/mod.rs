@@ -246,7 +246,7 @@ impl Job {
         if !is_leaf {
             self.plans.make_storable();
         }
-        self.follow_upload();
+        self.follow_upload(out);
         let is_early = self.awaits_second_site(out);
         let unended = self.verdict_until_the_file_comes();
         let verdict = unended.as_ref().unwrap_or(&self.verdict);

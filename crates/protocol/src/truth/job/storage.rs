@@ -222,12 +222,15 @@ impl Job {
         }
     }
 
+    /// Whether no restart can bring an earlier verdict back.
+    pub(in crate::truth) fn has_ended_for_good(&self) -> bool {
+        let mark = self.verdict.mark();
+        self.disk.has_ended_for_good(mark, self.acknowledged.covers(mark))
+    }
+
     /// Of this job and all that it resumed.
     pub(in crate::truth) fn discard_proofs(&mut self, out: &mut Outbox) {
-        let mark = self.verdict.mark();
-        if self.disk.has_ended_for_good(mark, self.acknowledged.covers(mark))
-            && self.disk.discard_proof_once()
-        {
+        if self.has_ended_for_good() && self.disk.discard_proof_once() {
             self.spec
                 .options
                 .predecessors()
