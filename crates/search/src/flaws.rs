@@ -113,6 +113,7 @@ fn of_process() -> Option<Flaw> {
         Flaw::InflatedPresolveBound,
         Flaw::FalseInfeasible,
         Flaw::ChangesUnasked,
+        Flaw::ObeysUnasked,
     ]
     .into_iter()
     .find(|flaw| format!("{flaw:?}") == name)
