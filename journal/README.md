@@ -178,6 +178,7 @@ Read these five first:
 | [bugs-found](bugs-found.md) | Every bug that a fault test found, and every test that was itself wrong |
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
+| [planted-thieves](planted-thieves.md) | Whether the tests of a stolen machine can fail |
 | [replaced-tests](replaced-tests.md) | Fault tests that were wrong, and whether their replacements are as strict |
 | [planted-optimum](planted-optimum.md) | A false alarm, and the synthetic tree that cannot raise it |
 | [weighing-nodes](weighing-nodes.md) | Throughput is counted in work, since a graph's nodes grow dearer with no fault |

@@ -106,7 +106,7 @@ thread_local!(static PLANTED: std::cell::Cell<Option<Flaw>> = std::cell::Cell::n
 #[cfg(feature = "flaws")]
 fn of_process() -> Option<Flaw> {
     let name = std::env::var("GRIDWISE_TEST_FLAW").ok()?;
-    [
+    let flaws = [
         Flaw::HalfFinishes,
         Flaw::DamagedPlan,
         Flaw::GiftsFinish,
@@ -114,9 +114,8 @@ fn of_process() -> Option<Flaw> {
         Flaw::FalseInfeasible,
         Flaw::ChangesUnasked,
         Flaw::ObeysUnasked,
-    ]
-    .into_iter()
-    .find(|flaw| format!("{flaw:?}") == name)
+    ];
+    Some(flaws.into_iter().find(|flaw| format!("{flaw:?}") == name).expect("that flaw cannot be planted"))
 }
 
 /// Applies to the calling thread only.
