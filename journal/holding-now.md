@@ -19,6 +19,16 @@ A survey goes 1,024 jobs at a time, and each batch takes along the jobs that vot
 
 A copy in doubt is neither there nor gone. If it counted as gone, a fleet of hung disks would advise forgetting every job. So it counts only for the machines that are to be wiped.
 
+## Before a wipe
+
+A wipe cannot be taken back, so there the disks read every byte (`base/read_backs.rs`), once a look has found no other reason to refuse.
+
+| How fresh a read must be | |
+|---|---|
+| Begun within the request | A long history would never get a yes |
+| Ended in the last ten minutes | Misses rot between two steps of an operator, where reading again costs next to nothing |
+| **Begun after the question, unless it takes over 10 s** | Chosen. Only a longer one serves later questions |
+
 ## Which answers wait for two copies
 
 | Option | |

@@ -1,11 +1,13 @@
-# A file that has rotted without a trace counts as a copy until it is read back
+# `may-wipe` counted a file that had rotted without a trace
 
-Class 2. Open. Found by reading the code.
+Class 2. Fixed. Found by reading the code.
 
-**Seen.** In the simulator, two of a file's three copies change their bytes, but not their lengths. `may-wipe` says yes for the third.
+**Seen.** In the simulator, two of a file's three copies changed their bytes, but not their lengths. `may-wipe` said yes for the third.
 
-**Cause.** [A look](../holding-now.md) compares a file's length, inode and time. Only the scrub reads it, at 1 MiB a second, and every start does.
+**Cause.** [A look](../holding-now.md) compares a file's length, inode and time. Only the scrub read it, at 1 MiB a second, and every start.
 
-**Fix.** None yet. `may-wipe` could have the disks that stay read back all that they hold, which takes hours for a long history. An operator gets the same by restarting those peers one at a time, and waiting for `/readyz`.
+**Fix.** Before a yes, the disks [read back](../holding-now.md#before-a-wipe) every record, file, plan and ledger, past the kernel's cache. What is amiss is mended, and counts only then. A plan that its peer has no memory to read is in doubt.
 
-**Test.** `a_file_that_has_rotted_without_a_trace_is_no_copy` in `crates/sim/src/tests/copies.rs`, which is expected to fail.
+**Cost.** Each yes takes a second inventory, and one read of the whole history at each keeper and gateway. A request waits 22 s for that, and then says no until it is done. A read-back of over 10 s serves later questions for ten minutes, or for as long as it took, so rot within that time goes unseen.
+
+**Test.** `what_has_rotted_without_a_trace_is_no_copy_until_it_is_mended` in `crates/sim/src/tests/wiping.rs`, and its like in the end-to-end `wiping.rs`.

@@ -180,7 +180,9 @@ impl Client {
     }
 
     pub async fn may_wipe(&self, parameters: &WipeParameters) -> Result<Wipe, Error> {
-        let expected = Duration::try_from_secs_f64(3.0 + parameters.wait.unwrap_or(0.0)).unwrap_or_default();
+        let expected = Duration::try_from_secs_f64(3.0 + parameters.wait.unwrap_or(0.0))
+            .unwrap_or_default()
+            .saturating_add(crate::READ_BACK_WAIT);
         self.json(Call { expected, ..Call::new(Method::GET, format!("/v1/may-wipe?{}", query(parameters)?)) })
             .await
     }

@@ -1,7 +1,11 @@
 //! Where the jobs' files are, and whether some machines may be wiped.
 
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use utoipa::{IntoParams, ToSchema};
+
+/// A question about a wipe waits this long for the other machines to read back their copies. They go on after it.
+pub const READ_BACK_WAIT: Duration = Duration::from_secs(22);
 
 /// By the word of the keepers and gateways that answer, a moment ago.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

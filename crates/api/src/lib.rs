@@ -25,7 +25,7 @@ pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded,
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::{cryptography, roots};
-pub use copies::{Copies, Wipe, WipeParameters};
+pub use copies::{Copies, READ_BACK_WAIT, Wipe, WipeParameters};
 pub use credential::{Credential, CredentialError, SERVER_NAME, exposure, parse_secret_toml};
 pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};

@@ -250,6 +250,12 @@ impl Host {
                     drop(events.blocking_send(Event::Looked(looker.look(&expected))))
                 });
             }
+            Effect::ReadBack(expected) => {
+                let (looker, events) = (self.looker.clone(), self.events.clone());
+                tokio::task::spawn_blocking(move || {
+                    drop(events.blocking_send(Event::ReadBack(looker.read_back(&expected))))
+                });
+            }
             Effect::Delete(key) => {
                 self.looker.on_deleted(key);
                 return self.use_disk(key, Operation::Delete);

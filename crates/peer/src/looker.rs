@@ -1,11 +1,13 @@
 //! Sees whether the data directory still has what the protocol remembers, at the cost of one `stat` for each file.
 //!
-//! That finds what was deleted, cut short or written over. Rot that leaves no such trace is for the scrub to find.
+//! That finds what was deleted, cut short or written over. Rot that leaves no such trace is for a read-back to find, or the scrub.
 
 use crate::{lock, reading};
-use protocol::{BlobId, Expected, Key, is_intact};
+use protocol::{BlobId, Digest, Expected, Key, is_intact};
 use std::collections::HashMap;
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -31,6 +33,24 @@ impl Looker {
     /// Returns the keys that are amiss. It blocks for as long as the disk does.
     pub fn look(&self, expected: &[Expected]) -> Vec<Key> {
         expected.iter().filter(|&&(key, blob)| !self.is_there(key, blob)).map(|&(key, _)| key).collect()
+    }
+
+    /// The same, by every byte.
+    pub fn read_back(&self, expected: &[Expected]) -> Vec<Key> {
+        let is_sound = |&(key, blob): &Expected| self.is_sound(key, blob).unwrap_or(false);
+        expected.iter().filter(|it| !is_sound(it)).map(|&(key, _)| key).collect()
+    }
+
+    fn is_sound(&self, key: Key, blob: Option<BlobId>) -> io::Result<bool> {
+        let path = self.directory.join(key.to_string());
+        let file = File::open(&path)?;
+        // The kernel's cache may have what the disk has lost.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(match blob {
+            Some(blob) => Digest::of_hashed(blake3::Hasher::new().update_reader(file)?) == blob.digest,
+            None => reading::read(&path)?.is_some_and(|record| is_intact(&record)),
+        })
     }
 
     fn is_there(&self, key: Key, blob: Option<BlobId>) -> bool {
@@ -72,7 +92,7 @@ fn what_is_deleted_cut_short_or_written_over_is_amiss() {
             (Looker::new(folder.path().into()), expected.map(|(key, _)| folder.path().join(key.to_string())));
         for path in &paths {
             fs::write(path, &record).unwrap();
-            fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         }
         assert_eq!(looker.look(&expected), []);
         fs::write(&paths[0], protocol::record_of_sites(&["a".into(), "b".into()])).unwrap();

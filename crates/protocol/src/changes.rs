@@ -65,7 +65,7 @@ impl Change {
             Stage::SeekingFile(ref mut stocktaking) => {
                 let early = deadline - at.out.timing.beat;
                 let Some(inventory) =
-                    stocktaking.advance(early, &mut at.answers.canvasses, at.overlay, at.out)
+                    stocktaking.advance(early, &mut at.answers.canvasses, at.jobs, at.overlay, at.out)
                 else {
                     return Handled::NoQuorum(None);
                 };

@@ -70,7 +70,10 @@ impl From<Request> for Task {
             Request::File { job } => Self::File(job),
             Request::Fleet => Self::Fleet,
             Request::Margin => Self::Margin,
-            Request::Inventory(guests) => Self::Inventory(Box::new(Stocktaking::with(guests))),
+            Request::Inventory(guests) => Self::Inventory(Box::new(Stocktaking::with(guests, None))),
+            Request::ReadBack(guests, occasion) => {
+                Self::Inventory(Box::new(Stocktaking::with(guests, Some(occasion))))
+            }
             Request::Recover => Self::Recover,
             Request::AreQuorum(peers) => Self::AreQuorum(peers, Share::default()),
             Request::Vouch => Self::Vouch(Share::default()),
@@ -182,7 +185,7 @@ impl Task {
                 reply.map_or(Handled::NoQuorum(None), Handled::Replied)
             }
             Self::Inventory(stocktaking) => {
-                match stocktaking.advance(deadline, &mut at.answers.canvasses, at.overlay, at.out) {
+                match stocktaking.advance(deadline, &mut at.answers.canvasses, at.jobs, at.overlay, at.out) {
                     Some(inventory) => Handled::Replied(Reply::Inventory(Box::new(inventory))),
                     None => Handled::NoQuorum(None),
                 }

@@ -65,3 +65,21 @@ fn a_peer_that_has_yet_to_meet_the_fleet_denies_no_machine() {
     fleet.start(2);
     eventually("it may go", || fleet.http(0, &question, b"").1.contains("\"may_wipe\":true"));
 }
+
+#[test]
+fn a_file_that_has_rotted_without_a_trace_is_mended_before_its_last_sound_copy_may_go() {
+    use std::os::unix::fs::FileExt;
+    let fleet = Fleet::of("abc");
+    let job = fleet.submit(ENDLESS);
+    fleet.ask("may-wipe --site a --wait").exits(0);
+    let paths = [1, 2].map(|peer| fleet.desk.path(format!("data-{peer}/{job}.file")));
+    let sound = std::fs::read(&paths[0]).unwrap();
+    for path in &paths {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        let time = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(&[!sound[0]], 0).unwrap();
+        file.set_modified(time).unwrap();
+    }
+    fleet.ask("may-wipe --site a --wait").exits(0);
+    paths.iter().for_each(|path| assert_eq!(std::fs::read(path).unwrap(), sound));
+}

@@ -5,7 +5,7 @@ use super::refusal::{Outcome, Refusal, bad_input};
 use super::state::{Shared, State};
 use super::{jobs, peers};
 use crate::lock;
-use api::{Copies, ErrorKind, Health, Machine, Wipe, WipeParameters};
+use api::{Copies, ErrorKind, Health, Machine, READ_BACK_WAIT, Wipe, WipeParameters};
 use axum::Json;
 use protocol::{Hazard, Identity, Inventory, JobId, PeerId, Process, Reply, Request};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ const REST_PER_JOB: Duration = Duration::from_millis(1);
 /// Which jobs have their files in one site only, or nowhere. The disks are asked afresh
 #[utoipa::path(get, path = "/v1/copies", responses((status = 200, body = Copies), (status = "default", body = api::Error)))]
 pub async fn copies(state: Shared) -> Outcome<Json<Copies>> {
-    Ok(Json(describe(&inventory(&state, Vec::new()).await?)))
+    Ok(Json(describe(&take(&state, Request::Inventory(Vec::new())).await?)))
 }
 
 /// Whether these machines or sites may all be wiped now: the rest must be a quorum, have every file in two sites, and keep every search
@@ -58,7 +58,8 @@ async fn judge(state: &State, wanted: &WipeParameters) -> Outcome<Wipe> {
     };
     let known = named(state, wanted).await?;
     let alive = known.iter().filter(|machine| machine.health != Health::Dead);
-    let inventory = inventory(state, alive.filter_map(peer).collect()).await?;
+    let guests = Vec::from_iter(alive.filter_map(peer));
+    let inventory = take(state, Request::Inventory(guests.clone())).await?;
 
     // A misspelt name must not come to a yes. But this peer's own list may be new, or old (rule 15).
     let has_every_list =
@@ -78,8 +79,22 @@ async fn judge(state: &State, wanted: &WipeParameters) -> Outcome<Wipe> {
         words(&wanted.sites).any(|name| name == site)
             || machines.iter().any(|it| is(it, one.identity) || it.address == one.peer.address.to_string())
     };
-    let are_silent = machines.iter().any(|it| !inventory.heard().iter().any(|one| is(it, one.identity)));
-    let reasons = Vec::from_iter(inventory.hazards(is_going, are_silent).iter().map(Hazard::to_string));
+    let hazards_by = |inventory: &Inventory| {
+        let silent = machines.iter().filter(|it| !inventory.heard().iter().any(|one| is(it, one.identity)));
+        inventory.hazards(is_going, silent.map(|it| Duration::from_secs(it.silent_seconds)).min())
+    };
+    // Only a yes needs every byte read, and a refill should have the disks to itself.
+    let (mut hazards, occasion, began) = (hazards_by(&inventory), rand::random(), Instant::now());
+    if hazards.is_empty() {
+        loop {
+            hazards = hazards_by(&take(state, Request::ReadBack(guests.clone(), occasion)).await?);
+            if hazards != [Hazard::ReadingBack] || began.elapsed() >= READ_BACK_WAIT {
+                break;
+            }
+            sleep(BETWEEN_TRIES).await;
+        }
+    }
+    let reasons = Vec::from_iter(hazards.iter().map(Hazard::to_string));
     let machines = machines.into_iter().map(|machine| machine.name).collect();
     Ok(Wipe { may_wipe: reasons.is_empty(), machines, reasons })
 }
@@ -99,8 +114,8 @@ async fn named(
     Ok(all)
 }
 
-async fn inventory(state: &State, guests: Vec<PeerId>) -> Outcome<Inventory> {
-    match state.ask(Request::Inventory(guests)).await? {
+async fn take(state: &State, request: Request) -> Outcome<Inventory> {
+    match state.ask(request).await? {
         Reply::Inventory(inventory) => Ok(*inventory),
         other => Err(other.into()),
     }
@@ -119,7 +134,7 @@ fn describe(inventory: &Inventory) -> Copies {
 pub async fn keep_counting_copies(state: Arc<State>) {
     loop {
         let copies = match is_on_duty(&state).await {
-            true => inventory(&state, Vec::new()).await.ok().as_ref().map(describe),
+            true => take(&state, Request::Inventory(Vec::new())).await.ok().as_ref().map(describe),
             false => None,
         };
         let jobs = copies.as_ref().map_or(0, |copies| copies.jobs);

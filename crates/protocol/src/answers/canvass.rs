@@ -47,7 +47,7 @@ impl Canvass {
         let held =
             all.map(|job| (job.id, job.verdict().mark())).chain(jobs.buried().take_while(|_| buckets != 0));
         let own: JobSet<Mark> = match marks {
-            Marks::Files => files_on_disk(jobs, out),
+            Marks::Files(_) => files_on_disk(false, jobs, out),
             _ => held.filter(|&(job, mark)| Bucket::of(job).is_in(buckets) && marks.include(mark)).collect(),
         };
         let (round, epochs, digests) = (out.rng.random(), epochs.clone(), own.bucket_sums());
@@ -62,7 +62,7 @@ impl Canvass {
     /// Whom it asks. The gateways are the largest peers, and may have a file that is too large for the keepers.
     pub fn witnesses(&self, overlay: &Overlay, out: &Outbox) -> BTreeSet<PeerId> {
         let (detector, keepers) = (overlay.detector(out), self.epochs.all().flat_map(Epoch::keepers));
-        let gateways = overlay.gateways().filter(|_| self.marks == Marks::Files);
+        let gateways = overlay.gateways().filter(|_| matches!(self.marks, Marks::Files(_)));
         keepers
             .flat_map(|keeper| detector.addresses_of(keeper))
             .chain(gateways)

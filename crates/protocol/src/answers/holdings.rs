@@ -3,6 +3,7 @@
 
 use super::floors::Floors;
 use crate::JobId;
+use crate::base::inventory::Holding;
 use crate::base::job_set::{Bucket, JobSet, Value};
 use crate::base::message::{Buckets, Fingerprint, Marks};
 use crate::base::outbox::Outbox;
@@ -57,14 +58,17 @@ pub fn held(marks: Marks, buckets: Buckets, jobs: &Jobs, floors: &Floors, out: &
         _ if buckets == 0 => JobSet::default(),
         Marks::All | Marks::Forgotten => floors.with(marks, all(listed)),
         Marks::WithFiles => all(Job::on_disk),
-        Marks::Files => files_on_disk(jobs, out),
+        Marks::Files(occasion) => {
+            files_on_disk(occasion.is_some_and(|it| !out.read_backs.has_served(it, out.now())), jobs, out)
+        }
     }
 }
 
 /// As in [`Marks::Files`].
-pub fn files_on_disk(jobs: &Jobs, out: &Outbox) -> JobSet<Mark> {
+pub fn files_on_disk(awaits_read_back: bool, jobs: &Jobs, out: &Outbox) -> JobSet<Mark> {
     let marks = jobs.all().map(|job| (job.id, job.verdict().mark())).chain(jobs.buried());
-    let held = looking::holdings(jobs, out).filter_map(|(job, holding)| Some((job, holding.to_mark()?)));
+    let held = looking::holdings(jobs, out)
+        .filter_map(|(job, holding)| Some((job, Holding { awaits_read_back, ..holding }.to_mark()?)));
     held.chain(marks.filter(|(_, mark)| mark.is_forgotten())).collect()
 }
 

@@ -5,6 +5,7 @@ use super::keepers::Keepers;
 use crate::base::job_set::{Bucket, JobSet};
 use crate::base::message::{Body, Echo, Marks, Page, Question};
 use crate::base::outbox::Outbox;
+use crate::base::read_backs::Occasion;
 use crate::base::tuning::{MOST_INVENTORIES, MOST_WAITING_HANDOVERS, PAGE_MARKS};
 use crate::base::verdict::Mark;
 use crate::truth::Jobs;
@@ -21,8 +22,9 @@ pub struct Pages {
 
 struct Surveyed {
     survey: u64,
+    occasion: Option<Occasion>,
     question: Option<Question>,
-    until: Time,
+    asked: Time,
 }
 
 impl Pages {
@@ -42,14 +44,17 @@ impl Pages {
             // A further page of one that has been answered only costs another survey.
             self.inventories.retain(|_, it| it.question.is_some());
         }
-        match &question.charge {
-            None if question.marks == Marks::Files && self.inventories.len() >= MOST_INVENTORIES => {}
-            None if question.marks == Marks::Files => {
-                let until = out.now() + out.timing.lease();
-                let new = || Surveyed { survey: out.looks.want_survey(), question: None, until };
+        if let (None, Marks::Files(occasion)) = (&question.charge, question.marks) {
+            if self.inventories.len() < MOST_INVENTORIES {
+                let asked = out.now();
+                occasion.into_iter().for_each(|occasion| out.read_backs.want(occasion, asked));
+                let new = || Surveyed { survey: out.looks.want_survey(), occasion, question: None, asked };
                 let entry = self.inventories.entry((from, question.call.round)).or_insert_with(new);
                 entry.question = Some(question);
             }
+            return;
+        }
+        match &question.charge {
             // Like a vote, it is not given by a peer that has just stood still.
             None if keepers.is_awake(out) => answer(from, &question, keepers, jobs, out),
             Some(charge)
@@ -85,13 +90,17 @@ impl Pages {
             );
             answer(asker, &question, keepers, jobs, out);
         }
-        self.inventories.retain(|&(asker, _), Surveyed { survey, question, until }| {
+        self.inventories.retain(|&(asker, _), Surveyed { survey, occasion, question, asked }| {
+            // A short read-back is waited for, which spares asking again.
+            let is_read = occasion.is_none_or(|it| {
+                out.read_backs.has_served(it, out.now()) || out.is_due(*asked + out.timing.retry())
+            });
             // A disk that hangs would never end its survey, and all that it has is in doubt anyway.
-            let is_due = out.looks.has_surveyed(*survey) || out.writes.is_stuck();
+            let is_due = (is_read && out.looks.has_surveyed(*survey)) || out.writes.is_stuck();
             if let Some(question) = question.take_if(|_| is_due).filter(|_| keepers.is_awake(out)) {
                 answer(asker, &question, keepers, jobs, out);
             }
-            out.now() < *until
+            out.since(*asked) < out.timing.lease()
         });
     }
 }

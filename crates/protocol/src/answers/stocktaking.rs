@@ -8,14 +8,19 @@ use super::canvasses::{Canvasses, Share};
 use crate::base::inventory::{FileCopy, Holding, Inventory};
 use crate::base::message::{Buckets, Marks};
 use crate::base::outbox::Outbox;
+use crate::base::read_backs::Occasion;
 use crate::overlay::Overlay;
+use crate::truth::Jobs;
 use crate::{JobId, PeerId, Process, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Stocktaking {
     /// Whom it asks beside the keepers and gateways.
     guests: Vec<PeerId>,
+    /// Set if the disks are to be read back.
+    occasion: Option<Occasion>,
     /// The canvass that is under way, and when it was asked for.
     asked: Option<(Share, Time)>,
     jobs: Option<Vec<JobId>>,
@@ -24,8 +29,8 @@ pub struct Stocktaking {
 }
 
 impl Stocktaking {
-    pub fn with(guests: Vec<PeerId>) -> Self {
-        Self { guests, ..Self::default() }
+    pub fn with(guests: Vec<PeerId>, occasion: Option<Occasion>) -> Self {
+        Self { guests, occasion, ..Self::default() }
     }
 
     /// From the `deadline` on, it makes do with any quorum's word.
@@ -33,6 +38,7 @@ impl Stocktaking {
         &mut self,
         deadline: Time,
         canvasses: &mut Canvasses,
+        known: &Jobs,
         overlay: &mut Overlay,
         out: &mut Outbox,
     ) -> Option<Inventory> {
@@ -44,9 +50,9 @@ impl Stocktaking {
                 return None;
             }
         }
-        let marks = if self.jobs.is_some() { Marks::Files } else { Marks::All };
+        let marks = if self.jobs.is_some() { Marks::Files(self.occasion) } else { Marks::All };
         let (share, asked) = self.asked.get_or_insert((Share::default(), out.now()));
-        if share.is_new() && marks == Marks::Files {
+        if share.is_new() && self.jobs.is_some() {
             canvasses.ask_for(share, Buckets::MAX, marks, true);
             canvasses.invite(share, &self.guests);
         }
@@ -55,7 +61,7 @@ impl Stocktaking {
         let Some(jobs) = &self.jobs else {
             overlay.probes.ask(canvass.witnesses(overlay, out), out);
             (self.jobs, self.asked) = (Some(listed(canvass)), None);
-            return self.advance(deadline, canvasses, overlay, out);
+            return self.advance(deadline, canvasses, known, overlay, out);
         };
         let is_done = |&peer: &PeerId| {
             !overlay.detector(out).is_well(peer)
@@ -66,7 +72,7 @@ impl Stocktaking {
         if !has_all && !is_late && !out.is_due(*asked + out.timing.probe()) {
             return None;
         }
-        let inventory = count(jobs, canvass, overlay, out);
+        let inventory = count(jobs, canvass, known, overlay, out);
         let is_even = inventory.jobs.keys().all(|holders| {
             holders.iter().filter(|(_, it)| it.file == FileCopy::Sound).count() == inventory.heard.len()
         });
@@ -89,7 +95,7 @@ fn listed(canvass: &Canvass) -> Vec<JobId> {
     canvass.jobs().into_iter().filter(is_listed).collect()
 }
 
-fn count(listed: &[JobId], canvass: &Canvass, overlay: &Overlay, out: &Outbox) -> Inventory {
+fn count(listed: &[JobId], canvass: &Canvass, known: &Jobs, overlay: &Overlay, out: &Outbox) -> Inventory {
     let mut jobs = BTreeMap::<_, Vec<_>>::new();
     for &job in listed.iter().filter(|&&job| canvass.mark(job).is_none_or(|mark| !mark.is_forgotten())) {
         let holders =
@@ -99,10 +105,22 @@ fn count(listed: &[JobId], canvass: &Canvass, overlay: &Overlay, out: &Outbox) -
     let (detector, epochs) = (overlay.detector(out), canvass.epochs());
     Inventory {
         jobs,
+        searched: listed
+            .iter()
+            .filter_map(|&job| Some((job, age_of_search(job, known, overlay, out)?)))
+            .collect(),
         heard: canvass.heard().to_vec(),
         steady: canvass.heard().iter().copied().filter(|one| detector.is_steady(one)).collect(),
         epochs: epochs.all().cloned().collect(),
         is_changing: epochs.all().count() > epochs.installed().count(),
         sites_to_store: out.config().sites_to_store(),
     }
+}
+
+/// At most. `None` if the job has none.
+fn age_of_search(id: JobId, known: &Jobs, overlay: &Overlay, out: &Outbox) -> Option<Duration> {
+    let Some(job) = known.get(id) else { return (!known.knows(id)).then_some(Duration::MAX) };
+    // News of a job, and of a peer's life, takes time. A job from the disk may count its age from the boot.
+    let age = out.since(job.submitted()) + out.timing.fresh();
+    job.may_have_search().then_some(if age < out.since(overlay.roster.booted) { age } else { Duration::MAX })
 }

@@ -77,6 +77,8 @@ pub enum Request {
     Margin,
     /// Which disks hold the jobs' files and searches now. The keepers and gateways are asked, and these peers too.
     Inventory(Vec<PeerId>),
+    /// The same, but the disks read back all that they hold. The number is random. To ask again with it reads nothing again.
+    ReadBack(Vec<PeerId>, u64),
 }
 
 #[derive(Clone, Debug)]

@@ -22,6 +22,8 @@ pub enum Event {
     Read(Key, Result<Option<Bytes>, String>),
     /// The keys under which the disk may not have what was expected.
     Looked(Vec<Key>),
+    /// The same for an [`Effect::ReadBack`].
+    ReadBack(Vec<Key>),
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
     Loaded(LoadResult),
@@ -67,6 +69,8 @@ pub enum Effect {
     Read(Key),
     /// Sees whether the disk still has these, and answers with [`Event::Looked`]. It waits for no write.
     Look(Vec<Expected>),
+    /// The same, but it reads every byte, and answers with [`Event::ReadBack`]. No look waits for it.
+    ReadBack(Vec<Expected>),
     Delete(Key),
     /// Deletes the job's [`ProofPiece`](crate::ProofPiece)s, and whatever was made of them.
     DiscardProof(JobId),

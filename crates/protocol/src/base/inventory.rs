@@ -5,12 +5,15 @@ use super::verdict::Mark;
 use super::writes::Writes;
 use crate::{JobId, Process};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// What one disk has of one job. What is in doubt counts if the disk is to be wiped, and not if it is to stay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Holding {
     pub file: FileCopy,
     pub search: SearchCopy,
+    /// One was asked for, and has not ended. Either may yet turn out to have rotted.
+    pub awaits_read_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,13 +47,18 @@ impl FileCopy {
 impl Holding {
     /// A canvass compares marks, so it travels as one. Disks that hold the same then look alike.
     pub fn to_mark(self) -> Option<Mark> {
-        (self != Self::default()).then(|| Mark::of_cost(self.file as u64 + 3 * self.search as u64))
+        let copies = self.file as u64 + 3 * self.search as u64;
+        (copies > 0).then(|| Mark::of_cost(copies + 12 * u64::from(self.awaits_read_back)))
     }
 
     pub fn of_mark(Mark { cost, .. }: Mark) -> Self {
         let files = [FileCopy::None, FileCopy::InDoubt, FileCopy::Sound];
         let searches = [SearchCopy::None, SearchCopy::InDoubt, SearchCopy::Draft, SearchCopy::Plan];
-        Self { file: files[(cost % 3) as usize], search: searches[(cost / 3 % 4) as usize] }
+        Self {
+            file: files[(cost % 3) as usize],
+            search: searches[(cost / 3 % 4) as usize],
+            awaits_read_back: cost >= 12,
+        }
     }
 }
 
@@ -60,6 +68,8 @@ type Holders = [(Process, Holding)];
 pub struct Inventory {
     /// The jobs that may have been acknowledged, by who holds what of them.
     pub(crate) jobs: BTreeMap<Box<Holders>, Vec<JobId>>,
+    /// Those that may have a search on some disk, each with the most that its age can be.
+    pub(crate) searched: BTreeMap<JobId, Duration>,
     /// The peers that have answered.
     pub(crate) heard: Vec<Process>,
     /// Those of them that can store, and are not behind.
@@ -84,6 +94,10 @@ pub enum Hazard {
     OneSiteLeft(Vec<JobId>),
     #[error("they hold the last copies of the searches of {} jobs, such as {}", .0.len(), .0[0])]
     LastSearches(Vec<JobId>),
+    #[error("some are down, and may hold searches of {} jobs of which no other machine has one, such as {}", .0.len(), .0[0])]
+    UnseenSearches(Vec<JobId>),
+    #[error("the other machines are still reading back their copies")]
+    ReadingBack,
 }
 
 impl Inventory {
@@ -107,22 +121,43 @@ impl Inventory {
         &self.heard
     }
 
-    /// Of losing all the disks that are `going`, at once. If some of them `are_silent`, they may hold what nobody else does.
-    pub fn hazards(&self, is_going: impl Fn(&Process) -> bool, are_silent: bool) -> Vec<Hazard> {
+    /// Of losing all the disks that are `going`, at once. Those that have not answered may hold what nobody else does,
+    /// and `silence` is how long ago any of them was last heard of.
+    pub fn hazards(&self, is_going: impl Fn(&Process) -> bool, silence: Option<Duration>) -> Vec<Hazard> {
+        let unread = self.jobs.keys().flatten().filter(|(_, holding)| holding.awaits_read_back);
+        let unread = BTreeSet::from_iter(unread.map(|(one, _)| one));
+        let hazards = self.hazards_if(&is_going, |one| !is_going(one), silence);
+        let rests_on_unread =
+            || !self.hazards_if(&is_going, |one| !is_going(one) && !unread.contains(one), silence).is_empty();
+        if hazards.is_empty() && rests_on_unread() { vec![Hazard::ReadingBack] } else { hazards }
+    }
+
+    /// If only the copies of each that `counts` are left.
+    fn hazards_if(
+        &self,
+        is_going: impl Fn(&Process) -> bool,
+        counts: impl Fn(&Process) -> bool,
+        silence: Option<Duration>,
+    ) -> Vec<Hazard> {
         let leaves_quorums = |among: &[Process]| {
             self.epochs.iter().all(|epoch| epoch.is_quorum(|one| among.contains(one) && !is_going(one)))
         };
-        let sites_left = |holders: &Holders| sites(holders, |one| !is_going(one));
-        let loses_a_copy = |holders: &Holders| are_silent || may_have_file(holders, &is_going);
+        let sites_left = |holders: &Holders| sites(holders, &counts);
+        let loses_a_copy = |holders: &Holders| silence.is_some() || may_have_file(holders, &is_going);
         let last = self.select(|holders| loses_a_copy(holders) && sites_left(holders) == 0);
         let thin = self.select(|holders| {
             loses_a_copy(holders) && (1..self.sites_to_store).contains(&sites_left(holders))
         });
         // A search can be done again, so one copy will do. But a peer that is behind may have an old one.
-        let searches = self.select(|holders| {
-            let kept = furthest_search(holders, |one| !is_going(one) && self.steady.contains(one));
-            furthest_search(holders, &is_going) > kept.filter(|&kept| kept > SearchCopy::InDoubt)
-        });
+        let kept = |holders: &Holders| {
+            furthest_search(holders, |one| counts(one) && self.steady.contains(one))
+                .filter(|&kept| kept > SearchCopy::InDoubt)
+        };
+        let searches = self.select(|holders| furthest_search(holders, &is_going) > kept(holders));
+        let mut unseen =
+            self.select(|holders| kept(holders).or(furthest_search(holders, &is_going)).is_none());
+        unseen
+            .retain(|job| self.searched.get(job).zip(silence).is_some_and(|(&age, silence)| age >= silence));
         let of_keepers = match (leaves_quorums(&self.heard), leaves_quorums(&self.steady)) {
             _ if self.is_changing => Some(Hazard::Handover),
             (false, _) => Some(Hazard::NoQuorum),
@@ -132,7 +167,8 @@ impl Inventory {
         let last = (!last.is_empty()).then_some(Hazard::LastCopies(last));
         let thin = (!thin.is_empty()).then_some(Hazard::OneSiteLeft(thin));
         let searches = (!searches.is_empty()).then_some(Hazard::LastSearches(searches));
-        [last, thin, searches, of_keepers].into_iter().flatten().collect()
+        let unseen = (!unseen.is_empty()).then_some(Hazard::UnseenSearches(unseen));
+        [last, thin, searches, unseen, of_keepers].into_iter().flatten().collect()
     }
 
     fn select(&self, is_wanted: impl Fn(&Holders) -> bool) -> Vec<JobId> {

@@ -21,6 +21,7 @@ pub mod names;
 pub mod outbox;
 pub mod outcome;
 pub mod priority;
+pub mod read_backs;
 mod reads;
 pub mod record;
 mod router;

@@ -67,8 +67,12 @@ pub type JobId = Digest;
 
 impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
+        Self::of_hashed(blake3::Hasher::new().update(bytes))
+    }
+
+    pub fn of_hashed(hasher: &blake3::Hasher) -> Self {
         let mut digest = [0; 16];
-        blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
+        hasher.finalize_xof().fill(&mut digest);
         Self(digest)
     }
 

@@ -1,6 +1,7 @@
 //! What every part of a peer needs: the time, the settings, chance, and somewhere to put effects.
 
 use super::looks::Looks;
+use super::read_backs::ReadBacks;
 use super::reads::Reads;
 use super::router::Router;
 use super::writes::Writes;
@@ -30,6 +31,7 @@ pub struct Outbox {
     pub woke: Time,
     pub router: Router,
     pub looks: Looks,
+    pub read_backs: ReadBacks,
     pub reads: Reads,
     pub writes: Writes,
     config: Config,
@@ -60,6 +62,7 @@ impl Outbox {
             woke: Time::ZERO,
             router: Router::new(config.me, config.sites),
             looks: Looks::default(),
+            read_backs: ReadBacks::default(),
             reads: Reads::default(),
             writes: Writes::default(),
             effects: Vec::new(),

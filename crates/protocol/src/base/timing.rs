@@ -59,6 +59,10 @@ in_beats! {
     sweep_rest = 1 / 400;
     /// But no longer than this, which is well within a `retry`.
     longest_sweep_rest = 1 / 5;
+    /// A question about a wipe can wait for two read-backs of this length: one that is under way, and its own.
+    long_read_back = 10;
+    /// A longer one serves later questions for this long, or for as long as it took. An operator asks again by then.
+    read_back_lasts = 600;
 
     // ---- overlay
 

@@ -110,6 +110,7 @@ impl Peer {
                 }
             }
             Event::Looked(amiss) => looking::on_looked(jobs, amiss, out),
+            Event::ReadBack(amiss) => looking::on_read_back(jobs, amiss, out),
             Event::Report(worker, report) => schedule.on_report(worker, report, jobs, overlay, out),
             Event::Died(deaths) => schedule.on_deaths(deaths, out),
             Event::Loaded(done) => {

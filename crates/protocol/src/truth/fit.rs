@@ -81,6 +81,10 @@ impl Fit {
         self.keeps_a_spare || self.suits_peers_like_this()
     }
 
+    pub fn has_room_for_plan(&self, plan: BlobId) -> bool {
+        self.suits_peers_like_this() || self.can_fetch(plan)
+    }
+
     pub fn can_fetch(&self, file: BlobId) -> bool {
         Self::fetches(self.me.0, file)
     }

@@ -1,12 +1,21 @@
-//! Has the disk [looked at](crate::base::looks), and tells each job what was found.
+//! Has the disk [looked at](crate::base::looks) or [read back](crate::base::read_backs), and tells each job what was found.
 
 use super::{Fit, Jobs};
 use crate::base::inventory::{FileCopy, Holding};
 use crate::base::outbox::Outbox;
-use crate::{Effect, JobId, Key};
+use crate::{Effect, Expected, JobId, Key};
 
 pub fn look_at_disk(jobs: &Jobs, out: &mut Outbox) {
-    let Some(ids) = out.looks.begin(|| remembered(jobs).collect()) else { return };
+    let (all, now) = (|| remembered(jobs).collect(), out.now());
+    if let Some(ids) = out.looks.begin(all) {
+        out.emit(Effect::Look(expected(ids, jobs, out)));
+    }
+    if let Some(ids) = out.read_backs.begin(all, now) {
+        out.emit(Effect::ReadBack(expected(ids, jobs, out)));
+    }
+}
+
+fn expected(ids: Vec<JobId>, jobs: &Jobs, out: &Outbox) -> Vec<Expected> {
     let mut expected = Vec::new();
     for id in ids {
         if let Some(job) = jobs.get(id) {
@@ -17,13 +26,23 @@ pub fn look_at_disk(jobs: &Jobs, out: &mut Outbox) {
             expected.extend([(Key::Job(id), None), (Key::File(id), Some(file))]);
         }
     }
-    out.emit(Effect::Look(expected));
+    expected
 }
 
-pub fn on_looked(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
+fn on_amiss(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
     for key in amiss {
         key.job().and_then(|id| jobs.wake(id)).into_iter().for_each(|job| job.on_amiss(key, out));
     }
+}
+
+pub fn on_read_back(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
+    on_amiss(jobs, amiss, out);
+    let now = out.now();
+    out.read_backs.end(now, &out.timing);
+}
+
+pub fn on_looked(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
+    on_amiss(jobs, amiss, out);
     for id in out.looks.end() {
         jobs.wake(id).into_iter().for_each(|job| job.seen = out.now());
     }

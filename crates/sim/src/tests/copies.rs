@@ -12,10 +12,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 const FILE_BYTES: usize = 1 << 20;
-const ENDLESS: u64 = 1 << 20;
+pub const ENDLESS: u64 = 1 << 20;
 
 /// Machines are numbered by site. It has a ticket, and no job yet.
-fn fleet(per_site: usize, nodes: u64, file_bytes: usize) -> Stage {
+pub fn fleet(per_site: usize, nodes: u64, file_bytes: usize) -> Stage {
     fleet_for(per_site, job(nodes, file_bytes))
 }
 
@@ -28,7 +28,7 @@ fn fleet_for(per_site: usize, subject: Subject) -> Stage {
 }
 
 /// One peer in each site, which all hold the job.
-fn with_job(nodes: u64) -> (Stage, JobId) {
+pub fn with_job(nodes: u64) -> (Stage, JobId) {
     let mut fleet = fleet(1, nodes, FILE_BYTES);
     let job = submit(&mut fleet).unwrap();
     fleet.wait(30.0);
@@ -41,15 +41,19 @@ fn large() -> JobOptions {
 }
 
 /// Each call repeats the first.
-fn submit(fleet: &mut Stage) -> Option<JobId> {
+pub fn submit(fleet: &mut Stage) -> Option<JobId> {
+    submit_at(fleet, 0)
+}
+
+pub fn submit_at(fleet: &mut Stage, machine: usize) -> Option<JobId> {
     let (ticket, file) = (fleet.ticket.clone().unwrap(), fleet.world.library.subjects[0].file.clone());
-    match fleet.ask(0, Request::Submit { ticket, options: large(), file }) {
+    match fleet.ask(machine, Request::Submit { ticket, options: large(), file }) {
         Reply::Job(view) => Some(view.job),
         _ => None,
     }
 }
 
-fn restart(fleet: &mut Stage, machines: Range<usize>, damage: Damage) {
+pub fn restart(fleet: &mut Stage, machines: Range<usize>, damage: Damage) {
     for machine in machines {
         fleet.world.crash(machine, damage);
         fleet.world.boot(machine);
@@ -57,13 +61,13 @@ fn restart(fleet: &mut Stage, machines: Range<usize>, damage: Damage) {
     }
 }
 
-fn shrink(fleet: &mut Stage, machines: Range<usize>) {
+pub fn shrink(fleet: &mut Stage, machines: Range<usize>) {
     machines.clone().for_each(|machine| fleet.world.machines[machine].memory = 2);
     restart(fleet, machines, Damage::None);
 }
 
 /// Or else only for records.
-fn set_room(fleet: &mut Stage, machines: Range<usize>, takes_files: bool) {
+pub fn set_room(fleet: &mut Stage, machines: Range<usize>, takes_files: bool) {
     machines.for_each(|machine| fleet.world.machines[machine].disk.room = (!takes_files).then_some(1 << 16));
 }
 
@@ -77,7 +81,7 @@ fn inventory(fleet: &mut Stage, going: Range<usize>) -> Inventory {
 
 fn hazards(fleet: &mut Stage, going: Range<usize>) -> Vec<Hazard> {
     let peers = Vec::from_iter(going.clone().map(|machine| fleet.world.machines[machine].id));
-    inventory(fleet, going).hazards(|one| peers.contains(&one.peer), false)
+    inventory(fleet, going).hazards(|one| peers.contains(&one.peer), None)
 }
 
 #[test]
@@ -237,46 +241,6 @@ fn inventories_that_are_over_hold_up_no_other() {
     fleet.submit(0, 0..1);
     fleet.wait(10.0);
     (0..2000).for_each(|_| assert_eq!(inventory(&mut fleet, 0..0).job_count(), 1));
-}
-
-#[test]
-fn a_file_that_has_rotted_without_a_trace_is_no_copy() {
-    let (mut fleet, job) = with_job(1);
-    for disk in fleet.world.machines[1..].iter_mut().map(|machine| &mut machine.disk) {
-        let rotten = disk.get(Key::File(job)).map(|bytes| bytes.iter().map(|byte| !byte).collect());
-        disk.set(Key::File(job), rotten);
-    }
-    let hazards = hazards(&mut fleet, 0..1);
-    known::fails("silent-rot-counts-as-a-copy", "may be wiped", || {
-        assert_ne!(hazards, [], "the last sound copy may be wiped");
-    });
-}
-
-#[test]
-fn a_machine_that_is_down_may_hold_the_last_search() {
-    let mut fleet = fleet(1, ENDLESS, 0);
-    shrink(&mut fleet, 1..3);
-    let job = submit(&mut fleet).unwrap();
-    fleet.wait(30.0);
-    (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
-    for machine in 1..3 {
-        for key in [Key::Plan(job), Key::Ledgers(job)] {
-            fleet.world.machines[machine].disk.set(key, None);
-        }
-    }
-    // It lets the others vote again, and cannot give them the search.
-    fleet.world.boot(0);
-    fleet.world.machines[0].disk.unreadable_until = fleet.world.now() + Duration::from_secs(20);
-    (1..3).for_each(|machine| fleet.world.boot(machine));
-    fleet.wait(15.0);
-    fleet.world.crash(0, Damage::None);
-    fleet.wait(30.0);
-    assert_eq!([&[0][..], &[1, 2]].map(|some| fleet.have_stored(some, Key::Ledgers(job))), [1, 0]);
-    let Reply::Inventory(inventory) = fleet.ask(1, Request::Inventory(Vec::new())) else { panic!("none") };
-    let hazards = inventory.hazards(|one| one.peer.site == 0, true);
-    known::fails("may-wipe-overlooks-a-dead-machines-search", "may be wiped", || {
-        assert_ne!(hazards, [], "the last search may be wiped");
-    });
 }
 
 #[test]

@@ -49,7 +49,13 @@ fn keepers_that_are_too_small_for_a_file_take_over_and_vote() {
     assert_eq!(status(&mut trial.fleet, 1, large[0]), Some(Status::Running));
     assert_eq!(status(&mut trial.fleet, 8, large[1]), Some(Status::Optimal));
     // One site with the file is too few to show anything new of it, and that holds up no other job.
+    let cost = |fleet: &mut Stage| match fleet.ask(2, Request::Status { job: large[0], seen: None }) {
+        Reply::Job(view) if view.status == Status::Running => view.best.unwrap().cost,
+        other => panic!("{other:?}"),
+    };
+    let acknowledged = cost(&mut trial.fleet);
     trial.lose(&[1]);
+    assert_eq!(cost(&mut trial.fleet), acknowledged);
     assert!(!matches!(trial.fleet.ask(2, Request::Cancel { job: large[0] }), Reply::Job(_)));
     assert_eq!(status(&mut trial.fleet, 2, large[0]), None);
     trial.is_soon_readable_everywhere();
@@ -66,7 +72,7 @@ fn small_peers_count_as_no_copies_of_a_large_file_even_after_a_restart() {
         panic!("no inventory")
     };
     let hazards = |count: usize| {
-        inventory.hazards(|one| fleet.world.machines[..count].iter().any(|it| it.id == one.peer), false)
+        inventory.hazards(|one| fleet.world.machines[..count].iter().any(|it| it.id == one.peer), None)
     };
     assert_eq!(hazards(1), []);
     assert_eq!(hazards(2), [Hazard::OneSiteLeft(large.clone())]);

@@ -49,6 +49,7 @@ mod tiles;
 mod transcripts;
 mod turns;
 mod uploading;
+mod wiping;
 
 use crate::world::Physics;
 use protocol::{Site, Timing};

@@ -51,7 +51,7 @@ impl History {
 
     fn hazards(&mut self, going: Range<usize>) -> Option<Vec<Hazard>> {
         let peers = Vec::from_iter(going.clone().map(|machine| self.fleet.world.machines[machine].id));
-        Some(self.inventory(going.start)?.hazards(|one| peers.contains(&one.peer), false))
+        Some(self.inventory(going.start)?.hazards(|one| peers.contains(&one.peer), None))
     }
 
     fn margin(&self, at: usize) -> Option<usize> {

@@ -1,7 +1,7 @@
 //! One machine's disk: what is synced, what is on its way, and the ways in which both are lost.
 
 use crate::dice::Dice;
-use protocol::{Bytes, Event, Expected, Key, Time, WriteId};
+use protocol::{BlobId, Bytes, Event, Expected, Key, Time, WriteId, is_intact};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -69,6 +69,13 @@ impl Disk {
             .filter(|it| now < self.unreadable_until || !is_there(it))
             .map(|&(key, _)| key)
             .collect()
+    }
+
+    pub fn read_back(&self, expected: &[Expected], now: Time) -> Vec<Key> {
+        let is_sound = |&(key, blob): &Expected| {
+            self.get(key).is_some_and(|it| blob.map_or_else(|| is_intact(it), |blob| blob == BlobId::of(it)))
+        };
+        expected.iter().filter(|it| now < self.unreadable_until || !is_sound(it)).map(|it| it.0).collect()
     }
 
     pub fn bytes(&self) -> usize {

@@ -210,6 +210,14 @@ impl World {
                     let event = Event::Looked(self.machines[machine].disk.look(&expected, now));
                     self.schedule(machine, LOOK * self.machines[machine].slowdown, Input::Event(event));
                 }
+                Effect::ReadBack(expected) => {
+                    let (now, disk) = (self.now(), &self.machines[machine].disk);
+                    let (event, time) = (
+                        Event::ReadBack(disk.read_back(&expected, now)),
+                        LOOK + disk.delay * expected.len() as u32,
+                    );
+                    self.schedule(machine, time * self.machines[machine].slowdown, Input::Event(event));
+                }
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
                 Effect::DiscardProof(_) => {}
                 Effect::Measure => answers.push(Event::Measured(self.machines[machine].ballast)),

@@ -1,6 +1,7 @@
 //! Questions to the keepers, and changes of who they are.
 
 use crate::base::epochs::Epochs;
+use crate::base::read_backs::Occasion;
 use crate::base::tuning::PAGE_MARKS;
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Identity, Incarnation, JobId, PeerId, Spec};
@@ -203,8 +204,8 @@ pub enum Marks {
     All,
     /// They seldom differ, however busy the fleet is.
     Forgotten,
-    /// Those, and for each other job a [`Holding`](crate::base::inventory::Holding).
-    Files,
+    /// Those, and for each other job a [`Holding`](crate::base::inventory::Holding), by a read-back if there is an occasion.
+    Files(Option<Occasion>),
     /// What can still be shown, which is all that a recovery keeps.
     WithFiles,
 }

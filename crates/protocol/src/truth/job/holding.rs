@@ -3,6 +3,8 @@
 //! 1. This boot has synced it, or read it back intact. So it has the job's record.
 //! 2. A [look](crate::base::looks) has just found it unchanged. Whatever a look finds amiss is read back, and mended.
 //! 3. The disk works. One that is only full does.
+//!
+//! Before a wipe, a [read-back](crate::base::read_backs) must have found it intact as well.
 
 use super::Job;
 use crate::base::inventory::{FileCopy, Holding, SearchCopy};
@@ -18,12 +20,21 @@ impl Job {
         let file = FileCopy::of(is_checked, self.on_disk().is_some(), &out.writes);
         let search = match self.disk.progress.stored() {
             Some(_) if !is_sound || self.doubts_progress => SearchCopy::InDoubt,
+            // It is never read, so nothing would come of a doubt.
+            Some(plan) if self.is_running() && !self.fit.has_room_for_plan(plan.id) => SearchCopy::InDoubt,
             Some(plan) if plan.is_draft() => SearchCopy::Draft,
             Some(_) => SearchCopy::Plan,
             None if self.has_unread_progress() => SearchCopy::InDoubt,
             None => SearchCopy::None,
         };
-        Holding { file, search }
+        Holding { file, search, awaits_read_back: false }
+    }
+
+    /// Whether some disk may hold a search of it that is still of use.
+    pub fn may_have_search(&self) -> bool {
+        // The peer that ended it may have been too small to open its plan.
+        let was_searched = self.verdict.end.as_ref().is_none_or(|end| end.plan.is_some() || end.nodes > 0);
+        was_searched && !self.verdict.mark().is_final() && !self.kept.is_released()
     }
 
     fn has_unread_progress(&self) -> bool {

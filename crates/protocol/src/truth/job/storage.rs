@@ -260,8 +260,7 @@ impl Job {
             self.was_submitted_ago(bytes.as_deref().and_then(unseal).unwrap_or_default(), out);
         } else if let Ok(bytes) = read {
             let (had_any, needs_no_room) = (self.disk.progress.stored().is_some(), !self.is_running());
-            let has_room =
-                |plan| needs_no_room || self.fit.suits_peers_like_this() || self.fit.can_fetch(plan);
+            let has_room = |plan| needs_no_room || self.fit.has_room_for_plan(plan);
             let Some(found) = self.disk.progress.on_read(key, bytes, has_room, out) else { return };
             self.doubts_progress = false;
             if had_any && self.disk.progress.stored().is_none() {

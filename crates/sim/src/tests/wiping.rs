@@ -1,0 +1,94 @@
+//! What no look at the live disks shows before a wipe: rot, and the searches of machines that are down.
+
+use super::copies::{ENDLESS, fleet, shrink, submit, submit_at, with_job};
+use super::old_disks::flip_a_bit;
+use super::stage::Stage;
+use crate::world::Damage;
+use protocol::{Hazard, Key, Reply, Request};
+use std::time::Duration;
+
+/// Of wiping the first site.
+fn hazards(fleet: &mut Stage, occasion: u64, silence: Option<Duration>) -> Vec<Hazard> {
+    match fleet.ask(1, Request::ReadBack(Vec::new(), occasion)) {
+        Reply::Inventory(inventory) => inventory.hazards(|one| one.peer.site == 0, silence),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn what_has_rotted_without_a_trace_is_no_copy_until_it_is_mended() {
+    for (nodes, key, needed) in [
+        (1, Key::File as fn(_) -> _, 2),
+        (1, Key::Job, 2),
+        (ENDLESS, Key::File, 2),
+        (ENDLESS, Key::Ledgers, 1),
+    ] {
+        let (mut fleet, job) = with_job(nodes);
+        fleet.ask(0, Request::Cancel { job });
+        fleet.wait(30.0);
+        assert_eq!(hazards(&mut fleet, 0, None), []);
+        let (key, copy) =
+            (key(job), |fleet: &Stage, at: usize| fleet.world.machines[at].disk.get(key(job)).cloned());
+        (1..3).for_each(|machine| flip_a_bit(&mut fleet, machine, key));
+        let rotten = [1, 2].map(|machine| (machine, copy(&fleet, machine)));
+        let may_wipe = |occasion| {
+            fleet.wait(0.01);
+            hazards(&mut fleet, occasion, None).is_empty()
+        };
+        assert!((1..200).any(may_wipe), "{key}");
+        let mended = rotten.iter().filter(|(machine, rotten)| copy(&fleet, *machine) != *rotten);
+        assert!(mended.count() >= needed, "the last sound {key} may be wiped");
+    }
+}
+
+#[test]
+fn a_slow_read_back_holds_up_the_wipe_and_not_for_good() {
+    let (mut fleet, _) = with_job(1);
+    fleet.world.machines[2].disk.delay = Duration::from_secs(1);
+    assert_eq!(hazards(&mut fleet, 0, None), [Hazard::ReadingBack]);
+    fleet.wait(3.0);
+    assert_eq!(hazards(&mut fleet, 0, None), []);
+}
+
+#[test]
+fn a_machine_that_is_down_may_hold_the_last_search() {
+    for (is_cancelled, is_lost) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut fleet = fleet(1, ENDLESS, 0);
+        shrink(&mut fleet, 1..3);
+        let job = submit(&mut fleet).unwrap();
+        fleet.wait(30.0);
+        if is_cancelled {
+            fleet.ask(1, Request::Cancel { job });
+            fleet.wait(5.0);
+        }
+        (0..3).for_each(|machine| fleet.world.crash(machine, Damage::None));
+        for machine in (1..3).filter(|_| is_lost) {
+            for key in [Key::Plan(job), Key::Ledgers(job)] {
+                fleet.world.machines[machine].disk.set(key, None);
+            }
+        }
+        // It lets the others vote again, and cannot give them the search.
+        fleet.world.boot(0);
+        fleet.world.machines[0].disk.unreadable_until = fleet.world.now() + Duration::from_secs(20);
+        (1..3).for_each(|machine| fleet.world.boot(machine));
+        fleet.wait(15.0);
+        fleet.world.crash(0, Damage::None);
+        fleet.wait(30.0);
+        let stored = [&[0][..], &[1, 2]].map(|some| fleet.have_stored(some, Key::Ledgers(job)));
+        assert_eq!(stored, [1, if is_lost { 0 } else { 2 }]);
+        let expected = Vec::from_iter(is_lost.then(|| Hazard::UnseenSearches(vec![job])));
+        assert_eq!(hazards(&mut fleet, 0, Some(Duration::from_secs(30))), expected);
+    }
+}
+
+#[test]
+fn but_not_of_a_job_that_came_after_its_death() {
+    let mut fleet = fleet(1, ENDLESS, 0);
+    shrink(&mut fleet, 1..3);
+    fleet.world.crash(0, Damage::None);
+    fleet.wait(30.0);
+    let job = submit_at(&mut fleet, 1).unwrap();
+    fleet.wait(10.0);
+    assert_eq!(hazards(&mut fleet, 0, Some(Duration::from_secs(40))), []);
+    assert_eq!(hazards(&mut fleet, 0, Some(Duration::from_secs(5))), [Hazard::UnseenSearches(vec![job])]);
+}
