@@ -20,20 +20,22 @@ export GRIDWISE_JOIN=$neighbours${4:+,$4}
 
 # A running peer locks its own.
 is_free() { flock --nonblock --conflict-exit-code 99 "$1" true || [ $? -ne 99 ]; }
+# Another site's name may begin with this one's.
+is_of_site() { [ -e "$1/site-$GRIDWISE_SITE" ] || ! compgen -G "$1/site-*" > /dev/null; }
+last_used_first() { ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null; }
 
 # The nodes that this site's directories are named after, the last used first.
 free_directories() {
     # The last job's peers may still be leaving. Slurm gives them 30 s by default.
     local path seconds_left=120
     while IFS= read -r path; do
-        # Another site's name may begin with this one's.
-        [ -e "$path/site-$GRIDWISE_SITE" ] || ! compgen -G "$path/site-*" > /dev/null || continue
+        is_of_site "$path" || continue
         until is_free "$path"; do
             ((seconds_left-- > 0)) || continue 2
             sleep 1
         done
         echo "${path#"$DATA_ROOT/$GRIDWISE_SITE-"}"
-    done < <(ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null)
+    done < <(last_used_first)
 }
 
 # A peer is known by its disk, at any address. So a node that is new takes over the directory of one that has gone.
@@ -42,19 +44,32 @@ without() { grep -vxFf <(echo "$2") <<< "$1" || true; }
 TAKEOVERS=$(paste <(without "$nodes" "$last_used") <(without "$last_used" "$nodes"))
 export TAKEOVERS
 
+# This directory, unless another job of the site has taken it meanwhile. Then one that no peer has, or else a new one.
+this_or_another() {
+    local path
+    while IFS= read -r path; do
+        if [ ! -e "$path" ] || { is_of_site "$path" && is_free "$path"; }; then echo "$path" && return; fi
+    done < <(echo "$1" && last_used_first)
+    path=$DATA_ROOT/$GRIDWISE_SITE-$SLURMD_NODENAME
+    while [ -e "$path" ]; do path+=+; done
+    echo "$path"
+}
+
 # Slurm starts no task again, so each supervises its peer. Exit code 2 is a wrong setting, which no restart mends.
 # At the time limit Slurm sends SIGTERM to both, and the peer hands its work on.
 supervise() {
-    local is_over='' former
+    local is_over='' former data
     former=$(awk -v node="$SLURMD_NODENAME" '$1 == node "" { print $2 }' <<< "$TAKEOVERS")
+    data=$DATA_ROOT/$GRIDWISE_SITE-${former:-$SLURMD_NODENAME}
     trap is_over=1 TERM INT
     until [ -n "$is_over" ]; do
-        gridwise peer --data "$DATA_ROOT/$GRIDWISE_SITE-${former:-$SLURMD_NODENAME}"
+        data=$(this_or_another "$data")
+        gridwise peer --data "$data"
         [ $? -ne 2 ] || return 2
         [ -n "$is_over" ] || sleep 1
     done
 }
-export -f supervise
+export -f supervise this_or_another is_free is_of_site last_used_first
 
 # A dead node must not end the step.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c supervise

@@ -8,7 +8,11 @@ use std::time::UNIX_EPOCH;
 const SCRIPT: &str = include_str!("../../../../deploy/slurm/site.sbatch");
 const STAND_INS: &str = r#"
 scontrol() { tr , '\n' <<< "$3"; }
-srun() { for node in ${SLURM_JOB_NODELIST//,/ }; do SLURMD_NODENAME=$node bash -c supervise || true; done; }
+srun() {
+    # Another job's peer gets to this directory first.
+    if [ -d "$DATA_ROOT/a-contested" ]; then exec 8< "$DATA_ROOT/a-contested"; flock 8; fi
+    for node in ${SLURM_JOB_NODELIST//,/ }; do SLURMD_NODENAME=$node bash -c supervise || true; done
+}
 gridwise() { mkdir -p "$3"; touch "$3/site-$GRIDWISE_SITE"; basename "$3"; return 2; }
 export -f gridwise
 # The peer of this directory exits once it is waited for.
@@ -46,4 +50,15 @@ fn a_new_job_waits_for_the_peers_of_the_last_to_leave() {
     let desk = Desk::new();
     assert_eq!(allocate(&desk, "a", "leaving"), ["a-leaving"]);
     assert_eq!(allocate(&desk, "a", "n2"), ["a-leaving"]);
+}
+
+#[test]
+fn a_node_whose_directory_another_job_has_taken_finds_the_one_that_is_left() {
+    let desk = Desk::new();
+    assert_eq!(allocate(&desk, "a", "contested,n2"), ["a-contested", "a-n2"]);
+    let other = File::open(desk.path("our data/a-n2")).unwrap();
+    other.set_modified(UNIX_EPOCH).unwrap();
+    ["n3", "contested"].into_iter().for_each(|node| assert_eq!(allocate(&desk, "a", node), ["a-n2"]));
+    other.lock().unwrap();
+    assert_eq!(allocate(&desk, "a", "contested"), ["a-contested+"]);
 }
