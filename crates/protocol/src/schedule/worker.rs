@@ -472,4 +472,10 @@ mod tests {
         let (tree, plan) = (search::synthetic::Synthetic::new(1, 2), vec![0; MAX_BLOB_BYTES + 1].into());
         assert!(to_send(&tree, &plan).is_some_and(|(_, sent)| sent.len() == plan.len()));
     }
+
+    #[test]
+    fn but_none_is_sent_that_is_larger_than_a_peer_can_read_back() {
+        let draft = Bytes::from(vec![0; MAX_PACKED_BYTES + 1]);
+        assert!(to_send(&search::synthetic::Synthetic::new(1, 2), &draft).is_none());
+    }
 }
