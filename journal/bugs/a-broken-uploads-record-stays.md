@@ -1,11 +1,13 @@
-# The record of an upload that broke off stays for good
+# The record of an upload that broke off stayed for good
 
-Class 4. Open. Found by reading the code.
+Class 4. Fixed. Found by reading the code.
 
-**Seen.** A submission's file reaches no disk, and is never sent again. The job is in no list, but its small record stays on the peers' disks and in their memory. No limit on jobs counts it.
+**Seen.** A submission's file reached no disk, and was never sent again. The job was in no list, but its small record stayed on the peers' disks and in their memory. No limit on jobs counted it.
 
-**Cause.** A job's name spreads ahead of its file, and a retry may bring the file at any time.
+**Cause.** A job's name spreads ahead of its file, and a retry may bring the file at any time. A peer that dropped the record would hear of it again from the others, and a tombstone would make the retry fail.
 
-**Fix.** None yet. A peer that dropped the record would hear of it again from the others, and a deletion would make the retry fail.
+**Fix.** After two minutes without an offer of the file, a peer tells no other of such a job. After five it drops it, with no tombstone. It keeps any job that it may have listed or voted on, or has a floor for.
 
-**Test.** `an_upload_that_broke_off_leaves_no_record_for_good` in `crates/sim/src/tests/copies.rs`, which is expected to fail.
+**Cost.** A retry after that begins the job anew. A peer that restarts counts from its boot. One that is too small for the file cannot tell that the upload broke off once two sites have had it in memory, and keeps its record.
+
+**Test.** `an_upload_that_broke_off_leaves_no_record_for_good` in `crates/sim/src/tests/copies.rs`.

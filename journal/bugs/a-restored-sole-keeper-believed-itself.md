@@ -13,4 +13,4 @@ Copies that know of no other machine cannot be told from a whole fleet that was 
 
 **Cost.** If over half of the keepers' disks are copies or have lost their record of the keepers, a dead entry in `--join` stops the answers. It must be taken out, or an operator runs `recover`.
 
-**Tried.** On paper, to wait for every fleet's roster. That keeps the addresses which a fleet has moved from, so its second move would need an operator.
+**Tried.** On paper, to wait for every fleet's roster. It seemed that a fleet's second move would then need an operator. [That was wrong](copies-overlooked-their-roster.md).

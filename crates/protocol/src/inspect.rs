@@ -94,7 +94,12 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
         Some(Body::Tasks(..)) => "tasks",
         Some(
-            Body::Verdict(..) | Body::WantVerdict(_) | Body::Keep(_) | Body::Vote(_) | Body::Acknowledged(..),
+            Body::Verdict(..)
+            | Body::WantVerdict(_)
+            | Body::WantTree(..)
+            | Body::Keep(_)
+            | Body::Vote(_)
+            | Body::Acknowledged(..),
         ) => "register",
         Some(Body::Change(_) | Body::Canvass(_) | Body::Canvassed(_)) => "keepers",
         Some(_) => "stealing",
@@ -115,7 +120,7 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
         Body::WantSolution(_) => "wants the solution".into(),
         Body::Gossip(batch) => format!("gossip: {}", list(batch.iter().map(gossip).collect())),
         Body::Verdict(_, verdict) => format!("verdict {}", mark(verdict.mark())),
-        Body::WantVerdict(_) => "wants the verdict".into(),
+        Body::WantVerdict(_) | Body::WantTree(..) => "wants the verdict".into(),
         Body::Keep(keep) => {
             format!("{} {}", if keep.read { "read, and store" } else { "store" }, mark(keep.mark))
         }

@@ -52,6 +52,31 @@ fn new_keys_vouch_for_the_same_names() {
 }
 
 #[test]
+fn a_machine_with_its_own_file_takes_a_new_shared_token_from_a_new_file() {
+    let mut fleet = Fleet::stopped("a");
+    let add = "machine add m0 --site a -o machine-0.toml";
+    run(&fleet, add).exits(0);
+    let shared = fleet.desk.read("fleet.toml");
+    let old = shared.lines().find(|line| line.starts_with("client_token =")).unwrap();
+    let (old, new) = (old.split('"').nth(1).unwrap(), "n".repeat(64));
+    fleet.desk.write("new.toml", fleet.desk.read("client.toml").replace(old, &new));
+    fleet.desk.write("fleet.toml", shared.replace(old, &new));
+    fleet.start(0);
+    assert_eq!(
+        [list_as(&fleet, "client", 0), list_as(&fleet, "new", 0)].map(|code| code == 401),
+        [false, true]
+    );
+    fleet.kill(0);
+    std::fs::remove_file(fleet.desk.path("machine-0.toml")).unwrap();
+    run(&fleet, add).exits(0);
+    fleet.start(0);
+    assert_eq!(
+        [list_as(&fleet, "client", 0), list_as(&fleet, "new", 0)].map(|code| code == 401),
+        [true, false]
+    );
+}
+
+#[test]
 fn an_authority_from_a_backup_revokes_what_was_issued_after_it() {
     let mut fleet = Fleet::stopped("abb");
     run(&fleet, "user add ann --role reader -o ann-1.toml").exits(0);

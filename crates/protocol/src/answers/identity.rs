@@ -75,6 +75,11 @@ impl Identities {
         self.formers.iter().filter(|former| is_named(former, epochs)).cloned().collect()
     }
 
+    /// The present one too.
+    pub fn all(&self, out: &Outbox) -> Vec<Identity> {
+        self.formers.iter().map(|former| former.identity).chain([out.identity()]).collect()
+    }
+
     pub fn on_written(&mut self, synced: bool, out: &Outbox) {
         self.write_at = (!synced).then_some(out.now() + out.timing.back_off());
     }

@@ -42,7 +42,7 @@ pub struct Keepers {
     alleged: BTreeSet<Epoch>,
     /// Whether any of the epochs names this peer.
     is_keeper: bool,
-    identities: Identities,
+    pub identities: Identities,
     pub disks: Disks,
 }
 

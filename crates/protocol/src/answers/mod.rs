@@ -110,15 +110,30 @@ impl Answers {
         self.upkeep.beat(&self.keepers, overlay, out);
     }
 
+    /// Drops the jobs whose uploads broke off long ago, unless this keeper has been handed a floor for them.
+    pub fn drop_abandoned(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        let is_due = |job: &&Job| {
+            job.abandoned_for(out) > out.timing.broken_upload_kept()
+                && self.keepers.arrears.floors().get(job.id).is_none()
+                && !job.is_asked_for()
+                && !Jobs::BESIDE_THE_FILE.iter().any(|key| out.writes.is_pending(key(job.id)))
+        };
+        for job in Vec::from_iter(jobs.awake().filter(is_due).map(|job| job.id)) {
+            self.registers.remove(&job);
+            jobs.drop_abandoned(job, out);
+        }
+    }
+
     pub fn on_change(&mut self, from: PeerId, change: Change, overlay: &mut Overlay, out: &mut Outbox) {
         match change {
             Change::Epochs(epochs) => self.keepers.learn(&epochs, out),
             Change::WhoKeeps(asked) => {
-                out.send(from, Body::Change(Change::TheseKeep(asked, self.keepers.epochs().clone())))
+                let (epochs, disk) = (self.keepers.epochs().clone(), self.keepers.identities.all(out));
+                out.send(from, Body::Change(Change::TheseKeep(asked, epochs, disk)))
             }
-            Change::TheseKeep(asked, epochs) => {
+            Change::TheseKeep(asked, epochs, disk) => {
                 self.keepers.learn(&epochs, out);
-                self.outsiders.on_answer(asked);
+                self.outsiders.on_answer(asked, disk);
             }
             Change::Ping(ping) => {
                 overlay.on_ping(out);
@@ -251,9 +266,12 @@ impl Answers {
     /// Does what is due about the keepers. It comes before the jobs' turn, and wakes those that it concerns.
     pub fn advance(&mut self, has_caught_up: bool, jobs: &mut Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.keepers.arrears.has_caught_up = has_caught_up;
-        let Keepers { disks, epochs, .. } = &mut self.keepers;
-        disks.silent_outsider =
-            disks.doubt_any_of(epochs).then(|| self.outsiders.ask(epochs, overlay, out)).flatten();
+        let may_seal = self.upkeep.has_duty(overlay) || self.upkeep.operators.are_waiting();
+        let Keepers { disks, epochs, identities, .. } = &mut self.keepers;
+        disks.silent_outsider = disks
+            .doubt_any_of(epochs)
+            .then(|| self.outsiders.ask(identities.all(out), may_seal, overlay, out))
+            .flatten();
         let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
         if has_word && self.keepers.foundings_with(jobs).is_empty() {
             self.found_for_operators(overlay, out);

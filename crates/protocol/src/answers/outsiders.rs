@@ -1,47 +1,71 @@
 //! Who else must be heard before copies of an epoch's disks take over from it.
 //!
 //! The fleet may have outgrown that epoch since the backup, and no copy can tell. The only trace of the machines that
-//! would know is `--join`, and for a sole keeper its roster. So each of those is asked for its epochs first.
+//! would know is `--join` and the roster. So each of those is asked for its epochs first.
 
-use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Change};
 use crate::base::outbox::Outbox;
+use crate::base::tuning::{MOST_MEMBERS, OUTSIDERS_AT_ONCE};
 use crate::overlay::Overlay;
-use crate::{PeerId, Time};
-use std::collections::BTreeSet;
+use crate::{Identity, Time};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 #[derive(Default)]
 pub struct Outsiders {
+    /// The roster forgets the silent, and no timeout stands in for their word (rule 9).
+    members: BTreeMap<SocketAddr, Identity>,
     asked: BTreeSet<SocketAddr>,
     heard: BTreeSet<SocketAddr>,
+    /// Every identity that the disks of those have had. Nobody answers at an address that one has moved from.
+    disks: BTreeSet<Identity>,
     next_question: Time,
 }
 
 impl Outsiders {
     /// The answer repeats the address that was asked, which need not be the one that its peer goes by.
-    pub fn on_answer(&mut self, address: SocketAddr) {
-        self.heard.extend(self.asked.take(&address));
+    pub fn on_answer(&mut self, address: SocketAddr, disk: Vec<Identity>) {
+        if self.asked.remove(&address) {
+            self.heard.insert(address);
+            self.disks.extend(disk);
+        }
     }
 
-    /// Returns one that has yet to answer.
-    pub fn ask(&mut self, epochs: &Epochs, overlay: &Overlay, out: &mut Outbox) -> Option<String> {
-        // A larger fleet's roster keeps the addresses that it has moved from, and those would never answer.
-        let is_sole = epochs.installed().any(|epoch| epoch.keepers().len() == 1);
-        let members = overlay.roster.all().take_while(|_| is_sole).map(|member| member.peer);
-        let members = members.map(|PeerId { address, .. }| (address.to_string(), vec![address]));
-        let mut silent = Vec::from_iter(overlay.seeds.entries.clone().into_iter().chain(members));
+    /// Returns one that has yet to answer. Only a peer that `may_seal` sends to the whole roster.
+    pub fn ask(
+        &mut self,
+        own_disk: Vec<Identity>,
+        may_seal: bool,
+        overlay: &Overlay,
+        out: &mut Outbox,
+    ) -> Option<String> {
         self.heard.insert(out.me().address);
-        silent.retain(|(_, addresses)| {
+        self.disks.extend(own_disk);
+        let known = overlay.roster.all().take_while(|_| may_seal);
+        let known = known.filter(|member| !out.config().retired.contains(&member.peer.site));
+        if self.members.len() < MOST_MEMBERS {
+            self.members.extend(known.map(|member| (member.peer.address, member.process().identity)));
+        }
+        self.members
+            .retain(|address, identity| !self.heard.contains(address) && !self.disks.contains(identity));
+        let is_silent = |addresses: &[SocketAddr]| {
             addresses.is_empty() || addresses.iter().any(|address| !self.heard.contains(address))
-        });
-        if !silent.is_empty() && out.is_due(self.next_question) {
+        };
+        let seeds = || overlay.seeds.entries.iter().filter(|(_, addresses)| is_silent(addresses));
+        let first = seeds()
+            .map(|(name, _)| name.clone())
+            .chain(self.members.keys().map(SocketAddr::to_string))
+            .next()?;
+        if out.is_due(self.next_question) {
             self.next_question = out.timer(out.timing.retry());
-            self.asked = silent.iter().flat_map(|(_, addresses)| addresses).copied().collect();
-            for &address in self.asked.difference(&self.heard) {
+            let seeds = seeds().flat_map(|(_, addresses)| addresses).filter(|it| !self.heard.contains(it));
+            let members = self.members.keys().choose_multiple(&mut out.rng, OUTSIDERS_AT_ONCE);
+            for &address in BTreeSet::from_iter(seeds.chain(members)) {
+                self.asked.insert(address);
                 out.send_to_address(address, &Body::Change(Change::WhoKeeps(address)));
             }
         }
-        silent.into_iter().next().map(|(name, _)| name)
+        Some(first)
     }
 }

@@ -55,7 +55,7 @@ pub struct Register {
     /// When a poll was last seen to have read a quorum.
     quorum_heard: Option<Time>,
     /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
-    lacks_tree: bool,
+    lacks_tree: Option<Mark>,
     next_ask: Time,
 }
 
@@ -78,7 +78,9 @@ impl Register {
             job.merge(verdict, out);
         }
         job.assemble_if_short_of(keep.mark, out);
-        self.lacks_tree |= keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark());
+        if keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark()) {
+            self.lacks_tree = Some(keep.mark);
+        }
         job.file.verify_on_disk(out);
         self.voter.on_keep(from, keep, job, keepers, out);
         if self.voter.is_awaited() {
@@ -105,7 +107,7 @@ impl Register {
         let mark = job.verdict().mark();
         let is_duty = job.acknowledged.is_still_owed(mark)
             || (mark.end.is_some() && overlay.place() == 0 && !job.acknowledged.covers(mark));
-        let is_duty = is_duty && !job.is_hollow();
+        let is_duty = is_duty && !job.is_hollow() && !job.has_broken_off(out);
         // With no client waiting, a peer does not call for ever on keepers that are gone.
         let calls = is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out);
         if may_skip_poll && !job.awaits_tree() {
@@ -132,11 +134,14 @@ impl Register {
 
     /// A leaf is sent no solutions of jobs that it does not work on. Its parents are, so they need not cross a slow link again.
     fn ask_parent(&mut self, job: &Job, overlay: &Overlay, out: &mut Outbox) {
-        if self.lacks_tree && overlay.is_leaf() && out.is_due(self.next_ask) {
-            (self.lacks_tree, self.next_ask) = (false, out.now() + out.timing.poll_gap());
+        if let Some(mark) = self.lacks_tree
+            && overlay.is_leaf()
+            && out.is_due(self.next_ask)
+        {
+            (self.lacks_tree, self.next_ask) = (None, out.now() + out.timing.poll_gap());
             let parents = overlay.links().filter(|&peer| overlay.is_parent(peer, out));
             if let Some(parent) = Vec::from_iter(parents).into_iter().choose(&mut out.rng) {
-                out.send(parent, Body::WantVerdict(job.id));
+                out.send(parent, Body::WantTree(job.id, mark));
             }
         }
     }

@@ -112,9 +112,8 @@ impl Upkeep {
     pub fn advance(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &mut Overlay, out: &mut Outbox) {
         self.operators.expire(out);
         overlay.probes.ping.epochs = keepers.digest();
-        // A gateway that gives up its place ends its handover, since the next may take a beat to come on duty.
-        let has_duty = overlay.place() == 0 || self.change.is_some();
-        let is_on_duty = has_duty && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
+        let is_on_duty =
+            self.has_duty(overlay) && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
             (self.newcomers, overlay.probes.ping.newcomers) = Default::default();
@@ -124,6 +123,11 @@ impl Upkeep {
             self.decide(keepers, jobs, overlay, out);
         }
         self.hand_over(keepers, jobs, overlay, out);
+    }
+
+    /// A gateway that gives up its place ends its handover, since the next may take a beat to come on duty.
+    pub fn has_duty(&self, overlay: &Overlay) -> bool {
+        overlay.place() == 0 || self.change.is_some()
     }
 
     fn is_recovering(&self) -> bool {

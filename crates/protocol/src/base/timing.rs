@@ -101,6 +101,10 @@ in_beats! {
     scrub_per_mib = 1;
     /// Between rounds of that, so that a small disk is not read all the time.
     scrub_rest = 10;
+    /// An upload whose file nobody has offered for this long has broken off. That outlasts a reboot of its source.
+    broken_upload = 120;
+    /// Its job goes after this long, by when no neighbour names it any more.
+    broken_upload_kept = 300;
 
     // ---- spread
 

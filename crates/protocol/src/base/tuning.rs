@@ -174,7 +174,10 @@ pub const KNOWN_EPOCH_DIGESTS: usize = 64;
 /// A disk with more damaged records counts as lost, since its answer to a probe would have to list them.
 pub const MOST_LOST_JOBS: usize = 1024;
 /// A disk remembers this many former identities that no epoch known to it names. It may have missed one that does.
-pub const MOST_UNNAMED_FORMERS: usize = 4;
+/// A roster may name one for as long as it keeps the address that the disk has moved from.
+pub const MOST_UNNAMED_FORMERS: usize = 2 * LOST_KEPT_PER_SITE;
+/// Each question costs a handshake. At this pace 900 machines are asked in three beats.
+pub const OUTSIDERS_AT_ONCE: usize = 128;
 /// Peers that wait for one job to be stored here. The rest ask again.
 pub const MOST_ASKERS: usize = 1024;
 /// A vote names a tree that is longer than about a packet, and leaves it out. Ten copies for each poll would fill a slow link.

@@ -131,8 +131,9 @@ impl Peer {
                 self.answers.screen(from, &mut verdict, job, out);
                 if is_trusted { job.merge_on_trust(&verdict, out) } else { _ = job.merge(&verdict, out) }
             }
-            Body::WantVerdict(_) => {
-                job.assemble_best(out);
+            Body::WantVerdict(_) => send_verdict(from, job, out),
+            Body::WantTree(_, mark) => {
+                job.assemble_if_short_of(mark, out);
                 send_verdict(from, job, out);
             }
             Body::Acknowledged(_, mark) => job.acknowledged.raise(mark),

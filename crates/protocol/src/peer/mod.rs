@@ -205,6 +205,9 @@ impl Peer {
         }
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         looking::look_at_disk(jobs, out);
+        if on_beat {
+            answers.drop_abandoned(jobs, out);
+        }
         // 2. Tell the neighbours what has changed, and ask for what is missing. Readiness is judged by the passes.
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
@@ -240,7 +243,7 @@ impl Peer {
         jobs.advance(overlay.is_leaf(), out, |job, out| {
             // A job concludes and saves before its register votes, and the vote may settle it before it is announced.
             let is_waiting = spread.advance_job(job, overlay, out) | answers.advance_job(job, overlay, out);
-            spread.catalog.notice(job);
+            spread.catalog.notice(job, out);
             is_waiting
         });
     }

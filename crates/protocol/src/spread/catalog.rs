@@ -66,7 +66,12 @@ impl Catalog {
     }
 
     /// After anything that may have changed the job.
-    pub fn notice(&mut self, job: &Job) {
+    pub fn notice(&mut self, job: &Job, out: &Outbox) {
+        if job.has_broken_off(out) {
+            self.digests.set(job.id, None);
+            self.entries.remove(&job.id);
+            return;
+        }
         let entry = self.entries.entry(job.id).or_default();
         let mut state = state(job);
         // A peer that does without the plan counts as having it, or its neighbours would repair that for ever.

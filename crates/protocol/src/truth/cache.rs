@@ -92,6 +92,13 @@ impl Cache {
         }
     }
 
+    pub(super) fn remove(&mut self, job: JobId) {
+        self.shares.iter_mut().for_each(|share| share.set(job, (0, None)));
+        self.reading.remove(&job);
+        self.cleared_for.take_if(|other| *other == job);
+        self.drop_outputs(job);
+    }
+
     /// The output that a job other than this one has left.
     pub fn reuse(&mut self, task: Name, job: JobId, out: &Outbox) -> Option<&Output> {
         let (first, output) = self.outputs.get(&task).filter(|(first, _)| *first != job)?;

@@ -8,7 +8,7 @@ use super::{Admission, Fit, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
 use crate::base::verdict::Mark;
-use crate::{Assignment, BlobId, JobId, JobOptions, Key, Lineage, Mib, Note, Spec};
+use crate::{Assignment, BlobId, Effect, JobId, JobOptions, Key, Lineage, Mib, Note, Spec};
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -34,6 +34,10 @@ pub struct Jobs {
 }
 
 impl Jobs {
+    /// The record comes last, or a boot could take it for lost.
+    pub const BESIDE_THE_FILE: [fn(JobId) -> Key; 5] =
+        [Key::Age, Key::Ledgers, Key::Plan, Key::NextPlan, Key::Job];
+
     /// `None` for a [buried](super::graves) job too. Where that matters, ask for its [`mark`](Self::mark), or wake it.
     pub fn get(&self, job: JobId) -> Option<&Job> {
         self.all.get(&job).map(Box::as_ref)
@@ -107,6 +111,11 @@ impl Jobs {
 
     pub fn running(&self) -> impl Iterator<Item = &Job> {
         self.running.iter().filter_map(|&job| self.get(job)).filter(|job| job.is_running())
+    }
+
+    /// Those that wait for a timer.
+    pub fn awake(&self) -> impl Iterator<Item = &Job> {
+        self.awake.iter().filter_map(|&job| self.get(job))
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&mut Job)) {
@@ -259,6 +268,15 @@ impl Jobs {
         }
         self.cache.shrink(false, &mut self.all, &mut self.graves, out);
         self.cache.read_plans(&mut self.all, out);
+    }
+
+    /// Of an upload that broke off. It leaves no tombstone, so a retry makes the job anew.
+    pub fn drop_abandoned(&mut self, id: JobId, out: &mut Outbox) {
+        self.all.remove(&id);
+        self.running.remove(&id);
+        self.cache.remove(id);
+        Self::BESIDE_THE_FILE.into_iter().for_each(|key| out.emit(Effect::Delete(key(id))));
+        out.emit(Effect::DiscardProof(id));
     }
 
     fn bury(&mut self, id: JobId) {

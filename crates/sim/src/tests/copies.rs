@@ -250,13 +250,20 @@ fn an_upload_that_broke_off_leaves_no_record_for_good() {
     assert_eq!(submit(&mut fleet), None);
     let file = BlobId::of(&fleet.world.library.subjects[0].file);
     let job = Spec { ticket: fleet.ticket.clone().unwrap(), options: large(), file }.id();
+    let record = Some(fleet.world.machines[2].disk.get(Key::Job(job)).unwrap().clone());
     fleet.blackout();
     set_room(&mut fleet, 0..3, true);
     fleet.wait(600.0);
     assert_eq!(fleet.listed(0), Some(Vec::new()));
-    known::fails("a-broken-uploads-record-stays", "it stays", || {
-        assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Job(job)), 0, "it stays");
-    });
+    assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Job(job)), 0, "it stays");
+    // A disk that was away brings it back only for a while, and a retry makes the job after all.
+    fleet.world.crash(2, Damage::None);
+    fleet.world.machines[2].disk.set(Key::Job(job), record);
+    fleet.world.boot(2);
+    fleet.wait(400.0);
+    assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Job(job)), 0);
+    (0..3).for_each(|machine| assert_eq!(fleet.world.peer(machine).unwrap().readiness(), Ok(())));
+    assert_eq!(submit(&mut fleet), Some(job));
 }
 
 #[test]
@@ -291,4 +298,25 @@ fn a_watched_job_stays_readable_when_its_file_drops_to_one_site() {
         fleet.world.boot(1);
         fleet.wait(30.0);
     }
+}
+
+#[test]
+fn nor_does_a_peer_that_fetches_its_answer_bring_a_newer_one_in() {
+    let tree = Synthetic { improvements: 100_000, ..Synthetic::new(ENDLESS, 2) };
+    let mut fleet = fleet_for(1, Subject::synthetic(tree, 1, FILE_BYTES));
+    shrink(&mut fleet, 2..3);
+    let job = submit(&mut fleet).unwrap();
+    fleet.wait(10.0);
+    let cost = |fleet: &mut Stage, machine| match fleet.ask(machine, Request::Status { job, seen: None }) {
+        Reply::Job(view) => view.best.unwrap().cost,
+        other => panic!("{other:?}"),
+    };
+    let shown = cost(&mut fleet, 0);
+    fleet.wait(10.0);
+    fleet.world.machines[1].memory = 2;
+    restart(&mut fleet, 1..3, Damage::Wiped);
+    (0..3).for_each(|machine| assert_eq!(cost(&mut fleet, machine), shown));
+    fleet.world.machines[1].memory = fleet.world.machines[0].memory;
+    restart(&mut fleet, 1..2, Damage::None);
+    assert!(cost(&mut fleet, 0) < shown);
 }

@@ -23,6 +23,7 @@ mod maps;
 mod membership;
 mod memory;
 mod old_disks;
+mod outgrown;
 mod pace;
 mod placing;
 mod planners;

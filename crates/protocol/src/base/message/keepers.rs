@@ -93,7 +93,8 @@ pub enum Change {
     Pong(Pong),
     /// With the address that it was sent to, which the answer repeats.
     WhoKeeps(SocketAddr),
-    TheseKeep(SocketAddr, Epochs),
+    /// And with every identity that the sender's disk has had.
+    TheseKeep(SocketAddr, Epochs, Vec<Identity>),
 }
 
 /// A probe of the failure detector. It goes mostly to keepers, and so carries news of them.

@@ -69,6 +69,8 @@ pub enum Body {
     // The register.
     Verdict(JobId, Verdict),
     WantVerdict(JobId),
+    /// The same, once it has a tree that a poll has named. Only a poll may bring a search's tree into the register.
+    WantTree(JobId, Mark),
     Keep(Box<Keep>),
     Vote(Box<Vote>),
     /// A poll has ended with a new tree of a running job.
@@ -121,7 +123,10 @@ impl Body {
             Self::Vote(vote) => Some(vote.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
             Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
-            Self::Verdict(job, _) | Self::WantVerdict(job) | Self::Acknowledged(job, _) => Some(*job),
+            Self::Verdict(job, _)
+            | Self::WantVerdict(job)
+            | Self::WantTree(job, _)
+            | Self::Acknowledged(job, _) => Some(*job),
             _ => None,
         }
     }

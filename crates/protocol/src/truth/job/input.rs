@@ -8,6 +8,7 @@ use crate::truth::Upload;
 use crate::truth::held_verdict::HeldVerdict;
 use crate::truth::upload::Elsewhere;
 use search::Cost;
+use std::time::Duration;
 
 impl Job {
     /// Whether only its name is here: its file is on its way, or its upload broke off. No client has been shown it.
@@ -18,6 +19,27 @@ impl Job {
             && !self.was_stored_twice()
             && mark.cost == Cost::MAX
             && !mark.is_final()
+    }
+
+    /// For how long it has awaited its upload, while nobody offered the file.
+    pub fn abandoned_for(&self, out: &Outbox) -> Duration {
+        if self.awaits_upload() { out.since(self.last_sign) } else { Duration::ZERO }
+    }
+
+    /// This peer then tells no other of it, or those that have dropped it would hear of it again.
+    pub fn has_broken_off(&self, out: &Outbox) -> bool {
+        self.abandoned_for(out) > out.timing.broken_upload()
+    }
+
+    /// Its file is not here, and no vote or list of this peer's can have rested on it.
+    pub(super) fn awaits_upload(&self) -> bool {
+        let has_file = self.file.is_held() || self.file.may_be_on_disk();
+        let may_be_listed =
+            self.has_lost_file() || self.is_handed_over || self.has_crossed() || self.was_stored_twice();
+        !(has_file
+            || may_be_listed
+            || self.verdict.mark().is_forgotten()
+            || self.spec.options.lineage.is_some())
     }
 
     /// Whether two sites are known to have had its file.
@@ -57,6 +79,7 @@ impl Job {
 
     /// That peer has the file. With this one's copy that will make two sites, unless it would answer without a copy.
     pub fn on_file_at(&mut self, holder: PeerId, out: &Outbox) {
+        self.last_sign = out.now();
         let waits_for_it = self.fit.can_fetch(self.spec.file) && self.fit.can_be_read_here();
         if holder.site != out.me().site && (waits_for_it || self.file.is_held()) {
             self.on_crossed();
@@ -73,6 +96,9 @@ impl Job {
     }
 
     pub(super) fn follow_upload(&mut self, out: &Outbox) {
+        if !self.awaits_upload() {
+            self.last_sign = out.now();
+        }
         let needs_no_other_site = out.config().sites_to_store() == 1 && self.file.is_surely_on_disk();
         if needs_no_other_site || self.acknowledged.is_any() || self.verdict.mark().is_forgotten() {
             self.on_crossed();

@@ -47,6 +47,8 @@ pub struct Job {
     verdict: HeldVerdict,
     upload: Upload,
     elsewhere: Elsewhere,
+    /// When its file was last here or on offer, if it awaits its upload.
+    last_sign: Time,
     /// Other keepers have listed it, and this one must in their place.
     is_handed_over: bool,
     /// When the disk was last seen to have the file.
@@ -91,6 +93,7 @@ impl Job {
             verdict: HeldVerdict::default(),
             upload: Upload::default(),
             elsewhere: Elsewhere::default(),
+            last_sign: now,
             is_handed_over: false,
             seen: Time::ZERO,
             doubts_progress: false,
@@ -269,7 +272,7 @@ impl Job {
         }
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
-        self.is_running() || loading || saving || keeping || checking
+        self.is_running() || loading || saving || keeping || checking || self.awaits_upload()
     }
 
     pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
