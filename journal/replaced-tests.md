@@ -504,3 +504,10 @@ The same reader accepted the seeded costs of `write_cube` in `tests/test_callers
 | `a_plan_with_no_proof_to_leave_out_may_be_larger_than_a_draft` | Yes. It required that a draft of over 256 MiB be dropped | For what is sent, yes. It no longer tests the refusal above the limit |
 
 The assertion of a `Posted` notice has since been put back.
+
+## Two tests made as strict again
+
+| Test | What it asserts again |
+|---|---|
+| `keepers_that_are_too_small_for_a_file_take_over_and_vote` | With its file in one site, a running job is read, at exactly the cost that was acknowledged. `nor_does_a_peer_that_fetches_its_answer_bring_a_newer_one_in` demands that while the search holds a better tree |
+| `but_none_is_sent_that_is_larger_than_a_peer_can_read_back` | A draft of one byte over the limit is not sent |
