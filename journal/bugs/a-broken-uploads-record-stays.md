@@ -8,6 +8,6 @@ Class 4. Fixed. Found by reading the code.
 
 **Fix.** After two minutes without an offer of the file, a peer tells no other of such a job. After five it drops it, with no tombstone. It keeps any job that it may have listed or voted on, or has a floor for.
 
-**Cost.** A retry after that begins the job anew. A peer that restarts counts from its boot. One that is too small for the file cannot tell that the upload broke off once two sites have had it in memory, and keeps its record.
+**Cost.** A retry after that begins the job anew. A peer that restarts counts from its boot. By the code, one that is too small for the file keeps its record if it has voted without it. That has not been seen.
 
-**Test.** `an_upload_that_broke_off_leaves_no_record_for_good` in `crates/sim/src/tests/copies.rs`.
+**Test.** `an_upload_that_broke_off_leaves_no_record_for_good` and the next, in `crates/sim/src/tests/copies.rs`.

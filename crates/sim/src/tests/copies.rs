@@ -267,6 +267,22 @@ fn an_upload_that_broke_off_leaves_no_record_for_good() {
 }
 
 #[test]
+fn nor_does_it_at_a_peer_that_is_too_small_for_the_file() {
+    let mut fleet = fleet(1, 1, FILE_BYTES);
+    shrink(&mut fleet, 2..3);
+    set_room(&mut fleet, 0..2, false);
+    assert_eq!(submit(&mut fleet), None);
+    let file = BlobId::of(&fleet.world.library.subjects[0].file);
+    let job = Spec { ticket: fleet.ticket.clone().unwrap(), options: large(), file }.id();
+    fleet.blackout();
+    set_room(&mut fleet, 0..2, true);
+    fleet.wait(600.0);
+    assert_eq!(fleet.listed(0), Some(Vec::new()));
+    assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Job(job)), 0);
+    assert_eq!(submit(&mut fleet), Some(job));
+}
+
+#[test]
 fn the_last_answer_is_shown_while_a_newer_one_waits_for_its_file() {
     let (mut fleet, job) = with_last_copy(ENDLESS);
     assert!(fleet.status_at(0, job).is_some());
