@@ -66,7 +66,11 @@ pub fn held(marks: Marks, buckets: Buckets, jobs: &Jobs, floors: &Floors, out: &
 
 /// As in [`Marks::Files`].
 pub fn files_on_disk(awaits_read_back: bool, jobs: &Jobs, out: &Outbox) -> JobSet<Mark> {
-    let marks = jobs.all().map(|job| (job.id, job.verdict().mark())).chain(jobs.buried());
+    let marks = jobs
+        .all()
+        .filter(|job| !job.has_legacy())
+        .map(|job| (job.id, job.verdict().mark()))
+        .chain(jobs.buried());
     let held = looking::holdings(jobs, out)
         .filter_map(|(job, holding)| Some((job, Holding { awaits_read_back, ..holding }.to_mark()?)));
     held.chain(marks.filter(|(_, mark)| mark.is_forgotten())).collect()

@@ -5,14 +5,15 @@
 
 use super::canvass::Canvass;
 use super::canvasses::{Canvasses, Share};
-use crate::base::inventory::{FileCopy, Holding, Inventory};
+use crate::base::inventory::{FileCopy, Holding, Inventory, SearchCopy};
 use crate::base::message::{Buckets, Marks};
 use crate::base::outbox::Outbox;
 use crate::base::read_backs::Occasion;
+use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
 use crate::truth::Jobs;
 use crate::{JobId, PeerId, Process, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -96,15 +97,23 @@ fn listed(canvass: &Canvass) -> Vec<JobId> {
 }
 
 fn count(listed: &[JobId], canvass: &Canvass, known: &Jobs, overlay: &Overlay, out: &Outbox) -> Inventory {
-    let mut jobs = BTreeMap::<_, Vec<_>>::new();
-    for &job in listed.iter().filter(|&&job| canvass.mark(job).is_none_or(|mark| !mark.is_forgotten())) {
-        let holders =
-            canvass.marks(job).filter_map(|(&holder, mark)| Some((holder, Holding::of_mark(mark?))));
-        jobs.entry(holders.collect()).or_default().push(job);
+    let (mut jobs, mut legacies) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for job in canvass.jobs().into_iter().chain(listed.iter().copied()).collect::<BTreeSet<_>>() {
+        let is_forgotten = canvass.mark(job).is_some_and(Mark::is_forgotten);
+        let holding = |mark: Option<Mark>| mark.filter(|mark| !mark.is_forgotten()).map(Holding::of_mark);
+        let holders = Box::<[_]>::from_iter(
+            canvass.marks(job).filter_map(|(&holder, mark)| Some((holder, holding(mark)?))),
+        );
+        if !is_forgotten && listed.binary_search(&job).is_ok() {
+            jobs.entry(holders).or_default().push(job);
+        } else if holders.iter().any(|(_, it)| is_forgotten || it.search == SearchCopy::Pending) {
+            legacies.push((holders, job));
+        }
     }
     let (detector, epochs) = (overlay.detector(out), canvass.epochs());
     Inventory {
         jobs,
+        legacies,
         searched: listed
             .iter()
             .filter_map(|&job| Some((job, age_of_search(job, known, overlay, out)?)))

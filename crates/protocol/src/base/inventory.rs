@@ -14,6 +14,10 @@ pub struct Holding {
     pub search: SearchCopy,
     /// One was asked for, and has not ended. Either may yet turn out to have rotted.
     pub awaits_read_back: bool,
+    /// A fingerprint of a stopped job's progress. Each side of a partition may have its own, until they have merged.
+    pub progress: u32,
+    /// The disk has yet to get some of that.
+    pub is_unsaved: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +35,8 @@ pub enum SearchCopy {
     InDoubt,
     Draft,
     Plan,
+    /// It is about to be read, or to be handed on from a forgotten job. It may be more than any other has.
+    Pending,
 }
 
 impl FileCopy {
@@ -48,17 +54,39 @@ impl Holding {
     /// A canvass compares marks, so it travels as one. Disks that hold the same then look alike.
     pub fn to_mark(self) -> Option<Mark> {
         let copies = self.file as u64 + 3 * self.search as u64;
-        (copies > 0).then(|| Mark::of_cost(copies + 12 * u64::from(self.awaits_read_back)))
+        let flags = u64::from(self.awaits_read_back) << 4 | u64::from(self.is_unsaved) << 5;
+        (copies > 0).then(|| Mark::of_cost(copies | flags | u64::from(self.progress) << 6))
     }
 
     pub fn of_mark(Mark { cost, .. }: Mark) -> Self {
         let files = [FileCopy::None, FileCopy::InDoubt, FileCopy::Sound];
-        let searches = [SearchCopy::None, SearchCopy::InDoubt, SearchCopy::Draft, SearchCopy::Plan];
+        let searches =
+            [SearchCopy::None, SearchCopy::InDoubt, SearchCopy::Draft, SearchCopy::Plan, SearchCopy::Pending];
+        let copies = (cost % 16) as usize;
         Self {
-            file: files[(cost % 3) as usize],
-            search: searches[(cost / 3 % 4) as usize],
-            awaits_read_back: cost >= 12,
+            file: files[copies % 3],
+            search: searches[copies / 3 % 5],
+            awaits_read_back: cost >> 4 & 1 == 1,
+            is_unsaved: cost >> 5 & 1 == 1,
+            progress: (cost >> 6) as u32,
         }
+    }
+
+    fn keeps_a_search(self) -> bool {
+        matches!(self.search, SearchCopy::Draft | SearchCopy::Plan)
+    }
+
+    fn keeps_legacy_of(self, other: Self) -> bool {
+        self.search > SearchCopy::InDoubt
+            && !self.is_unsaved
+            && other.progress != 0
+            && self.progress == other.progress
+    }
+
+    /// Whether the other's search would add nothing. Any will do for one that is in doubt, which may never be read.
+    fn keeps_search_of(self, other: Self) -> bool {
+        let is_same = (self.search, self.progress) == (other.search, other.progress) && !self.is_unsaved;
+        self.keeps_a_search() && (is_same || self.search > other.search)
     }
 }
 
@@ -70,6 +98,8 @@ pub struct Inventory {
     pub(crate) jobs: BTreeMap<Box<Holders>, Vec<JobId>>,
     /// Those that may have a search on some disk, each with the most that its age can be.
     pub(crate) searched: BTreeMap<JobId, Duration>,
+    /// Forgotten jobs, whose searches their successors may yet need.
+    pub(crate) legacies: Vec<(Box<Holders>, JobId)>,
     /// The peers that have answered.
     pub(crate) heard: Vec<Process>,
     /// Those of them that can store, and are not behind.
@@ -149,13 +179,24 @@ impl Inventory {
             loses_a_copy(holders) && (1..self.sites_to_store).contains(&sites_left(holders))
         });
         // A search can be done again, so one copy will do. But a peer that is behind may have an old one.
-        let kept = |holders: &Holders| {
-            furthest_search(holders, |one| counts(one) && self.steady.contains(one))
-                .filter(|&kept| kept > SearchCopy::InDoubt)
+        let is_kept = |holders: &Holders, by: &dyn Fn(Holding) -> bool| {
+            holders.iter().any(|&(one, holding)| by(holding) && counts(&one) && self.steady.contains(&one))
         };
-        let searches = self.select(|holders| furthest_search(holders, &is_going) > kept(holders));
-        let mut unseen =
-            self.select(|holders| kept(holders).or(furthest_search(holders, &is_going)).is_none());
+        let mut searches = self.select(|holders| {
+            let mut going = holders.iter().filter(|(one, it)| it.search > SearchCopy::None && is_going(one));
+            going.any(|&(_, going)| !is_kept(holders, &|it| it.keeps_search_of(going)))
+        });
+        let loses_legacy = |holders: &Holders| {
+            let mut going =
+                holders.iter().filter(|(one, it)| it.search > SearchCopy::InDoubt && is_going(one));
+            going.any(|&(_, going)| !is_kept(holders, &|it| it.keeps_legacy_of(going)))
+        };
+        searches
+            .extend(self.legacies.iter().filter(|(holders, _)| loses_legacy(holders)).map(|&(_, job)| job));
+        searches.sort();
+        searches.dedup();
+        let mut unseen = self.select(|holders| !is_kept(holders, &Holding::keeps_a_search));
+        unseen.retain(|job| searches.binary_search(job).is_err());
         unseen
             .retain(|job| self.searched.get(job).zip(silence).is_some_and(|(&age, silence)| age >= silence));
         let of_keepers = match (leaves_quorums(&self.heard), leaves_quorums(&self.steady)) {
@@ -187,9 +228,4 @@ fn may_have_file(holders: &Holders, among: impl Fn(&Process) -> bool) -> bool {
 fn sites(holders: &Holders, among: impl Fn(&Process) -> bool) -> usize {
     let sound = holders.iter().filter(|(one, holding)| holding.file == FileCopy::Sound && among(one));
     BTreeSet::from_iter(sound.map(|(one, _)| one.peer.site)).len()
-}
-
-fn furthest_search(holders: &Holders, among: impl Fn(&Process) -> bool) -> Option<SearchCopy> {
-    let searches = holders.iter().filter(|(one, _)| among(one)).map(|(_, holding)| holding.search);
-    searches.max().filter(|&search| search > SearchCopy::None)
 }

@@ -48,7 +48,7 @@ pub fn on_looked(jobs: &mut Jobs, amiss: Vec<Key>, out: &mut Outbox) {
     }
 }
 
-/// Of each job that is not forgotten, as of the last survey.
+/// Of each job that is not forgotten or has a legacy, as of the last survey.
 pub fn holdings(jobs: &Jobs, out: &Outbox) -> impl Iterator<Item = (JobId, Holding)> {
     let of_grave = |id| {
         let file = match jobs.graves.file(id) {
@@ -62,5 +62,6 @@ pub fn holdings(jobs: &Jobs, out: &Outbox) -> impl Iterator<Item = (JobId, Holdi
 
 fn remembered(jobs: &Jobs) -> impl Iterator<Item = JobId> {
     let marks = jobs.all().map(|job| (job.id, job.verdict().mark())).chain(jobs.buried());
-    marks.filter(|(_, mark)| !mark.is_forgotten()).map(|(id, _)| id)
+    let legacies = jobs.all().filter(|job| job.has_legacy()).map(|job| job.id);
+    marks.filter(|(_, mark)| !mark.is_forgotten()).map(|(id, _)| id).chain(legacies)
 }

@@ -92,3 +92,45 @@ fn but_not_of_a_job_that_came_after_its_death() {
     assert_eq!(hazards(&mut fleet, 0, Some(Duration::from_secs(40))), []);
     assert_eq!(hazards(&mut fleet, 0, Some(Duration::from_secs(5))), [Hazard::UnseenSearches(vec![job])]);
 }
+
+#[test]
+fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work() {
+    for is_forgotten in [false, true] {
+        let (mut fleet, job) = with_job(ENDLESS);
+        let resume = |fleet: &mut Stage, job, time_limit| {
+            let reply = fleet.ask(1, Request::Resume { job, time_limit, gap_ppm: None });
+            let Reply::Job(view) = reply else { panic!("{reply:?}") };
+            fleet.wait(5.0);
+            view.job
+        };
+        let nodes = fleet.nodes_at(1, job);
+        fleet.cut_off(&[0]);
+        fleet.ask(1, Request::Cancel { job });
+        let last = if is_forgotten { resume(&mut fleet, job, Some(Duration::ZERO)) } else { job };
+        is_forgotten.then(|| fleet.ask(1, Request::Forget { job }));
+        fleet.wait(100.0);
+        fleet.world.crash(0, Damage::None);
+        fleet.world.network.heal();
+        fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::from_millis(300));
+        hazards(&mut fleet, 0, None);
+        fleet.wait(5.0);
+        fleet.world.boot(0);
+        let may_wipe = |_| {
+            fleet.wait(0.01);
+            let Reply::Inventory(inventory) = fleet.ask(1, Request::ReadBack(Vec::new(), 0)) else {
+                return false;
+            };
+            inventory.heard().len() == 3
+                && inventory.hazards(|one| one.peer.site == 0, None).iter().all(|it| *it == Hazard::Handover)
+        };
+        assert!((0..300).any(may_wipe));
+        fleet.world.crash(0, Damage::Wiped);
+        fleet.world.boot(0);
+        fleet.blackout();
+        fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::ZERO);
+        fleet.wait(20.0);
+        let next = resume(&mut fleet, last, None);
+        let kept = fleet.nodes_at(1, next);
+        assert!(kept > nodes + 300, "its work is lost: {nodes} nodes became {kept}");
+    }
+}

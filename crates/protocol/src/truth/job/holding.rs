@@ -22,12 +22,22 @@ impl Job {
             Some(_) if !is_sound || self.doubts_progress => SearchCopy::InDoubt,
             // It is never read, so nothing would come of a doubt.
             Some(plan) if self.is_running() && !self.fit.has_room_for_plan(plan.id) => SearchCopy::InDoubt,
+            Some(_) if self.has_legacy() => SearchCopy::Pending,
             Some(plan) if plan.is_draft() => SearchCopy::Draft,
             Some(_) => SearchCopy::Plan,
-            None if self.has_unread_progress() => SearchCopy::InDoubt,
-            None => SearchCopy::None,
+            None if !self.has_unread_progress() && !self.has_legacy() && self.kept.offer().is_none() => {
+                SearchCopy::None
+            }
+            None if out.any_disk_trouble().is_some() => SearchCopy::InDoubt,
+            None => SearchCopy::Pending,
         };
-        Holding { file, search, awaits_read_back: false }
+        let progress = self.kept.offer().map_or(0, |offer| offer.fingerprint as u32);
+        Holding { file, search, awaits_read_back: false, progress, is_unsaved: self.kept.unsaved().is_some() }
+    }
+
+    /// Whether it is forgotten, and may still hold progress for its successor.
+    pub fn has_legacy(&self) -> bool {
+        self.verdict.mark().is_forgotten() && (self.kept.is_unread() || self.kept.offer().is_some())
     }
 
     /// Whether some disk may hold a search of it that is still of use.
