@@ -15,7 +15,7 @@ pub const GRACE: Duration = Duration::from_secs(10);
 /// What a command printed.
 pub struct Reply {
     pub text: String,
-    pub last_error: String,
+    pub errors: String,
     /// From the command's start to its end, so reading the file counts.
     pub time: Duration,
     /// The lab ended it, since it was over its time.
@@ -27,16 +27,26 @@ impl Reply {
         serde_json::from_str::<Value>(&self.text).map_or(Value::Null, |answer| answer[key].clone())
     }
 
-    /// A batch's answers come in any order. A file that has none gets an empty one.
+    pub fn last_error(&self) -> &str {
+        self.errors.lines().last().unwrap_or("nothing was printed")
+    }
+
+    /// A batch's answers come in any order. A file that has none gets an empty one, and the errors that name it, if any do.
     pub fn of_each(&self, files: &[PathBuf]) -> Vec<Self> {
-        let with = |text: &str| Self { text: text.into(), last_error: self.last_error.clone(), ..*self };
-        let mut answers: Vec<_> = self.text.lines().map(with).map(|it| (it.field("name"), it)).collect();
-        let mut take = |file: &PathBuf| {
-            let stem = file.file_stem()?.to_str();
-            let place = answers.iter().position(|(name, _)| name.as_str() == stem)?;
-            Some(answers.remove(place).1)
+        let with = |text: &str, errors: &str| Self { text: text.into(), errors: errors.into(), ..*self };
+        let mut answers: Vec<_> =
+            self.text.lines().map(|text| with(text, "")).map(|it| (it.field("name"), it)).collect();
+        let take = |file: &PathBuf| {
+            let stem = file.file_stem().unwrap_or_default().to_string_lossy();
+            if let Some(place) = answers.iter().position(|(name, _)| *name == *stem) {
+                return answers.remove(place).1;
+            }
+            let starts = [format!("error: {stem}:"), format!("error: {}", file.display()), "error:".into()];
+            let own =
+                starts.iter().find_map(|start| self.errors.lines().rfind(|line| line.starts_with(start)));
+            with("", own.unwrap_or(&self.errors))
         };
-        files.iter().map(|file| take(file).unwrap_or_else(|| with(""))).collect()
+        files.iter().map(take).collect()
     }
 }
 
@@ -69,6 +79,14 @@ pub fn time(mut command: Command, dir: &Path, limit: Duration, mut tick: impl Fn
         thread::sleep((start.elapsed() / 200).clamp(Duration::from_millis(1), Duration::from_millis(50)));
     };
     let time = start.elapsed();
-    let last_error = fs::read_to_string(errors)?.lines().last().unwrap_or("nothing was printed").into();
-    Ok(Reply { time, cut_off, last_error, text: fs::read_to_string(output)? })
+    Ok(Reply { time, cut_off, errors: fs::read_to_string(errors)?, text: fs::read_to_string(output)? })
+}
+
+#[test]
+fn each_file_of_a_batch_is_given_its_own_error() {
+    let errors = "error: a: too large\nerror: b: no quorum\nc: optimal\n".into();
+    let batch = Reply { text: r#"{"name":"c"}"#.into(), errors, time: Duration::ZERO, cut_off: false };
+    let each = batch.of_each(&["a.stp", "b.stp", "c.stp"].map(PathBuf::from));
+    assert_eq!([each[0].last_error(), each[1].last_error()], ["error: a: too large", "error: b: no quorum"]);
+    assert_eq!(each[2].text, batch.text);
 }

@@ -107,7 +107,7 @@ impl Bench {
             )),
             Some(answer) => self.fault(row, answer, &answer_file),
             None if reply.cut_off => None,
-            None => Some(format!("no answer: {}", reply.last_error)),
+            None => Some(format!("no answer: {}", reply.last_error())),
         };
         let proved = answer.as_ref().is_some_and(|answer| answer.status.is_proved());
         Ok(Outcome {
