@@ -9,10 +9,13 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A wait should outlast the restart of a whole fleet.
 const PATIENCE_WHILE_WAITING: Duration = Duration::from_secs(600);
+/// Silent peers must not hold a command up for long before its patience begins.
+const GLANCE: Duration = Duration::from_secs(1);
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 /// Each holds a connection. Beyond this many, jobs take turns.
 const POLLS_AT_ONCE: usize = 128;
@@ -88,7 +91,7 @@ pub fn revoked_machines() -> Option<PathBuf> {
 impl Session {
     /// A job may be given by its id, the start of its id, or its name. A name passes to the job that resumes it.
     pub async fn find(&self, wanted: &str) -> Result<String> {
-        if seen::is_job_id(wanted) {
+        if seen::is_job_id(wanted) && !self.is_only_a_name(wanted).await {
             return Ok(wanted.to_lowercase());
         }
         let list = match self.client.jobs().await {
@@ -116,6 +119,23 @@ impl Session {
                 bail!("several jobs go by `{wanted}`, so give an id. Oldest first: {}", several.join(", "))
             }
         }
+    }
+
+    /// Of a word that looks like an id. An id must work without a quorum and cost no list, so it is tried first.
+    async fn is_only_a_name(&self, word: &str) -> bool {
+        let (client, id) = (self.client.clone().patience(Duration::ZERO), word.to_lowercase());
+        let glance = ReadParameters { without_quorum: Some(true), ..reading(&id, Edges::Never) };
+        if seen::recall(&id).is_some()
+            || matches!(timeout(GLANCE, client.status(&id, &glance)).await, Ok(Ok(_)))
+        {
+            return false;
+        }
+        let Ok(Ok(JobList { jobs, lost, .. })) = timeout(3 * GLANCE, client.jobs()).await else {
+            return false;
+        };
+        jobs.iter().any(|own| own.name == word)
+            && !jobs.iter().any(|own| own.job == id)
+            && !lost.contains(&id)
     }
 
     /// The name of a stopped job may have passed to a lost one, which has shown a better answer.
