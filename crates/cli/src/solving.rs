@@ -5,6 +5,7 @@ use crate::layers::{self, Opened};
 use anyhow::{Context, Result, ensure};
 use api::Assurance;
 use peer::loader::JobSettings;
+use protocol::JobView;
 use search::synthetic::Synthetic;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -120,4 +121,15 @@ fn start_of_answer(text: &[u8], name: &str) -> Result<Vec<u8>> {
 
     let edges = read_answer(text, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
     Ok(start::write(edges.iter().map(|&Ends(from, to, _)| [from, to])))
+}
+
+/// No plan costs less than nothing, so that needs no search. Only a certificate does.
+pub fn proved_if_free(view: JobView, settings: &JobSettings) -> JobView {
+    // The tolls of an old file are only its own word.
+    let is_free = |&cost: &u64| cost == 0 || (settings.is_new_kind && settings.units.gap(cost, 0) == 0.0);
+    let cost = view.best.as_ref().map(|best| best.cost).filter(is_free);
+    match cost.filter(|_| settings.assurance != Assurance::Certify) {
+        Some(lower_bound) => JobView { status: protocol::Status::Optimal, lower_bound, ..view },
+        None => view,
+    }
 }

@@ -5,7 +5,7 @@ use crate::layers::Opened;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
-use crate::solving::{Solving, read_with_start};
+use crate::solving::{Solving, proved_if_free, read_with_start};
 use crate::stop::Stop;
 use crate::{logging, output, show};
 use anyhow::{Context, Result};
@@ -198,7 +198,7 @@ impl Job {
         let error = draft.and_then(|draft| draft.finish(preamble).err());
         error.iter().for_each(|error| eprintln!("no certificate: {error:#}"));
         // A proof that is over its limit is not left on the disk.
-        let is_done = self.outline(&self.run.view()).status.is_proved()
+        let is_done = self.outline(&self.view(saves.elapsed())).status.is_proved()
             && error.as_ref().is_none_or(|error| matches!(error.downcast_ref(), Some(ArchiveError::Full(_))));
         if !is_done {
             saves.save(&self.run);
@@ -208,7 +208,7 @@ impl Job {
 
     /// With the time of all the processes that this one continues.
     fn view(&self, elapsed: Duration) -> JobView {
-        let mut view = JobView { elapsed, ..self.run.view() };
+        let mut view = JobView { elapsed, ..proved_if_free(self.run.view(), &self.settings) };
         view.options.time_limit = view.seconds_left.and(self.stop.time_left()).map(|left| elapsed + left);
         view
     }

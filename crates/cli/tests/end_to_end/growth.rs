@@ -229,10 +229,8 @@ fn a_plan_that_costs_nothing_is_optimal_at_any_time_limit() {
     desk.write("free.stp", stp(100_299, &edges, &["T 1".into(), "T 500".into(), "T 90000".into()]));
     let answers = [0.02, 0.05, 0.1]
         .map(|limit| desk.run(&format!("solve free.stp --json --time-limit {limit}")).answer());
-    known::may_fail("a-free-plan-is-left-unproved", "has no gap", || {
-        assert!(
-            answers.iter().all(|it| it["cost"] != 0 || it["status"] == "optimal"),
-            "an unproved plan has no gap"
-        );
-    });
+    assert!(
+        answers.iter().all(|it| it["cost"] != 0 || it["status"] == "optimal"),
+        "an unproved plan has no gap"
+    );
 }

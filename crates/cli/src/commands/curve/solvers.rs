@@ -3,6 +3,7 @@
 use crate::progress::Line;
 use crate::remote::Remote;
 use crate::show;
+use crate::solving::proved_if_free;
 use crate::stop::Stop;
 use anyhow::{Context, Result};
 use api::{Answer, Status, SubmitParameters, Upload};
@@ -83,8 +84,9 @@ impl Round<'_> {
         let run = Run::new(loaded.instance(), &options, self.gap.and_then(gap_ppm), None, None)?;
         loaded.solution_of_start().map(Found::tree).iter().for_each(|found| run.offer(found));
         run.finish(PATIENCE, || ending().is_none())?;
-        let (view, name) = (run.view(), self.curve.name_of(price));
-        let mut answer = outline(&view, &self.settings.clone().for_file(&loaded, Vec::new()));
+        let settings = self.settings.clone().for_file(&loaded, Vec::new());
+        let (view, name) = (proved_if_free(run.view(), &settings), self.curve.name_of(price));
+        let mut answer = outline(&view, &settings);
         if !answer.status.is_proved() {
             answer.status = ending().unwrap_or(Status::TimeLimit);
         }
