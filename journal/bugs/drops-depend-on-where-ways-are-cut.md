@@ -16,7 +16,7 @@ Links, ties and drops round a barrier also moved with the order of the lines, th
 | Andorra, with existing cable and `--snap 5` | +1.9% | -0.056% |
 
 **What an end still means.** By the documented rules, a line's end is joined to a line within 0.2 m, a route's end to a town within 50 m, and a built drop is the site's at its end.
-A cut in such a place makes another network. That is all that is left. We cut the ways at every node, and then at all but those within 0.2 m of another line:
+A cut in such a place [makes another network](a-cut-beside-another-line-joins-the-two.md). That is all that is left. We cut the ways at every node, and then at all but those within 0.2 m of another line:
 
 | Buildings of | Optimum | Cut at every node | Nodes spared | Cut at the rest |
 |---|---|---|---|---|

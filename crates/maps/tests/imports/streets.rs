@@ -304,8 +304,34 @@ fn two_bridges_that_fork_where_two_roads_meet_are_joined_to_them() {
     let roads = [&[[-300.0, 0.0], fork][..], &[fork, [900.0, 0.0], [900.0, 400.0], right]];
     let roads = layer(roads.map(|road| line(road, json!({}))).into_iter().chain(bridges));
     let plan = Town { roads, sites: sites(&[[-300.0, 0.0], right]), ..Town::default() }.plan();
+    plan.assert_costs(800.0);
+    assert!(plan.found("bridge").is_empty());
+}
+
+#[test]
+fn two_bridges_that_leave_a_road_on_either_side_are_joined_to_it() {
+    let (fork, north, south) = ([0.0, 0.0], [0.0, 400.0], [0.0, -400.0]);
+    let bridges = [north, south].map(|end| line(&[fork, end], json!({"bridge": "yes"})));
+    let roads = [&[[-300.0, 0.0], fork][..], &[fork, [900.0, 0.0], [900.0, 400.0], north]];
+    let roads = layer(roads.map(|road| line(road, json!({}))).into_iter().chain(bridges));
+    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default() }.plan();
     known::fails("forked-bridges-pass-over-their-junction", "it goes round", || {
-        assert!(plan.cost < 801.0, "it goes round");
+        assert!(plan.cost < 701.0, "it goes round");
     });
     assert_eq!(plan.found("bridge").len(), 1);
+}
+
+#[test]
+fn a_road_costs_the_same_when_it_is_cut_where_it_crosses_another() {
+    let (south, crossing, north) = ([0.0, -400.0], [0.0, 0.1], [0.0, 400.0]);
+    let round: &[_] = &[[-300.0, 0.0], [900.0, 0.0], [900.0, 400.0], north];
+    let [whole, cut] =
+        [&[round, &[south, crossing, north]][..], &[round, &[south, crossing], &[crossing, north]]]
+            .map(crate::town::lines)
+            .map(|roads| {
+                Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default() }.plan().cost
+            });
+    known::fails("a-cut-beside-another-line-joins-the-two", "the cut joins", || {
+        assert!((whole - cut).abs() < 1.0, "the cut joins them");
+    });
 }
