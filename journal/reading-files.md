@@ -14,7 +14,7 @@ and words, and went on when a guess missed: a row became a title, a column was n
 | Statuses are found once for a file. One that is not understood is refused | `tags/status.rs` | Built, unless a list said otherwise |
 | A plain flag fills silence. To overrule one file while serving another, it must name its file | `given.rs`, `gis/system.rs` | A rule for each format |
 
-The lists are still there. A gap in one now mostly costs a flag. A status in an unknown language, under an unknown heading, is still built: `import` says that no column was taken for one, and prints
+The lists are still there. A gap in one now mostly costs a flag. A status in an unknown language, under an unknown heading, [may still be built](bugs/a-status-in-an-unknown-language-is-built.md): `import` says that no column was taken for one, and prints
 the values of those that have few.
 
 ## Options that lost
@@ -41,4 +41,4 @@ or resaved file gives the same plan, or its column is named.
 
 ## What no rule here finds
 
-A file that is well formed and means something else: a northing under `X` between towns (the first row's place is printed), or a null that a GIS wrote as 0.
+A file that is well formed and means something else, such as a null that a GIS wrote as 0.

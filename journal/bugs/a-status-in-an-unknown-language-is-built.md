@@ -1,11 +1,19 @@
 # A status in an unknown language, under an unknown heading, counts as built
 
-Class 1. Open. Found by the outside test of the readers' fixes.
+Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 
-**Seen.** Cable with `käytössä` and `suunniteltu` under `tila` is all free. So it is with unknown words under `stato` or `estado`, which may hold federal states. `import` prints that it took no column for a status, and those values. `--built tila=käytössä` gives the right plan.
+**Seen.** Cable with `valmis` and `kesken` under `tila` is all free. `import` prints that it took no column for a status, and those values. `--built tila=valmis` gives the right plan.
 
 **Cause.** Neither the heading nor any value is a known word.
 
-**Why it is open.** But for its words, the file is the same as one with `pvc` and `pe` under `materiaali`, which must be read. No rule without a dictionary tells them apart. To ask about every file with no status would close this, and would refuse ordinary cable. That was weighed, and not built.
+**What is mended.** To find no word of a status shows nothing in a language that the lists lack. So a file with letters that English lacks, and with no known heading, is refused
+if a column sorts its cables by two to six words that no tariff asks for. That finds `käytössä`, `plánováno` and `計画`. No word was added to a list.
 
-**Test.** `a_status_in_any_language_is_not_free` in `crates/maps/tests/imports/doubts.rs`, an expected failure.
+**Why the rest cannot be.** But for its words, the file above is the same as one with `city` and `telco` under `owner`, or with federal states under `state`. Those are cable with no status, which must be read.
+A rule that knows none of the words treats them alike, and every dictionary lacks some.
+
+**Tried.** Refusing every such column, in any file with no status, was built. It finds `tila`, and refuses the ordinary duct with two owners of `a_duct_pays_this_quarters_rent_by_any_of_its_attributes`.
+
+**Cost.** A file in such a language with a column of materials or owners needs `--column status=none`.
+
+**Test.** In `crates/maps/tests/imports/doubts.rs`: `kinds_of_cable_in_an_unknown_language_are_asked_about`, and the expected failure `a_status_in_any_language_is_not_free`.

@@ -1,5 +1,6 @@
 //! An import: it runs the stages in turn, along roads or between towns.
 
+mod customers;
 mod existing;
 mod request;
 mod roads;

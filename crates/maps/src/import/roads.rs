@@ -1,7 +1,7 @@
 //! A road network and the sites beside it become an instance file.
 
-use super::existing;
 use super::request::{Import, Imported};
+use super::{customers, existing};
 use crate::hashing::HashSet;
 use crate::model::legend::Entry;
 use crate::model::survey::{Drafted, Survey};
@@ -50,11 +50,14 @@ impl Import<'_> {
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
         ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
-        let cables = self.existing.iter().map(|file| existing::read(file, &mut sites, reader, &region));
-        let mut cables = cables.collect::<Result<Vec<_>, _>>()?;
+        let cables = self.existing.iter().map(|file| existing::read(file, reader, &region));
+        let (mut cables, earlier): (Vec<_>, Vec<_>) = cables.collect::<Result<_, _>>()?;
+        customers::mark(&mut sites, &cables, earlier, self.rules.reach)?;
+        existing::require_owners(&self.existing, &cables, &tariffs)?;
         let assumed = existing::prefer_layers(&mut cables)?;
         for (existing, cables) in self.existing.iter().zip(cables) {
-            let statuses = budget.for_now(|| existing::statuses(existing, &cables, &self.hints, reader))?;
+            let statuses =
+                budget.for_now(|| existing::statuses(existing, &cables, &self.hints, &tariffs, reader))?;
             let added = ways.add_existing(cables, statuses, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }

@@ -43,6 +43,7 @@ struct Signs {
     has_commas: bool,
     /// Properties that their `from` and `to` may mean as well.
     rivals: Vec<Rival>,
+    doubt_of_axes: Option<ImportError>,
 }
 
 impl Import<'_> {
@@ -87,7 +88,7 @@ impl Import<'_> {
     ) -> Result<(Vec<Town>, Signs), ImportError> {
         let towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
         towns.require_ids()?;
-        let Sites { all, table } = towns;
+        let Sites { all, table, doubt_of_axes } = towns;
         refuse_nowhere(&all, &table)?;
         warn_of_far_towns(&all, &table);
         table.each(|row| match table.cell(row, SERVE) {
@@ -115,7 +116,11 @@ impl Import<'_> {
         let towns = all.into_iter().zip(&table.rows).map(town).collect::<Result<_, ImportError>>()?;
         Ok((
             towns,
-            Signs { has_commas: table.places_have(DecimalMark::Comma), rivals: table.rivals_of_numbers() },
+            Signs {
+                has_commas: table.places_have(DecimalMark::Comma),
+                rivals: table.rivals_of_numbers(),
+                doubt_of_axes,
+            },
         ))
     }
 
@@ -142,12 +147,18 @@ impl Import<'_> {
             propose::routes(network, self.junctions, price, budget)?;
             words.notes.insert(0, propose::caveat(self.price_per_km, network.scale));
         }
+        if let Some(ImportError(doubt)) = signs.doubt_of_axes.as_ref().filter(|_| drawn.is_empty()) {
+            return Err(ImportError(doubt.clone()));
+        }
         let mut built = 0;
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
             let cables = table.rows.iter().map(|row| (table.fields(row), row.folders()));
             let statuses = Statuses::read(cables, &self.hints, existing.layer, table.account, budget)?;
+            statuses.require_a_known_language(|name| {
+                table.headings.iter().position(|own| own == name).is_some_and(|place| table.is_bound(place))
+            })?;
             words.notes.extend(routes::leave_out_unbuilt(&mut table, &statuses)?);
             drawn.extend(routes::read_existing(&table, network)?);
             built += table.rows.len();

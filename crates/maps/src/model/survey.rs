@@ -72,6 +72,7 @@ impl Survey {
             let is_due = vertex.is_some() && !site.is_connected && !site.is_source;
             site.fee = ground.tariffs.fees.of(site.premises(), scale).filter(|_| is_due);
         });
+        check_fees(&sites)?;
         let mut draft = Draft { scale, positions, ..Draft::default() };
         let others = parties::split(&mut sites, &vertices, &mut draft);
         draft.fees = site::fees(&sites);
@@ -189,6 +190,16 @@ fn check_reached(sites: &[Site], vertices: &[Option<usize>], rules: Rules) -> Re
     Err(ImportError(format!(
         "{fault} within {most} m of a usable road. Are latitudes and longitudes swapped?"
     )))
+}
+
+fn check_fees(sites: &[Site]) -> Result<(), ImportError> {
+    let is_doubtful = |site: &&Site| site.fee.is_some() && site.may_be_connected;
+    sites.iter().find(is_doubtful).map_or(Ok(()), |site| {
+        Err(ImportError(format!(
+            "an earlier plan's cables alone do not say whether {} has paid for its connection; import with that plan's sites as --existing too",
+            quote(&site.name)
+        )))
+    })
 }
 
 fn check_size(draft: &Draft) -> Result<(), ImportError> {

@@ -103,6 +103,11 @@ impl Tariffs {
         self.counted(Line::Existing(fields)).map_or(Price::Listed(0.0), |row| self.price(Some(row)))
     }
 
+    /// The same amount, for cable that may not be there, and so is not counted.
+    pub fn rent(&self, fields: &Fields) -> Option<f64> {
+        self.row_of(Line::Existing(fields)).map_or(Some(0.0), |row| row.price)
+    }
+
     /// Of a road or an existing cable.
     pub fn of_line(&self, role: Role, class: &str, fields: &Fields) -> Price {
         if role == Role::Road { self.of_road(class, fields) } else { self.of_existing(fields) }

@@ -50,6 +50,9 @@ pub struct Site {
     /// Whether an earlier plan served it, and so has paid that.
     #[serde(rename = "connected", default, skip_serializing_if = "Not::not")]
     pub is_connected: bool,
+    /// Whether a plan that came without its sites may have.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub may_be_connected: bool,
     /// Whether it is to be served whatever that costs.
     #[serde(rename = "required", default, skip_serializing_if = "Not::not")]
     pub is_required: bool,

@@ -18,6 +18,8 @@ use steiner::format::Amount;
 /// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
 const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source", "1.000", "1,000"];
 const BYTES_PER_ROW: usize = 800;
+/// So many rows, from all over a sheet, show how its axes lie.
+const SAMPLE_ROWS: usize = 20;
 const MOST_PREMISES: f64 = 1e8;
 const MOST_REVENUE: f64 = 1e12;
 
@@ -25,6 +27,8 @@ pub struct Sites<'a> {
     /// One for each row.
     pub all: Vec<Site>,
     pub table: Table<'a>,
+    /// The refusal, if `x` may be the northing, and no layer shows where they lie.
+    pub doubt_of_axes: Option<ImportError>,
 }
 
 struct Reading<'a> {
@@ -78,7 +82,7 @@ impl<'a> Sites<'a> {
             axes,
         };
         let mut all = table.each_at_once(|row| reading.site(row))?;
-        // Some countries call the northing `X`, and between towns no road would show that.
+        let doubt_of_axes = reading.doubt_of_axes();
         if let Some([longitude, latitude]) = all[0].at.filter(|_| table.has(X)) {
             table.account.say(format!(
                 "with `x` to the east, its first row lies at lat {latitude:.4}, lon {longitude:.4}"
@@ -87,7 +91,7 @@ impl<'a> Sites<'a> {
         require_serve(&table, &all)?;
         addresses::leave_out_non_premises(&table, &hints.columns, &mut all)?;
         table.say_unread(addresses::read_columns(&table));
-        Ok(Self { all, table })
+        Ok(Self { all, table, doubt_of_axes })
     }
 
     /// Each site whose id an earlier one has, and that one. A row that is no premise comes last.
@@ -171,6 +175,7 @@ impl Reading<'_> {
             premises: text(PREMISES).map(|_| self.premises(row)).transpose()?,
             fee: None,
             is_connected: false,
+            may_be_connected: false,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,
             attributes: fields.into(),
             stated_revenue: None,
@@ -210,13 +215,37 @@ impl Reading<'_> {
             let latitude = y.degrees("latitude", 90.0)?;
             return Ok(Some([x.degrees("longitude", 180.0)?, latitude]));
         };
-        let number = |axis: usize, cell: &Cell| {
+        crs.degrees(self.coordinates(crs, [&x, &y])?).map(Some).map_err(|fault| x.fault(&fault))
+    }
+
+    fn coordinates(&self, crs: &Crs, cells: [&Cell; 2]) -> Result<Position, ImportError> {
+        let number = |axis: usize| {
             if !crs.is_projected() {
-                return cell.degrees("coordinate", 400.0);
+                return cells[axis].degrees("coordinate", 400.0);
             }
-            self.axes[axis].read(cell, "a number").map(|text| text.parse().unwrap_or(f64::NAN))
+            self.axes[axis].read(cells[axis], "a number").map(|text| text.parse().unwrap_or(f64::NAN))
         };
-        crs.degrees([number(0, &x)?, number(1, &y)?]).map(Some).map_err(|fault| x.fault(&fault))
+        Ok([number(0)?, number(1)?])
+    }
+
+    /// An `easting`, or a column that the user has named, leaves none. Nor do roads.
+    fn doubt_of_axes(&self) -> Option<ImportError> {
+        let (table, crs) = (self.table, self.system.as_ref().filter(|_| self.form.name == Form::TOWNS.name)?);
+        let is_named = [X, Y].iter().any(|axis| self.hints.columns.of(self.form, axis).is_some());
+        let (x, y) = (table.heading(X).filter(|own| own.starts_with(X[0]) && !is_named)?, table.heading(Y)?);
+        let rows = table.rows.iter().step_by(table.rows.len().div_ceil(SAMPLE_ROWS));
+        let place = |row| self.coordinates(crs, [&table.cell(row, X), &table.cell(row, Y)]).ok();
+        let places = Vec::from_iter(rows.filter_map(place));
+        let &[first, second] = places.first().filter(|_| crs.may_be_swapped(&places))?;
+        let words = |at| {
+            crs.degrees(at).ok().map(|[longitude, latitude]| format!("lat {latitude:.4}, lon {longitude:.4}"))
+        };
+        let (east, north) = (words([first, second])?, words([second, first])?);
+        let fault = format!(
+            "`{x}` may be the northing. Its first row then lies at {north}: give --column x={y} --column y={x}. \
+             If it lies at {east}, give --column x={x}"
+        );
+        Some(ImportError::in_file(table.file, fault))
     }
 }
 

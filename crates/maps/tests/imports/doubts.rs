@@ -122,21 +122,81 @@ fn a_workbooks_hidden_rows_are_named() {
 }
 
 #[test]
+fn kinds_of_cable_in_an_unknown_language_are_asked_about() {
+    for (heading, [planned, built]) in [
+        ("tila", ["suunniteltu", "käytössä"]),
+        ("stav", ["plánováno", "v provozu"]),
+        ("állapot", ["tervezett", "kesz"]),
+        ("状態", ["計画", "運用"]),
+    ] {
+        let town = || cables(&[json!({"id": 1, heading: planned}), json!({"id": 2, heading: built})]);
+        assert_refused(town(), "--built HEADING=VALUE");
+        given(town(), &[], &[&format!("{heading}={built}")]).plan().assert_costs(100.0);
+        given(town(), &["status=none"], &[]).plan().assert_costs(0.0);
+    }
+    column("state", json!(["Thüringen", "Hessen"])).plan().assert_costs(0.0);
+    column("owner", json!(["city", "telco"])).plan().assert_costs(0.0);
+    column("länge", json!([100, 50])).plan().assert_costs(0.0);
+    let owned = ["Süwag", "Telia"].map(|owner| json!({"name": "duct", "owner": owner}));
+    cables(&owned).plan().assert_costs(0.0);
+    let tariffs = Some("class,eigentümer,price\nexisting,Stadt,0.5\n*,,1");
+    Town { tariffs, ..column("eigentümer", json!(["Stadt", "Kreis"])) }.plan().assert_costs(50.0);
+}
+
+#[test]
 fn a_status_in_any_language_is_not_free() {
     known::fails("a-status-in-an-unknown-language-is-built", "planned cable is free", || {
-        let town = column("tila", json!(["suunniteltu", "käytössä"]));
+        let town = column("tila", json!(["kesken", "valmis"]));
         let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
         assert!(cost.is_none_or(|cost| cost > 99.0), "planned cable is free");
     });
 }
 
+/// Of two towns that are 10,000 units apart along the first heading.
+fn kilometres(code: u32, headings: &str, [first, second]: [i32; 2], columns: &[&str]) -> Result<f64, String> {
+    let sheet = format!("id,{headings}\na,{first},{second}\nb,{},{second}\n", first + 10_000);
+    let hints = Hints { crs: Some(format!("EPSG:{code}").parse().unwrap()), ..hints(columns) };
+    let import = Import { towns: Some(dataset(sheet.as_bytes())), hints, ..Import::default() };
+    import.run(&Budget::unlimited()).map(|own| Solved::new(own.file).cost).map_err(|fault| fault.to_string())
+}
+
 #[test]
 fn a_northing_under_x_does_not_move_the_towns() {
-    known::fails("a-northing-under-x-moves-the-towns", "the towns have moved", || {
-        let towns = Some(dataset(b"id,X,Y\na,5540000,500000\nb,5640000,500000\n"));
-        let hints = Hints { crs: Some("EPSG:25832".parse().unwrap()), ..Hints::default() };
-        let imported = Import { towns, hints, ..Import::default() }.run(&Budget::unlimited());
-        let kilometres = imported.ok().map(|own| Solved::new(own.file).cost);
-        assert!(kilometres.is_none_or(|own| (own - 100.0).abs() < 1.0), "the towns have moved");
-    });
+    for (code, east, north) in [
+        (25832, 500_000, 5_540_000),
+        (31467, 3_500_000, 5_540_000),
+        (3006, 670_000, 6_580_000),
+        (2056, 2_600_000, 1_200_000),
+        (21781, 600_000, 200_000),
+        (2154, 650_000, 6_860_000),
+        (2180, 640_000, 490_000),
+    ] {
+        let fault = kilometres(code, "X,Y", [north, east], &[]).expect_err(&code.to_string());
+        assert!(fault.contains("--column x=y --column y=x"), "{code}: {fault}");
+        let plain = kilometres(code, "X,Y", [east, north], &[]);
+        // In Poland both readings lie in the country, and the system's own X is the northing.
+        assert_eq!(plain.is_err(), code == 2180, "{code}: {plain:?}");
+        for sure in [
+            kilometres(code, "X,Y", [north, east], &["x=Y", "y=X"]),
+            kilometres(code, "X,Y", [east, north], &["x=X"]),
+            kilometres(code, "easting,northing", [east, north], &[]),
+        ] {
+            assert!((sure.unwrap() - 10.0).abs() < 0.1, "{code}");
+        }
+    }
+}
+
+#[test]
+fn an_easting_under_x_is_not_asked_about() {
+    for (code, at) in [
+        (3857, [10_000, 6_700_000]),
+        (3395, [10_000, 6_700_000]),
+        (27700, [400_000, 300_000]),
+        (32631, [540_000, 720_000]),
+        (5070, [2_000_000, 1_700_000]),
+        (3035, [4_300_000, 3_000_000]),
+        (2263, [990_000, 200_000]),
+    ] {
+        kilometres(code, "x,y", at, &[]).unwrap();
+    }
 }

@@ -229,7 +229,7 @@ fn what_the_last_release_wrote_opens_whole_and_its_instance_gets_rates_and_share
 }
 
 #[test]
-fn a_second_phase_of_0_3_is_rented_unless_the_first_is_given_too() {
+fn a_second_phase_of_0_3_is_refused_unless_the_first_is_given_too() {
     let town = |east: &[f64], plans: [Option<&Vec<u8>>; 2]| Town {
         roads: crate::town::lines(&[&[[0.0, 0.0], [900.0, 0.0]]]),
         sites: crate::town::sites(&Vec::from_iter(east.iter().map(|&east| [east, 0.0]))),
@@ -240,12 +240,17 @@ fn a_second_phase_of_0_3_is_rented_unless_the_first_is_given_too() {
     };
     let first = town(&[0.0, 300.0], [None, None]).plan().geojson;
     let second = town(&[0.0, 600.0], [Some(&first), None]).plan().geojson;
-    // 0.3 had no such mark.
-    let second = String::from_utf8(second).unwrap().replace("own_trench", "unread").into_bytes();
+    // 0.3 had neither column.
+    let second = String::from_utf8(second).unwrap().replace("premises_beyond", "beyond");
+    let rented = second.replace(r#""own_trench":true"#, r#""own_trench":false"#).into_bytes();
+    let second = second.replace("own_trench", "unread").into_bytes();
     for plans in [[&first, &second], [&second, &first]] {
         town(&[0.0, 900.0], plans.map(Some)).plan().assert_costs(300.0);
     }
-    known::fails("an-old-second-phase-rents-its-own-trench", "is not 300", || {
-        town(&[0.0, 900.0], [Some(&second), None]).plan().assert_costs(300.0);
-    });
+    let alone = town(&[0.0, 900.0], [Some(&second), None]);
+    assert!(alone.fault().contains("give the plans before it"));
+    Town { tariffs: None, ..alone }.plan().assert_costs(300.0);
+    town(&[0.0, 900.0], [Some(&rented), None]).plan().assert_costs(450.0);
+    let duct = crate::town::lines(&[&[[0.0, 0.0], [300.0, 0.0]]]);
+    town(&[0.0, 900.0], [Some(&second), Some(&duct)]).plan().assert_costs(450.0);
 }

@@ -2,7 +2,7 @@
 //!
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
-use super::status_column::{Column, fits};
+use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
 use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
 use super::words::HIGHWAY;
 use crate::error::{first_few, quote, quote_all};
@@ -16,8 +16,6 @@ use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
-/// A column with no more different values may be a status in some other language, so they are shown.
-const FEW_VALUES: usize = 6;
 const BYTES_PER_VALUE: usize = 200;
 pub const CHOOSE: &str =
     "Name the column that counts as --column status=HEADING, or give --column status=none";
@@ -158,6 +156,21 @@ impl<'a> Statuses<'a> {
         statuses.say(count);
         statuses.heed();
         Ok(statuses)
+    }
+
+    /// That no word of a status was found shows nothing in a language that the lists lack. `has_use` are the columns that are read as something else.
+    pub fn require_a_known_language(&self, has_use: impl Fn(&str) -> bool) -> Result<(), ImportError> {
+        let is_open = self.bound.is_empty() && self.marked.is_empty() && !self.is_lenient;
+        let Some(name) = in_an_unknown_language(&self.columns, has_use).filter(|_| is_open) else {
+            return Ok(());
+        };
+        let fault = format!(
+            "it is not known whether {} says which cable is built. It has {}. If it does, give each value that means built as \
+             --built HEADING=VALUE. If no column does, give --column status=none",
+            quote(name),
+            self.values(name)
+        );
+        Err(ImportError::in_file(self.account.file, fault))
     }
 
     /// What became of each `--built`.

@@ -3,11 +3,14 @@
 use super::status_words::{Heading, Word, is_of_use, mentions_status};
 use crate::read::gis::is_same_word;
 use crate::read::ledger::{Account, Heed};
+use crate::read::sheet::columns::{ID, NAME, REMARKS};
 use crate::read::sheet::without_zero;
 use crate::read::table::{Hints, yes_or_no};
 use indexmap::IndexMap;
 
 const DIGITS_OF_A_YEAR: usize = 4;
+/// A column with no more different values may be a status in some other language.
+pub const FEW_VALUES: usize = 6;
 
 pub struct Column {
     pub heading: Heading,
@@ -38,6 +41,22 @@ fn flag(text: &str) -> Option<bool> {
 
 fn is_date(text: &str) -> bool {
     text.matches(|letter: char| letter.is_ascii_digit()).count() >= DIGITS_OF_A_YEAR
+}
+
+/// A column that sorts the cables into a few kinds by words, in a file with letters that English lacks, and no heading that is known.
+pub fn in_an_unknown_language(
+    columns: &IndexMap<String, Column>,
+    has_use: impl Fn(&str) -> bool,
+) -> Option<&String> {
+    let is_known =
+        |name: &str| Heading::of(name) != Heading::Other || NAME.contains(&name) || REMARKS.contains(&name);
+    let unread = || columns.iter().filter(|(name, _)| !has_use(name) && !ID.contains(&name.as_str()));
+    let is_foreign = unread().any(|(name, own)| own.values.keys().chain([name]).any(|text| !text.is_ascii()));
+    let is_word = |text: &String| !text.contains(char::is_numeric);
+    let has_kinds =
+        |own: &Column| (2..=FEW_VALUES).contains(&own.values.len()) && own.values.keys().all(is_word);
+    (is_foreign && !columns.keys().any(|name| is_known(name))).then_some(())?;
+    unread().find(|(_, own)| has_kinds(own)).map(|(name, _)| name)
 }
 
 impl Column {

@@ -1,6 +1,7 @@
 //! Coordinate reference systems, and the way from each to longitude and latitude: first off the map onto its own
 //! ellipsoid, and then from that datum to WGS 84. A datum that nothing places is refused.
 
+mod axes;
 mod code;
 mod datum;
 mod definition;
@@ -32,6 +33,8 @@ struct Steps {
     shifts: Shifts,
     /// All the way, where none of the shifts holds.
     whole: Option<Step>,
+    /// EPSG's, if it was named by that.
+    code: Option<u32>,
 }
 
 enum Step {
@@ -76,7 +79,7 @@ impl FromStr for Crs {
                 "has a datum whose place is not known, and may be hundreds of metres off; a PROJ string with +towgs84 can say it",
             ));
         }
-        Ok(Self(Arc::new(Steps { own, shifts, whole })))
+        Ok(Self(Arc::new(Steps { own, shifts, whole, code: epsg(text) })))
     }
 }
 

@@ -1,0 +1,199 @@
+//! The sites that earlier plans served, and that have so paid for their connections.
+
+use crate::earth::Position;
+use crate::hashing::{HashMap, HashSet};
+use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
+use crate::plan::twins::{self, Identity, SAME_METRES};
+use crate::read::gis::{Feature, Fields, Geometry, Shape, is_dropped, is_of_plan};
+use crate::read::place::Place;
+use crate::read::site::Site;
+use indexmap::IndexMap;
+
+/// A site of a plan.
+pub struct Customer {
+    identity: Identity,
+    /// The end of a cable, unless it was not served.
+    served_at: Option<String>,
+    premises: i64,
+}
+
+/// Where a plan's cables end.
+#[derive(Default)]
+struct End {
+    at: Position,
+    /// Those that are served here, if it is fed.
+    premises: i64,
+    is_fed: bool,
+    /// Whether it has the id of a customer.
+    is_named: bool,
+}
+
+/// By their ids.
+type Ends = IndexMap<String, End>;
+
+fn count(fields: &Fields, name: &str) -> Option<i64> {
+    fields.text(&[name])?.parse().ok().map(|count: f64| i64::from(count as u32))
+}
+
+impl Customer {
+    pub fn of(feature: Feature) -> Option<Self> {
+        let fields = feature.attributes.fields();
+        let is_customer = is_of_plan(&fields) && !is_dropped(&fields) && fields.flag("source") != Some(true);
+        let point = feature.geometry.ok()?.filter(|own| is_customer && own.shape == Shape::Point)?;
+        Some(Self {
+            identity: Identity::of(&fields, point.parts[0][0]),
+            served_at: fields
+                .flag("served")?
+                .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
+            premises: count(&fields, "premises").unwrap_or(1),
+        })
+    }
+}
+
+/// `cables` and `customers` are those of each file.
+pub fn mark(
+    sites: &mut [Site],
+    cables: &[Vec<(Geometry, Feature)>],
+    customers: Vec<Vec<Customer>>,
+    reach: Option<f64>,
+) -> Result<(), Crowded> {
+    // Each layer of a plan's sites goes with one layer of cables.
+    let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
+    let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
+    for (cables, _) in cables.iter().zip(&customers).filter(|(_, own)| own.is_empty()) {
+        let ends = ends(cables);
+        let belongs = |own: &&Vec<_>| ends.as_ref().is_none_or(|ends| are_served_at(own, ends));
+        if let Some(place) = alone.iter().position(belongs) {
+            alone.remove(place);
+            continue;
+        }
+        match ends {
+            Some(ends) if ends.is_empty() => {}
+            Some(ends) => {
+                let named = named(&ends, sites)?;
+                let pairs = connect(sites, &named, |_| true)?;
+                let known = pairs.iter().filter_map(|&[site, twin]| Some((named[twin].id.as_ref()?, site)));
+                doubt(sites, &ends, &known.collect(), reach)?;
+            }
+            None => sites.iter_mut().for_each(|site| site.may_be_connected = true),
+        }
+    }
+    for own in customers.into_iter().filter(|own| !own.is_empty()) {
+        let (earlier, is_served): (Vec<_>, Vec<_>) =
+            own.into_iter().map(|own| (own.identity, own.served_at.is_some())).unzip();
+        connect(sites, &earlier, |twin| is_served[twin])?;
+    }
+    Ok(())
+}
+
+/// Returns the pairs of a site and an earlier one that are the same.
+fn connect(
+    sites: &mut [Site],
+    earlier: &[Identity],
+    is_served: impl Fn(usize) -> bool,
+) -> Result<Vec<[usize; 2]>, Crowded> {
+    // A customer that has become an exchange keeps its own fee, which would otherwise pay for a neighbour.
+    let was_one = |site: &Site| earlier.iter().any(|own| own.id.as_ref() == Some(&site.id));
+    let identity = |(number, site): (usize, &Site)| {
+        let at = site.at.filter(|_| !site.is_source || was_one(site))?;
+        Some((number, Identity { id: Some(site.id.clone()), name: Some(site.name.clone()), at }))
+    };
+    let (numbers, now): (Vec<_>, Vec<_>) = sites.iter().enumerate().filter_map(identity).unzip();
+    let pairs =
+        Vec::from_iter(twins::find(&now, earlier)?.into_iter().map(|[site, twin]| [numbers[site], twin]));
+    pairs.iter().for_each(|&[site, twin]| sites[site].is_connected |= is_served(twin));
+    Ok(pairs)
+}
+
+/// `None` for a plan from 0.3, whose cables say nothing of its sites.
+fn ends(cables: &[(Geometry, Feature)]) -> Option<Ends> {
+    let (mut ends, mut exchanges, mut drops) = (Ends::new(), HashSet::default(), IndexMap::new());
+    for (geometry, cable) in cables {
+        let fields = cable.attributes.fields();
+        // A town pays no fee.
+        if !is_of_plan(&fields) || fields.text(&["metres"]).is_none() {
+            continue;
+        }
+        let (premises, polyline) = (count(&fields, "premises_beyond")?, geometry.parts.first()?);
+        for (column, &at, sign) in [("from", polyline.first()?, -1), ("to", polyline.last()?, 1)] {
+            let end = ends.entry(fields.text(&[column])?).or_insert(End { at, ..End::default() });
+            end.premises += sign * premises;
+            end.is_fed |= sign > 0;
+        }
+        exchanges.extend(fields.text(&["exchange"]));
+        drops.extend(fields.text(&["site"]).zip(polyline.last().copied()));
+    }
+    // A drop may stop where it comes within reach.
+    for (id, at) in drops {
+        ends.entry(id).or_insert(End { at, is_fed: true, ..End::default() });
+    }
+    for (id, end) in &mut ends {
+        end.is_named =
+            !exchanges.contains(id) && !id.strip_prefix('#').is_some_and(twins::may_be_a_rows_number);
+        end.is_fed &= !exchanges.contains(id);
+    }
+    Some(ends)
+}
+
+/// Whether these are the sites of the plan that has these ends.
+fn are_served_at(customers: &[Customer], ends: &Ends) -> bool {
+    let mut premises = HashMap::<_, i64>::default();
+    for (end, own) in customers.iter().filter_map(|own| Some((own.served_at.as_ref()?, own.premises))) {
+        *premises.entry(end).or_default() += own;
+    }
+    let agrees = |(id, end): (&String, &End)| match premises.get(id) {
+        None if end.is_named => false,
+        count => !end.is_fed || count.unwrap_or(&0) == &end.premises,
+    };
+    premises.keys().any(|&id| ends.contains_key(id)) && ends.iter().all(agrees)
+}
+
+/// A plan's cables alone tell of one customer at an end. They have its id and its wall, but not its name or its middle.
+fn named(ends: &Ends, sites: &[Site]) -> Result<Vec<Identity>, Crowded> {
+    let places =
+        Vec::from_iter(sites.iter().filter_map(|site| Some((site, Place::new(site.at?, &site.outline)))));
+    let buildings = places.iter().filter(|(site, place)| !site.is_source && !place.is_point());
+    let walls = Index::new(buildings.map(|(_, place)| (place.bounds(), place))).for_wide_searches();
+    let by_id: HashMap<_, _> = places.iter().map(|own| (&own.0.id, own)).collect();
+    let identity = |(id, &End { at: end, .. }): (&String, &End)| {
+        let namesake = by_id.get(id);
+        let place = match namesake.filter(|(_, place)| place.metres(end) <= NEAR_METRES) {
+            Some((_, place)) => Some(place),
+            None => walls.around(end, TOUCH_METRES)?.into_iter().find(|own| own.metres(end) <= TOUCH_METRES),
+        };
+        let name = namesake.filter(|_| !twins::may_be_a_rows_number(id)).map(|(site, _)| site.name.clone());
+        Ok(Identity { id: Some(id.clone()), name, at: place.map_or(end, |place| place.at) })
+    };
+    ends.iter().filter(|(_, end)| end.is_named).map(identity).collect()
+}
+
+/// Marks the sites that the cables may have served without naming them. `known` is the site that each end is named for.
+fn doubt(
+    sites: &mut [Site],
+    ends: &Ends,
+    known: &HashMap<&String, usize>,
+    reach: Option<f64>,
+) -> Result<(), Crowded> {
+    let has_others = ends.iter().any(|(id, end)| {
+        let own = known.get(id).map_or(end.is_named.into(), |&site| sites[site].premises.unwrap_or(1));
+        end.is_fed && end.premises > own.into()
+    });
+    // A plan also starts at an exchange that has no cable.
+    let exchanges = sites
+        .iter()
+        .filter(|site| site.is_source)
+        .filter_map(|site| Some(Place::new(site.at?, &site.outline)));
+    let walls = exchanges.clone().map(|place| place.radius).fold(0.0, f64::max);
+    let exchanges = Vec::from_iter(exchanges.map(|place| End { at: place.at, ..End::default() }));
+    let index = Index::new(ends.values().chain(&exchanges).map(|end| ([end.at; 2], end))).for_wide_searches();
+    let reach = reach.unwrap_or(0.0) + walls + SAME_METRES;
+    for site in sites.iter_mut().filter(|site| !site.is_connected && !site.is_source) {
+        let Some(place) = site.at.map(|at| Place::new(at, &site.outline)) else { continue };
+        // No cable counts a site that has no premises, or is served where the plan starts.
+        let hides_it = |end: &End| (!end.is_fed || site.premises() == 0) && place.metres(end.at) <= reach;
+        // The plan's own reach is not known, so its other premises may be anywhere.
+        site.may_be_connected |=
+            has_others || index.around(place.at, place.radius + reach)?.into_iter().any(hides_it);
+    }
+    Ok(())
+}
