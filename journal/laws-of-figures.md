@@ -11,7 +11,7 @@ a variant found its edges by nearness, and a plan was measured along whichever f
 | Tighter tolerances | A road and its duct have the very same points, so no tolerance tells them apart |
 | A column of edge numbers in each plan | Not built. Stored plans lack it, and lines and places would still need an answer |
 | Let the solver choose among twins | Exact for a site with one vertex, and used there. For an exchange's drop or a trunk, "at least one of these, paid once" is no Steiner gadget that we found |
-| **The line's very points, and then the edges of the original's plan** | Chosen. With no plan at hand the cheaper twin is taken, which is a guess |
+| **The line's very points, and then the edges of the original's plan** | Chosen. With no plan at hand the original is solved first. To take the cheaper twin was a guess, and wrong in 2 of 60 maps |
 
 ## Which free edges a plan has
 

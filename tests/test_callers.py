@@ -191,14 +191,12 @@ def test_a_plot_is_xml_whatever_a_job_is_called(lab):
     assert ElementTree.fromstring(json.loads(lab.request(f"/v1/watch/variants?jobs={job}"))["plot"]).tag.endswith("svg")
 
 
-@known_bug("a-name-that-looks-like-an-id-is-not-found")
 def test_a_name_may_look_like_an_id(lab):
     name = "0123456789abcdef" * 2
     job = lab.run("submit", Path("q.stp").rename(f"{name}.stp"), "--wait")["job"]
     assert lab.run("result", name, "--patience=1")["job"] == job
 
 
-@known_bug("a-variants-rounding-grows-finer")
 def test_a_variant_is_rounded_as_its_original(lab):
     edges = [(1, 2, "1.123456789012"), (2, 3, "2.123456789012"), (1, 3, "9.1")]
     file, rounding, found = stp(edges, ["RootP 1", "TP 2 5.123456789012", "TP 3 7.987654321098"]), 0, []
@@ -208,6 +206,27 @@ def test_a_variant_is_rounded_as_its_original(lab):
         variant = json.loads(lab.request(f"/v1/jobs/{job}/what-if", json.dumps({"tariff": [f"1:3={cost}"]}).encode()))
         file, rounding = variant["file"], variant["parameters"]["round"]
     assert found == [2, 2, 2]
+
+
+def test_a_cable_of_the_best_plan_is_forced_for_nothing_without_that_plan(lab):
+    def layer(name, kind, *shapes):
+        features = [{"type": "Feature", "geometry": {"type": kind, "coordinates": at}, "properties": own} for at, own in shapes]
+        Path(name).write_text(json.dumps({"type": "FeatureCollection", "features": features}), encoding="utf-8")
+        return name
+
+    def house(wall, tip, **own):
+        return [[[wall, 48.0001], [tip, 48.00015], [wall, 48.0002], [wall, 48.0001]]], own
+
+    # Two houses share the corner that is nearest to the road, and only the second pays.
+    houses = house(9, 9.0001, source=1), house(9.001, 9.0009, revenue=1), house(9.001, 9.0011, revenue=900)
+    roads = layer("roads.geojson", "LineString", ([[9, 48], [9.002, 48]], {}))
+    for command in (
+        f"import --roads {roads} --sites {layer('sites.geojson', 'Polygon', *houses)} -o street.stp",
+        "what-if street.stp --force 48,9.001;48.0001,9.001 -o forced.stp",
+    ):
+        assert run(command).returncode == 0
+    street, forced = (lab.run("submit", file, "--wait")["cost"] for file in ("street.stp", "forced.stp"))
+    assert forced == street
 
 
 @known_bug("python-refuses-huge-floats")

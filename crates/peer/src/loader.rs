@@ -262,6 +262,9 @@ pub struct JobSettings {
     pub round: Option<String>,
     /// What came of that. See [`Loaded::rounded_to`].
     pub rounded_to: Option<u32>,
+    /// What the submitter asked for, if the prizes have made `round` finer. A variant starts from this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_round: Option<String>,
     /// With these, a peer can print a job's costs before it has the file.
     #[serde(flatten)]
     pub units: Units,

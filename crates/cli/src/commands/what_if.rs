@@ -98,8 +98,16 @@ pub fn run(args: Args) -> Result<Exit> {
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 
     logging::show_remarks();
+    if variant.rests_on_the_plan && own.is_none() && !solves {
+        eprintln!(
+            "Several cables lie where one is forced, so {} is solved to see which it uses. Its plan as --start spares that.",
+            input.name
+        );
+    }
+    let needs_plan = solves || variant.rests_on_the_plan;
     let (old, old_saves) =
-        own.map_or_else(|| old_answer(original, &input, start, solves), |own| Ok((own, None)))?;
+        own.map_or_else(|| old_answer(original, &input, start, needs_plan), |own| Ok((own, None)))?;
+    variant.require_plan(&old)?;
     let plan = plan.or_else(|| (solves || old.edges.is_some()).then(|| draw(&input, &old))).transpose()?;
     if let Some((atlas, _)) = plan.as_ref().filter(|_| variant.rests_on_the_plan) {
         drop(variant);
@@ -110,6 +118,7 @@ pub fn run(args: Args) -> Result<Exit> {
     output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
     let Some(plan) = plan.take_if(|_| solves) else {
         maps::drop_aside((input, old, plan));
+        old_saves.into_iter().for_each(Spent::discard);
         if original.json {
             let Variant { imported, words, .. } = variant;
             show::json(

@@ -27,16 +27,20 @@ pub struct Spurs {
     of_vertex: HashMap<usize, usize>,
 }
 
+fn edges_of(draft: &Draft, is_wanted: fn(Role) -> bool) -> impl Iterator<Item = [usize; 2]> {
+    let stretches = draft.legend.iter().filter_map(move |entry| match *entry {
+        Entry::Stretch(Stretch(edges, role, ..)) if is_wanted(role) => Some(edges),
+        _ => None,
+    });
+    stretches
+        .flat_map(|(first, count)| draft.edges.iter().skip(first.saturating_sub(1)).take(count))
+        .map(|edge| edge.ends)
+}
+
 impl Spurs {
     pub fn of(draft: &Draft) -> Self {
-        let (mut spurs, mut drops) = (Self::default(), Vec::new());
-        for entry in &draft.legend {
-            if let Entry::Stretch(Stretch((first, count), Role::Drop, ..)) = entry {
-                drops.extend(
-                    draft.edges.iter().skip(first.saturating_sub(1)).take(*count).map(|edge| edge.ends),
-                );
-            }
-        }
+        let (mut spurs, mut drops) =
+            (Self::default(), Vec::from_iter(edges_of(draft, |role| role == Role::Drop)));
         // A drop's edges are in order, from its site to its road.
         drops.retain(|ends| !draft.groups.contains(&ends[0]));
         let mut reached = HashMap::default();
@@ -98,6 +102,13 @@ pub fn anchor(draft: &mut Draft, is_best: impl Fn(&Draft) -> bool) {
     };
     let had = next_to(known);
     spots.retain(|spot| !had.contains(spot) && !draft.groups.contains(spot) && !spurs.has(*spot));
+    // What a ban has left of a spur has an end that meets no road. The roads' vertices, banned or not, come before those of all drops.
+    if draft.legend.iter().any(|entry| matches!(entry, Entry::Banned(_))) {
+        let feet =
+            edges_of(draft, |role| role == Role::Drop).filter(|[from, to]| to < from).map(|[_, to]| to);
+        let last = edges_of(draft, |role| role != Role::Drop).flatten().chain(feet).max();
+        spots.retain(|&spot| Some(spot) <= last);
+    }
     let anchor = known.unwrap_or_else(|| {
         for parties in lone_points(draft, &spurs, &required) {
             let alone = draft.add_vertex(draft.positions[parties[0]]);

@@ -81,6 +81,8 @@ pub(super) struct Laid {
     pub cost: Amount,
     /// Whether both its ends are known to be fed by other edges.
     pub closes_a_ring: bool,
+    /// Whether it is built cable that is only shown, and so pays no rent.
+    pub is_idle: bool,
 }
 
 impl Atlas {
@@ -118,7 +120,7 @@ impl Atlas {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
             let edge = self.instance.find_edge(from, to, &stated)? as usize + 1;
-            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring: false })
+            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring: false, is_idle: false })
         };
         edges.par_iter().filter_map(laid).collect()
     }
@@ -127,14 +129,19 @@ impl Atlas {
     pub(super) fn as_built(&self, found: Vec<Laid>) -> Vec<Laid> {
         let forced: HashSet<_> = self.forced.values().collect();
         let fees = site::fees(&self.sites);
-        let built = |Laid { edge, ends, mut cost, closes_a_ring }| {
+        let built = |Laid { edge, ends, mut cost, closes_a_ring, is_idle }| {
             if let Some(fee) = fees.get(&ends[0]) {
                 cost = Amount::parse(&cost.change_from(fee)).unwrap_or_default();
             }
             let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
-            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring })
+            Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring, is_idle })
         };
         found.into_par_iter().filter_map(built).collect()
+    }
+
+    /// In the graph's numbers.
+    pub(super) fn vertices(&self, edge: usize) -> [u32; 2] {
+        self.instance.graph().edges()[edge - 1].ends
     }
 
     /// In the file's own numbers.

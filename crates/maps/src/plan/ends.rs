@@ -1,7 +1,9 @@
 //! What the ends of a plan's cables are called, and whose each drop is.
 
-use super::atlas::Atlas;
+use super::atlas::{Atlas, Laid};
 use super::feed::Feed;
+use crate::earth;
+use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
 use crate::price::role::Role;
 
@@ -35,9 +37,11 @@ impl Ends {
             first[number] = above.map_or(number, |(above, _)| first[above]);
             // A site that is only within reach is elsewhere.
             let is_here = above.is_none_or(|(above, edge)| {
+                let Laid { edge, ends, .. } = feed.laid[edge];
                 place(above) == place(number)
                     || atlas.has_tip(node.vertex, nodes[above].vertex)
-                    || atlas.stretch(feed.laid[edge].edge).is_some()
+                    || atlas.stretch(edge).is_some()
+                    || earth::length(&atlas.polyline(edge, ends)) <= TOUCH_METRES
             });
             stop[first[number]] = stop[first[number]].or(node.stop.filter(|_| is_here));
         }
@@ -98,11 +102,15 @@ impl Ends {
     }
 
     /// That a drop between these two nodes is for: the one at the end that is off the trunk, whichever way it is fed.
-    pub fn site(&self, start: usize, end: usize) -> Option<usize> {
+    /// One that stops short is for the site that it `aims_at`.
+    pub fn site(&self, start: usize, end: usize, aims_at: impl Fn(usize) -> bool) -> Option<usize> {
         let [behind, ahead] = [self.span[start][0], self.span[end][1]].map(|node| node as usize);
         let off_trunk = |node: usize| self.stop_at(node).filter(|_| !self.is_on_trunk[node]);
         (off_trunk(ahead).or(off_trunk(behind)).or(self.stop_at(ahead)))
-            .or(self.stop_at(behind).filter(|_| self.is_on_trunk[ahead]))
+            .or_else(|| {
+                self.stop_at(behind)
+                    .filter(|_| self.is_on_trunk[ahead] || !self.nearest[end].is_some_and(aims_at))
+            })
             .or(self.nearest[end])
             .or(self.stop_at(behind))
     }

@@ -23,6 +23,7 @@ mod runs;
 mod seal;
 mod shares;
 mod skeleton;
+mod spot;
 mod start;
 mod tree;
 pub(crate) mod twins;

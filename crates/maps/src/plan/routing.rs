@@ -71,10 +71,6 @@ impl Atlas {
             length[0] += u64::from(is_group[site as usize] && !(is_built[other as usize] && is_at_it()));
         }
     }
-
-    fn vertices(&self, edge: usize) -> [u32; 2] {
-        self.instance.graph().edges()[edge - 1].ends
-    }
 }
 
 impl<'a> Network<'a> {
@@ -191,7 +187,7 @@ impl<'a> Network<'a> {
         let laid = |(&(edge, _), is_route): (&(usize, Length), bool)| {
             let cost = paid.next_if(|own| own.edge == edge).map(|own| own.cost.clone());
             let cost = cost.or(is_route.then(Amount::default))?;
-            Some(Laid { edge, ends: atlas.ends(edge)?, cost, closes_a_ring: !is_route })
+            Some(Laid { edge, ends: atlas.ends(edge)?, cost, closes_a_ring: !is_route, is_idle: false })
         };
         Some(self.edges.iter().zip(is_route).filter_map(laid).collect())
     }

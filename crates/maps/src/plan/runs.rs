@@ -6,13 +6,16 @@ use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
 use crate::amounts::decimal;
-use crate::earth::{self, Position};
+use crate::earth::{self, Plane, Position};
+use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
 use crate::price::quote::Quote;
 use crate::price::role::Role;
 use crate::price::row::DROP;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, OWN_TRENCH, RATE, ROAD_PREFIX};
+use crate::read::place::Place;
+use crate::read::site::Site;
 use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
@@ -72,8 +75,12 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
+        let quote =
+            if is_idle(feed, &feed.nodes[end]) { Quote { rate: Some(0.0), row: None } } else { quote };
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
-        let site = matches!(role, Role::Drop | Role::ExistingDrop).then(|| ends.site(start, end)).flatten();
+        let site = matches!(role, Role::Drop | Role::ExistingDrop)
+            .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[stop])))
+            .flatten();
         let fields = Fields::roomy()
             .with("kind", "cable")
             .with("class", class)
@@ -100,13 +107,26 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     (runs, ends)
 }
 
+/// Whether it would come to the site if it went straight on.
+fn aims_at(drop: &[Position], site: &Site) -> bool {
+    let (Some(at), &[from, .., to]) = (site.at, drop) else { return false };
+    let [wall, _] = Place::new(at, &site.outline).drop_to(from);
+    Plane::at(to).foot([from, wall]).1 <= TOUCH_METRES
+}
+
+fn is_idle(feed: &Feed, node: &Node) -> bool {
+    node.parent.is_some_and(|(_, edge)| feed.laid[edge].is_idle)
+}
+
 /// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere. `described` has room for each stretch.
 fn roads<'a, 'b>(
     atlas: &'a Atlas,
     feed: &Feed,
     described: &'b [OnceLock<Box<Road<'a>>>],
 ) -> Vec<Option<&'b Road<'a>>> {
-    let mut is_needed = Vec::from_iter(feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0));
+    let mut is_needed = Vec::from_iter(
+        feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0 || is_idle(feed, node)),
+    );
     for (number, node) in feed.nodes.iter().enumerate().rev() {
         node.parent.iter().for_each(|&(parent, _)| is_needed[parent] |= is_needed[number]);
     }

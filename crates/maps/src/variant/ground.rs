@@ -50,6 +50,13 @@ pub struct Rank {
     rate_at_its_foot: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Mark {
+    places: [Option<[u64; 2]>; 2],
+    role: Option<Role>,
+    ends_on_a_road: bool,
+}
+
 impl<'a> Routes<'a> {
     pub fn new(draft: &'a Draft, laid: &[usize]) -> Self {
         let mut routes = Self {
@@ -149,6 +156,23 @@ impl<'a> Routes<'a> {
         };
         let first = (0..=edge).rfind(|&own| own == 0 || !leads_on(own - 1));
         Some([first?, (edge..edges.len()).find(|&own| !leads_on(own))?]).filter(|_| self.is_drop(edge))
+    }
+
+    /// What tells each edge from its twins, in any import of one map.
+    pub fn marks(&self) -> Vec<Mark> {
+        let edges = &self.draft.edges;
+        let roads = self.all().filter(|&edge| self.role(edge) == Some(Role::Road));
+        let on_roads: HashSet<_> = roads.flat_map(|edge| edges[edge].ends).collect();
+        let mark = |edge: usize| {
+            let [first, last] = self.drop_of(edge).unwrap_or([edge; 2]);
+            let ends = [self.ends(first)[0], edges[last].ends[1]];
+            Mark {
+                places: ends.map(|end| self.draft.positions[end].map(earth::key)),
+                role: self.role(edge),
+                ends_on_a_road: on_roads.contains(&ends[1]),
+            }
+        };
+        (0..edges.len()).map(mark).collect()
     }
 
     /// Of each of these edges.

@@ -25,6 +25,7 @@ use crate::model::survey::Drafted;
 use crate::parallel::drop_aside;
 use crate::plan::{Atlas, Drawing};
 use crate::{Budget, ImportError};
+use ground::Routes;
 use serde::Deserialize;
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -55,7 +56,7 @@ pub struct Variant {
     /// The instance that the first of its changes was made to, and all of them in words.
     pub origin: String,
     pub words: String,
-    /// Whether it might be another for other [`Change::laid`].
+    /// Whether it might be another for other [`Change::laid`]. With none it is then a guess, and must not be used.
     pub rests_on_the_plan: bool,
     /// Whether its vertices are still the original's.
     keeps_numbers: bool,
@@ -111,11 +112,18 @@ impl Change {
             (words.len(), notes::cut_off(&draft, &draft.cut_off()), Imported::default());
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
         let is_imported_again = is_of_roads && self.changes_terms();
+        let mut laid = self.laid.clone();
         if is_imported_again {
+            let marks = |draft: &Draft| {
+                if self.laid.is_empty() { Vec::new() } else { Routes::new(draft, &[]).marks() }
+            };
+            let old = marks(&draft);
+            let old: HashSet<_> = laid.into_iter().filter_map(move |edge| old.get(edge).copied()).collect();
             let has_new_rules = !origin::is_as_today(file, instance, &draft, budget)?;
             let (Drafted { draft: anew, remarks, warnings }, left_out) =
                 self.import_again(draft, &mut words, &mut trend, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);
+            laid = (0..).zip(marks(&draft)).filter(|own| old.contains(&own.1)).map(|own| own.0).collect();
             lineage.has_new_rules |= has_new_rules;
             imported.warnings.extend(has_new_rules.then(|| origin::NEW_RULES.into()));
             if let Some(warning) = sites::newcomers(&draft, &left_out) {
@@ -127,8 +135,7 @@ impl Change {
         }
         words.extend(self.per_premise.as_ref().map(|price| pricing::apply(&mut draft, price)).transpose()?);
         trend.add_doubt(self.per_premise.is_some());
-        let laid = if is_imported_again { &[][..] } else { &self.laid };
-        let (routes, has_rivals) = forcing::force_and_ban(&mut draft, &self.force, &self.ban, laid)?;
+        let (routes, has_rivals) = forcing::force_and_ban(&mut draft, &self.force, &self.ban, &laid)?;
         words.extend(routes);
         if words.len() == before {
             return Err(ImportError("name a change".into()));
@@ -145,16 +152,7 @@ impl Change {
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
         notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words, loss);
         let keeps_numbers = !is_imported_again;
-        Ok((
-            draft,
-            Variant {
-                imported,
-                origin,
-                words,
-                rests_on_the_plan: has_rivals && keeps_numbers,
-                keeps_numbers,
-            },
-        ))
+        Ok((draft, Variant { imported, origin, words, rests_on_the_plan: has_rivals, keeps_numbers }))
     }
 
     fn changes_terms(&self) -> bool {
@@ -216,6 +214,16 @@ impl Change {
 }
 
 impl Variant {
+    /// Fails if it rests on the original's plan, and that has not been found yet.
+    pub fn require_plan(&self, original: &api::Answer) -> Result<(), ImportError> {
+        match self.rests_on_the_plan && original.edges.is_none() && !original.status.is_proved() {
+            true => Err(ImportError(
+                "several cables lie where one is forced, and the original has no plan yet that shows which is meant".into(),
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// Puts the old plan in front of the file, as its starting tree. `edges` are its answer's.
     pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError> {
         if self.imported.obstacle.is_some() {

@@ -153,8 +153,18 @@ pub async fn restore(
     room.empty();
 
     // Only what a submitter could have chosen is taken over, whose job it was since when, and how its costs were shown.
-    let JobSettings { without, round, assurance, owner, submitted, earlier, units, is_new_kind, .. } =
-        settings;
+    let JobSettings {
+        without,
+        round,
+        asked_round,
+        assurance,
+        owner,
+        submitted,
+        earlier,
+        units,
+        is_new_kind,
+        ..
+    } = settings;
     let (vouched_by, assurance, outcome) = match parameters.trust {
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
         _ => (None, assurance, outcome.unproved()),
@@ -163,6 +173,7 @@ pub async fn restore(
     let settings = JobSettings {
         without,
         round,
+        asked_round,
         assurance,
         owner,
         submitted,

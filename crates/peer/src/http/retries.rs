@@ -107,8 +107,11 @@ pub fn keep_prizes(
     file: &Bytes,
     library: &Library,
 ) -> Result<Loaded, api::Error> {
-    settings.keep_prizes(loaded, |finer| match library.open(file, finer) {
+    let asked = settings.round.clone();
+    let loaded = settings.keep_prizes(loaded, |finer| match library.open(file, finer) {
         Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
         read => read.map(Some),
-    })
+    })?;
+    settings.asked_round = asked.filter(|asked| Some(asked) != settings.round.as_ref());
+    Ok(loaded)
 }

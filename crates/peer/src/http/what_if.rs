@@ -37,10 +37,11 @@ pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcom
     let (body, ..) = submit::receive(&state, body).await?;
     let view = unforgotten(&state, job).await?;
     let inputs = [body.into()].into_iter().chain(Job::inputs(&state, &view).await?);
+    let settings = settings(&view.options)?;
     let parameters = Inherited {
         time_limit: view.options.time_limit.map(|limit| limit.as_secs_f64()),
         gap: view.options.gap_ppm.map(|ppm| f64::from(ppm) / 1e6),
-        round: settings(&view.options)?.round,
+        round: settings.asked_round.or(settings.round),
     };
     map_work::run(&state, Task::WhatIf(parameters), inputs).await.map(json)
 }
@@ -65,6 +66,7 @@ pub fn vary(
         change.apply(&file, &instance, [&answer.name; 2], budget)
     });
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
+    variant.require_plan(&answer).map_err(|error| bad_input(error).0)?;
     if let Some((drawing, edges)) = drawing.zip(edges) {
         variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
     }

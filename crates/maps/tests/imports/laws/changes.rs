@@ -168,14 +168,23 @@ fn built_cable_is_forced_before_a_route_that_is_free_for_now() {
 }
 
 #[test]
-fn to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan() {
-    known::fails("forcing-with-no-plan-guesses-among-twins", "its twin was forced", || {
-        for (seed, _, plan) in villages(60) {
-            for (polyline, cable) in cables(&plan) {
-                let forced = variant(&plan.file, json!({"force": [course(&polyline)]})).unwrap();
-                let cost = Solved::new(forced.imported.file).cost;
-                assert_eq!(cost, plan.cost, "seed {seed}: its twin was forced: {cable}");
+fn to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan_or_asks_for_it() {
+    for (seed, _, plan) in villages(60) {
+        for (polyline, cable) in cables(&plan) {
+            let forced = variant(&plan.file, json!({"force": [course(&polyline)]})).unwrap();
+            if !forced.rests_on_the_plan {
+                assert_eq!(Solved::new(forced.imported.file).cost, plan.cost, "seed {seed}: {cable}");
             }
         }
-    });
+    }
+}
+
+#[test]
+fn the_plans_own_twin_is_forced_beside_another_change_too() {
+    for (seed, _, plan) in villages(60) {
+        for (polyline, cable) in cables(&plan) {
+            let change = json!({"force": [course(&polyline)], "site": ["far@49,9=skip"]});
+            assert_eq!(plan.what_if(change).cost, plan.cost, "seed {seed}: {cable}");
+        }
+    }
 }

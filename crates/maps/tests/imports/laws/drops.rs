@@ -85,3 +85,33 @@ fn a_banned_drop_leaves_a_neighbours_built_one() {
         plan.what_if(json!({"ban": [course(&[[0.0, 0.0], [0.0, 50.0]].map(degrees))]})).assert_costs(0.0);
     }
 }
+
+#[test]
+fn a_built_drop_ends_at_the_building_whose_wall_it_touches() {
+    let hall = crate::town::area([100.0, 60.0], [120.0, 80.0], json!({"id": "hall"}));
+    let existing = Some(layer([line(&[[110.0, 0.0], [110.0, 59.95]], json!({"class": "drop"}))]));
+    let plan = Town { existing, ..street("class,price\n*,10", [hall]) }.plan();
+    assert_eq!(plan.those("class", "drop")[0]["to"], "hall");
+}
+
+#[test]
+fn a_drop_that_stops_within_reach_keeps_its_site_once_it_is_built() {
+    let (west, east) = ([-19.0, 24.0], [105.0, -16.0]);
+    let bridge = line(&[west, [38.0, -14.0], east, [131.0, 145.0]], json!({"bridge": "yes"}));
+    let roads = layer([bridge, line(&[west, [13.0, 109.0], [131.0, 145.0]], json!({}))]);
+    let sites = [point(east, json!({"id": "x", "source": 1})), site("b", west)];
+    let town = Town { roads, ..town(Some(70.0), sites) };
+    let first = town.plan();
+    let next = Town { existing: Some(first.geopackage.clone()), ..town }.plan();
+    assert_eq!([drops(&first), drops(&next)], [[("x", 60.0)]; 2]);
+}
+
+#[test]
+fn what_a_ban_leaves_of_a_drop_is_no_plan_by_itself() {
+    let town =
+        town(Some(70.0), [point([100.0, 200.0], json!({"revenue": 900})), site("near", [100.0, 20.0])]);
+    let plan = Town { rules: Rules { transit: true, ..town.rules }, ..town }.plan();
+    let foot = course(&[[100.0, 0.0], [100.0, 50.0]].map(degrees));
+    plan.assert_costs(200.0);
+    plan.what_if(json!({"ban": [foot]})).assert_costs(900.0);
+}

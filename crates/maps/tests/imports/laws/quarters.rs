@@ -116,23 +116,51 @@ fn with_reach(sites: impl IntoIterator<Item = Value>) -> Town {
 }
 
 #[test]
-fn a_plans_cables_alone_pay_the_fee_of_a_site_in_reach() {
-    let town = with_reach([site("a", [100.0, 20.0]), site("b", [500.0, 20.0])]);
-    let next = Town { existing: Some(layer_of(&town.plan(), "cables")), ..town }.plan();
-    let fees = next.billed("connection", "cost");
-    known::fails("cables-alone-pay-some-fees-again", "paid again", || assert_eq!(fees, 0.0, "paid again"));
+fn a_plans_cables_alone_pay_no_fee_again() {
+    let flats = street(FEES, ["a", "b"].map(|flat| site(flat, [100.0, 20.0])));
+    for town in [with_reach([site("a", [100.0, 20.0]), site("b", [500.0, 20.0])]), flats] {
+        let first = town.plan();
+        let next = Town { existing: Some(layer_of(&first, "cables")), ..town };
+        assert!(next.fault().contains("that plan's sites"));
+        let without_fees = Town { tariffs: Some("class,price\n*,10"), ..next.clone() }.plan();
+        let variant = without_fees.variant(json!({"tariff": ["connection=500"]}));
+        assert!(variant.err().unwrap().contains("that plan's sites"));
+        Town { more_existing: Some(layer_of(&first, "sites")), ..next }.plan().assert_costs(0.0);
+    }
+    let on_the_road = street(FEES, [site("a", [100.0, 0.0]), site("b", [200.0, 20.0])]);
+    Town { existing: Some(layer_of(&on_the_road.plan(), "cables")), ..on_the_road }.plan().assert_costs(0.0);
+}
+
+#[test]
+fn a_plans_cables_alone_cost_what_all_of_it_does_or_are_refused() {
+    let mut read = 0;
+    for (seed, town, plan) in villages(150).filter(|(_, _, plan)| !cables(plan).is_empty()) {
+        let with = |existing| Town { existing: Some(existing), ..town.clone() };
+        match with(layer_of(&plan, "cables")).import(&Budget::unlimited()) {
+            Ok(alone) => {
+                assert_eq!(Solved::new(alone.file).cost, with(plan.geojson).plan().cost, "seed {seed}");
+                read += 1;
+            }
+            Err(fault) => assert!(fault.contains("that plan's sites"), "seed {seed}: {fault}"),
+        }
+    }
+    assert!(read > 50, "{read}");
 }
 
 #[test]
 fn a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it() {
     let town = with_reach([site("a", [100.0, 200.0]), site("b", [100.0, 210.0])]);
+    let town = Town { tariffs: Some("class,price\nconnection,500\nexisting,2\n*,10"), ..town };
     let first =
         with_reach([site("a", [100.0, 200.0]), site("b", [100.0, 210.0]), site("c", [500.0, 0.0])]).plan();
-    let second = Town { existing: Some(first.geopackage), ..town.clone() }.plan();
-    let cost = Town { existing: Some(second.geopackage), ..town }.plan().cost;
-    known::fails("a-plan-with-no-cable-forgets-what-was-built", "dug again", || {
-        assert_eq!(cost, 0.0, "dug again")
-    });
+    for built in [first.geopackage, layer([line(&[[110.0, 0.0], [110.0, 200.0]], json!({}))])] {
+        let mut last = Town { existing: Some(built), ..town.clone() }.plan();
+        for _ in 0..2 {
+            assert_eq!(spent(&last, "existing") + spent(&last, "new"), 0.0);
+            last = Town { existing: Some(last.geopackage), ..town.clone() }.plan();
+            assert_eq!(last.cost, 0.0, "dug again");
+        }
+    }
 }
 
 #[test]
