@@ -190,7 +190,7 @@ impl Gossip {
             claims.merge(&gossip.presolve_claims, scope.is_from_below(), out);
             // What the loser is told is in no hurry, and names the winner, so two peers never answer each other without end.
             if let Some(loser) = loser.filter(|&loser| loser != out.me() && !overlay.is_leaf()) {
-                tell_all(loser, job, overlay, out);
+                tell(loser, job, false, overlay, out);
             }
         }
         // The ledgers of two plans never merge (rule 3).
@@ -212,10 +212,15 @@ impl Gossip {
     }
 }
 
-/// Sends one peer the ledgers and claims, out of turn.
+/// Sends one peer the ledgers and claims, out of turn. A new presolve's claim says that it is in a hurry, so that a peer
+/// which has yet to hear of the job asks for it again.
 pub fn tell_all(to: PeerId, job: &Job, overlay: &Overlay, out: &mut Outbox) {
+    tell(to, job, job.hints.is_urgent() && job.plan().is_none(), overlay, out);
+}
+
+fn tell(to: PeerId, job: &Job, hurry: bool, overlay: &Overlay, out: &mut Outbox) {
     let scope = if overlay.is_leaf() { Scope::Paths } else { Scope::Whole };
-    out.send(to, Body::Gossip(vec![whole(job, scope, out)]));
+    out.send(to, Body::Gossip(vec![JobGossip { hurry, ..whole(job, scope, out) }]));
 }
 
 fn compose(job: &mut Job, audience: Audience, overlay: &Overlay, out: &mut Outbox) -> JobGossip {

@@ -190,6 +190,10 @@ impl Hints {
         self.is_urgent = true;
     }
 
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
     pub fn take_urgency(&mut self) -> bool {
         std::mem::take(&mut self.is_urgent)
     }
