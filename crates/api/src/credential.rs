@@ -20,7 +20,7 @@ pub struct Credential {
     /// Of machines, which are never shown the token.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revocations: Vec<String>,
-    /// The same, as older clients know them.
+    /// The same by serial, which is all that an older file has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub distrusted: Vec<Serial>,
 }

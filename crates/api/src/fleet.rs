@@ -49,13 +49,13 @@ pub struct Member {
     /// It stays with the peer's disk, whatever the address.
     pub identity: String,
     pub address: String,
-    /// The same host, with the port of its API. Null while a peer of the previous version is in the fleet.
+    /// The same host, with the port of its API. Null if that is not known yet, or the machine may be revoked.
     #[serde(default)]
     pub api: Option<String>,
     pub alive: bool,
     pub threads: u16,
     pub busy: u16,
-    /// The newest version that it speaks. The fleet runs at the lowest of its live peers'.
+    /// The version that the whole fleet speaks.
     pub protocol: u8,
 }
 

@@ -2,7 +2,6 @@
 
 use api::{Acknowledged, Answer, Assurance, Decimal, Fleet, Keepers, Status};
 use maps::gis::write::{Layer, Row};
-use std::collections::BTreeSet;
 use std::io::{Result, Write, stdout};
 
 /// Enough of a job's id to name it.
@@ -144,9 +143,8 @@ pub fn sites(fleet: &Fleet) -> Result<()> {
         let busy: usize = site.alive().map(|peer| usize::from(peer.busy)).sum();
         let [alive, dead, threads, busy] =
             [alive, site.peers.len() - alive, threads, busy].map(|count| count.to_string());
-        let versions: BTreeSet<_> = site.alive().map(|peer| peer.protocol).collect();
-        let versions: Vec<_> = versions.iter().map(u8::to_string).collect();
-        [site.name.clone(), alive, dead, threads, busy, versions.join(" and ")]
+        let version = site.alive().next().map_or(String::new(), |peer| peer.protocol.to_string());
+        [site.name.clone(), alive, dead, threads, busy, version]
     });
     table(["site", "live peers", "dead", "threads", "busy", "protocol"], 1..5, rows)?;
     fleet.keepers.iter().try_for_each(keepers)

@@ -30,7 +30,7 @@ pub struct Stats {
     pub busy: usize,
     pub busy_micros: u64,
     pub nodes: u64,
-    /// Peers of 0.2 do not count it.
+    /// The simulator does not count it.
     pub work: Option<u64>,
     pub tasks: u64,
     pub ledger_bytes: u64,

@@ -134,7 +134,7 @@ fn a_stored_bound_finishes_a_search_within_a_gap_only_with_its_receipt() {
     }
 }
 
-/// Ledgers on disks and at older peers hold them.
+/// Ledgers on disks hold them.
 #[test]
 fn receipts_keep_their_bytes() {
     assert_eq!(claim(&[1, -2], &[1, -2], BEST).to_bytes(), [2, 0, 4, 1, 0, 4, 2, 3, 100, 189, 110, 9, 80, 0]);

@@ -34,7 +34,7 @@ pub(crate) struct PartBlueprint {
     pub vertex_count: u32,
     pub edges: Vec<Edge>,
     pub terminals: Vec<Vertex>,
-    /// Those of all the parts follow the plan, where 0.2 does not look. Its own plans have `None`.
+    /// Those of all the parts follow the plan. One that 0.2 stored has `None`.
     #[serde(skip)]
     pub roles: Option<Vec<(Vertex, Role)>>,
     pub first_tree: Vec<EdgeId>,

@@ -191,7 +191,7 @@ impl FromStr for Technique {
     type Err = UnknownTechnique;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        // Scripts may still use the names that these places had in 0.2.
+        // The stored settings of a job from 0.2 may have the names that these had then.
         let name = match name {
             "restarts" => "challenger",
             "exploring" => "rounding",

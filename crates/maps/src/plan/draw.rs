@@ -42,11 +42,6 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
 }
 
 impl Atlas {
-    /// For the answer of the job whose file this is. A peer of the previous release does not name the instance.
-    pub fn adopt(&self, answer: Answer) -> Answer {
-        Answer { instance: self.lineage.instance.clone(), ..answer }
-    }
-
     /// What its plans are to show.
     #[must_use]
     pub fn in_detail(mut self, detail: Detail) -> Self {

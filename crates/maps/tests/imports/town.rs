@@ -119,10 +119,11 @@ impl Solved {
         let answer: Answer =
             serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
         let stated = instance.scale().format(best.cost - instance.offset());
+        let hash = Some(instance.hash().into());
         let (cost, atlas) =
             (stated.parse().unwrap(), Atlas::new(file.as_bytes(), instance).in_detail(detail));
         let answer =
-            atlas.adopt(Answer { cost: stated.parse().ok(), lower_bound: stated.parse().ok(), ..answer });
+            Answer { instance: hash, cost: stated.parse().ok(), lower_bound: stated.parse().ok(), ..answer };
         let (plan, mut geojson, mut geopackage, mut report) =
             (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
         plan.write_geojson(&mut geojson).unwrap();

@@ -16,7 +16,7 @@ use std::time::Duration;
 pub const SHARED: &str = "shared";
 
 const MOST_NAME_BYTES: usize = 48;
-/// Between a token's role and its end. A peer of 0.2 knows no such role, and so refuses the token.
+/// Between a token's role and its end.
 const UNTIL: &str = "-until-";
 
 /// The bearer of a valid token.

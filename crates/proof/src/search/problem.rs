@@ -47,7 +47,7 @@ impl Problem {
         self
     }
 
-    /// Of its edges and terminals, which is all that the peers of 0.2 know of it.
+    /// Of its edges and terminals alone, as stored receipts have it.
     pub fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
     }

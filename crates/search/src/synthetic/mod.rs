@@ -162,7 +162,6 @@ impl fmt::Display for Synthetic {
             nodes, seed, pace_us, improvements, lures, prunes, lean, solution_bytes, plan_bytes, ..
         } = self;
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
-        // Release 0.2 knows no tiles.
         if self.tiles > 0 {
             write!(f, "tiles={} rounds={} tile_us={} ", self.tiles, self.rounds, self.tile_us)?;
         }

@@ -51,9 +51,6 @@ impl Work {
     }
 
     fn of(records: &[Record], counts_tasks: bool) -> Self {
-        // Peers of 0.2 count only nodes, and the two measures do not mix.
-        let counts_work =
-            !records.iter().any(|record| matches!(record.event, Event::Work { work: None, .. }));
         let (mut stretches, mut latest) = (vec![], BTreeMap::<PeerIndex, Sample>::new());
         let since = |last: Sample, peer, to| Stretch {
             peer,
@@ -76,7 +73,7 @@ impl Work {
                 }
                 Event::Work { peer, nodes, work, tasks, workers } => {
                     let nodes = if counts_tasks { tasks } else { nodes };
-                    let work = work.filter(|_| counts_work && !counts_tasks).unwrap_or(nodes);
+                    let work = work.filter(|_| !counts_tasks).unwrap_or(nodes);
                     let Some(last) = latest.get_mut(&peer) else { continue };
                     let new_nodes = Some(nodes.saturating_sub(last.nodes));
                     stretches.push(Stretch {

@@ -192,7 +192,7 @@ pub fn write_plan(
     if format == Format::Roads {
         return atlas.write_roads(reply).map_err(unavailable);
     }
-    let plan = atlas.plan(&atlas.adopt(answer));
+    let plan = atlas.plan(&answer);
     maps::drop_aside(atlas);
     // The peer will hold the reply while this still holds the plan.
     crate::memory::return_freed_memory();
