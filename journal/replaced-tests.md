@@ -511,3 +511,9 @@ The assertion of a `Posted` notice has since been put back.
 |---|---|
 | `keepers_that_are_too_small_for_a_file_take_over_and_vote` | With its file in one site, a running job is read, at exactly the cost that was acknowledged. `nor_does_a_peer_that_fetches_its_answer_bring_a_newer_one_in` demands that while the search holds a better tree |
 | `but_none_is_sent_that_is_larger_than_a_peer_can_read_back` | A draft of one byte over the limit is not sent |
+
+## An empty disk beside two rebooted ones
+
+`a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored` and `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too` each cut the power of three machines, wiped one, and demanded service with no operator.
+The peers see just that in [a scene where service takes an answer back](bugs/a-stranger-at-a-moved-keepers-address.md), so no system passes both. In that one step the other two processes are now killed and their machines stay up, which is a milder fault. All their assertions stay.
+The power cut has a test of its own, which demands a refusal, and a recovery that loses nothing. Four rows of the unit tests in `answers/seal.rs` demanded such seals too, and give way to rows that forbid them.

@@ -39,4 +39,4 @@ A forgotten job's record cannot be old, so it is only counted. At first it kept 
 - A file system that reorders a directory's changes in a power cut makes a disk a copy. That is the safe side.
 - A copy costs nothing while the other keepers are a quorum. If most are copies, all keepers and [all of `--join`](bugs/a-restored-sole-keeper-believed-itself.md) must be heard.
 
-**What leaves no sign.** A snapshot of the whole file system. And a backup and its restore that both fall within one tick of the file system's clock.
+**What leaves no sign.** A snapshot of the whole file system, which only [the machine's memory](heirs.md) can rule out. And a backup and its restore that both fall within one tick of the file system's clock.

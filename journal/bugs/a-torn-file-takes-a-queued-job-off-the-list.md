@@ -14,5 +14,5 @@ So `export --all` would have passed, with the job left out. Any fleet did the sa
 **Cost.** One more write of the record, if the file is synced before there is a tree. No vote waits for it, so a job whose every file is deleted after a blackout within that one write still passes for a broken upload.
 If every copy is lost, the job stays listed and unreadable until it is cancelled and forgotten.
 
-What 0.2 stored cannot be mended: its records are the same bytes for a lost file as for one that never came. So a job that 0.2 had queued is left out if its file is deleted from every disk before a later release has run on them.
-`a_queued_job_whose_file_is_deleted_beside_records_of_format_9_is_not_left_out` shows that limit, and is expected to fail.
+**Records of 0.2** are the same bytes for a lost file as for one that never came, and were at first taken for the second. But 0.2 listed both, and may have acknowledged either. So such a record now counts as having had its file (`JobRecord::upload`).
+An upload that broke off under 0.2 then stays listed until it is forgotten. The test is `a_queued_job_whose_file_is_deleted_beside_records_of_format_9_is_not_left_out`.

@@ -160,7 +160,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
         .filter_map(|path| api::exposure(path))
         .for_each(|warning| tracing::warn!("{warning}"));
 
-    let config = config(&options, me, sites, &memory, server.address()?.port());
+    let config = config(&options, me, &store, sites, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Moment::now();
     let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
@@ -316,10 +316,18 @@ fn runtime() -> std::io::Result<Runtime> {
     Ok(runtime)
 }
 
-fn config(options: &Options, me: PeerId, sites: &Sites, memory: &Memory, api_port: u16) -> Config {
+fn config(
+    options: &Options,
+    me: PeerId,
+    store: &Store,
+    sites: &Sites,
+    memory: &Memory,
+    api_port: u16,
+) -> Config {
     Config {
         me,
-        incarnation: rand::random(),
+        incarnation: store.baton.incarnation,
+        ancestors: store.baton.ancestors.clone(),
         sites: sites.names.len() as u8,
         retired: sites.retired.clone(),
         threads: options.threads,

@@ -48,6 +48,16 @@ fn await_readiness(fleet: &Fleet, peers: std::ops::Range<usize>) {
 }
 
 #[test]
+fn a_site_may_die_while_the_peer_of_another_restarts() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(ENDLESS);
+    await_readiness(&fleet, 0..3);
+    (0..2).for_each(|peer| fleet.kill(peer));
+    fleet.start(0);
+    assert_eq!(fleet.ask(&format!("cancel {job}")).exits(0).answer()["status"], "cancelled");
+}
+
+#[test]
 fn a_fleet_grows_from_one_site_to_three_and_retires_the_first_with_all_its_jobs() {
     let mut fleet = Fleet::stopped_with_sites("aabc", "a");
     let first_two = format!("{},{}", fleet.address(0), fleet.address(1));
@@ -100,6 +110,24 @@ fn a_fleet_that_has_heard_of_a_second_site_no_longer_acknowledges_from_one() {
     }
     fleet.start(1);
     assert_eq!(fleet.ask(&format!("status {job}")).exits(0).answer()["acknowledged"], "by_quorum");
+}
+
+#[test]
+fn nor_does_a_wiped_peer_with_the_old_file() {
+    let mut fleet = Fleet::stopped_with_sites("ab", "a");
+    fleet.desk.write("machine-0.toml", fleet.desk.read("fleet.toml"));
+    fleet.start_joining(0, &fleet.address(0));
+    fleet.desk.run("site add b --keys .").exits(0);
+    fleet.start(1);
+    await_readiness(&fleet, 0..2);
+    fleet.kill(1);
+    fleet.wipe(0);
+    fleet.start_joining(0, &fleet.address(0));
+    fleet.desk.write("job.stp", PATH_OF_THREE);
+    let submitted = fleet.ask("submit job.stp");
+    known::fails("an-old-file-makes-a-fleet-of-one-site", "alone", || {
+        assert_eq!(submitted.code, Some(4), "it has acknowledged alone");
+    });
 }
 
 #[test]

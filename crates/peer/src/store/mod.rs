@@ -2,6 +2,7 @@
 //!
 //! The protocol checks whatever it reads back, so damage to one file costs that record and no other.
 
+mod baton;
 mod earlier;
 mod inquest;
 mod origin;
@@ -18,6 +19,7 @@ pub(crate) use vouched::Note;
 use crate::access::Stored;
 use crate::reading::{self, read_at_start};
 use anyhow::{Context, Result, bail};
+use baton::Baton;
 use earlier::OWNER;
 use origin::{Origins, Times};
 use protocol::{Bytes, DISK_FORMAT, Key, ONLY_SPARE_ROOM, check_format};
@@ -57,6 +59,7 @@ pub struct Store {
     spare_room: SpareRoom,
     set_aside: Vec<PathBuf>,
     witnesses: Arc<Witnesses>,
+    pub(crate) baton: Arc<Baton>,
     has_whole_revocations: bool,
 }
 
@@ -84,6 +87,7 @@ impl Store {
             spare_room,
             set_aside,
             witnesses,
+            baton: Arc::new(Baton::take(path)),
             has_whole_revocations,
         };
         let names: Vec<_> = fs::read_dir(path)?
@@ -133,6 +137,7 @@ impl Store {
     }
 
     pub fn revocations(&self) -> Stored {
+        let baton = self.baton.clone();
         let (path, witnesses) = (self.path.join(Subject::Revocations.file_name()), self.witnesses.clone());
         Stored {
             text: String::from_utf8_lossy(&read_at_start(&path).unwrap_or_default()).into(),
@@ -140,7 +145,9 @@ impl Store {
             save: Box::new(move |text| {
                 let mut draft = durable::Draft::new(&path, 0o600)?;
                 draft.write_all(text.as_bytes())?;
-                draft.commit_by(|rename| witnesses.replace(Subject::Revocations, text.as_bytes(), rename))
+                draft.commit_by(|rename| witnesses.replace(Subject::Revocations, text.as_bytes(), rename))?;
+                baton.count_write();
+                Ok(())
             }),
         }
     }
@@ -260,7 +267,9 @@ impl Store {
             draft.commit_by(|rename| match Subject::of(key) {
                 Some(subject) => self.witnesses.replace(subject, value, rename),
                 None => rename(),
-            })
+            })?;
+            self.baton.count_write();
+            Ok(())
         };
         let is_small = matches!(key, Key::Job(_)) || key.job().is_none();
         match replace() {

@@ -152,6 +152,43 @@ fn every_way_to_restore_a_backup_is_noticed_whatever_was_written_since() {
 }
 
 #[test]
+fn a_boot_is_an_heir_only_if_the_machines_memory_bears_out_the_last_write() {
+    let machine = Machine::new(Times::of);
+    machine.write_all("old");
+    let on_disk = machine.path("data").join(baton::ON_DISK);
+    let in_memory = baton::path_in_memory(&machine.path("data").canonicalize().unwrap());
+    let writes: [fn(&Store); 2] = [
+        |store| store.write(Key::Job(JOB), &record("new")).unwrap(),
+        |store| (store.revocations().save)("new").unwrap(),
+    ];
+    for write in writes {
+        for fault in ["none", "a snapshot", "none", "a reboot", "a planted link", "a reboot", "none"] {
+            let (store, _) = machine.boot();
+            let (last, snapshot) = (store.baton.incarnation, fs::read(&on_disk).unwrap());
+            write(&store);
+            drop(store);
+            match fault {
+                "a snapshot" => fs::write(&on_disk, snapshot).unwrap(),
+                "none" => {}
+                _ => fs::remove_file(&in_memory).unwrap(),
+            }
+            if fault == "a planted link" {
+                std::os::unix::fs::symlink(&on_disk, &in_memory).unwrap();
+            }
+            for _ in 0..3 {
+                assert_eq!(machine.boot().0.baton.ancestors.contains(&last), fault == "none", "{fault}");
+            }
+        }
+    }
+    drop(machine);
+    Machine::new(Times::of).boot();
+    let file = File::options().write(true).open(&in_memory).expect("its peer may run in another namespace");
+    file.set_modified(std::time::SystemTime::now() - 2 * baton::ABANDONED).unwrap();
+    Machine::new(Times::of).boot();
+    assert!(!in_memory.exists());
+}
+
+#[test]
 fn a_deleted_job_counts_as_damaged_until_the_peer_has_taken_note_even_after_a_move() {
     let machine = Machine::new(Times::of);
     machine.write_all("old");

@@ -9,7 +9,7 @@ use super::record::KeepersRecord;
 use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Body, Call, Change, Echo, Former};
+use crate::base::message::{Body, Call, Change, Echo, Past};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_EPOCHS;
 use crate::overlay::Overlay;
@@ -70,9 +70,12 @@ impl Keepers {
         keepers
     }
 
-    /// The keepers whose disk this peer has, under another identity. What it cannot tell others, it does not tell itself.
-    pub fn formers(&self) -> Vec<Former> {
-        self.identities.named_in(&self.epochs)
+    /// What it cannot tell others, it does not tell itself.
+    pub fn past(&self, out: &Outbox) -> Past {
+        let mut ancestors = out.config().ancestors.clone();
+        ancestors
+            .retain(|&boot| self.epochs.all().flat_map(Epoch::keepers).any(|one| one.incarnation == boot));
+        Past { formers: self.identities.named_in(&self.epochs), ancestors }
     }
 
     pub fn epochs(&self) -> &Epochs {

@@ -348,13 +348,13 @@ impl Answers {
     }
 
     pub fn disk_past(&self, out: &Outbox) -> DiskPast {
-        DiskPast(out.process(), self.keepers.formers())
+        DiskPast(out.process(), self.keepers.past(out))
     }
 
     pub fn would_suffice(&self, all: &[DiskPast], founding: Founding, jobs: &Jobs) -> bool {
         let mut disks = Disks::default();
         disks.silent_outsider.clone_from(&self.keepers.disks.silent_outsider);
-        all.iter().for_each(|DiskPast(process, formers)| disks.hear(*process, formers));
+        all.iter().for_each(|DiskPast(process, past)| disks.hear(*process, past));
         let present: Vec<Process> = all.iter().map(|one| one.0).collect();
         disks.can_take_over(&self.keepers.epochs().chain(founding), &present, jobs)
             && !self.keepers.arrears.floors().has_lost_job()

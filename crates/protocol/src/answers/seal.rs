@@ -2,11 +2,12 @@
 //!
 //! A disk that a snapshot has rolled back looks like one whose peer was merely down, however long one waits for the
 //! others. So a restarted disk is never believed alone, and one that is known to be a copy is not believed at all
-//! while a keeper or an [outsider](super::outsiders) that might know better is unheard.
+//! while a keeper or an [outsider](super::outsiders) that might know better is unheard. Only a keeper's
+//! [heir](crate::Config::ancestors), whose machine has stayed up, can tell that its disk is no snapshot.
 
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Former, Pong};
+use crate::base::message::{Former, Past, Pong};
 use crate::base::verdict::Mark;
 use crate::truth::Jobs;
 use crate::{JobId, PeerId, Process, Site};
@@ -15,15 +16,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Disks {
-    /// Of the peers that have said that their disks had other identities. Any other speaks only for the one that it has.
-    pasts: BTreeMap<Process, Vec<Former>>,
+    /// Of the peers that have told of one. Any other speaks only for the identity that it has.
+    pasts: BTreeMap<Process, Past>,
     /// An operator has said that these sites are gone for good.
     retired: Vec<Site>,
     pub silent_outsider: Option<String>,
 }
 
 /// A running peer and its disk's past, for an onlooker that asks whether some peers would make a quorum.
-pub struct DiskPast(pub(super) Process, pub(super) Vec<Former>);
+pub struct DiskPast(pub(super) Process, pub(super) Past);
 
 /// The best that there is of what one keeper held.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +34,7 @@ enum Evidence {
     Gone,
     Doubted,
     Restarted,
+    Inherited,
     Steady,
 }
 
@@ -43,25 +45,25 @@ impl Disks {
 
     pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
         let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
-        self.hear(process, &pong.formers);
+        self.hear(process, &pong.past);
     }
 
     /// Where the disks of these keepers are that have another identity now.
     pub fn renamed<'a>(&'a self, keepers: &'a [Process]) -> impl Iterator<Item = PeerId> {
-        let heirs =
-            self.pasts.keys().filter(|one| keepers.iter().any(|keeper| self.has_disk_of(one, keeper)));
-        heirs.map(|one| one.peer)
+        let renamed = self.pasts.keys().filter(|one| self.formers(one).next().is_some());
+        renamed.filter(|one| keepers.iter().any(|keeper| self.has_disk_of(one, keeper))).map(|one| one.peer)
     }
 
-    pub fn hear(&mut self, process: Process, formers: &[Former]) {
+    pub fn hear(&mut self, process: Process, past: &Past) {
         self.pasts.retain(|known, _| known.peer != process.peer);
-        if !formers.is_empty() {
-            self.pasts.insert(process, formers.to_vec());
+        if *past != Past::default() {
+            self.pasts.insert(process, past.clone());
         }
     }
 
     pub fn doubt_any_of(&self, epochs: &Epochs) -> bool {
-        let mut doubted = self.pasts.values().flatten().filter(|former| former.is_doubted);
+        let mut doubted =
+            self.pasts.values().flat_map(|past| &past.formers).filter(|former| former.is_doubted);
         doubted.any(|former| epochs.all().flat_map(Epoch::keepers).any(|one| one.identity == former.identity))
     }
 
@@ -88,7 +90,7 @@ impl Disks {
         };
         let mut lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_covered(job)).collect();
         lost.retain(|&job| {
-            self.believed(epoch, present, Some(job)).is_none() && !self.are_all(epoch, present, Some(job))
+            !self.are_believed(epoch, present, Some(job)) && !self.are_all(epoch, present, Some(job))
         });
         let are_all = self.are_all(epoch, present, None) && !self.may_be_outgrown(epoch, present);
         let holds = (self.outvote_any_disk(epoch, present) || are_all)
@@ -104,7 +106,7 @@ impl Disks {
 
     /// Whether the epoch cannot have acknowledged a verdict of the job that these peers lack.
     pub fn rule_out(&self, epoch: &Epoch, lackers: &[Process], job: JobId) -> bool {
-        self.believed(epoch, lackers, Some(job)).is_some()
+        self.are_believed(epoch, lackers, Some(job))
     }
 
     pub fn leave_none_unheard(&self, epoch: &Epoch, present: &[Process]) -> bool {
@@ -130,21 +132,15 @@ impl Disks {
     fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process]) -> bool {
         // Those that are believed know of every verdict and of any rival's seal. A copy will do to make up the quorum that bars one.
         let is_there = |keeper: &Process| self.evidence(keeper, epoch, present, None) >= Evidence::Doubted;
-        self.believed(epoch, present, None).is_some() && epoch.is_quorum(is_there)
+        self.are_believed(epoch, present, None) && epoch.is_quorum(is_there)
     }
 
-    /// The keepers here whose disks show no sign of harm, if each quorum has two of them, or one that has run throughout.
-    fn believed(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> Option<Vec<Process>> {
+    /// Whether each quorum has two keepers here whose disks show no sign of harm, or one that cannot be a snapshot.
+    fn are_believed(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
         let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, job);
-        let least = if is_planted(Flaw::TrustsCopies) { Evidence::Doubted } else { Evidence::Restarted };
-        let sound: Vec<Process> =
-            epoch.keepers().iter().copied().filter(|one| evidence(one) >= least).collect();
-        let restarted =
-            sound.iter().filter(|one| evidence(one) < Evidence::Steady && !is_planted(Flaw::TrustsOneDisk));
-        let suffice_without =
-            |old| epoch.meets_every_quorum(|keeper| Some(keeper) != old && sound.contains(keeper));
-        let suffice = restarted.map(Some).chain([None]).all(suffice_without);
-        suffice.then_some(sound)
+        // An heir's disk may have joined a rival's seal on another machine, and been put back. A whole quorum knows of that.
+        let are_quorum = epoch.is_quorum(|keeper| evidence(keeper) >= Evidence::Restarted);
+        outvote_a_snapshot(epoch, evidence, if are_quorum { Evidence::Inherited } else { Evidence::Steady })
     }
 
     /// No keeper is left that could know better, and no quorum is gone. Exactly half may be, as when one site of two
@@ -163,19 +159,32 @@ impl Disks {
             && !epoch.meets_every_quorum(is_sound);
         self.leave_none_unheard(epoch, present)
             && !passes_over_an_original
+            && !self.may_pass_over_a_move(epoch, present)
             && (epoch.is_quorum(is_held)
                 || epoch.meets_every_quorum(|keeper| is_held(keeper) && is_in_place(keeper)))
+    }
+
+    /// An empty disk may only have the address of a keeper that has moved, and is the last holder beside an old disk.
+    fn may_pass_over_a_move(&self, epoch: &Epoch, present: &[Process]) -> bool {
+        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, None);
+        let is_replaced =
+            |one: &Process| evidence(one) == Evidence::Gone && !self.retired.contains(&one.peer.site);
+        epoch.keepers().iter().any(is_replaced) && !outvote_a_snapshot(epoch, evidence, Evidence::Inherited)
     }
 
     fn evidence(&self, keeper: &Process, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> Evidence {
         // Keepers may swap addresses, so one that has another's says nothing of that one's disk.
         let is_stranger = |one| !epoch.keepers().iter().any(|keeper| self.has_disk_of(one, keeper));
+        let sound = |one| match self.pasts.get(one) {
+            Some(past) if past.ancestors.contains(&keeper.incarnation) => Evidence::Inherited,
+            _ => Evidence::Restarted,
+        };
         let evidence = |one| match self.formers(one).find(|former| former.identity == keeper.identity) {
             _ if one == keeper => Evidence::Steady,
-            _ if one.identity == keeper.identity => Evidence::Restarted,
+            _ if one.identity == keeper.identity => sound(one),
             Some(former) if job.is_some_and(|job| former.lost.contains(&job)) => Evidence::Gone,
             Some(former) if former.is_doubted => Evidence::Doubted,
-            Some(_) => Evidence::Restarted,
+            Some(_) => sound(one),
             None if one.peer == keeper.peer && is_stranger(one) => Evidence::Gone,
             None => Evidence::None,
         };
@@ -184,8 +193,18 @@ impl Disks {
     }
 
     fn formers(&self, one: &Process) -> impl Iterator<Item = &Former> {
-        self.pasts.get(one).into_iter().flatten()
+        self.pasts.get(one).into_iter().flat_map(|past| &past.formers)
     }
+}
+
+/// Whether the sound disks meet every quorum without any one of them that is less than `sure`.
+fn outvote_a_snapshot(epoch: &Epoch, evidence: impl Fn(&Process) -> Evidence, sure: Evidence) -> bool {
+    let least = if is_planted(Flaw::TrustsCopies) { Evidence::Doubted } else { Evidence::Restarted };
+    let sound = Vec::from_iter(epoch.keepers().iter().copied().filter(|one| evidence(one) >= least));
+    let restarted = sound.iter().filter(|one| evidence(one) < sure && !is_planted(Flaw::TrustsOneDisk));
+    let suffice_without =
+        |old| epoch.meets_every_quorum(|keeper| Some(keeper) != old && sound.contains(keeper));
+    restarted.map(Some).chain([None]).all(suffice_without)
 }
 
 #[cfg(test)]
@@ -195,7 +214,7 @@ mod tests {
 
     const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
 
-    /// A letter for each keeper: steady, restarted, copied, copied and moved, wiped, absent, or the number of a job that it has lost.
+    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, wiped, absent, or the number of a job that it has lost.
     fn seal(sites: [&str; 3], is_final: bool) -> Option<BTreeSet<JobId>> {
         let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
         let (mut disks, mut present) = (Disks::default(), Vec::new());
@@ -206,12 +225,15 @@ mod tests {
             let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
             let is_doubted = matches!(state, 'c' | 'm');
             if is_doubted || state.is_numeric() {
-                disks.hear(renamed, &[Former { identity: keeper.identity, is_doubted, lost }]);
+                let formers = vec![Former { identity: keeper.identity, is_doubted, lost }];
+                disks.hear(renamed, &Past { formers, ..Past::default() });
+            } else if state == 'h' {
+                disks.hear(restarted, &Past { ancestors: vec![keeper.incarnation], ..Past::default() });
             }
             present.extend(match state {
                 '-' => None,
                 's' => Some(*keeper),
-                'r' => Some(restarted),
+                'h' | 'r' => Some(restarted),
                 _ => Some(renamed),
             });
         }
@@ -226,14 +248,14 @@ mod tests {
     #[test]
     fn a_copy_at_another_address_does_not_stand_for_an_original_that_may_be_the_last_holder() {
         assert!(!can_seal(["m", "w", "s"], false) && !can_seal(["mmm", "mmm", "sss"], false));
-        for sites in [["m", "m", "m"], ["m", "c", "w"], ["c", "w", "s"], ["m", "r", "r"], ["m", "s", ""]] {
+        for sites in [["m", "m", "m"], ["m", "c", "c"], ["c", "c", "s"], ["m", "r", "r"], ["m", "s", ""]] {
             assert!(can_seal(sites, false), "{sites:?}");
         }
     }
 
     #[test]
     fn a_restarted_disk_is_not_believed_alone_nor_a_copy_while_a_keeper_is_unheard() {
-        for sites in [["s", "s", "-"], ["r", "r", "r"], ["r", "r", "w"], ["c", "c", "c"], ["r", "w", ""]] {
+        for sites in [["s", "s", "-"], ["r", "r", "r"], ["c", "c", "c"]] {
             assert!(can_seal(sites, false), "{sites:?}");
         }
         for sites in [["rrr", "rrr", "---"], ["rr", "rr", "--"], ["sss", "ss-", "ccc"], ["rrr", "rrr", "cw-"]]
@@ -241,6 +263,26 @@ mod tests {
             assert!(can_seal(sites, false), "{sites:?}");
         }
         for sites in [["r", "s", "-"], ["w", "w", "s"], ["sss", "ccc", "---"], ["sss", "sr-", "---"]] {
+            assert!(!can_seal(sites, false), "{sites:?}");
+        }
+    }
+
+    #[test]
+    fn an_heir_is_believed_alone_in_a_quorum_of_sound_disks() {
+        for sites in [["h", "s", "-"], ["h", "h", "-"], ["sss", "hh-", "---"], ["hhh", "hrr", "---"]] {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
+        for sites in [["h", "r", "-"], ["h", "c", "-"], ["h", "-", "-"], ["ss", "h-", "cc"]] {
+            assert!(!can_seal(sites, false), "{sites:?}");
+        }
+    }
+
+    #[test]
+    fn an_empty_disk_stands_for_a_keeper_only_where_no_old_disk_could_decide() {
+        for sites in [["s", "w", ""], ["h", "w", ""], ["h", "h", "w"], ["rr", "rr", "ww"]] {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
+        for sites in [["r", "w", ""], ["r", "s", "w"], ["c", "s", "w"], ["m", "c", "w"]] {
             assert!(!can_seal(sites, false), "{sites:?}");
         }
     }

@@ -53,7 +53,7 @@ impl Upkeep {
     pub fn beat(&mut self, keepers: &Keepers, overlay: &mut Overlay, out: &mut Outbox) {
         self.watch.beat(keepers.epochs(), overlay, out);
         // A keeper's disk that has both another identity and another address would be looked for nowhere.
-        if !keepers.formers().is_empty() {
+        if !keepers.past(out).formers.is_empty() {
             for gateway in Vec::from_iter(overlay.gateways()) {
                 self.send_pong(gateway, None, keepers, overlay, out);
             }
@@ -78,8 +78,8 @@ impl Upkeep {
         let word = self.watch.word(newcomers, keepers, overlay, out);
         let (Process { identity, incarnation, .. }, epochs) =
             (out.process(), keepers.unless_known(ping.epochs));
-        let formers = keepers.formers();
-        let pong = Pong { identity, incarnation, is_able, epochs, word, formers, awaited_seed, is_unasked };
+        let past = keepers.past(out);
+        let pong = Pong { identity, incarnation, is_able, epochs, word, past, awaited_seed, is_unasked };
         out.send(to, Body::Change(Change::Pong(pong)));
     }
 

@@ -10,6 +10,8 @@ pub struct Config {
     pub me: PeerId,
     /// Random. It also seeds every random choice that the peer makes.
     pub incarnation: Incarnation,
+    /// Earlier boots, since which the host knows that no snapshot has rolled the disk back. This one is their **heir**.
+    pub ancestors: Vec<Incarnation>,
     /// How many sites the fleet is configured with. This decides what "two sites" means, not who looks alive.
     pub sites: u8,
     /// Those of them that are gone for good. Nothing waits for them, and their peers are not admitted.
@@ -35,6 +37,7 @@ impl Config {
         Self {
             me: PeerId { site: 0, address: ([127, 0, 0, 1], 0).into() },
             incarnation,
+            ancestors: Vec::new(),
             sites: 1,
             retired: Vec::new(),
             threads: 1,

@@ -33,6 +33,11 @@ pub struct JobRecord {
 }
 
 impl JobRecord {
+    /// Release 0.2 did not say, and may have acknowledged any job that it stored. So a file that is missing was lost.
+    pub fn upload(&self) -> Upload {
+        self.upload.unwrap_or(Upload::Stored.beside(self.verdict.mark()))
+    }
+
     pub(super) fn of(
         spec: &Spec,
         verdict: &HeldVerdict,
@@ -152,8 +157,7 @@ pub(super) struct Contents<'a> {
 
 impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
-        let stored =
-            Some((record.verdict.mark(), record.settled, record.priority, record.upload.unwrap_or_default()));
+        let stored = Some((record.verdict.mark(), record.settled, record.priority, record.upload()));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
     }
 

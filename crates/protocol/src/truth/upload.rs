@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Upload {
     AtOneSite,
-    /// Another site has had the file, or the fleet has no other. A record that does not say is taken for this.
+    /// Another site has had the file, or the fleet has no other.
     #[default]
     Abroad,
     /// So has this peer's disk.

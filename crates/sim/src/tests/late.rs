@@ -128,6 +128,15 @@ fn a_job_that_was_acknowledged_after_a_recovery_stays() {
 }
 
 #[test]
+fn a_job_that_the_thief_has_submitted_after_a_recovery_does_not() {
+    let (mut fleet, jobs) = recovered();
+    fleet.submit(THIEF, 3..4);
+    fleet.wait(5.0);
+    fleet.rejoin();
+    known::fails("a-thief-passes-for-an-operator", "the thief's job", || fleet.assert_untouched(&jobs));
+}
+
+#[test]
 fn half_of_the_keepers_can_vouch_and_then_make_a_quorum_with_the_late_peers() {
     let mut fleet = Stage::new(3, 2, Duration::from_millis(200), vec![job(ENDLESS, 0)]);
     let job = fleet.submit(0, 0..1)[0];

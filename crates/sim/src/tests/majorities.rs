@@ -4,7 +4,7 @@
 
 use super::keepers::{Trial, fleet};
 use crate::dice::Dice;
-use crate::world::Damage;
+use crate::world::{Damage, World};
 
 fn for_each_scene(play: impl Fn(&mut Dice, &mut Trial, usize)) {
     let scenes = std::env::var("GRIDWISE_TEST_SCENES").map_or(16, |count| count.parse().unwrap());
@@ -57,6 +57,45 @@ fn any_minority_may_die_as_another_returns_from_12_seconds_away() {
         trial.lose(&draw(dice, &mut others, most));
         println!("{others:?} stay, of {peers_per_site} a site, at {:?}", trial.fleet.world.now());
         trial.is_soon_readable_everywhere();
+    });
+}
+
+/// A minority is stopped for up to 12 s. Another dies just as it starts again.
+fn return_into_a_loss(stop: fn(&mut World, usize)) {
+    for_each_scene(|dice, trial, peers_per_site| {
+        let (mut others, most) = (Vec::from_iter(0..3 * peers_per_site), (3 * peers_per_site - 1) / 2);
+        let away = draw(dice, &mut others, most);
+        away.iter().for_each(|&one| stop(&mut trial.fleet.world, one));
+        trial.fleet.wait(dice.pick(&[2.0, 6.0, 11.0, 12.0]));
+        away.iter().for_each(|&one| trial.fleet.world.boot(one));
+        trial.lose(&draw(dice, &mut others, most));
+        trial.is_soon_readable_everywhere();
+    });
+}
+
+#[test]
+fn any_minority_may_die_just_as_the_processes_of_another_restart() {
+    return_into_a_loss(World::kill);
+}
+
+#[test]
+fn any_minority_may_die_just_as_the_machines_of_another_reboot() {
+    known::fails("a-rebooted-keeper-makes-no-bare-majority", "not at machine", || {
+        return_into_a_loss(|world, machine| world.crash(machine, Damage::None));
+    });
+}
+
+#[test]
+fn four_machines_of_seven_answer_in_sites_of_three_three_and_one() {
+    let mut fleet = fleet(3);
+    (7..9).for_each(|machine| fleet.world.crash(machine, Damage::Wiped));
+    fleet.wait(60.0);
+    let mut trial = Trial::begin(fleet);
+    trial.fleet.wait(30.0);
+    trial.is_soon_readable_everywhere();
+    trial.lose(&[4, 5, 6]);
+    known::fails("uneven-sites-outweigh-a-majority", "not at machine", || {
+        trial.is_soon_readable_everywhere()
     });
 }
 

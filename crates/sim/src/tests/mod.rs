@@ -31,6 +31,7 @@ mod power_cuts;
 mod priority;
 mod quorum;
 mod receipts;
+mod recoveries;
 mod refilling;
 mod replanning;
 mod resuming;

@@ -241,13 +241,19 @@ fn a_clone_does_not_stand_for_a_holder_that_is_only_cut_off() {
 
 #[test]
 fn an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for_it() {
-    known::fails("a-stranger-at-a-moved-keepers-address", "taken back", || {
+    for is_copy in [false, true] {
         a_holder_that_is_cut_off_is_waited_for(|fleet, [_, backup], job| {
             fleet.world.crash(0, Damage::None);
             fleet.world.relocate(&[0, 3], true);
             roll_back(fleet, 1, job, backup);
+            is_copy.then(|| mark_as_copy(fleet, 1));
         });
-    });
+    }
+}
+
+#[test]
+fn two_snapshots_take_no_answer_back() {
+    known::fails("two-snapshots-take-an-answer-back", "Running", || a_cancel_is_not_taken_back(2, roll_back));
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Stage {
         Some(jobs.into_iter().map(|(job, _)| job).collect())
     }
 
-    fn status_after(&mut self, machine: usize, request: Request) -> Option<Status> {
+    pub fn status_after(&mut self, machine: usize, request: Request) -> Option<Status> {
         if let Reply::Job(view) = self.ask(machine, request) { Some(view.status) } else { None }
     }
 
@@ -189,10 +189,9 @@ fn a_queued_job_whose_file_is_deleted_beside_records_of_format_9_is_not_left_out
     fleet.world.machines.iter_mut().for_each(|machine| _ = machine.disk.set(Key::File(job), None));
     fleet.start_from_format_9(job);
     fleet.wait(20.0);
-    let listed = fleet.listed(0);
-    known::fails("a-torn-file-takes-a-queued-job-off-the-list", "it is left out", || {
-        assert_ne!(listed, Some(Vec::new()), "it is left out")
-    });
+    (0..3).for_each(|machine| assert_eq!(fleet.listed(machine), Some(vec![job])));
+    assert_eq!(fleet.status_after(0, Request::Forget { job }), Some(Status::Forgotten));
+    assert_eq!(fleet.listed(0), Some(Vec::new()));
 }
 
 #[test]
@@ -232,8 +231,9 @@ fn a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored() {
     let job = Spec { ticket: ticket.clone(), options: options.clone(), file: BlobId::of(&file) }.id();
     fleet.ask(0, Request::Submit { ticket, options, file });
     fleet.wait(10.0);
-    for (machine, damage) in [(0, Damage::None), (1, Damage::None), (2, Damage::Wiped)] {
-        fleet.world.crash(machine, damage);
+    fleet.world.crash(2, Damage::Wiped);
+    for machine in 0..2 {
+        fleet.world.kill(machine);
         fleet.world.machines[machine].disk.set(Key::File(job), None);
     }
     (0..3).for_each(|machine| fleet.world.boot(machine));

@@ -93,6 +93,7 @@ fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_noth
 
 #[test]
 fn a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it() {
+    let mut most = 0;
     for tenths in 0..10 {
         let (mut fleet, job) = searching(1);
         fleet.wait(f64::from(tenths) / 10.0);
@@ -106,7 +107,11 @@ fn a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it() 
         // Ten nodes take it a second. It hears from its worker once a beat, and tells the others once a beat.
         let repeats = fleet.repeats_until_proved(resumed);
         assert!(repeats <= 20, "{repeats} at {tenths}");
+        most = most.max(repeats);
     }
+    known::fails("a-resumed-job-repeats-some-nodes", "repeated", || {
+        assert_eq!(most, 0, "nodes are repeated")
+    });
 }
 
 #[test]

@@ -107,13 +107,18 @@ fn a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too
     let mut trial = Trial::begin(fleet(1));
     let torn = trial.fleet.submit(0, 1..2)[0];
     trial.fleet.wait(4.0);
-    let blows: [&dyn Fn(&mut Stage); 3] = [
-        &|fleet| (0..3).for_each(|machine| flip_a_bit(fleet, machine, Key::Job(torn))),
-        &|fleet| fleet.world.crash(2, Damage::Wiped),
-        &|fleet| (0..2).for_each(|machine| flip_a_bit(fleet, machine, Key::Keepers)),
-    ];
+    let tear = |trial: &mut Trial, disks, key| {
+        black_out(trial, |fleet| (0..disks).for_each(|machine| flip_a_bit(fleet, machine, key)), &[]);
+    };
+    let wipe_one = |Trial { fleet, .. }: &mut Trial| {
+        (0..2).for_each(|machine| fleet.world.kill(machine));
+        fleet.world.crash(2, Damage::Wiped);
+        (0..3).for_each(|machine| fleet.world.boot(machine));
+    };
+    let blows: [&dyn Fn(&mut Trial); 3] =
+        [&|trial| tear(trial, 3, Key::Job(torn)), &wipe_one, &|trial| tear(trial, 2, Key::Keepers)];
     for blow in blows {
-        black_out(&mut trial, blow, &[]);
+        blow(&mut trial);
         trial.is_soon_readable_everywhere();
         trial.fleet.wait(10.0);
         let reply = trial.fleet.ask(0, Request::List);

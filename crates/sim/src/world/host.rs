@@ -34,6 +34,7 @@ impl World {
             retired: Vec::new(),
             me: machine.id,
             incarnation,
+            ancestors: machine.boots.clone(),
             sites: self.physics.sites,
             threads: machine.threads,
             memory: machine.memory,
@@ -44,6 +45,7 @@ impl World {
             run_task: crate::workload::run_task,
         };
         (machine.boot, machine.incarnation) = (config.boot(), config.incarnation);
+        machine.boots.push(incarnation);
         let uptime = if self.dice.percent(50) { Duration::ZERO } else { self.dice.millis(1.0, 1e8) };
         machine.clock = Clock::new(now, uptime);
         let threads = (0..config.most_workers()).map(|_| Thread::default()).collect();
@@ -63,6 +65,7 @@ impl World {
         let (now, machine) = (self.now(), &mut self.machines[index]);
         machine.life += 1;
         machine.deaths.clear();
+        machine.boots.clear();
         if machine.process.take().is_some() {
             self.sightings.push((index, Sighting::Stopped));
         }
@@ -71,6 +74,14 @@ impl World {
         machine.has_revocation &= !matches!(damage, Damage::Wiped | Damage::Restored);
         machine.disk.damage(damage, &mut self.dice);
         self.sightings.extend((damage != Damage::None).then_some((index, Sighting::Damaged(damage))));
+    }
+
+    /// Only the process dies, so the machine's memory vouches for the disk.
+    #[cfg(test)]
+    pub fn kill(&mut self, index: usize) {
+        let boots = std::mem::take(&mut self.machines[index].boots);
+        self.crash(index, Damage::None);
+        self.machines[index].boots = boots;
     }
 
     /// Asks the peer to hand its work on. The process ends once it has.

@@ -71,6 +71,8 @@ pub(crate) struct Machine {
     /// What rescues call its latest life.
     pub boot: u32,
     pub incarnation: Incarnation,
+    /// Those since it last lost its power.
+    boots: Vec<Incarnation>,
     clock: Clock,
     /// Counts crashes, so that what was scheduled for an earlier process is dropped.
     life: u32,
@@ -212,6 +214,7 @@ impl World {
             has_revocation: false,
             boot: 0,
             incarnation: 0,
+            boots: Vec::new(),
             clock,
             life: 0,
         });

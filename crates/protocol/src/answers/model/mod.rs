@@ -20,7 +20,7 @@ use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
-use crate::base::message::{Echo, Flooring, Former, Marks, Vote, VotersFile};
+use crate::base::message::{Echo, Flooring, Former, Marks, Past, Vote, VotersFile};
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
 use search::Problem;
@@ -55,6 +55,8 @@ struct Fleet {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Damage {
+    /// The machine stays up, so the next boot is an heir.
+    OnlyTheProcess,
     None,
     Wiped,
     /// By a snapshot, which leaves no trace.
@@ -72,7 +74,7 @@ struct Machine {
     has_solution: bool,
     floors: Floors,
     epochs: Arc<Epochs>,
-    formers: Vec<Former>,
+    past: Past,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -181,7 +183,7 @@ impl Fleet {
             has_solution: false,
             floors: Floors::default(),
             epochs: self.first_epochs(),
-            formers: Vec::new(),
+            past: Past::default(),
         };
         State {
             machines: self.sites.iter().enumerate().map(machine).collect(),
@@ -335,12 +337,20 @@ impl Fleet {
 
     fn crash(&self, state: &mut State, machine: usize, damage: Damage) {
         state.crashes += 1;
+        if damage == Damage::OnlyTheProcess {
+            let Machine { process, past, .. } = &mut state.machines[machine];
+            past.ancestors.push(process.incarnation);
+            process.incarnation += 1;
+            return;
+        }
         state.old_disks += u8::from(matches!(damage, Damage::RolledBack | Damage::Restored));
         state.snapshots += u8::from(damage == Damage::RolledBack);
         if damage != Damage::None {
             state.holders.remove(&machine);
         }
-        let Machine { process, has_solution, floors, epochs, formers } = &mut state.machines[machine];
+        let Machine { process, has_solution, floors, epochs, past: Past { formers, ancestors } } =
+            &mut state.machines[machine];
+        ancestors.clear();
         process.incarnation += 1;
         *has_solution &= damage == Damage::None;
         if matches!(damage, Damage::Wiped | Damage::RolledBack | Damage::Restored) {
@@ -362,7 +372,7 @@ impl Fleet {
 
 fn disks(machines: &[Machine]) -> Disks {
     let mut disks = Disks::default();
-    machines.iter().for_each(|one| disks.hear(one.process, &one.formers));
+    machines.iter().for_each(|one| disks.hear(one.process, &one.past));
     disks
 }
 

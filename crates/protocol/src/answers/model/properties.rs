@@ -55,7 +55,7 @@ impl Model for Fleet {
 
 impl State {
     fn is_beyond_knowing(&self) -> bool {
-        self.snapshots > 1 || (self.holders.is_empty() && self.old_disks > 0)
+        self.snapshots > 1 || (self.holders.is_empty() && self.old_disks > 1)
     }
 }
 
@@ -153,6 +153,12 @@ fn no_one_disk_takes_a_read_back_whatever_has_befallen_it() {
     Fleet { slow_disks: true, is_staged: true, ..three() }
         .with_crashes(1, &damages)
         .allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn heirs_outvote_a_snapshot() {
+    let damages = [Damage::OnlyTheProcess, Damage::RolledBack];
+    Fleet { is_staged: true, ..three() }.with_crashes(2, &damages).allows_only(&[BOTH_ANSWERED, OLD_DISK]);
 }
 
 #[test]

@@ -117,12 +117,20 @@ pub struct Pong {
     /// Set if the digests differ.
     pub epochs: Option<Epochs>,
     pub word: Word,
-    /// The keepers whose disk it has, under another identity.
-    pub formers: Vec<Former>,
+    pub past: Past,
     /// It knows of no keepers, and they may be behind this entry of its `--join`.
     pub awaited_seed: Option<String>,
     /// No ping to its own address came before, so this does not show that it can be reached there.
     pub is_unasked: bool,
+}
+
+/// The keepers that a peer may speak for in a seal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Past {
+    /// It has their disk, under another identity.
+    pub formers: Vec<Former>,
+    /// It is their [heir](crate::Config::ancestors).
+    pub ancestors: Vec<Incarnation>,
 }
 
 /// An identity that a disk has given up, and why.

@@ -48,11 +48,11 @@ impl Job {
     }
 
     fn of_record(record: JobRecord, me: Capacity, now: Time) -> Self {
-        let (disk, JobRecord { spec, verdict, settled, priority, unread, upload }) =
-            (Disk::with_record(&record), record);
+        let (disk, upload, JobRecord { spec, verdict, settled, priority, unread, .. }) =
+            (Disk::with_record(&record), record.upload(), record);
         let verdict = HeldVerdict::new(verdict, unread.is_some());
         let mut job = Self { file: File::unchecked(), verdict, disk, ..Self::blank(spec, me, now) };
-        (job.priority_change, job.upload) = (priority, upload.unwrap_or_default());
+        (job.priority_change, job.upload) = (priority, upload);
         if settled {
             job.acknowledged.raise(job.verdict.mark());
         }
