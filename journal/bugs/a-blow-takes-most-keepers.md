@@ -1,19 +1,19 @@
 # One blow that takes 8 of the 15 keepers stops a fleet of any size
 
-Class 4. Cannot be fixed.
+Class 4. Open.
 
 **Seen.** In three sites of seven, eight keepers die at once. Thirteen machines are well, and refuse until an operator runs `recover`. Nothing is lost or taken back.
 
 **Cause.** Only five machines of a site vote.
 
-**Fix.** None is possible in a release that runs beside 0.2, without answers going back.
+**Fix.** None yet, and only one is possible. Say that some machines may acknowledge an answer by themselves. The rest cannot tell their deaths from a cut with them behind it, still answering. So the rest must refuse, however many they are.
+A fleet that outlives the loss of any minority must therefore sync every answer on half of all its machines. No fallback on the others will do.
 
-1. Say that some machines may acknowledge an answer by themselves. The rest cannot tell their deaths from a cut with them behind it, still answering. So the rest must refuse, however many they are.
-   A fleet that outlives the loss of any minority must therefore sync every answer on half of all its machines. No fallback on the others will do.
-2. A peer of 0.2 acknowledges by a quorum of at most five keepers a site, and takes a larger epoch for a damaged one, in a message or on its disk. So beside one such peer, some eight machines can always answer by themselves, or it cannot answer at all.
-3. A fleet could grow its epoch once no such peer is in sight. But one may return at any time, and all may go back at once. A disk with a larger epoch would then have no keepers that 0.2 can read, and the fleet would need an operator after a way back that works today.
+So every machine must be a keeper. Nothing that is stored forbids it, but raising `KEEPERS_PER_SITE` is not enough. In a fleet of 900:
 
-The next release is free of the last two. It would still pay for the first: 451 syncs for each answer in a fleet of 900, most of them across the slow links, and a change of keepers for each restart.
+- Each answer takes 451 syncs, and each read as many votes. They would have to be summed up each site's overlay, so that one message crosses a slow link.
+- Every keeper probes all the others, which would be 800,000 probes a beat. A sample would have to say who is missing.
+- An epoch names each keeper's boot, so each restart is a handover and a sync everywhere. Epochs would have to travel as differences, and restarts be taken in together.
 
 What limits the risk is that keepers are replaced within about three seconds, and that in a large site they are leaves, which a fault of the gateways and relays does not touch.
 If a tenth of a large fleet dies at random in one moment, it takes eight keepers 3 times in 100,000.

@@ -13,6 +13,6 @@ nor a job that stops at its time limit. So `/readyz` vouches for [all but the la
 The old test asked for less: only the nodes that the reply had counted. A reply could be made to count only what two sites hold, or to wait for that. But `nodes` is one peer's view, and no promise covers it, and a machine that is lost before the reply would take its work all the same.
 
 **Test.** The test was wrong, and is [replaced](../replaced-tests.md). `a_cancelled_job_goes_on_after_a_blackout_and_the_wiping_of_every_peer` in `cli/tests/end_to_end/resuming.rs` now waits until the three disks agree, and demands the same count.
-In 40 runs of 40 the two jobs then searched exactly 18,001 nodes. That sum is not demanded, since a peer that is slow to answer a roll call may rightly have some work repeated. `a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it` in the simulator wipes at once, and bounds the loss.
+In 40 runs of 40 the two jobs then searched exactly 18,001 nodes. That sum is not demanded, since a peer that is slow to answer a roll call may rightly have some work repeated. `a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it` in the simulator wipes at once, and bounds the loss. Its demand for none is expected to fail.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Peers that have all missed a machine's revocation cannot tell it from the last of the fleet
 
-Class 3. Cannot be fixed.
+Class 3. Open. Only the recovery of the third scene could be fixed.
 
 **Seen.** Only in tests. It is what remains of [the false proof](revoked-machine-submits-through-one-peer.md), and takes a stolen machine that reaches a peer which has no news of its revocation.
 
@@ -11,9 +11,12 @@ Class 3. Cannot be fixed.
 **Cause.** Each scene is, message for message, an honest one in which the peers must do just that. In the first, the machine is the last survivor, and the peer is the empty one that must give its answer. In the second, the late peers hold the last copies.
 In the third, an operator has recovered, and a planner was told that the job is safe. A user's token proves nothing there, since a stolen machine has seen those that were sent to it.
 
-**Fix.** None. To refuse in those scenes is to lose acknowledged jobs where nobody has attacked. A certificate that you check yourself rests on no peer's word. And a peer that starts with a new file holds the revocation from the start.
+**Fix.** None yet. To refuse in those scenes is to lose acknowledged jobs where nobody has attacked. A certificate that you check yourself rests on no peer's word. And a peer that starts with a new file holds the revocation from the start.
 
-**Test.** The honest twins: `late_peers_keep_all_if_they_are_the_quorum_or_the_last` in `end_to_end/late.rs`, and `a_job_that_was_acknowledged_after_a_recovery_stays` in `crates/sim/src/tests/late.rs`.
+A recovery could carry what no machine has seen. Each admin's file would hold a signing key that the authority has certified, `recover` would sign the epoch that it replaces, and the new epoch would keep that signature.
+A late peer would then keep only the jobs of a signed recovery (`protocol/vouched.rs`). It needs a new record of the keepers, and new files for all admins: today's have only a token, and `POST /v1/recover` is promised to work with one.
+
+**Test.** `a_job_that_the_thief_has_submitted_after_a_recovery_does_not`, in `crates/sim/src/tests/late.rs`, is expected to fail. The honest twins: `late_peers_keep_all_if_they_are_the_quorum_or_the_last` in `end_to_end/late.rs`, and `a_job_that_was_acknowledged_after_a_recovery_stays` in `crates/sim/src/tests/late.rs`.
 
 **Cost.** None.
 

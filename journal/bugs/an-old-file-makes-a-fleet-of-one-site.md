@@ -9,6 +9,6 @@ It waits if its only entry of `--join` is silent. It does not if `--join` is emp
 
 **Fix.** None is possible. The label is true of the answer. Giving the old peers the new file, as [the guide](../../docs/operating/fleet.md#adding-and-retiring-sites) says, rules it out.
 
-**Test.** The honest twin, `a_fleet_of_one_site_says_so`, end to end.
+**Test.** `nor_does_a_wiped_peer_with_the_old_file`, in `end_to_end/sites.rs`, is expected to fail. Its honest twin is `a_fleet_of_one_site_says_so`.
 
 **Cost.** None.

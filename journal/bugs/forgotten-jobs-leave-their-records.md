@@ -1,6 +1,6 @@
 # Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory
 
-Class 4. Cannot be fixed, while the fleet must run beside 0.2. It has been made smaller.
+Class 4. Open. It has been made smaller.
 
 **Seen.** In [the soak](../runs/soak-of-jobs.md) of 20,000 jobs a peer's peak rose from 34 to 53 MiB. It now rises to 48.
 
@@ -14,9 +14,9 @@ Class 4. Cannot be fixed, while the fleet must run beside 0.2. It has been made 
 
 The rest of the peak comes and goes. While the jobs are listed, the asker and each keeper copy every job's mark, two or three times.
 
-No record can be dropped. Any disk may come back, however old, and offer a job. If it was forgotten it must not return (rule 7). If it was not, that disk may have its last copy, which must be kept.
+No record can be dropped as jobs are named today. Any disk may come back, however old, and offer a job. If it was forgotten it must not return (rule 7). If it was not, that disk may have its last copy, which must be kept.
 The offers look alike, and ids are hashes, with no order or age. So the fleet must remember which of all its jobs were forgotten, and that grows with their number.
-Nor is the id enough: a peer takes a job's end only together with its spec, which it holds against the id. And a disk that goes back to 0.2 must have the file that 0.2 reads.
+Nor is the id enough: a peer takes a job's end only together with its spec, which it holds against the id.
 
 **Fix.** In those copies a forgotten job's mark now takes one word, where it took 0.1 KB (`answers/holdings.rs`).
 
@@ -27,7 +27,12 @@ The records still count against `--memory`. A peer of 96M was at half of that af
 
 **Cost.** An allocation for each other job in such a copy.
 
-**Tried.** On paper only:
-- Records on the disk alone. The ids stay, so it is not flat either. Every message about an old job would wait for a read, and a damaged record could no longer be written again from memory.
-- One record for all: "every job from before this time is forgotten, but these". That is flat, but needs jobs that carry a time which the keepers have ordered. No present job does, and a peer of 0.2 would
-  go on showing them all. It would take [two releases](../../CONTRIBUTING.md#a-format).
+**Tried.** On paper only, to keep the records on the disk alone. The ids stay, so it is not flat either. Every message about an old job would wait for a read, and a damaged record could no longer be written again from memory.
+
+**The design that would fix it**, which has not been built, is one record for all: "every job of a generation before g is forgotten, but these".
+
+1. A ticket carries the keepers' generation, in some bytes of its nonce, since a spec must not change.
+2. Now and then a handover raises the generation. Its seal lists every job that may have been acknowledged, and the new keepers refuse other jobs of the old generations. Those that are not forgotten are the exceptions.
+3. Peers spread that record, delete what it covers, and answer an old disk's offer from it.
+
+It costs a ticket its unlimited life. A recovery must make no such record, since a lost keeper may return with a job's last copy. A resumed job has the ticket of the first of its line, so a whole line is an exception. Jobs from before the change keep their records.

@@ -15,7 +15,7 @@ That is so for the last one or two keepers of a site that is dying off, who woul
 Cut five of nine off, one every 2 s, so that they hear only each other. The four cannot tell that from five deaths. The five cannot tell it from a return within 12 s as the four die.
 If both answered, neither would hear of the other's trees, and an answer could go back. So one must refuse, and it is the minority. An operator who waits for `/readyz` never meets this.
 
-If the absent have restarted, and the others die before a handover has taken them back in, a bare majority still refuses: [one restarted disk is never believed alone](old-disk-takes-a-read-back.md).
+If the absent machines have rebooted, and the others die before a handover has taken them back in, a bare majority still refuses: [one such disk is never believed alone](a-rebooted-keeper-makes-no-bare-majority.md).
 
 A fleet with spares used to move a lost site's weight after 7 s, and now takes the same 12.5 s.
 

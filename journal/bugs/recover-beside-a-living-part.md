@@ -13,6 +13,6 @@ And what only destroyed disks held cannot be read.
 **What holds.** Nothing but an operator's word does this. A client that sends `seen` is never told a worse cost. Once the parts meet, the old keepers are fenced off and the better trees spread.
 And `recover` changes nothing if [a seal](old-disk-takes-a-read-back.md) is possible.
 
-**Test.** `a_fleet_without_a_quorum_refuses_until_it_is_recovered_and_then_fences_off_the_old_keepers`. The simulator's seeds excuse only what no live disk held at a recovery.
+**Test.** `both_parts_keep_what_they_have_acknowledged_beside_each_other`, in `sim/src/tests/recoveries.rs`: a cancel and a new job of the old keepers outlive the meeting. Its demand that nothing go back meanwhile is expected to fail. Also `a_fleet_without_a_quorum_refuses_until_it_is_recovered_and_then_fences_off_the_old_keepers`. The simulator's seeds excuse only what no live disk held at a recovery.
 
 **Cost.** None.

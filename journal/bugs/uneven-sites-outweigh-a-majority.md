@@ -12,6 +12,8 @@ So one side must refuse, and the promise of a majority is made only for sites of
 
 If the three go one at a time, 15 s apart, the fleet follows. The lone keeper of a small site even loses its weight at once, since [that costs no majority anything](majority-returns-into-a-loss.md).
 
-**Test.** `quorums_meet_and_span_two_sites_however_uneven_the_sites_are`, in `protocol/src/base/epoch.rs`, shows that no two quorums are apart.
+**Tried.** On paper: let a quorum be any majority of the machines that spans two sites, or all but one site. Any two of those meet, and these four would answer. But the fleet would then refuse if site A and one machine of B died together, which it outlives today.
+
+**Test.** `four_machines_of_seven_answer_in_sites_of_three_three_and_one`, in `sim/src/tests/majorities.rs`, is expected to fail. `quorums_meet_and_span_two_sites_however_uneven_the_sites_are`, in `protocol/src/base/epoch.rs`, shows that no two quorums are apart.
 
 **Cost.** None.
