@@ -93,6 +93,10 @@ impl Snapshot {
         self.parts.iter().fold(0, |sum, (_, trie)| sum.saturating_add(decode(trie).nodes()))
     }
 
+    pub fn finished_nodes(&self) -> u64 {
+        self.parts.iter().fold(0, |sum, (_, trie)| sum.saturating_add(finished_nodes(&decode(trie))))
+    }
+
     /// Only the solutions.
     pub fn without_codes(mut self) -> Self {
         self.parts.iter_mut().for_each(|(_, trie)| *trie = Trie::blank().into());
@@ -111,6 +115,14 @@ impl Snapshot {
 
 fn decode(bytes: &[u8]) -> Trie {
     Trie::from_bytes(bytes).unwrap_or_default()
+}
+
+/// Open nodes are left out, and of rival splits all but the largest.
+pub fn finished_nodes(trie: &Trie) -> u64 {
+    let Trie::Open { splits, .. } = trie else { return trie.nodes() };
+    let sums =
+        splits.iter().map(|split| split.children.iter().map(finished_nodes).fold(0, u64::saturating_add));
+    sums.max().unwrap_or(0)
 }
 
 /// It leaves out the receipts, the counts of nodes, and the order of rival splits, which follows them.

@@ -5,7 +5,7 @@ use super::checkpoints::Progress;
 use crate::Bytes;
 use crate::base::message::{Reach, Totals};
 use crate::base::outbox::Outbox;
-use crate::base::snapshot::{PlanOffer, Snapshot};
+use crate::base::snapshot::{PlanOffer, Snapshot, finished_nodes};
 use search::tasks::{Name, Output};
 use search::{Code, Cost, Failure, Instance, Ledger, NeedsSolution, Plan, Problem, Solution, Standing, Trie};
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub struct Search {
     /// Blank unless this peer is a leaf, whose ledgers hold only its own paths.
     totals: Totals,
     encoded_bytes: usize,
+    /// As in a [`Reach`].
+    exact_nodes: u64,
 }
 
 struct PartLedger {
@@ -74,6 +76,7 @@ impl Search {
             is_new: true,
             totals,
             encoded_bytes: 0,
+            exact_nodes: 0,
         }
     }
 
@@ -132,7 +135,7 @@ impl Search {
     }
 
     pub fn reach(&self) -> Reach {
-        Reach { plan: self.offer, nodes: self.own_nodes() }
+        Reach { plan: self.offer, nodes: self.own_nodes(), exact_nodes: self.exact_nodes }
     }
 
     fn own_nodes(&self) -> u64 {
@@ -270,6 +273,10 @@ impl Search {
                 self.unsaved |= part.ledger.restore(&trie, best.cost) == Ok(true);
             }
         }
+        let with_gaps = self.ledgers().filter(|ledger| ledger.cutoff() < ledger.best().cost);
+        let exact_nodes =
+            with_gaps.map(|ledger| finished_nodes(&ledger.to_store())).fold(0, u64::saturating_add);
+        self.unsaved |= std::mem::replace(&mut self.exact_nodes, exact_nodes) != exact_nodes;
     }
 
     /// The plan, with all the work that is behind it now.

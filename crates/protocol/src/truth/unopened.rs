@@ -16,12 +16,13 @@ pub struct Unopened {
     bytes: Option<Bytes>,
     ledgers: Option<Snapshot>,
     nodes: u64,
+    exact_nodes: u64,
     is_unsaved: bool,
 }
 
 impl Unopened {
     pub fn new(offer: PlanOffer, bytes: Bytes) -> Self {
-        Self { offer, bytes: Some(bytes), ledgers: None, nodes: 0, is_unsaved: false }
+        Self { offer, bytes: Some(bytes), ledgers: None, nodes: 0, exact_nodes: 0, is_unsaved: false }
     }
 
     pub fn offer(&self) -> PlanOffer {
@@ -45,7 +46,7 @@ impl Unopened {
     }
 
     pub fn reach(&self) -> Reach {
-        Reach { plan: self.offer, nodes: self.nodes }
+        Reach { plan: self.offer, nodes: self.nodes, exact_nodes: self.exact_nodes }
     }
 
     /// They must be of this plan.
@@ -54,6 +55,7 @@ impl Unopened {
         self.ledgers.take().into_iter().for_each(|held| ledgers.merge(held));
         self.raise_offer(ledgers.plan);
         self.is_unsaved |= before != Some(ledgers.fingerprint());
+        self.exact_nodes = ledgers.finished_nodes();
         (self.nodes, self.ledgers) = (ledgers.nodes(), Some(ledgers));
     }
 

@@ -1,10 +1,11 @@
 //! What no look at the live disks shows before a wipe: rot, and the searches of machines that are down.
 
-use super::copies::{ENDLESS, fleet, shrink, submit, submit_at, with_job};
+use super::copies::{ENDLESS, fleet, restart, shrink, submit, submit_at, with_job};
 use super::old_disks::flip_a_bit;
 use super::stage::Stage;
 use crate::world::Damage;
-use protocol::{Hazard, Key, Reply, Request};
+use protocol::{Hazard, JobId, Key, Reply, Request, Status};
+use search::Trie;
 use std::time::Duration;
 
 /// Of wiping the first site.
@@ -13,6 +14,13 @@ fn hazards(fleet: &mut Stage, occasion: u64, silence: Option<Duration>) -> Vec<H
         Reply::Inventory(inventory) => inventory.hazards(|one| one.peer.site == 0, silence),
         other => panic!("{other:?}"),
     }
+}
+
+fn resume(fleet: &mut Stage, job: JobId, time_limit: Option<Duration>, gap_ppm: Option<u32>) -> JobId {
+    let reply = fleet.ask(1, Request::Resume { job, time_limit, gap_ppm });
+    let Reply::Job(view) = reply else { panic!("{reply:?}") };
+    fleet.wait(5.0);
+    view.job
 }
 
 #[test]
@@ -97,16 +105,10 @@ fn but_not_of_a_job_that_came_after_its_death() {
 fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work() {
     for is_forgotten in [false, true] {
         let (mut fleet, job) = with_job(ENDLESS);
-        let resume = |fleet: &mut Stage, job, time_limit| {
-            let reply = fleet.ask(1, Request::Resume { job, time_limit, gap_ppm: None });
-            let Reply::Job(view) = reply else { panic!("{reply:?}") };
-            fleet.wait(5.0);
-            view.job
-        };
         let nodes = fleet.nodes_at(1, job);
         fleet.cut_off(&[0]);
         fleet.ask(1, Request::Cancel { job });
-        let last = if is_forgotten { resume(&mut fleet, job, Some(Duration::ZERO)) } else { job };
+        let last = if is_forgotten { resume(&mut fleet, job, Some(Duration::ZERO), None) } else { job };
         is_forgotten.then(|| fleet.ask(1, Request::Forget { job }));
         fleet.wait(100.0);
         fleet.world.crash(0, Damage::None);
@@ -129,8 +131,34 @@ fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_wor
         fleet.blackout();
         fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::ZERO);
         fleet.wait(20.0);
-        let next = resume(&mut fleet, last, None);
+        let next = resume(&mut fleet, last, None, None);
         let kept = fleet.nodes_at(1, next);
         assert!(kept > nodes + 300, "its work is lost: {nodes} nodes became {kept}");
     }
+}
+
+#[test]
+fn exact_work_that_reaches_a_successor_with_a_gap_late_is_copied_while_that_runs() {
+    let (mut fleet, job) = with_job(ENDLESS);
+    let nodes = fleet.nodes_at(1, job);
+    fleet.cut_off(&[0]);
+    fleet.ask(1, Request::Cancel { job });
+    let successor = resume(&mut fleet, job, None, Some(1000));
+    fleet.ask(1, Request::Forget { job });
+    fleet.wait(100.0);
+    fleet.world.network.heal();
+    fleet.wait(30.0);
+    assert_eq!(hazards(&mut fleet, 0, None), []);
+    restart(&mut fleet, 0..1, Damage::Wiped);
+    assert_eq!(fleet.status_at(1, successor), Some(Status::Running));
+    fleet.ask(1, Request::Cancel { job: successor });
+    let next = resume(&mut fleet, successor, None, None);
+    let kept = finished(fleet.world.peer(1).unwrap().ledgers(next).unwrap().1[0].trie());
+    assert!(kept > nodes + 300, "its work is lost: {nodes} nodes became {kept}");
+}
+
+/// What was searched within a gap is open again, and does not count.
+fn finished(trie: &Trie) -> u64 {
+    let Trie::Open { splits, .. } = trie else { return trie.nodes() };
+    splits.iter().flat_map(|split| split.children.iter()).map(finished).sum()
 }

@@ -49,12 +49,18 @@ pub enum Completeness {
 pub struct Reach {
     pub plan: PlanOffer,
     pub nodes: u64,
+    /// In a search with a gap, those that earlier jobs finished exactly. Gossip makes them worth only the gap.
+    pub exact_nodes: u64,
 }
 
 impl Reach {
     pub fn min(self, other: Self) -> Self {
         match self.plan.id == other.plan.id {
-            true => Self { nodes: self.nodes.min(other.nodes), ..self },
+            true => Self {
+                nodes: self.nodes.min(other.nodes),
+                exact_nodes: self.exact_nodes.min(other.exact_nodes),
+                ..self
+            },
             false => std::cmp::min_by_key(self, other, |reach| reach.plan),
         }
     }

@@ -50,11 +50,11 @@ impl Debts {
         if is_alike && jobs.running().next().is_none() {
             (account.owed, account.paid_up_to) = (None, Some(out.now()));
         }
-        // No gossip reaches a plan that is not open.
+        // No gossip reaches a plan that is not open, or carries exact work through a gap.
         let is_stale = |paid| {
             out.since(paid) > out.timing.silence()
                 && !self.was_leaf
-                && jobs.running().any(|job| job.plans.unopened().is_some())
+                && jobs.running().any(|job| job.plans.unopened().is_some() || inherits_through_gap(job))
         };
         account.owed.is_some() || account.paid_up_to.is_none_or(is_stale)
     }
@@ -95,7 +95,9 @@ impl Debts {
     /// That neighbour's ledgers of a running job have been merged.
     pub fn on_ledgers(&mut self, from: PeerId, job: JobId) {
         let owed = self.accounts.get_mut(&from).and_then(|account| account.owed.as_mut());
-        owed.and_then(|owed| owed.reach.get_mut(&job)).into_iter().for_each(|reach| reach.nodes = 0);
+        owed.and_then(|owed| owed.reach.get_mut(&job))
+            .into_iter()
+            .for_each(|reach| (reach.nodes, reach.exact_nodes) = (0, 0));
     }
 
     pub fn advance(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
@@ -180,6 +182,10 @@ fn why(owed: &Outcome, jobs: &Jobs) -> NotReady {
     }
 }
 
+fn inherits_through_gap(job: &Job) -> bool {
+    job.spec.options.gap_ppm.is_some() && job.spec.options.lineage.is_some()
+}
+
 fn is_excused(job: &Job, overlay: &Overlay) -> bool {
     !job.fit.suits_peers_like_this() && two_suit(job, overlay)
 }
@@ -188,7 +194,8 @@ fn has_reached(job: JobId, jobs: &Jobs, theirs: Reach) -> bool {
     let Some(job) = jobs.get(job) else { return jobs.knows(job) };
     // A draft's nodes are tiles, whose results stay with the presolve.
     let has_no_ledgers = theirs.plan.is_draft();
-    let is_as_far = |Reach { plan, nodes }| match plan.id == theirs.plan.id {
+    let is_as_far = |Reach { plan, nodes, exact_nodes }| match plan.id == theirs.plan.id {
+        true if inherits_through_gap(job) && exact_nodes < theirs.exact_nodes => false,
         true => has_no_ledgers || nodes >= theirs.nodes,
         false => plan > theirs.plan,
     };

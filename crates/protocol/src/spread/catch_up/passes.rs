@@ -131,7 +131,7 @@ impl Passes {
         let (mut lacking, mut too_large, mut plans) = (Vec::new(), Vec::new(), Vec::new());
         for summary in summaries.into_iter().take(PASS_PAGE) {
             let (job, state) = (summary.job, summary.state);
-            plans.extend(state.plan.map(|plan| (job, Reach { plan, nodes: 0 })));
+            plans.extend(state.plan.map(|plan| (job, Reach { plan, nodes: 0, exact_nodes: 0 })));
             spread.on_listing(from, summary, jobs, overlay, out);
             if jobs.get(job).is_none_or(|job| lacks(job, state)) {
                 self.fetching.push_back((job, state, out.now() + out.timing.silence()));
