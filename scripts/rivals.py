@@ -82,25 +82,36 @@ def gridwise(program: str, path: str, limit: int, folder: str) -> Outcome:
     return {"proved": answer.get("status") == "optimal", "cost": cost and float(cost), "seconds": seconds, "exit": code}
 
 
-def scip_jack(program: str, m: Map, limit: int, folder: str) -> Outcome:
+def with_tolls(m: Map, toll: float) -> tuple[Map, float]:
+    """The map with no groups, and how much more each of its plans costs."""
+    fixed = list(dict.fromkeys(m.exchanges[:1] + m.required))
+    # A lone site would pay no toll. Two more sites, which any road serves, make every plan meet a road.
+    anchors = [m.vertices + 1, m.vertices + 2] if m.groups and len(fixed) < 2 and m.groups.issuperset(fixed) else []
+    spots = {end for edge in m.edges if not m.groups.isdisjoint(edge[:2]) for end in edge[:2]}.union(m.prizes) - m.groups
+    edges = [(u, v, cost + toll * (u in m.groups or v in m.groups)) for u, v, cost in m.edges]
+    edges += [(spot, anchor, toll) for anchor in anchors for spot in sorted(spots)]
+    prizes = {v: prize + toll * (v in m.groups) for v, prize in m.prizes.items()}
+    return Map(m.vertices + len(anchors), edges, fixed + anchors, prizes), toll * (len(m.groups) + len(anchors))
+
+
+def scip_jack(program: str, original: Map, limit: int, folder: str) -> Outcome:
     # No way round is dearer than this, so passing through a site never pays. A larger toll would cost the rival precision.
-    toll = float(np.ceil(2 * max(d for d in distances_by_road(m) if d < np.inf)))
+    m, tolls = with_tolls(original, float(np.ceil(2 * max(d for d in distances_by_road(original) if d < np.inf))))
     lines = ["33D32945 STP File, STP Format Version 1.0", "SECTION Comment", 'Name "map"', "END"]
     lines += ["SECTION Graph", f"Nodes {m.vertices}", f"Edges {len(m.edges)}"]
     # With cents it often aborts on a "wrong bound", so it gets whole units.
-    lines += [f"E {u} {v} {cost + toll * (u in m.groups or v in m.groups):.0f}" for u, v, cost in m.edges]
-    fixed = list(dict.fromkeys(m.exchanges[:1] + m.required))
+    lines += [f"E {u} {v} {cost:.0f}" for u, v, cost in m.edges]
     if m.prizes:
-        sites = [f"RootP {v}" for v in fixed[:1]] + [f"TF {v}" for v in fixed[1:]]
-        sites += [f"TP {v} {prize + toll * (v in m.groups):.0f}" for v, prize in m.prizes.items()]
+        sites = [f"RootP {v}" for v in m.required[:1]] + [f"TF {v}" for v in m.required[1:]]
+        sites += [f"TP {v} {prize:.0f}" for v, prize in m.prizes.items()]
     else:
-        sites = [f"T {v}" for v in fixed]
+        sites = [f"T {v}" for v in m.required]
     lines += ["END", "SECTION Terminals", f"Terminals {len(sites)}", *sites, "END", "EOF", ""]
     Path(folder, "map.stp").write_text("\n".join(lines), encoding="ascii")
     Path(folder, "limit.set").write_text(f"limits/time = {limit}\n", encoding="ascii")
     output, seconds, code = timed([program, "-f", "map.stp", "-s", "limit.set"], limit, folder)
     found = re.search(r"Primal Bound\s*:\s*(\S+) \([1-9]", output)
-    cost = round(float(found[1]) - toll * len(m.groups), 2) if found else None
+    cost = round(float(found[1]) - tolls, 2) if found else None
     return {"proved": "[optimal solution found]" in output, "cost": cost, "seconds": seconds, "exit": code}
 
 

@@ -17,7 +17,8 @@ Such a drop once took straight ones away too. [That is mended](a-slanting-drop-t
 **Fix.** None can keep those rules. With the street alone, the farm must have its drop of 300 m. With the track too, that drop is over 100 m longer than the shortest, so it must not.
 Let the track be dear enough, and the optimum rises. The same two steps hold for each of the other rules. So "one more line never raises the optimum" and the stated limits cannot both hold.
 The limits stay. They keep a plan from leaving the roads for the fields, and a town from being joined for nothing to a cable that it does not meet.
-`what-if` [proves no difference](a-saving-from-other-drops-was-proved.md) that goes against its change. `--drops` offers more roads.
+`what-if` [proves no difference](a-saving-from-other-drops-was-proved.md) that goes against its change. `--drops` offers more roads, but not beyond the 100 m: with `--drops 20` the farm still costs 2,300.
+To refuse would not do either, since the map with the track is an ordinary one, and has only one reading.
 
 **Test.** Expected failures: `a_nearer_road_takes_no_drop_away` and `a_cable_to_a_nearer_island_takes_no_drop_to_another_away` in `crates/maps/tests/imports/more.rs`,
 and `a_cable_that_starts_at_a_town_keeps_no_other_from_it` in `joining.rs`.

@@ -6,6 +6,6 @@ Class 5. Open.
 
 **Cause.** Rounding drops only decimals, and such a cost does not fit as a whole number.
 
-**Fix.** None yet. It needs units above 1, in answers and certificates too.
+**Fix.** None yet. It needs units above 1, in answers and certificates too. To scale the weights in Python alone was weighed, and not built: the page, `Fleet.progress` and the certificate would then show costs in another unit, where there is now a clear refusal.
 
 **Test.** `test_huge_floats_are_rounded` in `tests/test_callers.py`, an expected failure.

@@ -7,7 +7,7 @@ These are single runs on a crowded Xeon. SCIP-Jack's came an hour before the oth
 
 - With costs in cents it aborted on a "wrong bound", so they are rounded to whole units.
 - On 13 cities it had a tree, 0.08 to 3.6% too dear, and on 15 it printed none. It often stopped itself after 77 to 110 processor seconds.
-- Its results on `andorra-revenue` and `andorra-exchange` are void, by a fault of the script. Its tree was one lone site, which pays no toll, and the script subtracts one all the same. That can happen on any map with prizes whose root is missing or is a site.
+- Its results on `andorra-revenue` and `andorra-exchange` are void, by a fault of the script. Its tree was one lone site, which pays no toll, and the script subtracted one all the same. [That is mended](../bugs/a-rivals-lone-site-paid-no-toll.md), and the two were not run again.
 - It aborted on six regions. In the one that we looked at, it reported a lack of memory.
 
 **pcst_fast** gets only each site's cheapest drop. With a reach that throws most of the choice away, so those figures show what a user would get, and not what the method could do.
