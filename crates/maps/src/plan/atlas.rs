@@ -81,7 +81,7 @@ pub(super) struct Laid {
     pub cost: Amount,
     /// Whether both its ends are known to be fed by other edges.
     pub closes_a_ring: bool,
-    /// Whether it is built cable that is only shown, and so pays no rent.
+    /// Whether it is free cable that is shown though it feeds nothing.
     pub is_idle: bool,
 }
 

@@ -75,8 +75,6 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
-        let quote =
-            if is_idle(feed, &feed.nodes[end]) { Quote { rate: Some(0.0), row: None } } else { quote };
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop)
             .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[stop])))

@@ -1,4 +1,4 @@
-//! A plan whose sites are all served at one spot of built cable needs no cable. It still shows the way from there to a road,
+//! A plan whose sites are all served at one spot of built cable needs no cable. It still shows the free cable from there to a road,
 //! or the next quarter would dig that again.
 
 use super::atlas::{Atlas, Laid};
@@ -21,7 +21,8 @@ impl Atlas {
                 .map(|own| own.0)
                 .filter(|&edge| self.stretch(edge).is_some_and(|own| roles.contains(&own.1)))
         };
-        let built = Vec::from_iter(of(&[Role::Existing, Role::ExistingDrop]));
+        let is_free = |edge: &usize| self.instance.graph().edges()[edge - 1].cost == 0;
+        let built = Vec::from_iter(of(&[Role::Existing, Role::ExistingDrop]).filter(is_free));
         let on_roads: HashSet<_> = of(&[Role::Road]).flat_map(|edge| self.vertices(edge)).collect();
         let incidence = Incidence::of(&self.instance, built.iter().copied());
         // Breadth first: each vertex, with its edge and the vertex before it.
