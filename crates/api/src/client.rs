@@ -237,15 +237,17 @@ impl Client {
         self.has_asked_around.get_or_init(|| self.ask_around()).await;
         let Self { peers, connections, favourite, .. } = self;
         let race = Race { peers, connections, favourite, expected: call.expected };
-        // The time that a file took to send was no outage, so its patience runs from the first failure.
-        let mut started = call.body.is_empty().then(Instant::now);
-        let mut is_patient = || {
-            let started = *started.get_or_insert_with(Instant::now);
+        // The time that a file or a reply was on its way was no outage. Only the first round counts so, or there were no end.
+        let mut started = None;
+        let mut is_patient = |moved| {
+            let started =
+                *started.get_or_insert_with(|| if call.body.is_empty() { moved } else { Instant::now() });
             started.max(*self.progress.borrow()).elapsed() < self.patience
         };
         loop {
-            match race.round(&send).await {
-                Err(error) if error.kind == ErrorKind::Unavailable && is_patient() => {
+            let mut moved = Instant::now();
+            match race.round(&send, &mut moved).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && is_patient(moved) => {
                     sleep(BETWEEN_ROUNDS).await;
                 }
                 outcome => return outcome,

@@ -4,12 +4,14 @@ use crate::distrust::Distrust;
 use crate::pulse::{Latest, Pulse, Stage};
 use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject};
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, HOST, HeaderValue};
-use hyper::{Method, Request};
+use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -26,6 +28,7 @@ use tokio_rustls::TlsConnector;
 
 /// Well under the time after which a peer closes an idle connection.
 const KEEP_IDLE: Duration = Duration::from_secs(5);
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// One keeps the line full while the other waits for its acknowledgement.
 const UPLOADS_ON_A_SLOW_LINE: usize = 2;
@@ -159,7 +162,10 @@ impl Connections {
         {
             self.fetch_revoked_machines(peer).await;
         }
-        let reply = Reply { body, connection, is_reusable: head.status.is_success() || call.body.is_empty() };
+        // A new connection to the same address may reach a peer that is not cut off.
+        let is_reusable = head.status != StatusCode::SERVICE_UNAVAILABLE
+            && (head.status.is_success() || call.body.is_empty());
+        let reply = Reply { body, connection, is_reusable };
         if head.status.is_success() {
             self.answered.note(peer);
             return Ok(reply);
@@ -218,7 +224,19 @@ impl Connections {
         Ok(connection)
     }
 
+    /// A frozen peer's machine still accepts connections. Another costs a slow line little, unlike another request.
     async fn connect(&self, peer: &str) -> Result<Connection, Error> {
+        let (mut handshakes, mut wait) = (FuturesUnordered::new(), CONNECT_AGAIN_AFTER);
+        loop {
+            handshakes.push(self.shake_hands(peer));
+            if let Ok(Some(outcome)) = timeout(wait, handshakes.next()).await {
+                return outcome;
+            }
+            wait *= 2;
+        }
+    }
+
+    async fn shake_hands(&self, peer: &str) -> Result<Connection, Error> {
         let socket = TcpStream::connect(peer).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(unreachable)?;
         let name = ServerName::try_from(SERVER_NAME).map_err(unreachable)?;
@@ -242,7 +260,7 @@ fn in_pieces(mut body: Bytes, pulse: Pulse) -> BoxBody<Bytes, Infallible> {
         pulse.beat(Stage::Asking);
         Ok(Frame::data(body.split_to(body.len().min(PIECE_BYTES))))
     });
-    StreamBody::new(futures_util::stream::iter(pieces)).boxed()
+    BoxBody::new(StreamBody::new(futures_util::stream::iter(pieces)))
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -25,6 +25,10 @@ impl Pulse {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = (stage, Instant::now());
     }
 
+    pub fn moved(&self) -> Instant {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).1
+    }
+
     /// With how long it has been quiet.
     pub fn stage(&self) -> (Stage, Duration) {
         let (stage, moved) = *self.0.lock().unwrap_or_else(PoisonError::into_inner);

@@ -36,9 +36,11 @@ pub struct Race<'a> {
 
 impl<'a> Race<'a> {
     /// Fails once each peer has. While one is alive but quiet they are asked again, since an address may lead to several.
+    /// `moved` is raised to when a request that failed had last moved.
     pub async fn round<T, Sending: Future<Output = Result<T, Error>>>(
         &self,
         send: impl Fn(&'a str, Pulse) -> Sending,
+        moved: &mut Instant,
     ) -> Result<T, Error> {
         let (first, all) = (self.favourite.load(Ordering::Relaxed), self.peers.len());
         let (mut racing, mut pulses, mut failures) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
@@ -68,7 +70,7 @@ impl<'a> Race<'a> {
                     return outcome;
                 }
             }
-            pulses.remove(&number);
+            *moved = pulses.remove(&number).map_or(*moved, |pulse| pulse.moved().max(*moved));
             is_due = asked < all;
         }
     }

@@ -16,6 +16,9 @@ const fields = form.elements;
 /** By its id, the job that each variant was made of on this page. */
 export const parents = new Map();
 
+/** The tickets of each variant whose submission has failed, which may have made a job all the same. */
+const unsettled = new Map();
+
 let chosen = null;
 /** Ends what the form has under way. */
 let sending = new AbortController();
@@ -27,7 +30,10 @@ export async function submitVariant(job, change, signal) {
   const { name, file, obstacle, parameters, warnings } = await ask("unwrap", reply);
   if (obstacle) throw new Error(forPage(obstacle));
   const query = Object.entries({ name, ...parameters }).filter(([, value]) => value != null);
-  const variant = await submit(new File([file], name), new URLSearchParams(query), signal);
+  const key = `${job} ${body}`;
+  if (!unsettled.has(key)) unsettled.set(key, new Map());
+  const variant = await submit(new File([file], name), new URLSearchParams(query), signal, unsettled.get(key));
+  unsettled.delete(key);
   remarks.set(variant, warnings.map(forPage));
   parents.set(variant, job);
   return variant;

@@ -1,10 +1,10 @@
 """Solving on a fleet."""
 
-import contextlib
 import json
 import os
 import sys
 import time
+import warnings
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
@@ -24,6 +24,7 @@ else:
 OPEN_STATUSES = ("queued", "running")
 
 WAIT_SECONDS = 5
+ABANDON_SECONDS = 3
 RESUME_SECONDS = 60
 POLL_SECONDS = 0.2
 # The slowest that a file is copied to a second site. Another peer is sent it only after that.
@@ -93,9 +94,11 @@ class Fleet:
         return parse_answer(self._ask("POST", target, self._patience, RESUME_SECONDS))
 
     def abandon(self, job: str) -> None:
-        """Cancels it if that can be done at once."""
-        with contextlib.suppress(GridwiseError):
-            self._ask("POST", f"{_route(job)}/cancel?edges=false", patience=0)
+        """Cancels it if that can be done soon, and otherwise warns."""
+        try:
+            self._ask("POST", f"{_route(job)}/cancel?edges=false", min(self._patience, ABANDON_SECONDS))
+        except GridwiseError as error:
+            warnings.warn(f"job {job} may go on, since it could not be cancelled: {error}", stacklevel=3)
 
     def follow(self, answer: Answer, watcher: Watcher, certificate: Certificate | None) -> Answer:
         """Waits for the job to end."""
