@@ -517,3 +517,4 @@ The assertion of a `Posted` notice has since been put back.
 `a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored` and `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too` each cut the power of three machines, wiped one, and demanded service with no operator.
 The peers see just that in [a scene where service takes an answer back](bugs/a-stranger-at-a-moved-keepers-address.md), so no system passes both. In that one step the other two processes are now killed and their machines stay up, which is a milder fault. All their assertions stay.
 The power cut has a test of its own, which demands a refusal, and a recovery that loses nothing. Four rows of the unit tests in `answers/seal.rs` demanded such seals too, and give way to rows that forbid them.
+`a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work` ends in that scene too. It keeps its faults and its demand for the work, but an operator now runs `recover` before the job is resumed.

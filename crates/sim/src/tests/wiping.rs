@@ -130,6 +130,9 @@ fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_wor
         fleet.world.boot(0);
         fleet.blackout();
         fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::ZERO);
+        // Two rebooted disks beside an empty one may hide a snapshot.
+        fleet.wait(20.0);
+        assert!(matches!(fleet.ask(1, Request::Recover), Reply::Recovered { .. }));
         fleet.wait(20.0);
         let next = resume(&mut fleet, last, None, None);
         let kept = fleet.nodes_at(1, next);
