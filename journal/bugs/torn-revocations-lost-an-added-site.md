@@ -6,10 +6,10 @@ Class 4. Fixed.
 
 **Cause.** That file alone had the signed line which added the site. Without it the disk seemed to be of a fleet with other sites, and the peer never got as far as asking another.
 
-**Fix.** Each start copies the changes of the sites to `changes-of-sites`, and reads both files. Every change of the sites is followed by a start.
+**Fix.** Each start copies the changes of the sites to `changes-of-sites`, and reads both files. Every change of the sites is followed by a start. If both files are damaged, the peer first asks the others for those lines.
 
 **Test.** `a_peer_with_the_old_file_keeps_an_added_site_when_its_revocations_are_torn`, in `end_to_end/sites.rs`.
 
-**Cost.** One more small file. If both are damaged at once, the peer still exits, and asks for the newest fleet file.
+**Cost.** One more small file. A peer that has lost both starts only once another answers.
 
 **Tried.** On paper, to believe the unsigned names in `sites`. That would also pass keys from a backup that really lack a site.

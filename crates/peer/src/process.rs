@@ -21,7 +21,7 @@ use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
 use crate::{CompanyCertificate, FleetFile, contacts, http};
 use anyhow::{Context, Result};
-use protocol::{Config, Event, Peer, PeerId, Site, Timing, WIRE_VERSION};
+use protocol::{Bytes, Config, Event, Key, Peer, PeerId, Site, Timing, WIRE_VERSION};
 use search::WORKER_STACK_BYTES;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
@@ -97,7 +97,12 @@ pub fn run(mut options: Options) -> Result<Ending> {
         let has_jobs = records.iter().any(|(key, _)| key.job().is_some());
         let mut fleet = options.fleet.clone();
         fleet.revocations.extend(store.changes_of_sites().lines().map(String::from));
-        let revocations = Revocations::open(&fleet, Some(store.revocations()), has_jobs);
+        let open = |fleet: &FleetFile| Revocations::open(fleet, Some(store.revocations()), has_jobs);
+        let mut revocations = open(&fleet);
+        if !store.revocations().is_whole && store.has_more_sites(&revocations.sites.names, &records) {
+            fleet.revocations.extend(fetch_sites(&options, &records)?.lines().map(String::from));
+            revocations = open(&fleet);
+        }
         let site = revocations.sites.find(&options.site)?;
         store.claim_for_site(&options.site, &revocations.sites.names, &records)?;
         store.keep_changes_of_sites(&revocations.text_of_sites());
@@ -281,6 +286,24 @@ fn listen(options: &Options, site: Site) -> Result<(UdpSocket, PeerId)> {
     let socket = socket.with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = advertised(options.advertise.as_deref(), &options.join, socket.local_addr()?)?;
     Ok((socket, PeerId { site, address }))
+}
+
+/// It takes no revocation along, since the peer must still find out which it has missed.
+fn fetch_sites(options: &Options, records: &[(Key, Bytes)]) -> Result<String> {
+    let ((socket, me), (events, _)) = (listen(options, 0)?, mpsc::channel(1));
+    let revocations = Revocations::open(&options.fleet, None, false);
+    let is_answered = runtime()?.block_on(async {
+        let network =
+            Network::open(&options.fleet, revocations.clone(), WIRE_VERSION, socket, me.address, events)?;
+        let is_answered =
+            contacts::ask_for_sites(&network, &options.join, protocol::addresses_named(records), me.address)
+                .await;
+        network.close(TIME_TO_TELL).await;
+        anyhow::Ok(is_answered)
+    })?;
+    let why = "this disk has lost which sites were added, and no other peer answers. Start one, or give this peer the fleet's newest file";
+    anyhow::ensure!(is_answered, api::ErrorKind::Unavailable.because(why));
+    Ok(revocations.text_of_sites())
 }
 
 /// Nothing is sent or received until the runtime runs.

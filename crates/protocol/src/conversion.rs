@@ -63,11 +63,25 @@ pub fn sites_named(records: &[(Key, Bytes)]) -> usize {
 
 /// The sites in which the peer that wrote these records has listed itself.
 pub fn sites_of_writer(records: &[(Key, Bytes)]) -> Vec<Site> {
-    let record =
-        |wanted| records.iter().find(|(key, _)| *key == wanted).map_or(&[][..], |(_, record)| record);
-    let me = KeepersRecord::unseal(record(Key::Keepers)).map(|record| record.identity);
-    let roster = unseal::<Vec<(PeerId, Identity)>>(record(Key::Roster)).unwrap_or_default();
-    roster.into_iter().filter(|&(_, identity)| Some(identity) == me).map(|(peer, _)| peer.site).collect()
+    let me = KeepersRecord::unseal(record(Key::Keepers, records)).map(|record| record.identity);
+    roster(records)
+        .into_iter()
+        .filter(|&(_, identity)| Some(identity) == me)
+        .map(|(peer, _)| peer.site)
+        .collect()
+}
+
+/// Those of the peers that their writer knew.
+pub fn addresses_named(records: &[(Key, Bytes)]) -> Vec<std::net::SocketAddr> {
+    roster(records).into_iter().map(|(peer, _)| peer.address).collect()
+}
+
+fn roster(records: &[(Key, Bytes)]) -> Vec<(PeerId, Identity)> {
+    unseal(record(Key::Roster, records)).unwrap_or_default()
+}
+
+fn record(wanted: Key, records: &[(Key, Bytes)]) -> &[u8] {
+    records.iter().find(|(key, _)| *key == wanted).map_or(&[], |(_, record)| record)
 }
 
 /// Whether it is the intact record of a forgotten job.

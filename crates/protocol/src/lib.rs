@@ -61,7 +61,8 @@ pub use base::verdict::{Mark, Status, Verified};
 pub use base::wire::WIRE_VERSION;
 pub use base::writes::ONLY_SPARE_ROOM;
 pub use conversion::{
-    abridge, convert, is_tombstone, record_of_sites, sites_named, sites_of_record, sites_of_writer,
+    abridge, addresses_named, convert, is_tombstone, record_of_sites, sites_named, sites_of_record,
+    sites_of_writer,
 };
 pub use lone::{Found, Lone};
 pub use peer::Peer;

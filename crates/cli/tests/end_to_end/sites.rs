@@ -143,4 +143,10 @@ fn a_peer_with_the_old_file_keeps_an_added_site_when_its_revocations_are_torn() 
     fleet.desk.write("data-0/revocations", "added-si");
     fleet.start(0);
     await_readiness(&fleet, 0..3);
+    // Only the other peers have it now.
+    fleet.kill(0);
+    fleet.desk.write("data-0/revocations", "added-si");
+    std::fs::remove_file(fleet.desk.path("data-0/changes-of-sites")).unwrap();
+    fleet.start(0);
+    await_readiness(&fleet, 0..3);
 }

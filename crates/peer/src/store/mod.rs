@@ -222,11 +222,20 @@ impl Store {
         }
     }
 
+    /// Whether it was written in a fleet that had.
+    pub fn has_more_sites(&self, sites: &[String], records: &[(Key, Bytes)]) -> bool {
+        self.sites().len().max(protocol::sites_named(records)) > sites.len()
+    }
+
+    fn sites(&self) -> Vec<String> {
+        read_at_start(&self.path.join(SITES))
+            .and_then(|bytes| protocol::sites_of_record(&bytes))
+            .unwrap_or_default()
+    }
+
     /// With a site missing or in another place, intact records would be taken for damaged ones, or for another site's.
     fn claim_for_sites(&self, sites: &[String], records: &[(Key, Bytes)]) -> Result<()> {
-        let path = self.path.join(SITES);
-        let stored =
-            read_at_start(&path).and_then(|bytes| protocol::sites_of_record(&bytes)).unwrap_or_default();
+        let (path, stored) = (self.path.join(SITES), self.sites());
         if !sites.starts_with(&stored) || protocol::sites_named(records) > sites.len() {
             let known = if stored.len() < protocol::sites_named(records) {
                 "more sites".into()
