@@ -3,9 +3,11 @@
 
 use super::canvasses::{Canvasses, Share};
 use crate::base::job_set::Bucket;
+use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::truth::Jobs;
 use crate::{JobId, Time};
+use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -28,9 +30,14 @@ impl LineEnds {
         let buckets = self.asked.values().fold(0, |all, &next| all | Bucket::of(next).bit());
         let canvass = canvasses.ask(&mut self.share, buckets);
         let Some(canvass) = canvass.filter(|it| it.meets_all_quorums() || it.has_heard_all()) else { return };
+        let me = out.me();
         for (job, next) in std::mem::take(&mut self.asked) {
             jobs.inheritances.sought.remove(&job);
-            if canvass.mark(next).is_none() && jobs.wake(job).is_some() {
+            let listers = canvass.marks(next).filter_map(|(keeper, mark)| mark.map(|_| keeper.peer));
+            if let Some(lister) = listers.filter(|&peer| peer != me).choose(&mut out.rng) {
+                // A forgotten job's tree waits in memory alone, and a pass may have a long history to go through first.
+                out.send(lister, Body::WantSummary(next));
+            } else if canvass.mark(next).is_none() && jobs.wake(job).is_some() {
                 jobs.inheritances.absent.insert(job, next);
             }
         }

@@ -33,6 +33,7 @@ impl Stopped {
         files: &mut Files,
         out: &Outbox,
     ) {
+        job.kept.on_offer(offer);
         if job.kept.wanted_plan() == Some(offer.plan.id) {
             files.fetch_plan(from, job.id, offer.plan.id, out);
             job.kept.await_plan(out);

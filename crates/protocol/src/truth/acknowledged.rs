@@ -5,6 +5,8 @@ use crate::base::verdict::Mark;
 #[derive(Default)]
 pub struct Acknowledgement {
     greatest: Option<Mark>,
+    /// A deletion covers every mark, so `greatest` cannot say this.
+    had_proof: bool,
     was_polled: bool,
     is_owed: bool,
     is_awaited: bool,
@@ -15,6 +17,7 @@ pub struct Acknowledgement {
 impl Acknowledgement {
     /// A quorum of keepers has stored a verdict with this mark, and two sites held the file then.
     pub fn raise(&mut self, mark: Mark) {
+        self.had_proof |= mark.is_proved();
         self.greatest = Some(match self.greatest.filter(|&known| !mark.covers(known)) {
             Some(known) if known.covers(mark) => known,
             Some(known) => known.join(mark),
@@ -40,6 +43,10 @@ impl Acknowledgement {
     /// Since the boot.
     pub fn was_polled(&self) -> bool {
         self.was_polled
+    }
+
+    pub(super) fn had_proof(&self) -> bool {
+        self.had_proof
     }
 
     pub fn is_any(&self) -> bool {

@@ -239,8 +239,9 @@ impl Jobs {
             let Some(job) = self.all.get_mut(&id) else { continue };
             job.tree.is_crowded = self.cache.is_full(Held::Trees, out);
             // A forgotten job may be waiting for its successor's disk.
-            let is_waiting =
-                turn(job, out) || (job.verdict().mark().is_forgotten() && !job.kept.is_released());
+            let is_waiting = turn(job, out)
+                || job.bequest.is_some()
+                || (job.verdict().mark().is_forgotten() && !job.kept.is_released());
             let is_waiting = self.cache.tend(job, out) || is_waiting;
             if is_waiting {
                 self.awake.insert(id);
@@ -284,7 +285,7 @@ impl Jobs {
         // Its successor may yet need its file.
         let is_needed = job.verdict().mark().is_proved()
             && job.spec.options.next_in_line(id).is_some_and(|next| self.all.contains_key(&next.id()));
-        if job.has_deleted_progress() && !is_needed {
+        if job.has_deleted_progress() && job.bequest.is_none() && !is_needed {
             self.graves.bury(job, true);
             self.forgotten.remove(&id);
             self.all.remove(&id);

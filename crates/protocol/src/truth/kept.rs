@@ -28,6 +28,8 @@ pub struct Kept {
     stage: Stage,
     offer: Option<KeptOffer>,
     stored: Option<KeptOffer>,
+    /// The fingerprint that a neighbour offered last.
+    heard: Option<u64>,
     progress: Option<Box<Progress>>,
     /// Ledgers that wait for their plan, which may be on the disk.
     planless: Option<Box<Snapshot>>,
@@ -240,6 +242,15 @@ impl Kept {
         }
         self.planless.take_if(|_| self.stage == Stage::OnDisk && out.now() >= self.awaited_until);
         was_busy
+    }
+
+    pub fn on_offer(&mut self, theirs: KeptOffer) {
+        self.heard = Some(theirs.fingerprint);
+    }
+
+    /// Whether a neighbour is known to have had the same.
+    pub(super) fn is_shared(&self) -> bool {
+        self.offer.is_none_or(|own| Some(own.fingerprint) == self.heard)
     }
 
     pub fn could_gain_from(&self, theirs: KeptOffer) -> bool {

@@ -10,12 +10,14 @@ use super::{Job, Need, SavePoint};
 use crate::JobId;
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Inheritances {
     /// What each stopped job's heir has been given.
     given: BTreeMap<JobId, Inheritance>,
+    /// Forgotten jobs whose codes may be at no other peer. Nobody fetches those any more, so even a leaf hands them on.
+    unshared: BTreeSet<JobId>,
     /// Jobs whose lines seem to end in a forgotten one, each with the id that would come next. The keepers are asked.
     pub sought: BTreeMap<JobId, JobId>,
     /// Those of which they have said that there is no such job.
@@ -34,6 +36,7 @@ struct Inheritance {
     heir: JobId,
     offer: KeptOffer,
     was_running: bool,
+    has_codes: bool,
     /// What the successor's disk must reach to hold it.
     point: SavePoint,
 }
@@ -75,9 +78,12 @@ impl Inheritances {
             && !successor.kept.is_released()
             && job.kept.load(out)
         {
-            job.kept.progress().into_iter().for_each(|held| inherit(successor, held.clone(), is_leaf, out));
+            // A leaf reports all that it holds with every beat, so it holds only its own paths.
+            let has_codes = !is_leaf || !successor.is_running() || self.unshared.contains(&job.id);
+            job.kept.progress().into_iter().for_each(|held| inherit(successor, held.clone(), has_codes, out));
             let (was_running, point) = (successor.is_running(), successor.save_point(false));
-            self.given.insert(job.id, Inheritance { heir: successor.id, offer, was_running, point });
+            self.given
+                .insert(job.id, Inheritance { heir: successor.id, offer, was_running, has_codes, point });
             gave = true;
         }
         gave
@@ -93,6 +99,11 @@ impl Inheritances {
         out: &mut Outbox,
     ) {
         let (mark, absent) = (job.verdict().mark(), self.absent.remove(&job.id));
+        let lacks_codes = self.given.get(&job.id).is_some_and(|given| !given.has_codes);
+        if mark.is_forgotten() && lacks_codes && job.kept.is_at_rest() && !job.kept.is_shared() {
+            self.given.remove(&job.id);
+            self.unshared.insert(job.id);
+        }
         let is_useless = match sequel {
             Sequel::Heir(heir) if heir.has_deleted_progress() => true,
             Sequel::Heir(heir) if mark.is_forgotten() => job.kept.is_at_rest() && self.has_stored(job, heir),
@@ -105,6 +116,10 @@ impl Inheritances {
         if is_useless {
             job.kept.release();
             self.given.remove(&job.id);
+            self.unshared.remove(&job.id);
+        }
+        if is_useless || matches!(sequel, Sequel::Heir(_)) {
+            job.bequest = None;
         }
         if is_useless && mark.is_forgotten() && matches!(sequel, Sequel::Unknown(_)) {
             job.discard_proofs(out);
@@ -114,7 +129,7 @@ impl Inheritances {
     /// Whether anything here might be of use to the `next` job, should there be one.
     fn seeks(&mut self, next: JobId, job: &mut Job, out: &mut Outbox) -> bool {
         let may_matter = job.kept.offer().is_some() || job.spec.options.lineage.is_some();
-        if !may_matter || job.kept.is_released() {
+        if (!may_matter || job.kept.is_released()) && job.bequest.is_none() {
             return job.kept.looks_once();
         }
         if self.sought.insert(job.id, next).is_none() {
@@ -134,10 +149,9 @@ impl Inheritances {
     }
 }
 
-fn inherit(job: &mut Job, Progress { ledgers, plan }: Progress, is_leaf: bool, out: &Outbox) {
+fn inherit(job: &mut Job, Progress { ledgers, plan }: Progress, has_codes: bool, out: &Outbox) {
     if job.is_running() {
-        // A leaf reports all that it holds with every beat, so it holds only its own paths.
-        let ledgers = if is_leaf { ledgers.without_codes() } else { ledgers };
+        let ledgers = if has_codes { ledgers } else { ledgers.without_codes() };
         job.plans.take_up(Progress { ledgers, plan });
     } else {
         job.kept.keep(Progress { ledgers, plan }, out);

@@ -15,6 +15,7 @@ mod fleet_shares;
 mod founding;
 mod handovers;
 mod health;
+mod heirs;
 mod keepers;
 mod late;
 mod leaves;

@@ -45,6 +45,8 @@ pub struct Job {
     pub hints: Hints,
     pub alone: Option<Box<Alone>>,
     verdict: HeldVerdict,
+    /// What that was until the job was forgotten, while an heir may lack it. It is never shown, sent or stored.
+    pub(super) bequest: Option<Box<HeldVerdict>>,
     upload: Upload,
     elsewhere: Elsewhere,
     /// When its file was last here or on offer, if it awaits its upload.
@@ -91,6 +93,7 @@ impl Job {
             hints: Hints::new(now),
             alone: None,
             verdict: HeldVerdict::default(),
+            bequest: None,
             upload: Upload::default(),
             elsewhere: Elsewhere::default(),
             last_sign: now,

@@ -65,6 +65,10 @@ impl Job {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
+        let has_tree = self.verdict.best.is_some() && !self.verdict.is_abridged();
+        if other.mark().is_forgotten() && has_tree && !self.acknowledged.had_proof() {
+            self.bequest = Some(Box::new(HeldVerdict::new(self.verdict.clone(), self.verdict.is_unread())));
+        }
         self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
         let after = self.verdict.mark();
         if self.tree.is_lost() {
@@ -165,25 +169,26 @@ impl Job {
 
     /// Both have the same file, so what this peer has verified for one holds for the other.
     pub(in crate::truth) fn take_verdict(&mut self, predecessor: &Self, out: &mut Outbox) {
-        let (mine, theirs) = (self.verdict.mark(), predecessor.verdict.mark());
+        let left = predecessor.bequest.as_deref().unwrap_or(&predecessor.verdict);
+        let (mine, theirs) = (self.verdict.mark(), left.mark());
         self.tree.awaits_predecessor = false;
         if predecessor.has_crossed() {
             self.on_crossed();
         }
         if mine.is_unbeatable() || theirs.is_forgotten() {
             return;
-        } else if predecessor.tree.awaits_predecessor
-            || (theirs.is_cheaper_than(mine) && predecessor.awaits_tree())
+        } else if (predecessor.tree.awaits_predecessor && predecessor.bequest.is_none())
+            || (theirs.is_cheaper_than(mine) && left.is_abridged())
         {
             self.tree.awaits_predecessor = true;
             return;
         }
-        self.verdict.take_findings(&predecessor.verdict);
+        self.verdict.take_findings(left);
         if let Some(instance) = self.file.instance().filter(|_| theirs.is_cheaper_than(mine)) {
             self.verdict.read(&**instance);
         }
         if theirs.is_final() {
-            self.merge(&predecessor.verdict, out);
+            self.merge(left, out);
         }
     }
 
