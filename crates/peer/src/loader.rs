@@ -284,6 +284,9 @@ pub struct JobSettings {
     /// How many jobs of its line came before the one that was restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier: Option<usize>,
+    /// A digest of a restored job's file and rounding. Others of its batch may share all else with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<u64>,
     /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::gap_file`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gaps_of: Option<String>,

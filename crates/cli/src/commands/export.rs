@@ -1,9 +1,11 @@
+use super::restore::is_ahead;
 use crate::exit::Exit;
 use crate::remote::{Remote, report_losses};
 use crate::show;
 use anyhow::{Context, Result};
-use api::{Edges, JobList, Status};
-use std::path::PathBuf;
+use api::{Answer, Edges, Export, JobList, Status};
+use std::io;
+use std::path::{Path, PathBuf};
 
 /// Save ended jobs as tar files, each with its instance and its answer, for `restore`
 #[derive(clap::Args)]
@@ -43,7 +45,7 @@ pub fn run(args: Args) -> Result<Exit> {
                 }
                 anyhow::ensure!(crate::seen::is_job_id(&job), "the peer gave a bad id");
                 let path = args.output.join(format!("{job}.tar"));
-                durable::replace(&path, &session.client.export(&job).await?, 0o600)
+                save(&path, &session.client.export(&job).await?)
                     .with_context(|| path.display().to_string())?;
                 anyhow::Ok(match args.remote.json {
                     true => show::json(
@@ -59,4 +61,22 @@ pub fn run(args: Args) -> Result<Exit> {
         }
         Ok(exit)
     })
+}
+
+/// After a recovery, the file that is there may have the last copy of a better tree.
+fn save(path: &Path, export: &[u8]) -> io::Result<()> {
+    let answer =
+        |export: &[u8]| serde_json::from_slice::<Answer>(&Export::unpack(export).ok()?.0.answer).ok();
+    let saved = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        saved => answer(&saved?),
+    };
+    if saved.is_some_and(|saved| answer(export).is_some_and(|new| is_ahead(&saved, &new))) {
+        let path = path.display();
+        eprintln!(
+            "warning: {path} is kept, since it is ahead of the fleet's job. `gridwise restore` brings it back"
+        );
+        return Ok(());
+    }
+    durable::replace(path, export, 0o600)
 }

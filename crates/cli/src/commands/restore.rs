@@ -1,8 +1,8 @@
 use crate::exit::Exit;
-use crate::remote::{Remote, Session, reading};
+use crate::remote::{Remote, Session};
 use crate::show;
 use anyhow::{Context, Result};
-use api::{Answer, Edges, Export, JobEntry, RestoreParameters, Status};
+use api::{Answer, Edges, Export, JobEntry, ReadParameters, RestoreParameters, Status};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
@@ -65,7 +65,7 @@ fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<Answer> {
 }
 
 /// A recovery may have left the fleet's job a worse tree, or no proof and no search for one.
-fn is_ahead(exported: &Answer, held: &Answer) -> bool {
+pub(super) fn is_ahead(exported: &Answer, held: &Answer) -> bool {
     let cost = |answer: &Answer| Amount::parse(answer.cost.as_ref()?.as_str());
     let has_stopped = matches!(held.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
     cost(exported).is_some_and(|exported| cost(held).is_none_or(|held| exported < held))
@@ -77,10 +77,12 @@ async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -
     let exported = exported_job(path, &export).context("not an export")?;
     let (job, original) = (&exported.job, exported.original());
     let copies = held.get(job).into_iter().chain(held.get(original).filter(|_| original != job)).flatten();
+    // Without `seen`: this client may have made the export, and a job that is behind it would then be refused.
+    let reading = ReadParameters { edges: Some(Edges::Always), ..Default::default() };
     // An admin who vouches for a job that is being proved again wants the shortcut.
     for id in copies {
         let advice = || format!("the fleet has it as job {id}. If that is lost for good, forget it first");
-        let answer = session.client.status(id, &reading(id, Edges::Always)).await.with_context(advice)?;
+        let answer = session.client.status(id, &reading).await.with_context(advice)?;
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != Status::Forgotten
             && !is_ahead(&exported, &answer)

@@ -305,10 +305,41 @@ fn an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once() {
     let better = cancel(&fleet);
     fleet.ask("export --all -o saved").exits(0);
     swap(&mut fleet);
-    // A client that has seen the better tree would be shown no other.
-    ["state", "cache"].iter().for_each(|folder| drop(fs::remove_dir_all(fleet.desk.path(folder))));
     let restore = || fleet.ask(&format!("restore saved/{job}.tar")).exits(0).answer();
     let restored = restore();
     assert!(id(&restored) != job && restored["cost"].as_u64() == better, "{restored}");
     assert_eq!(restore()["job"], restored["job"]);
+
+    // A client that has seen the better tree would be shown no other.
+    ["state", "cache"].iter().for_each(|folder| drop(fs::remove_dir_all(fleet.desk.path(folder))));
+    let saved = || fs::read(fleet.desk.path(format!("saved/{job}.tar"))).unwrap();
+    let before = saved();
+    fleet.ask("export --all -o saved").complains(0, "is kept");
+    assert!(saved() == before);
+    assert_eq!(restore()["job"], restored["job"]);
+}
+
+#[test]
+fn namesakes_of_one_moment_keep_their_own_lines_through_exports() {
+    let fleet = Fleet::of("a");
+    let post = |target: &str, body: &str| -> Value {
+        serde_json::from_str(&crate::http::insist(&fleet, 0, &format!("POST {target}"), body.as_bytes()).1)
+            .unwrap()
+    };
+    let target = format!("/v1/jobs?ticket={}", post("/v1/tickets", "")["ticket"].as_str().unwrap());
+    let change = |how: &str, job: &str| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
+    let resume = |job: &String| change("cancel", id(&post(&format!("/v1/jobs/{job}/resume"), "")));
+    let replace = |job: &String| {
+        change("restore", &format!("saved/{}.tar", change("forget", &change("export -o saved", job))))
+    };
+    let files = ["seed=1", "seed=2"].map(|seed| ENDLESS.replace("seed=1", seed));
+    let mut last = files.map(|file| change("cancel", id(&post(&target, &file))));
+    for _ in 0..3 {
+        let next = last.each_ref().map(resume).each_ref().map(replace);
+        assert_eq!(last.each_ref().map(resume), next);
+        let copies = last.each_ref().map(replace);
+        assert_eq!(copies.each_ref().map(resume), next);
+        copies.iter().for_each(|job| drop(change("forget", job)));
+        last = next;
+    }
 }

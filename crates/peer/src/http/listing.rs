@@ -4,7 +4,7 @@ use super::settings::settings;
 use crate::answer::resumes;
 use crate::loader::JobSettings;
 use api::JobEntry;
-use protocol::{JobId, JobOptions};
+use protocol::{JobId, JobOptions, Lineage};
 use std::collections::{HashMap, HashSet};
 
 /// How many jobs came before it, each resuming the last. It counts on through an export.
@@ -25,35 +25,74 @@ pub fn entries(jobs: Vec<(JobId, JobOptions)>) -> Vec<JobEntry> {
     let listed: HashSet<JobId> = jobs.iter().map(|&(job, _)| job).collect();
     let entry = |(job, options): (JobId, JobOptions)| {
         let settings = settings(&options).unwrap_or_default();
-        let place = place_in_line(&options, &settings);
+        let descent = Descent::of(job, &options, &settings);
         let nearest = options.predecessors().rfind(|job| listed.contains(job));
         let resumes = nearest.map(|job| job.to_string()).or_else(|| resumes(&options));
         let JobSettings { owner, submitted, origin, gaps_of, .. } = settings;
         let (job, restores, JobOptions { name, priority, .. }) =
             (job.to_string(), origin.map(|origin| origin.job), options);
         (
-            place,
+            descent,
             nearest.is_some(),
             JobEntry { job, name, owner, submitted, restores, priority, resumes, gaps_of },
         )
     };
     let mut entries: Vec<_> = jobs.into_iter().map(entry).collect();
     // The protocol knows a job's age only while it runs, and for an ended one only until a restart.
-    entries.sort_by_key(|(place, _, entry)| (entry.submitted, *place));
+    entries.sort_by_key(|(descent, _, entry)| (entry.submitted, descent.place));
 
-    // A restored job has a new id. But the jobs of a line keep their name, their owner and their time of submission.
-    let mut latest = HashMap::new();
-    for (place, is_linked, entry) in entries.iter_mut().filter(|(.., entry)| entry.submitted.is_some()) {
-        let (line, is_restored) =
-            ((entry.submitted, entry.name.clone(), entry.owner.clone()), entry.restores.is_some());
-        if let Some((earlier, job, was_restored)) =
-            latest.insert(line, (*place, entry.job.clone(), is_restored))
-            && earlier < *place
-            && !*is_linked
-            && (was_restored || is_restored)
+    // A restored job has a new id. The jobs of a line keep their name, owner and time, but so may others of their batch.
+    let mut namesakes = HashMap::<_, Vec<(&Descent, &String)>>::new();
+    for (descent, is_linked, entry) in entries.iter_mut().filter(|(.., entry)| entry.submitted.is_some()) {
+        let earlier = namesakes.entry((entry.submitted, &entry.name, &entry.owner)).or_default();
+        if !*is_linked
+            && descent.place > 0
+            && let Some(&(_, job)) = earlier.iter().rfind(|(other, _)| descent.follows(other))
         {
-            entry.resumes = Some(job);
+            entry.resumes = Some(job.clone());
         }
+        earlier.push((descent, &entry.job));
     }
     entries.into_iter().map(|(.., entry)| entry).collect()
+}
+
+/// What tells a job's line from its namesakes'.
+struct Descent {
+    place: usize,
+    /// The job that was submitted or restored, and that one's export, each with its place in the line.
+    own: (JobId, usize),
+    exported: Option<(JobId, usize)>,
+    problem: Option<u64>,
+}
+
+impl Descent {
+    fn of(job: JobId, options: &JobOptions, settings: &JobSettings) -> Self {
+        let earlier = settings.earlier.unwrap_or(0);
+        Self {
+            place: place_in_line(options, settings),
+            own: (options.predecessors().next().unwrap_or(job), earlier),
+            exported: settings.origin.as_ref().and_then(|origin| Some((origin.job.parse().ok()?, earlier))),
+            problem: settings.problem,
+        }
+    }
+
+    fn follows(&self, other: &Self) -> bool {
+        let ids = |one: &Self| one.exported.into_iter().chain([one.own]);
+        let submitted_as = |one: &Self| ids(one).next().filter(|&(_, place)| place == 0);
+        let has_same_problem = self.problem.is_some() && self.problem == other.problem;
+        other.place < self.place
+            && match submitted_as(self).zip(submitted_as(other)) {
+                Some((own, theirs)) => own == theirs,
+                None => has_same_problem || ids(other).any(|from| ids(self).any(|to| leads(from, to))),
+            }
+    }
+}
+
+/// Whether resuming the one again and again makes the other.
+fn leads((first, from): (JobId, usize), (job, to): (JobId, usize)) -> bool {
+    let resume =
+        |options: JobOptions, _| Some(JobOptions { lineage: Some(options.next_in_line(first)?), ..options });
+    (from..to)
+        .try_fold(JobOptions::default(), resume)
+        .is_some_and(|last| last.lineage.map_or(first, Lineage::id) == job)
 }
