@@ -257,3 +257,16 @@ fn a_peer_that_is_told_to_stop_while_it_reads_its_disk_exits_cleanly() {
     let _never_written = fs::File::create(record).unwrap();
     assert_eq!(fleet.end(0, Signal::TERM), Some(0));
 }
+
+#[test]
+fn a_peer_whose_writes_hang_still_sees_a_revocation_through() {
+    let mut fleet = with_a_sick_machine("abc", "a,b,c");
+    (1..3).for_each(|peer| fleet.start_joining(peer, &fleet.address(0)));
+    fleet.submit(PATH_OF_THREE);
+    eventually("all are ready", || (0..3).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    fleet.desk.write("disk-hangs", "");
+    let words = format!("user revoke ann --unlisted --keys . --peer {}", fleet.api(0));
+    let mut revoke = crate::harness::tether(&mut fleet.desk.command(&words)).spawn().unwrap();
+    eventually("the command ends", || revoke.try_wait().unwrap().is_some());
+    assert!(revoke.wait().unwrap().success());
+}

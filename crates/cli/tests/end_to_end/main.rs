@@ -22,6 +22,7 @@ mod receipts;
 mod refusals;
 mod requests;
 mod resuming;
+mod retiring;
 mod revoking;
 mod saves;
 mod shares;

@@ -2,6 +2,7 @@
 
 use super::audit::Entry;
 use super::caller::Caller;
+use super::news::hears_quorum;
 use super::refusal::{Outcome, bad_input};
 use super::state::{Shared, State};
 use crate::access::Statement;
@@ -9,6 +10,7 @@ use api::{ErrorKind, REVOKED_MACHINES, Revoked, RevokedMachines};
 use axum::body::{Body, to_bytes};
 use axum::response::Response;
 use axum::{Extension, Json};
+use protocol::{NotReady, Reply, Request};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +68,9 @@ pub async fn revoke(
     let (kind, name, serial) = match first {
         Statement::Revoked(holder) => (Some(holder.kind), holder.name, holder.serial.to_string()),
         Statement::SiteRetired(site) => {
-            require_lost(&state, &site).await?;
+            if !new.is_empty() {
+                require_lost(&state, &site).await?;
+            }
             (None, site, String::new())
         }
         Statement::SiteAdded(..) => {
@@ -88,18 +92,29 @@ pub async fn revoke(
 
 /// A site may be retired only by a fleet that works without it, since that then holds all that was acknowledged.
 async fn require_lost(state: &State, name: &str) -> Outcome<()> {
-    let Ok(site) = state.sites.find(name) else { return Ok(()) };
-    let (members, keepers) = state.members().await?;
-    let alive = members.iter().filter(|member| member.alive && member.peer.site == site).count();
-    let refusal = if state.sites.in_use().count() <= 2 {
+    let site = state.sites.find(name).ok();
+    let (members, _) = state.members().await?;
+    let alive = members.iter().filter(|member| member.alive && Some(member.peer.site) == site).count();
+    let refusal = if site.is_some() && state.sites.in_use().count() <= 2 {
         ErrorKind::Refused.because("a fleet never shrinks below two sites: start a peer in another first")
-    } else if !state.touch.borrow().holds() || keepers.is_some_and(|keepers| !keepers.has_quorum) {
-        ErrorKind::Unavailable
-            .because("this peer sees no second site, or no quorum: mend that first, or `recover`")
     } else if alive > 0 {
         ErrorKind::Refused.because(format!("{alive} peers of site {name} are alive: stop them first"))
+    } else if !hears_quorum(state).await || state.revocations.have_sites_changed() {
+        // A quorum would also have told of a site that this peer does not know.
+        ErrorKind::Unavailable
+            .because("this peer sees no second site, or no quorum: mend that first, or `recover`")
+    } else if site.is_some() && !would_outlive_a_restart(state).await? {
+        ErrorKind::Unavailable.because(
+            "every peer would start again, and the keepers are not yet steady enough for that: repeat it",
+        )
     } else {
         return Ok(());
     };
     Err(refusal.into())
+}
+
+/// A bare majority that has restarted is no quorum (rule 7).
+async fn would_outlive_a_restart(state: &State) -> Outcome<bool> {
+    Ok(!matches!(state.health().await?.readiness, Err(NotReady::Keepers(_)))
+        && matches!(state.ask(Request::Margin).await?, Reply::Steady))
 }

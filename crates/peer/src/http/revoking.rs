@@ -7,27 +7,45 @@ use crate::lock;
 use api::{ErrorKind, Revoked};
 use futures_util::{StreamExt, stream};
 use protocol::{MemberView, Reply, Request};
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 
 const PEERS_AT_ONCE: usize = 256;
+/// As long as any other peer's disk gets.
+const WAIT_FOR_DISK: Duration = Duration::from_secs(5);
 
 /// They fit in one of the network's questions.
 const LINES_AT_ONCE: usize = 4096;
 
 pub async fn serve(state: Arc<State>) {
+    let mut saving = None;
     loop {
         state.rounds.wanted.notified().await;
         let Round { lines, callers } = std::mem::take(&mut *lock(&state.rounds.next));
         if !callers.is_empty() {
-            let outcome = round(&state, Vec::from_iter(lines)).await.map_err(|Refusal(error)| error);
+            let is_saved = timeout(WAIT_FOR_DISK, save(&state, &mut saving)).await == Ok(true);
+            let outcome =
+                round(&state, Vec::from_iter(lines), is_saved).await.map_err(|Refusal(error)| error);
             callers.into_iter().for_each(|caller| drop(caller.send(outcome.clone())));
         }
     }
 }
 
-async fn round(state: &State, lines: Vec<String>) -> Outcome<Revoked> {
+/// A write that hangs stays in `saving`, so that it takes one thread however many rounds follow.
+async fn save(state: &State, saving: &mut Option<JoinHandle<io::Result<()>>>) -> bool {
+    if let Some(earlier) = saving {
+        let _ = earlier.await;
+    }
     let revocations = state.revocations.clone();
-    let is_saved = matches!(tokio::task::spawn_blocking(move || revocations.save()).await, Ok(Ok(())));
+    let outcome = saving.insert(spawn_blocking(move || revocations.save())).await;
+    *saving = None;
+    matches!(outcome, Ok(Ok(())))
+}
+
+async fn round(state: &State, lines: Vec<String>, is_saved: bool) -> Outcome<Revoked> {
     if state.fleet.serial().is_ok_and(|own| state.revocations.holder(own).is_some()) {
         return Err(ErrorKind::Unavailable.because("this machine is revoked: ask another").into());
     }

@@ -1,0 +1,56 @@
+//! A retirement cannot be undone, so only a fleet that works without the site takes one.
+
+use crate::harness::{Fleet, Ran, eventually};
+use crate::solve::PATH_OF_THREE;
+use rustix::process::Signal;
+
+fn retire(fleet: &Fleet, site: char) -> Ran {
+    fleet.desk.run(&format!("site retire {site} --keys . --peer {}", fleet.api(0)))
+}
+
+fn await_readiness(fleet: &Fleet, peers: usize) {
+    eventually("all are ready", || (0..peers).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+}
+
+#[track_caller]
+fn assert_refused(fleet: &Fleet) {
+    retire(fleet, 'c').exits(4);
+    assert!(!fleet.desk.read("log-0").contains("site retired"));
+}
+
+#[test]
+fn wiped_peers_do_not_retire_the_site_that_holds_the_jobs() {
+    let mut fleet = Fleet::of("abc");
+    fleet.submit(PATH_OF_THREE);
+    fleet.kill(2);
+    (0..2).for_each(|peer| fleet.wipe(peer));
+    (0..2).for_each(|peer| fleet.start(peer));
+    assert_refused(&fleet);
+}
+
+#[test]
+fn a_peer_that_has_not_heard_of_a_site_does_not_retire_it_alone() {
+    let mut fleet = Fleet::of("ab");
+    fleet.submit(PATH_OF_THREE);
+    fleet.kill(1);
+    fleet.desk.run("site add c --keys .").exits(0);
+    assert_refused(&fleet);
+}
+
+#[test]
+fn a_site_that_never_had_a_peer_can_be_retired() {
+    let fleet = Fleet::of("ab");
+    fleet.desk.run("site add c --keys .").exits(0);
+    eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
+}
+
+#[test]
+fn the_restart_for_a_retirement_does_not_cost_a_bare_majority_its_quorum() {
+    let mut fleet = Fleet::of("abbcd");
+    let job = fleet.submit(PATH_OF_THREE);
+    await_readiness(&fleet, 5);
+    fleet.signal(1, Signal::STOP);
+    fleet.kill(3);
+    eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
+    fleet.ask_at(&fleet.api(0), &format!("forget {job}")).exits(0);
+}
