@@ -7,7 +7,7 @@ use crate::access::files;
 use crate::lock;
 use protocol::{Identity, MemberView, PeerId, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -50,6 +50,9 @@ pub struct OwnWord {
     /// The serial and the number of its credential.
     #[serde(default)]
     pub credential: Option<(u64, u64)>,
+    /// Where its disk first ran.
+    #[serde(default)]
+    pub first_place: Option<PeerId>,
 }
 
 /// The latest wins, unless it is from the future.
@@ -133,13 +136,12 @@ impl Machines {
         let own =
             alive().find(|member| member.peer == me).and_then(|member| entries.get_mut(&member.identity));
         if let Some(Entry { standing, .. }) = own
-            && (standing.removed.is_some() || standing.own_word != *own_word)
+            && let own_word =
+                (OwnWord { first_place: standing.own_word.first_place.or(Some(me)), ..own_word.clone() })
+            && (standing.removed.is_some() || standing.own_word != own_word)
         {
-            *standing = Standing {
-                generation: standing.generation.saturating_add(1),
-                removed: None,
-                own_word: own_word.clone(),
-            };
+            *standing =
+                Standing { generation: standing.generation.saturating_add(1), removed: None, own_word };
         }
         retire_the_replaced(
             &mut entries,
@@ -155,14 +157,19 @@ impl Machines {
     }
 }
 
-/// A wiped machine returns with a new identity. It is known by its name, or else by its address.
+/// A wiped machine returns with a new identity. It is known by its name, or else by its address, unless it has moved there.
 fn retire_the_replaced(entries: &mut Entries, alive: BTreeMap<Identity, PeerId>, now: u64) {
     let name_of = |identity| Some(entries.get(identity)?.name()?.to_owned());
-    let successors: HashMap<_, _> = alive.iter().map(|(identity, &peer)| (peer, name_of(identity))).collect();
+    let names: HashSet<_> = alive.keys().filter_map(name_of).collect();
+    let first_place = |identity| entries.get(identity)?.standing.own_word.first_place;
+    let natives: HashSet<_> = alive
+        .iter()
+        .filter_map(|(identity, peer)| first_place(identity).filter(|first| first == peer))
+        .collect();
     for (_, entry) in entries.iter_mut().filter(|(identity, _)| !alive.contains_key(identity)) {
         let is_replaced = || match entry.name() {
-            Some(name) => successors.values().any(|successor| successor.as_deref() == Some(name)),
-            None => successors.contains_key(&entry.sighting.peer),
+            Some(name) => names.contains(name),
+            None => natives.contains(&entry.sighting.peer),
         };
         if entry.standing.removed.is_none() && is_replaced() {
             entry.standing.removed = Some(now);

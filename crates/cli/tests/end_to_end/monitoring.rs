@@ -113,3 +113,21 @@ fn a_dead_machine_is_listed_and_counted_until_it_is_removed() {
     fleet.start(0);
     lists(&fleet, 0, &["m0 well", "b dead", "m2 dead"]);
 }
+
+#[test]
+fn a_machine_that_moves_to_a_dead_ones_address_does_not_take_it_off_the_list() {
+    let mut fleet = Fleet::of("aab");
+    let listed = |fleet: &Fleet| fleet.ask_at(&fleet.api(2), "peers").exits(0).answers();
+    eventually("all have spoken", || {
+        listed(&fleet).iter().filter(|one| one["version"].is_string()).count() == 3
+    });
+    let saved = || std::fs::read_to_string(fleet.desk.path("data-0/machines")).unwrap_or_default();
+    eventually("that is saved", || saved().matches(env!("CARGO_PKG_VERSION")).count() >= 3);
+    (0..2).for_each(|peer| fleet.kill(peer));
+    fleet.spawn(1, &fleet.peer_command(1).replace("data-1", "data-0"));
+    eventually("one is dead, and one has moved", || {
+        let mut there = listed(&fleet);
+        there.retain(|one| one["address"] == fleet.address(1));
+        there.len() == 2 && there.iter().any(|one| one["silent_seconds"].as_u64() > Some(10))
+    });
+}

@@ -131,7 +131,8 @@ async fn look(state: &State) -> Outcome<Vec<MemberView>> {
     let members = state.members().await?.0;
     let name = Some(state.fleet.machine.clone()).filter(|name| name != SHARED);
     let credential = state.fleet.subject().ok().map(|own| (own.holder.serial.0, own.number));
-    let own_word = OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()), credential };
+    let own_word =
+        OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()), credential, first_place: None };
     state.machines.observe(&members, state.me, &own_word, crate::since_1970().as_secs());
     Ok(members)
 }
