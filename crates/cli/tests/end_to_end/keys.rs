@@ -193,3 +193,27 @@ fn a_peer_that_missed_the_revocation_of_the_shared_token_tells_it_nothing() {
         assert_eq!(reply(asked).0, 503, "{route}");
     }
 }
+
+#[test]
+fn new_keys_for_a_lost_authority_vouch_for_the_same_names() {
+    let desk = crate::harness::Desk::new();
+    desk.run("init . --sites a --names grid.example.org").exits(0);
+    std::fs::remove_file(desk.path("authority.toml")).unwrap();
+    desk.run("init . --rekey").exits(0);
+    desk.run("machine add n1 --hosts n1.grid.example.org --keys . -o n1").exits(0);
+}
+
+#[test]
+fn a_revocation_between_new_keys_and_the_restart_outlasts_it() {
+    let mut fleet = Fleet::of("a");
+    run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
+    let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+    let old = said.split_whitespace().last().unwrap();
+    fleet.desk.run(&format!("user revoke ann --keys {old} --peer {}", fleet.api(0))).exits(0);
+    fleet.kill(0);
+    fleet.start(0);
+    fleet.ask("status").exits(0);
+    known::fails("new-keys-undo-a-revocation", "her new file works", || {
+        assert!(list_as(&fleet, "users/ann", 0) == 401, "her new file works");
+    });
+}

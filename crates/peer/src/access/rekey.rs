@@ -25,6 +25,8 @@ struct Fleet {
     sites: Vec<String>,
     verifier: Option<Verifier>,
     #[serde(default)]
+    authority: String,
+    #[serde(default)]
     revocations: Vec<String>,
 }
 
@@ -81,7 +83,8 @@ pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
 /// For an authority that is lost: one that knows what `fleet.toml` says.
 fn stand_in(directory: &Path) -> Result<Authority> {
     let fleet: Fleet = api::parse_secret_toml(&directory.join("fleet.toml"), "a fleet's file")?;
-    let mut authority = Authority::generate(Some(fleet.id), fleet.sites, &[])?.0;
+    let names = names_of(&fleet.authority).unwrap_or_default();
+    let mut authority = Authority::generate(Some(fleet.id), fleet.sites, &names)?.0;
     let mut statements = fleet.revocations.iter().filter_map(|line| fleet.verifier.as_ref()?.statement(line));
     statements.try_for_each(|statement| authority.record(&statement).map(drop))?;
     Ok(authority)
