@@ -126,6 +126,7 @@ pub struct Host {
 impl Host {
     /// Returns once the peer has left.
     pub async fn run(mut self, mut events: mpsc::Receiver<Event>, mut questions: mpsc::Receiver<Question>) {
+        tokio::spawn(self.network.clone().report_unheeded());
         let mut samples = interval(SAMPLE_EVERY);
         samples.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), Time::ZERO);

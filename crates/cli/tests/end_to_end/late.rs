@@ -211,3 +211,19 @@ fn so_do_two_that_have_heard_only_each_other() {
         assert!(keeps_its_search("aabbcc", 4..6), "it is dropped");
     });
 }
+
+#[test]
+fn empty_peers_found_no_fleet_beside_a_late_seed() {
+    let mut fleet = Fleet::of("aab");
+    let job = fleet.submit(PATH_OF_THREE);
+    await_ready(&fleet, 0..3);
+    eventually("the seed has the job", || stored(&fleet, 1, &job).is_some());
+    fleet.kill(1);
+    revoke(&fleet, "machine revoke scrapped --unlisted", 0);
+    [0, 2].into_iter().for_each(|peer| fleet.wipe(peer));
+    [1, 0, 2].into_iter().for_each(|peer| fleet.start(peer));
+    for _ in 0..4 {
+        let (code, list) = fleet.http(0, "GET /v1/jobs", b"");
+        assert!(code == 503 || list.contains(&job), "{list}");
+    }
+}

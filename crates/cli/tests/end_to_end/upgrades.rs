@@ -207,3 +207,33 @@ fn the_program_has_the_changelogs_latest_version() {
         include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## ")).unwrap();
     assert!(crate::harness::Desk::new().run("--version").stdout.starts_with(&format!("gridwise {latest} ")));
 }
+
+#[test]
+fn empty_peers_found_no_fleet_beside_a_seed_of_another_release() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut fleet = Fleet::stopped("aab");
+    let _other = of_another_release(&fleet, WIRE_VERSION - 1);
+    [0, 2].into_iter().for_each(|peer| fleet.start(peer));
+    assert_eq!([(); 4].map(|()| fleet.http(0, "GET /v1/jobs", b"").0), [503; 4]);
+}
+
+#[test]
+fn a_start_with_a_longer_name_is_read_as_earlier_releases_did() {
+    let desk = crate::harness::Desk::new();
+    desk.write("job.stp", format!("SECTION StartTree\nE 1 2\nEND\n{PATH_OF_THREE}"));
+    assert!(desk.run("solve job.stp --json").exits(0).answer()["start"].is_object());
+}
+
+#[test]
+fn a_retry_finds_a_job_whose_prizes_would_now_get_more_decimals() {
+    let (mut fleet, old) = unpack(include_bytes!("../stored/0.3-huge-prize.tar.zst"));
+    fleet.start_all();
+    let [ticket, file] = ["ticket", "file"].map(|name| old[name].as_str().unwrap());
+    let (code, answer) =
+        crate::http::insist(&fleet, 0, &format!("POST /v1/jobs?ticket={ticket}&round=1"), file.as_bytes());
+    assert_eq!(code, 200);
+    known::fails("a-retry-with-a-huge-prize-makes-a-twin", "a twin", || {
+        assert!(answer.contains(id(&old["proved"])), "a twin");
+    });
+}

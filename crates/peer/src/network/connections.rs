@@ -69,10 +69,17 @@ impl Network {
                 if tls_alert(&error) == Some(NO_APPLICATION_PROTOCOL) {
                     *lock(&self.other_release) = Some((address, Instant::now()));
                 }
+                if tls_alert(&error).is_some() {
+                    self.note_unheeded(address);
+                }
                 self.note_refusal(address, &error);
                 None
             }
         }
+    }
+
+    fn note_unheeded(&self, address: SocketAddr) {
+        let _ = self.unheeded.send(address);
     }
 
     pub fn peer_of_another_release(&self) -> Option<SocketAddr> {
@@ -169,11 +176,14 @@ impl Network {
             let (network, machine) = (self.clone(), machine.clone());
             // The stream stays open until the host has room, which holds the sender back.
             tokio::spawn(async move {
+                let turn_away = || {
+                    network.note_unheeded(machine.address());
+                    network.nudge(machine.address());
+                };
                 if network.events.reserve().await.is_ok()
                     && let Ok(message) =
                         stream.read_to_end(size_of::<Fingerprint>() + MAX_MESSAGE_BYTES).await
-                    && let Some(message) =
-                        network.admission.clear(&machine, &message, || network.nudge(machine.address())).await
+                    && let Some(message) = network.admission.clear(&machine, &message, turn_away).await
                 {
                     let _ = network.events.send(Event::Received(message)).await;
                 }

@@ -27,11 +27,13 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, broadcast, mpsc};
 use tokio::time::{Instant, timeout};
 
 /// Unacknowledged bytes to all peers together.
 const MOST_BYTES_IN_FLIGHT: usize = 512 << 20;
+/// A seed is called again and again, so it does not matter if some are missed.
+const MOST_UNHEEDED: usize = 64;
 
 pub struct Network {
     endpoint: Endpoint,
@@ -48,6 +50,7 @@ pub struct Network {
     pub(crate) admission: Admission,
     /// The last that refused a call for its version, and when. Callers do not count, since anyone can be one.
     other_release: Mutex<Option<(SocketAddr, Instant)>>,
+    unheeded: broadcast::Sender<SocketAddr>,
     /// For threads that ask questions.
     pub runtime: tokio::runtime::Handle,
     pub counters: Counters,
@@ -84,12 +87,23 @@ impl Network {
             admission: Admission::new(revocations.clone()),
             revocations,
             other_release: Mutex::default(),
+            unheeded: broadcast::Sender::new(MOST_UNHEEDED),
             runtime: tokio::runtime::Handle::current(),
             counters: Counters::default(),
         });
         network.admission.answer_about_revocations(&network.answerers);
         tokio::spawn(network.clone().accept());
         Ok(network)
+    }
+
+    /// Delivers [`Event::Unheeded`] too, for as long as it runs.
+    pub(crate) async fn report_unheeded(self: Arc<Self>) {
+        let mut addresses = self.unheeded.subscribe();
+        loop {
+            if let Ok(address) = addresses.recv().await {
+                let _ = self.events.send(Event::Unheeded(address)).await;
+            }
+        }
     }
 
     /// For the long messages that wait to be sent.

@@ -100,3 +100,19 @@ impl Earlier<'_> {
         fs::symlink_metadata(self.folder.join(name)).ok()
     }
 }
+
+#[test]
+fn a_backup_by_links_before_the_upgrade_is_no_restore() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, names) = (folder.path(), [Key::Keepers.to_string()]);
+    fs::write(folder.join(&names[0]), "").unwrap();
+    let with_births = |file: &Metadata| Times { born: Some(Times::of(file).modified), ..Times::of(file) };
+    let earlier =
+        Earlier { folder, names: &names, origins: Origins::within(&folder.metadata().unwrap(), with_births) };
+    assert!(earlier.is_original(&[]));
+    std::thread::sleep(Duration::from_millis(1100));
+    fs::hard_link(folder.join(&names[0]), folder.join("backup")).unwrap();
+    known::fails("a-backup-by-links-passes-for-a-restore", "a copy", || {
+        assert!(earlier.is_original(&[]), "a copy")
+    });
+}

@@ -150,18 +150,37 @@ impl Witnesses {
                 .hashes
                 .extend(found.hashes(subject).find(|&hash| !is_advance(hash)).map(|hash| (subject, hash)));
         }
-        records.iter().try_for_each(|(&subject, contents)| self.renew(&mut current, subject, contents))?;
-        let count = current.count();
-        if self.bear_out(found, Subject::Tally, &tally(count)) {
-            self.renew(&mut current, Subject::Tally, &tally(count))?;
-        } else {
-            self.recount(&mut current, count)?;
+        if let Err(error) = self.renew_all(&mut current, found, records) {
+            // Some of them prove nothing, and they may have taken the inodes that the peer needs to make room.
+            for &subject in records.keys().filter(|&&subject| !found.has(subject)) {
+                current
+                    .hashes
+                    .remove(&subject)
+                    .into_iter()
+                    .try_for_each(|hash| self.retire(subject, hash))?;
+            }
+            return Err(error);
         }
         for (&subject, hashes) in &found.0 {
             let mut stale = hashes.iter().filter(|hash| current.hashes.get(&subject) != Some(hash));
             stale.try_for_each(|&hash| self.retire(subject, hash))?;
         }
         Ok(())
+    }
+
+    fn renew_all(
+        &self,
+        current: &mut Current,
+        found: &Found,
+        records: &BTreeMap<Subject, blake3::Hash>,
+    ) -> io::Result<()> {
+        records.iter().try_for_each(|(&subject, contents)| self.renew(current, subject, contents))?;
+        match current.count() {
+            count if self.bear_out(found, Subject::Tally, &tally(count)) => {
+                self.renew(current, Subject::Tally, &tally(count))
+            }
+            count => self.recount(current, count),
+        }
     }
 
     /// `put_in_place` gives the record these contents. Wherever the process dies, some witness bears the record out.
@@ -292,4 +311,16 @@ fn tally(count: usize) -> blake3::Hash {
 pub fn remove(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[test]
+fn an_adoption_that_runs_out_of_room_gives_its_inodes_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let origins = Origins::within(&folder.path().metadata().unwrap(), super::origin::Times::of);
+    File::create(folder.path().join(Subject::Keepers.file_name())).unwrap();
+    // So the last file cannot be made.
+    fs::create_dir(folder.path().join("tally.draft")).unwrap();
+    let records = BTreeMap::from([(Subject::Keepers, blake3::hash(b""))]);
+    Witnesses::new(folder.path(), origins).adopt(&Found::among(&[]), &records, 0).unwrap_err();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
 }

@@ -29,6 +29,8 @@ pub enum Event {
     Loaded(LoadResult),
     /// Straight after the boot: how the last few processes ended, oldest first, if they all died of their work.
     Died(Vec<Death>),
+    /// A peer lives at this address, but the host takes none of its messages: it is late, or has another release or other keys.
+    Unheeded(SocketAddr),
     /// The addresses that a name to join by has now. It has none until it first resolves.
     Resolved {
         name: String,

@@ -492,6 +492,7 @@ impl Overlay {
         let silent: Vec<&String> = silent.map(|(name, _)| name).collect();
         let first = silent.first().filter(|_| !self.seeds.are_moot)?.to_string();
         let is_passed_over = (silent.len() == 1 || 2 * silent.len() < self.seeds.entries.len())
+            && !silent.iter().any(|name| self.seeds.is_unheeded(name, out))
             && (self.roster.len() > 1 || silent.len() < self.seeds.entries.len())
             && out.config().sites_in_use().all(|site| !self.usable(site).is_empty())
             && out.is_due(self.roster.last_arrival + out.timing.founding_calm_with_absentees());

@@ -14,6 +14,8 @@ pub struct Seeds {
     /// Each entry, with the addresses that it has now.
     pub entries: BTreeMap<String, Vec<SocketAddr>>,
     empty: BTreeSet<SocketAddr>,
+    /// When each was last known to live, though nothing of it reached the protocol.
+    unheeded: BTreeMap<SocketAddr, Time>,
     /// This peer, or one that it has met, was once ready. So it knows the fleet, whatever has become of the seeds.
     pub are_moot: bool,
     next_question: Time,
@@ -31,9 +33,21 @@ impl Seeds {
 
     /// The answer repeats the address that was asked, which need not be the one that its peer goes by.
     pub fn on_empty(&mut self, address: SocketAddr) {
-        if self.entries.values().any(|addresses| addresses.contains(&address)) {
-            self.empty.insert(address);
-        }
+        self.empty.extend(self.has(address).then_some(address));
+    }
+
+    pub fn on_unheeded(&mut self, address: SocketAddr, out: &Outbox) {
+        self.unheeded.extend(self.has(address).then_some((address, out.now())));
+    }
+
+    /// Such an entry is silent, but not dead.
+    pub(super) fn is_unheeded(&self, name: &str, out: &Outbox) -> bool {
+        let mut times = self.entries[name].iter().filter_map(|address| self.unheeded.get(address));
+        times.any(|&time| out.since(time) < out.timing.grace())
+    }
+
+    fn has(&self, address: SocketAddr) -> bool {
+        self.entries.values().any(|addresses| addresses.contains(&address))
     }
 
     /// An entry that has not said so.

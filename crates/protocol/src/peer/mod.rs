@@ -118,6 +118,7 @@ impl Peer {
                     job.on_loaded(done.output, out);
                 }
             }
+            Event::Unheeded(address) => overlay.seeds.on_unheeded(address, out),
             Event::Resolved { name, addresses } => {
                 addresses.iter().for_each(|&address| out.add_seed(address));
                 overlay.seeds.on_resolved(name, addresses);

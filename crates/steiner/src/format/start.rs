@@ -28,7 +28,8 @@ pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
     let opens = |(_, _, word, mut rest): (_, _, _, Line)| {
         is(word, "section") && rest.word().is_some_and(|name| is(name, "start"))
     };
-    if !lines.next().is_some_and(opens) {
+    // Earlier releases stored jobs whose section has a longer name.
+    if !lines.next().is_some_and(opens) && !bytes.starts_with(OPENING) {
         return (&[], bytes);
     }
     bytes.split_at(lines.find(|line| is(line.2, "end")).map_or(bytes.len(), |line| line.1))
