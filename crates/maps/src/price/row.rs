@@ -112,6 +112,18 @@ impl Tariff {
         }
     }
 
+    /// Of two rows that fit: whether this one has a value of the line as it is spelt, and the other only as a number. Codes 1.1 and 1.10 differ.
+    pub fn spells_better(&self, other: &Self, line: Line) -> bool {
+        let (Line::Road(_, fields) | Line::Existing(fields)) = line else { return false };
+        let class = if let Line::Road(class, _) = line { class } else { EXISTING };
+        let is_spelt = |(name, wanted): &(String, String)| {
+            is_same_word(value(fields, name).filter(|_| name != CLASS[0]).as_deref().unwrap_or(class), wanted)
+        };
+        let pairs = || self.conditions.iter().zip(&other.conditions);
+        pairs().all(|(own, other)| own.0 == other.0 && is_spelt(own) >= is_spelt(other))
+            && pairs().any(|(own, other)| is_spelt(own) && !is_spelt(other))
+    }
+
     pub fn words(&self) -> String {
         let conditions: Vec<_> =
             self.conditions.iter().map(|(name, value)| format!("{name}={value}")).collect();

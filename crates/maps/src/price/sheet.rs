@@ -3,10 +3,11 @@
 use super::fees::Fees;
 use super::row::{DEAREST, NEVER, Tariff};
 use super::tariffs::Tariffs;
-use crate::error::quote_all;
+use crate::error::{quote, quote_all};
 use crate::read::sheet::columns::{PRICE, REMARKS};
 use crate::read::table::{Numbers, Row, Table};
 use crate::read::tags::CLASS;
+use crate::read::word::{is_bare, is_blank};
 use crate::{Budget, ImportError};
 
 pub const ANY: &[&str] = &["", "*"];
@@ -31,14 +32,27 @@ impl Tariffs {
         table.require_values(|place| attributes.binary_search(&place).is_ok())?;
         attributes.iter().for_each(|&place| table.account.prices_by(&table.headings[place]));
         let prices = table.numbers(PRICE);
+        let attributes = with_blanks(&table, &attributes);
         let mut rows = table.each(|row| {
             // A row has its own copy of each heading that it fills, and so have its key and its words in a finding.
             let filled = table.headings.iter().zip(&row.cells).filter(|(_, cell)| !cell.text.is_empty());
             budget.spend(3 * filled.map(|(heading, _)| heading.len()).sum::<usize>())?;
             budget.go_on().and_then(|()| tariff(&table, row, &prices, &attributes))
         })?;
+        for &(place, _) in attributes.iter().filter(|(_, has_blanks)| !has_blanks) {
+            if let Some(word) =
+                table.rows.iter().map(|row| row.text(place)).find(|own| stands_for_a_blank(own))
+            {
+                table.account.say(format!(
+                    "{} under {} is a blank, and matches anything",
+                    quote(word),
+                    quote(&table.headings[place])
+                ));
+            }
+        }
         let has_class = table.headings.iter().any(|heading| CLASS.contains(&&**heading));
-        let kinds = attributes.first().filter(|_| !has_class).map(|&place| table.headings[place].clone());
+        let kinds =
+            attributes.first().filter(|_| !has_class).map(|&(place, _)| table.headings[place].clone());
         let fees = Fees::take(&mut rows, kinds.as_deref())
             .map_err(|fault| ImportError::in_file(table.file, fault))?;
         if rows.len() > MOST_ROWS || rows.iter().all(|row| row.price.is_none()) {
@@ -63,7 +77,23 @@ fn is_attribute(heading: &str) -> bool {
     !PRICE.contains(&heading) && !REMARKS.contains(&heading)
 }
 
-fn tariff(table: &Table, row: &Row, prices: &Numbers, attributes: &[usize]) -> Result<Tariff, ImportError> {
+/// Each of these columns, and whether it has an empty cell or a `*`. A program writes all its blanks alike, so `NA` is then a value.
+fn with_blanks(table: &Table, places: &[usize]) -> Vec<(usize, bool)> {
+    let has_blanks = |place| table.rows.iter().any(|row| ANY.contains(&row.text(place)));
+    places.iter().map(|&place| (place, has_blanks(place))).collect()
+}
+
+/// A road may well have `sidewalk=none`, or the class `NAT`.
+fn stands_for_a_blank(value: &str) -> bool {
+    is_blank(value) && !is_bare(value, "none") && !is_bare(value, "nat")
+}
+
+fn tariff(
+    table: &Table,
+    row: &Row,
+    prices: &Numbers,
+    attributes: &[(usize, bool)],
+) -> Result<Tariff, ImportError> {
     let (cell, what) = (table.cell(row, PRICE), "a price for a metre, of zero or more, or `never`");
     let is_never = |text: &str| NEVER.contains(&text.to_lowercase().as_str());
     let price = || {
@@ -71,9 +101,10 @@ fn tariff(table: &Table, row: &Row, prices: &Numbers, attributes: &[usize]) -> R
         price.ok_or_else(|| cell.expected(what))
     };
     let price = (!is_never(cell.text)).then(price).transpose()?;
-    let cells = attributes.iter().take_while(|&&place| place < row.cells.len());
+    let cells = attributes.iter().take_while(|&&(place, _)| place < row.cells.len());
     let conditions = cells
-        .map(|&place| (&table.headings[place], row.text(place)))
+        .filter(|&&(place, has_blanks)| has_blanks || !stands_for_a_blank(row.text(place)))
+        .map(|&(place, _)| (&table.headings[place], row.text(place)))
         .filter(|(_, value)| !ANY.contains(value));
     let conditions = conditions.map(|(name, value)| (name.clone(), value.to_owned())).collect();
     Ok(Tariff { row: row.number, conditions, price })

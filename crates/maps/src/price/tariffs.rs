@@ -149,8 +149,11 @@ impl Tariffs {
         for (place, row) in self.rows.iter().enumerate() {
             let rank = Some(row.rank(line));
             if rank >= highest && row.fits(line, self.kinds.as_deref()) {
-                if rank > highest {
+                let first = best.first().map(|&first: &usize| &self.rows[first]);
+                if rank > highest || first.is_some_and(|first| row.spells_better(first, line)) {
                     best.clear();
+                } else if first.is_some_and(|first| first.spells_better(row, line)) {
+                    continue;
                 }
                 best.push(place);
                 highest = rank;

@@ -16,7 +16,7 @@ use geo::Centroid;
 use steiner::format::Amount;
 
 /// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
-const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source", "1.000", "1,000"];
+const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source"];
 const BYTES_PER_ROW: usize = 800;
 /// So many rows, from all over a sheet, show how its axes lie.
 const SAMPLE_ROWS: usize = 20;
@@ -65,7 +65,10 @@ impl<'a> Sites<'a> {
         // Many layers say under this name where their data is from.
         let sources =
             || table.rows.iter().map(|row| table.cell(row, SOURCE).text).filter(|text| !text.is_empty());
-        let is_flag = |text: &str| yes_or_no(text).is_some() || MARKS.contains(&&*text.to_lowercase());
+        let is_one =
+            |text: &str| text.replace(',', ".").parse().is_ok_and(|own: f64| [1.0, -1.0].contains(&own));
+        let is_flag =
+            |text: &str| yes_or_no(text).is_some() || is_one(text) || MARKS.contains(&&*text.to_lowercase());
         let has_sources = sources().next().is_none() || sources().any(is_flag);
         if !has_sources {
             table.account.note("has no exchange: its `source` column holds no 1 or 0");

@@ -181,6 +181,9 @@ fn costs(table: &Table) -> Result<(Scale, Vec<Option<u64>>), ImportError> {
                     .transpose()?
                     .map(|text| (REVERSE_COST, text)),
             );
+            for (_, text) in ways.iter_mut().filter(|(_, text)| text.parse() == Ok(0.0)) {
+                *text = text.trim_start_matches('-').into();
+            }
             // A negative cost closes an edge in that direction. Cable has no direction, so the cheaper open one counts.
             ways.retain(|(_, text)| !text.starts_with('-'));
         }

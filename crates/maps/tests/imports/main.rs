@@ -28,6 +28,7 @@ mod round_trip;
 mod saved;
 mod schemas;
 mod sheets;
+mod spellings;
 mod statuses;
 mod stopping;
 mod streets;

@@ -1,7 +1,7 @@
 //! A feature's attributes. Numbers stay text, so that costs stay exact.
 
 use super::named::Named;
-use serde::de::{MapAccess, Visitor};
+use serde::de::{Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
@@ -68,7 +68,7 @@ impl Serialize for Fields {
 
 impl<'de> Deserialize<'de> for Fields {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::roomy()).map(Self::tight)
+        deserializer.deserialize_any(Self::roomy()).map(Self::tight)
     }
 }
 
@@ -77,6 +77,14 @@ impl<'de> Visitor<'de> for Fields {
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("a map")
+    }
+
+    /// PHP writes an empty map as `[]`.
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self, A::Error> {
+        match list.next_element::<IgnoredAny>()? {
+            Some(_) => Err(Error::invalid_type(Unexpected::Seq, &self)),
+            None => Ok(self),
+        }
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {

@@ -4,7 +4,9 @@ use super::archive::Archive;
 use super::dataset::BYTE_ORDER_MARK;
 use crate::read::sheet;
 use crate::{Budget, ImportError};
+use encoding_rs::{Encoding, UTF_8};
 
+const HEAD_BYTES: usize = 200;
 pub const GZIP: &[u8] = b"\x1f\x8b";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +22,9 @@ pub enum Format {
 impl Format {
     /// `None` for anything else, such as a sheet.
     pub fn of(bytes: &[u8]) -> Option<Self> {
-        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start();
+        let head = utf_16(bytes).map(|own| own.decode(&bytes[..bytes.len().min(HEAD_BYTES)]).0);
+        let text = head.as_deref().map_or(bytes, str::as_bytes);
+        let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text).trim_ascii_start();
         let signs = [
             (Self::GeoPackage, bytes.starts_with(b"SQLite format 3\0")),
             (Self::Osm, bytes.get(6..15) == Some(b"OSMHeader")),
@@ -34,6 +38,10 @@ impl Format {
         ];
         signs.into_iter().find_map(|(format, fits)| fits.then_some(format))
     }
+}
+
+pub(super) fn utf_16(bytes: &[u8]) -> Option<&'static Encoding> {
+    Encoding::for_bom(bytes).map(|(own, _)| own).filter(|&own| own != UTF_8)
 }
 
 pub(crate) fn is_sheet(bytes: &[u8], budget: &Budget) -> Result<bool, ImportError> {

@@ -3,6 +3,7 @@
 use super::attributes::Fields;
 use super::crs::epsg;
 use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
+use super::format::utf_16;
 use super::found::Found;
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
@@ -56,6 +57,9 @@ struct Unparsed<'a> {
 
 pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fault> {
     let stem = std::path::Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or_default();
+    if utf_16(bytes).is_some() {
+        Err("it is in UTF-16, which GeoJSON may not be; save it as UTF-8")?;
+    }
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
     found.budget.borrow(LIST_GROWTH * 2 * memchr::memchr_iter(b',', bytes).count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");

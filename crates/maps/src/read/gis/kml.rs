@@ -13,10 +13,13 @@ use super::xml::{self, Element};
 use crate::earth::Position;
 use crate::error::{quote, quote_all};
 use indexmap::{IndexMap, IndexSet};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 const NUMBERS: [&str; 6] = ["int", "uint", "short", "ushort", "float", "double"];
+
+/// Each placemark has a copy.
+const LONGEST_LABEL: usize = 64;
 
 const NOT_KML: &str = "this is XML, but no KML. For OpenStreetMap, `osmium cat` makes an .osm.pbf of it";
 
@@ -28,6 +31,8 @@ struct Placemarks {
     firsts: Vec<usize>,
     /// The fields that a schema calls numbers.
     numbers: HashSet<String>,
+    /// By a schema's id and its field, the name that is shown.
+    labels: HashMap<String, HashMap<String, String>>,
     count: i64,
 }
 
@@ -108,6 +113,14 @@ impl Placemarks {
                         name.into_iter().chain(above.iter().filter_map(|folder| folder.text_of("name")));
                     self.add_placemark(element, folders.collect(), found)?;
                 }
+                "displayName" if above.last().is_some_and(|own| own.tag == "SimpleField") => {
+                    if let [.., schema, field] = above {
+                        let [id, name] =
+                            [schema.attribute("id"), field.attribute("name")].map(Option::unwrap_or_default);
+                        found.budget.spend(500 + id.len() + name.len())?;
+                        self.labels.entry(id.into()).or_default().insert(name.into(), label(&element.text));
+                    }
+                }
                 "SimpleField" if NUMBERS.contains(&element.attribute("type").unwrap_or_default()) => {
                     self.numbers.extend(element.attribute("name").map(str::to_owned));
                 }
@@ -172,7 +185,10 @@ impl Placemarks {
         fields.set("description", Some(text).filter(|text| !text.is_empty()));
         // ArcGIS writes the attributes only there, as a table. Data of the same name wins.
         for [name, value] in pairs {
-            fields.set(name.trim(), Some(value.trim()).filter(|value| !["", "<Null>"].contains(value)));
+            fields.set(
+                name.trim().trim_end_matches(':').trim_end(),
+                Some(value.trim()).filter(|value| !["", "<Null>"].contains(value)),
+            );
         }
         for own in data().flat_map(|own| own.all("SimpleData").chain([own])) {
             let (name, value) =
@@ -183,8 +199,29 @@ impl Placemarks {
                 _ => fields.set(name, value),
             }
         }
+        let mut names = None::<HashSet<_>>;
+        for own in data() {
+            let schema = own.attribute("schemaUrl").and_then(|url| self.labels.get(url.rsplit('#').next()?));
+            let simple = own.all("SimpleData").filter_map(|field| {
+                Some((schema?.get(field.attribute("name")?)?.clone(), field.text.trim()))
+            });
+            for (label, value) in
+                simple.chain(own.text_of("displayName").map(label).zip(own.text_of("value")))
+            {
+                let taken =
+                    names.get_or_insert_with(|| fields.iter().map(|(name, _)| name.to_lowercase()).collect());
+                if !label.is_empty() && !value.is_empty() && taken.insert(label.to_lowercase()) {
+                    fields.set(&label, value);
+                }
+            }
+        }
         fields
     }
+}
+
+/// A `displayName` is the only name that a user sees, so an attribute goes by that too. It may be HTML.
+fn label(html: &str) -> String {
+    xml::pairs_and_text(html).1.trim_end_matches(':').trim_end().chars().take(LONGEST_LABEL).collect()
 }
 
 /// All that an element holds, as one.

@@ -1,6 +1,7 @@
 //! XML as small trees, one at a time, so that a large file is never held whole.
 
 use super::dataset::Fault;
+use super::format::utf_16;
 use crate::Budget;
 use quick_xml::encoding::DecodingReader;
 use quick_xml::escape::resolve_html5_entity;
@@ -61,7 +62,8 @@ pub fn read(
         let mut add =
             |text: &str| open.last_mut().into_iter().for_each(|element| element.text.push_str(text));
         match reader.read_event_into(&mut buffer).map_err(|error| format!("its XML is damaged: {error}"))? {
-            Event::Decl(head) => {
+            // A program that saves it in UTF-16 may leave the declaration as it was.
+            Event::Decl(head) if utf_16(bytes).is_none() => {
                 head.encoder().into_iter().for_each(|own| reader.get_mut().set_encoding(own))
             }
             Event::Start(_) if marks.len() >= MOST_DEPTH => Err("its XML is nested too deeply")?,

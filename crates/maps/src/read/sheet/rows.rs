@@ -47,6 +47,7 @@ impl<'a> Sheet<'a> {
         self.titles = self.rows.drain(..=place).take(place).collect();
         self.drop_repeated_headings();
         self.lower_headings();
+        self.drop_comment_mark();
         if !self.titles.is_empty() {
             let title = |row: &Line| {
                 let cells =
@@ -60,6 +61,17 @@ impl<'a> Sheet<'a> {
             ));
         }
         Ok(())
+    }
+
+    /// numpy writes the headings as a comment.
+    fn drop_comment_mark(&mut self) {
+        let Expected { form, renames } = self.expected;
+        let first = self.headings.first().filter(|own| !renames.names(own));
+        let Some(bare) = first.and_then(|own| own.strip_prefix('#')).map(str::trim) else { return };
+        let is_read = renames.names(bare) || form.columns.iter().any(|column| column.contains(&bare));
+        if is_read && !self.headings.iter().any(|own| own == bare) {
+            self.headings[0] = bare.into();
+        }
     }
 
     /// Of blocks, or of files that were put together.

@@ -66,7 +66,13 @@ fn reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
 }
 
 fn cells(record: &csv::StringRecord) -> Vec<Value> {
-    record.iter().map(|text| Value { text: text.into(), is_number: false }).collect()
+    record.iter().map(|text| Value { text: unquoted(text), is_number: false }).collect()
+}
+
+/// The reader takes quotes for text if a space stands before them.
+fn unquoted(cell: &str) -> String {
+    let inner = cell.strip_prefix(' ').and_then(|rest| rest.trim().strip_prefix('"')?.strip_suffix('"'));
+    inner.map_or_else(|| cell.into(), |inner| inner.replace("\"\"", "\""))
 }
 
 /// The first cell of a record's own text whose quote is never closed, or only by one that opens a cell of a later row.

@@ -11,6 +11,16 @@ pub fn yes_or_no(text: &str) -> Option<bool> {
         "0" | "false" | "f" | "no" | "n" => Some(false),
         "ja" | "wahr" | "waar" | "oui" | "vrai" | "sí" | "sì" | "verdadero" | "vero" => Some(true),
         "nein" | "nee" | "falsch" | "onwaar" | "non" | "faux" | "falso" => Some(false),
+        "sim" | "verdadeiro" | "sant" | "sann" | "tosi" | "prawda" | "pravda" | "igaz" | "истина" => {
+            Some(true)
+        }
+        "não" | "falskt" | "usann" | "falsk" | "epätosi" | "fałsz" | "nepravda" | "hamis" | "ложь" => {
+            Some(false)
+        }
+        // As numpy writes every number.
+        _ if text.ends_with("e+00") => {
+            text.parse().ok().filter(|own| [0.0, 1.0].contains(own)).map(|own: f64| own > 0.0)
+        }
         _ => None,
     }
 }

@@ -1,0 +1,116 @@
+//! Each program has its own way to write a blank, a yes, a heading or a number.
+
+use crate::saved::{DIRECT, ROUND, TOWNS, between_towns, block};
+use crate::sheets::{assert_refused, column, town};
+use crate::town::{Town, layer, line};
+use serde_json::json;
+
+/// One road of 100 m.
+fn priced(tariffs: String) -> Town {
+    let roads = layer([line(&DIRECT, json!({"class": "track", "code": "1.10"}))]);
+    Town { roads, tariffs: Some(tariffs.leak()), ..block() }
+}
+
+fn marked(yes: &str, no: &str) -> Town {
+    town(format!("lat,lon,source\n48,9,{yes}\n48,9.001,{no}\n"))
+}
+
+fn kml(schema: &str, data: &str) -> String {
+    let point = "<Point><coordinates>9,48</coordinates></Point>";
+    format!("<kml><Document>{schema}<Placemark>{data}{point}</Placemark></Document></kml>")
+}
+
+#[test]
+fn a_programs_blank_in_a_tariff_matches_anything() {
+    for blank in ["NA", "NULL", "\\N", "-", "<Null>"] {
+        priced(format!("class,code,price\nlane,7,9\ntrack,{blank},2\n")).plan().assert_costs(200.0);
+    }
+    for rows in ["lane,,9\ntrack,NA,2", "lane,7,9\ntrack,none,2", "lane,7,9\ntrack,NAT,2"] {
+        priced(format!("class,code,price\n{rows}\n")).plan().assert_costs(900.0);
+    }
+}
+
+#[test]
+fn a_code_gets_the_row_that_spells_it() {
+    for rows in ["1.1,9\n1.10,2", "1.10,2\n1.1,9", "1.2,9\n1.1,2"] {
+        priced(format!("code,price\n{rows}\n")).plan().assert_costs(200.0);
+    }
+}
+
+#[test]
+fn quotes_after_a_space_are_no_part_of_a_cell() {
+    priced("price, \"class\"\n9, \"lane\"\n2, \"track\"\n".into()).plan().assert_costs(200.0);
+}
+
+#[test]
+fn an_exchange_is_not_lost_to_its_spelling() {
+    let plain = column(&marked("1", "0"), "source");
+    for (yes, no) in [("1.000e+00", "0.000e+00"), ("SANT", "FALSKT"), ("PRAWDA", "FAŁSZ"), ("sim", "não")] {
+        assert_eq!(column(&marked(yes, no), "source"), plain, "{yes}");
+    }
+    for yes in ["-1", "1.", "01"] {
+        assert_refused(marked(yes, ""), "row 2, column `source`");
+    }
+}
+
+#[test]
+fn numpys_mark_is_no_part_of_the_first_heading() {
+    for sheet in ["# revenue,lat,lon\n7,48,9\n", "# lat,lon,revenue\n48,9,7\n"] {
+        assert_eq!(column(&town(sheet), "revenue"), json!([7]));
+    }
+}
+
+#[test]
+fn a_kml_attribute_goes_by_the_name_that_is_shown() {
+    let shown = "<displayName>&lt;b>Revenue&lt;/b></displayName>";
+    let schema = format!("<Schema id='s'><SimpleField name='f' type='string'>{shown}</SimpleField></Schema>");
+    let extended = |data: &str| format!("<ExtendedData>{data}</ExtendedData>");
+    let simple = |id| {
+        extended(&format!("<SchemaData schemaUrl='#{id}'><SimpleData name='f'>7</SimpleData></SchemaData>"))
+    };
+    for data in [
+        extended(&format!("<Data name='g'>{shown}<value>7</value></Data>")),
+        extended(&format!(
+            "<Data name='revenue'><value>7</value></Data><Data name='g'>{shown}<value>8</value></Data>"
+        )),
+        simple("s"),
+        "<description><![CDATA[<table><tr><td>Revenue:</td><td>7</td></tr></table>]]></description>".into(),
+    ] {
+        assert_eq!(column(&town(kml(&schema, &data)), "revenue"), json!([7]), "{data}");
+    }
+    assert_eq!(column(&town(kml(&schema, &simple("other"))), "revenue"), json!([null]));
+}
+
+#[test]
+fn empty_properties_may_be_a_list() {
+    let roads = layer([line(&DIRECT, json!([])), line(&ROUND, json!({}))]);
+    Town { roads, ..block() }.plan().assert_costs(100.0);
+}
+
+#[test]
+fn minus_zero_closes_no_edge() {
+    assert_eq!(between_towns(TOWNS, "source,target,cost\n1,2,-0\n1,2,5\n2,3,7\n2,3,-0.5\n"), Ok(7.0));
+}
+
+#[test]
+fn a_layer_in_utf_16_is_no_sheet() {
+    let wide =
+        |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    let data = "<ExtendedData><Data name='revenue'><value>7</value></Data></ExtendedData>";
+    for head in ["", "<?xml version='1.0' encoding='UTF-16'?>", "<?xml version='1.0' encoding='UTF-8'?>"] {
+        assert_eq!(column(&town(wide(&format!("{head}{}", kml("", data)))), "revenue"), json!([7]));
+    }
+    assert_refused(town(wide(r#"{"features": []}"#)), "save it as UTF-8");
+}
+
+#[test]
+fn an_unknown_mark_loses_no_exchange() {
+    known::fails("an-unknown-mark-loses-an-exchange", "there is no exchange", || {
+        let own = marked("checked", "");
+        let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
+        assert!(
+            is_refused || column(&own, "source") == column(&marked("1", ""), "source"),
+            "there is no exchange"
+        );
+    });
+}
