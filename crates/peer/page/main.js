@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { find, write } from "./dom.js";
 import { showJob } from "./job.js";
 import { showJobs } from "./jobs.js";
+import { withLatestAnswers } from "./latest.js";
 import { offerOtherPeers } from "./peers.js";
 import { nameTheDead, showSites } from "./sites.js";
 import { offerUploads } from "./upload.js";
@@ -65,7 +66,7 @@ function showSignedIn(isSignedIn) {
 async function fetchOverview() {
   const patience = { seconds: SILENT_AFTER_SECONDS };
   try {
-    return await api.json("watch", patience);
+    return withLatestAnswers(await api.json("watch", patience));
   } catch (error) {
     if (error.kind !== "unavailable") throw error;
     return { fleet: await api.json("fleet", patience), ...inDoubt(error) };

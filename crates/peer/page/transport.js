@@ -5,15 +5,25 @@ const EXACT_KEYS = new Set([
   ...["cost", "lower_bound", "cost_change", "cost_share", "connection_cost", "rate", "rounding"],
   ...["spent", "per_site_served", "revenue", "revenue_won", "revenue_forgone", "spend", "least_spend", "price"],
 ]);
+const USUAL_SECONDS = 120;
+const RACE_AFTER_SECONDS = 20;
+/** A tunnel takes a file at once, and it seems quiet while a slow line drains that. */
+const SLOWEST_BYTES_PER_SECOND = 100_000;
+
+/** One rival at a time, since a browser has few connections. */
+let isRacing = false;
+
+const succeeded = ({ status, response }) => status >= 200 && status < 300 && !!response;
 
 /** Resolves with the request once it has ended, however that was. `fetch` would not tell how an upload moves. */
-function exchange(token, path, { method = "GET", body, seconds = 120, signal }, responseType) {
+function exchange(token, path, { method = "GET", body, seconds = USUAL_SECONDS, signal, onMove }, responseType) {
   const request = Object.assign(new XMLHttpRequest(), { responseType });
   if (signal?.aborted) return request;
   return new Promise((resolve) => {
     let silence;
     const abort = () => request.abort();
     const moved = () => {
+      onMove?.();
       clearTimeout(silence);
       silence = setTimeout(abort, seconds * 1000);
     };
@@ -30,13 +40,42 @@ function exchange(token, path, { method = "GET", body, seconds = 120, signal }, 
   });
 }
 
+/** A quiet peer may be at work, or frozen behind an address that leads to others. So it is raced, ever more seldom. */
+function race(token, path, options, responseType) {
+  const over = new AbortController();
+  const signal = AbortSignal.any([over.signal, options.signal].filter(Boolean));
+  let seconds = RACE_AFTER_SECONDS + (options.body?.size ?? options.body?.length ?? 0) / SLOWEST_BYTES_PER_SECOND;
+  return new Promise((resolve) => {
+    let quiet;
+    const finish = (request) => {
+      clearTimeout(quiet);
+      resolve(request);
+      over.abort();
+    };
+    const onMove = () => {
+      clearTimeout(quiet);
+      if (!signal.aborted) quiet = setTimeout(askAgain, seconds * 1000);
+    };
+    const askAgain = async () => {
+      if (isRacing) return onMove();
+      isRacing = true;
+      const rival = await exchange(token, path, { ...options, seconds, signal }, responseType);
+      isRacing = false;
+      seconds *= 2;
+      return succeeded(rival) ? finish(rival) : onMove();
+    };
+    Promise.resolve(exchange(token, path, { ...options, signal, onMove }, responseType)).then(finish);
+  });
+}
+
 /**
  * Returns the reply as a `responseType`. An error's `kind` is the API's, or `silent` if the peer did not answer.
  * The request ends once no byte has moved for `seconds`, or when `signal` says so.
  */
 export async function send(token, path, options, responseType) {
-  const { status, response } = await exchange(token, path, options, responseType);
-  if (status >= 200 && status < 300 && response) return response;
+  const request = await (options.seconds > USUAL_SECONDS ? race : exchange)(token, path, options, responseType);
+  const { response } = request;
+  if (succeeded(request)) return response;
   // A refused connection, a silence and a torn reply all mean the same here.
   const silent = { error: "silent", message: "the peer does not answer" };
   const failure = await new Response(response).json().catch(() => silent);

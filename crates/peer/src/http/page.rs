@@ -29,6 +29,7 @@ const FILES: &[(&str, &[u8])] = files![
     "index.html",
     "job.js",
     "jobs.js",
+    "latest.js",
     "lineage.js",
     "main.js",
     "mercator.js",
