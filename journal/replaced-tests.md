@@ -518,3 +518,8 @@ The assertion of a `Posted` notice has since been put back.
 The peers see just that in [a scene where service takes an answer back](bugs/a-stranger-at-a-moved-keepers-address.md), so no system passes both. In that one step the other two processes are now killed and their machines stay up, which is a milder fault. All their assertions stay.
 The power cut has a test of its own, which demands a refusal, and a recovery that loses nothing. Four rows of the unit tests in `answers/seal.rs` demanded such seals too, and give way to rows that forbid them.
 `a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work` ends in that scene too. It keeps its faults and its demand for the work, but an operator now runs `recover` before the job is resumed.
+
+## The simulator's check that useless progress is deleted
+
+Seed 9800056945 broke it at ac4cf93c: of a line of four stopped jobs the third was forgotten, and the first kept its progress. That is as it should be, since late progress must still reach the fourth.
+The check took any forgotten job of a line for its end. It now asks for the deletion where the job itself or the line's last is forgotten, or any is proved. Otherwise it asks that all disks hold the same.

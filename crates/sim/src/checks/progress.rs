@@ -34,7 +34,7 @@ impl Progress {
             let line: Vec<JobId> =
                 std::iter::successors(Some(index), next).filter_map(|index| jobs[index].id).collect();
             let has = |machine: usize, key| world.machines[machine].disk.get(key).is_some();
-            if world.live().any(|machine| line.iter().any(|&job| is_done_on_disk(machine, job, world))) {
+            if world.live().any(|machine| is_of_no_use(machine, &line, world)) {
                 let untidy = world.live().find(|&machine| {
                     [Key::Plan, Key::NextPlan, Key::Ledgers].iter().any(|key| has(machine, key(id)))
                 });
@@ -63,9 +63,15 @@ fn is_done(status: Status) -> bool {
     matches!(status, Status::Optimal | Status::Infeasible | Status::Forgotten)
 }
 
-fn is_done_on_disk(machine: usize, job: JobId, world: &World) -> bool {
-    let record = world.machines[machine].disk.get(Key::Job(job)).and_then(|bytes| inspect::job_record(bytes));
-    record.and_then(|record| record.end).is_some_and(is_done)
+/// The progress of the line's first job, by this disk. It passes over a forgotten job in the middle.
+fn is_of_no_use(machine: usize, line: &[JobId], world: &World) -> bool {
+    let record = |&job| inspect::job_record(world.machines[machine].disk.get(Key::Job(job))?);
+    let ends = Vec::from_iter(line.iter().map(|job| Some(record(job)?.end)));
+    let last = ends.iter().rposition(Option::is_some);
+    ends.iter().enumerate().any(|(place, end)| match end.flatten() {
+        Some(Status::Forgotten) => place == 0 || Some(place) == last,
+        end => end.is_some_and(is_done),
+    })
 }
 
 /// Of the ledgers on the disk, if they and their plan are intact.
