@@ -1,11 +1,15 @@
-# One user's batch of maps takes the helpers that another user's map is due
+# One user's batch of maps took the helpers that another user's map is due
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** By the outside test of the core. Beside seven presolves of another user, one that could use the whole fleet had 1.5 of 8 machines, and is due half.
 
-**Cause.** A helper offers another job's tasks its free threads, and what that job is due beside searches (`due_beside_searches`, in `pool/exchanging.rs`). A presolve never gives way to them, whatever the weights.
+**Cause.** A helper offered another job's tasks only its free threads, and what that job is due beside searches. A presolve never gave way to them, whatever the weights.
 
-**Not tried.** To put other planners' tasks into the fair queue, by their job's weight over its helpers, as searches are.
+**Fix.** The tasks of a job that is due two machines or more join each helper's fair queue, with the job's weight over the fleet's size. A presolve pauses for their turns, and keeps what it has in memory (`pool/lending.rs`).
 
-**Test.** `a_shared_presolve_gets_its_users_half_beside_anothers_batch`, in the simulator's `fleet_shares.rs`, is an expected failure.
+**Tried.** The turns alone. Between two of the job's tasks, the paused presolve or its own tasks took the thread back. So it is kept free for 0.1 s.
+
+**Cost.** The batch takes as much longer as the other user is due.
+
+**Test.** sim: `a_shared_presolve_gets_its_users_half_beside_anothers_batch`, and `a_batch_of_presolves_keeps_its_users_half_beside_a_shared_one` for the other side.

@@ -66,9 +66,19 @@ fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
     let bobs = add(&mut fleet, 7, "bob", 0);
     // Four machines take 15 s.
     fleet.wait(25.0);
-    known::fails("a-batch-of-maps-takes-another-users-helpers", "too few machines", || {
-        assert_eq!(fleet.answer_for(bobs).status, Status::Optimal, "it has too few machines");
-    });
+    assert_eq!(fleet.answer_for(bobs).status, Status::Optimal, "it has too few machines");
+}
+
+#[test]
+fn a_batch_of_presolves_keeps_its_users_half_beside_a_shared_one() {
+    let subjects = (0..7).map(|it| job(1 + 2 * it, 0).with_tiles(100, 6));
+    let mut fleet = Stage::new(2, 4, NODE, subjects.chain([job(1, 0).with_tiles(400, 1000)]).collect());
+    let anns = Vec::from_iter((0..7).map(|subject| add(&mut fleet, subject, "ann", 0)));
+    fleet.wait(2.0);
+    add(&mut fleet, 7, "bob", 0);
+    // Four machines take 50 s.
+    fleet.wait(70.0);
+    assert!(anns.into_iter().all(|job| fleet.answer_for(job).status == Status::Optimal));
 }
 
 #[test]

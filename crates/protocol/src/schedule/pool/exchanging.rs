@@ -223,7 +223,9 @@ impl Pool {
             .saturating_sub(self.threads_in_pools(None));
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
             let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs));
-            let threads = job.map_or(0, |job| left.max(self.due_beside_searches(job, jobs, out)));
+            let threads = job.map_or(0, |job| {
+                (left + self.threads_to_lend(job, jobs, out)).max(self.due_beside_searches(job, jobs, out))
+            });
             let Some(errands) = self.exchange.errands.get_mut(&key) else { continue };
             let threads = if errands.is_resting(out) { 0 } else { threads };
             let own = self.workers.iter().filter(|slot| slot.job == id && !slot.is_dismissed());
@@ -244,11 +246,12 @@ impl Pool {
         };
         let mut keys = Vec::from_iter(self.exchange.errands.keys().copied().filter(|key| key.1 != out.me()));
         keys.sort_by(|a, b| wait(a).total_cmp(&wait(b)));
+        keys.sort_by_key(|(id, _)| !self.borrowing.contains(id));
         keys
     }
 
     /// A task is not worth a second suspect, and takes no turns for the whole peer. So a suspect's run only if no other job does.
-    fn may_run_tasks(&self, job: &Job, jobs: &Jobs) -> bool {
+    pub(super) fn may_run_tasks(&self, job: &Job, jobs: &Jobs) -> bool {
         let has_rival = job.hints.restrictions.alone && jobs.running().any(|other| other.id != job.id);
         let is_barred = has_rival || self.workers.any(|slot| slot.bars(job));
         let rests = job.hints.restrictions.resting && !self.exchange.dispatches.contains_key(&job.id);
@@ -276,7 +279,9 @@ impl Pool {
     ) -> bool {
         let Some(job) = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs)) else { return false };
         let is_owed = self.workers_on(id) < self.due_beside_searches(job, jobs, out);
-        if !is_owed && !is_queue_served {
+        let has_turn = is_owed
+            || (!self.is_lent_to_another(id, jobs, out) && (is_queue_served || self.lend(job, jobs, out)));
+        if !has_turn {
             return false;
         }
         // A planner's pool waits for its own tasks. Any other presolve's threads are at work.

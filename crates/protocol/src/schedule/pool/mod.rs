@@ -6,6 +6,7 @@
 mod blame;
 mod exchanging;
 mod fair_queue;
+mod lending;
 mod means;
 mod memory;
 mod outlooks;
@@ -62,6 +63,8 @@ pub struct Pool {
     standby: Option<JobId>,
     /// For the threads.
     turns: FairQueue,
+    /// Those of its jobs that are there for other planners' tasks.
+    borrowing: Vec<JobId>,
     charged: Time,
     rooms: Rooms,
     workers: Workers,

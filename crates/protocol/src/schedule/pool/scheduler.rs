@@ -46,7 +46,7 @@ impl Pool {
         self.charged = out.now();
     }
 
-    fn line_up(&mut self, jobs: &Jobs, out: &Outbox) {
+    fn line_up(&mut self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) {
         let has_work = |job: &Job| {
             self.queue.len_of(job.id) > 0
                 || self.workers.any(|slot| slot.job == job.id && !slot.is_dismissed())
@@ -70,6 +70,10 @@ impl Pool {
         let is_on_trial =
             |job: &Job| job.is_in_work() && !is_tried(job, out) && !self.rooms.tenants.contains_key(&job.id);
         shares.iter_mut().filter(|it| jobs.get(it.0).is_some_and(is_on_trial)).for_each(|it| it.1 = largest);
+        let borrowers = self.borrowers(&shares, jobs, overlay, out);
+        self.borrowing = borrowers.iter().map(|&(job, _)| job).collect();
+        shares.retain(|(job, _)| !self.borrowing.contains(job));
+        shares.extend(borrowers);
         self.turns.line_up(shares, out.timing.slice());
     }
 
@@ -104,7 +108,7 @@ impl Pool {
 impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        self.line_up(jobs, out);
+        self.line_up(jobs, overlay, out);
         self.start_tasks(false, jobs, out);
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
@@ -127,7 +131,7 @@ impl Pool {
     /// The first job that a worker can start on.
     fn next_job(&mut self, jobs: &Jobs, out: &mut Outbox) -> Option<JobId> {
         let mut waiting = self.waiting(jobs, out);
-        waiting.retain(|job| self.has_all_it_needs(job, jobs, out));
+        waiting.retain(|job| self.has_all_it_needs(job, jobs, out) && !self.is_lent(job, jobs, out));
         if waiting.is_empty() {
             return None;
         }
