@@ -109,6 +109,11 @@ impl Run {
         self.host.lock().lone.found()
     }
 
+    /// Names the draft or the plan that a checkpoint would hold.
+    pub fn progress(&self) -> Option<Digest> {
+        self.host.lock().lone.progress()
+    }
+
     /// May be called at any moment.
     pub fn checkpoint(&self) -> Checkpoint {
         let mut state = self.host.lock();

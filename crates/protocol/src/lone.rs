@@ -191,6 +191,11 @@ impl Lone {
         self.search().map(|search| search.offer().id.digest)
     }
 
+    /// Names the draft or the plan that a checkpoint would hold.
+    pub fn progress(&self) -> Option<Digest> {
+        self.latest().map(|latest| latest.offer().id.digest)
+    }
+
     pub fn ledgers(&self) -> Option<(Arc<dyn Plan>, Vec<Ledger>)> {
         self.search().map(|search| (search.plan().clone(), search.ledgers().cloned().collect()))
     }

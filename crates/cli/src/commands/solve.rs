@@ -180,7 +180,8 @@ impl Job {
         self.run
             .finish(self.stop.patience(), || {
                 saves.save_if_due(&self.run);
-                match line.is_due().then(|| self.progress(saves.elapsed())) {
+                let answer = line.is_due().then(|| self.progress(saves.elapsed()));
+                match answer.filter(|_| saves.may_show(&self.run)) {
                     Some(answer) if args.json_progress => line.update_as_json(&answer),
                     Some(answer) => line.update(show::summary(&answer)),
                     None => {}

@@ -4,6 +4,7 @@ mod directory;
 mod folder;
 mod fragments;
 mod listing;
+mod pace;
 mod resume;
 
 pub use listing::{Place, SavedRun};
@@ -14,20 +15,15 @@ use directory::Directory;
 use folder::{Header, Locked};
 use fragments::Fragments;
 use local::{Checkpoint, Run};
+use pace::Pace;
 use peer::loader::JobSettings;
-use protocol::Found;
+use protocol::{Digest, Found};
 use resume::Resumed;
 use search::Instance;
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-/// Between saves lies a tenth of the time so far, within these limits. A shorter solve writes nothing.
-const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
-/// A draft is itself some seconds old when it is made.
-const LONGEST_PAUSE_AT_ROOT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Saving {
@@ -54,7 +50,9 @@ pub struct Saves {
     pub others: Vec<Found>,
     fragments: Option<Fragments>,
     started: Instant,
-    due: Instant,
+    pace: Pace,
+    /// What the last save holds, and the name of its draft or plan.
+    saved: (Found, Option<Digest>),
     is_failing: bool,
 }
 
@@ -87,9 +85,20 @@ impl Saves {
             }
         };
         let (run, checkpoint) = run.map(|(own, header, checkpoint)| ((own, header), checkpoint)).unzip();
-        let ((own, earlier), due) = (run.unzip(), started + SHORTEST_PAUSE);
+        let ((own, earlier), pace) = (run.unzip(), Pace::new(started));
+        let saved = (checkpoint.as_ref().and_then(Checkpoint::found).unwrap_or_default(), None);
         Ok((
-            Self { directory, own, earlier, others, fragments: None, started, due, is_failing: false },
+            Self {
+                directory,
+                own,
+                earlier,
+                others,
+                fragments: None,
+                started,
+                pace,
+                saved,
+                is_failing: false,
+            },
             checkpoint,
         ))
     }
@@ -129,20 +138,29 @@ impl Saves {
     }
 
     pub fn save_if_due(&mut self, run: &Run) {
-        if Instant::now() >= self.due {
+        let now = Instant::now();
+        if now >= self.pace.anyway || (now >= self.pace.for_draft && run.progress() != self.saved.1) {
             self.save(run);
         }
     }
 
+    /// Whether what the run has found by now may be shown. It is saved first, so that no crash takes it back.
+    pub fn may_show(&mut self, run: &Run) -> bool {
+        if self.directory.is_none() || self.is_failing || self.saved.0.covers(&run.found()) {
+            return true;
+        }
+        (Instant::now() >= self.pace.for_news).then(|| self.save(run)).is_some()
+    }
+
     pub fn save(&mut self, run: &Run) {
-        let nodes = run.view().nodes;
+        let (began, nodes) = (Instant::now(), run.view().nodes);
+        self.saved = (run.found(), run.progress());
         let outcome = self.write(run, nodes);
         if let (Err(error), false) = (&outcome, self.is_failing) {
             say(format!("cannot save the run (see --save-dir): {error:#}"));
         }
         self.is_failing = outcome.is_err();
-        let longest = if nodes == 0 { LONGEST_PAUSE_AT_ROOT } else { LONGEST_PAUSE };
-        self.due = Instant::now() + (self.started.elapsed() / 10).clamp(SHORTEST_PAUSE, longest);
+        self.pace = Pace::after(began, self.started, nodes == 0);
     }
 
     /// Makes the folder if there is none yet, or if someone has deleted it.

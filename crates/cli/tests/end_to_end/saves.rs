@@ -62,6 +62,9 @@ fn a_run_that_nobody_planned_to_continue_survives_a_kill() {
     let desk = desk_with(ENDLESS);
     let running = Running::start(&desk, "");
     eventually("a save", || folders(&desk).iter().any(|folder| folder.join("state").exists()));
+    let saved = || fs::metadata(folders(&desk)[0].join("state")).unwrap().modified().unwrap();
+    let now = SystemTime::now();
+    eventually("a later save", || saved() > now + Duration::from_secs(2));
     solve(&desk, "--resume").complains(2, "another process is using it");
     drop(running);
     let continued = solve(&desk, "--resume --time-limit 0").complains(3, "continuing the saved run");
@@ -270,4 +273,21 @@ fn a_longer_run_with_a_worse_tree_does_not_cost_a_saved_run_its_better_one() {
     let afresh = |round| nodes(&solve(&desk, &format!("{slowly} --time-limit {}", 0.1 * 1.5f64.powi(round))));
     assert!((0..16).any(|round| afresh(round) > first));
     assert!(cost(&solve(&desk, &format!("{slowly} --resume --time-limit 0.2"))) <= good);
+}
+
+#[test]
+fn a_crash_takes_back_no_tree_or_bound_that_was_shown() {
+    use std::io::BufRead;
+    let desk = desk_with(ENDLESS);
+    let mut command = desk.command(&format!("{SOLVE} --json-progress"));
+    let mut running = Running(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = std::io::BufReader::new(running.0.stderr.take().unwrap()).lines();
+    let answer =
+        |line: std::io::Result<String>| serde_json::from_str::<serde_json::Value>(&line.unwrap()).ok();
+    let shown = lines.by_ref().filter_map(answer).find(|answer| answer["cost"].is_number()).unwrap();
+    drop(running);
+    let resumed =
+        solve(&desk, "--resume --time-limit 0.001").complains(3, "continuing the saved run").answer();
+    assert!(resumed["cost"].as_u64().unwrap() <= shown["cost"].as_u64().unwrap(), "{shown} {resumed}");
+    assert!(resumed["lower_bound"].as_u64() >= shown["lower_bound"].as_u64(), "{shown} {resumed}");
 }
