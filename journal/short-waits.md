@@ -65,7 +65,7 @@ In the simulator a peer that became a gateway rescued the same presolve again. I
 
 ## The miss in `random-kills`
 
-With seed 2867043688, work once came back to only 76% in 60 s, and a rescue took 26 s. Three runs of c7d4eeb8 with that seed did not show the first, so **its cause is not known**.
+With seed 2867043688, work once came back to only 76% in 60 s, and a rescue took 26 s. Three runs of c7d4eeb8 with that seed did not show the first, but the last of the trials below did.
 
 | Beside it | Nodes a second for each worker, of 200 | Back to 90% after | The longest rescue |
 |---|---|---|---|
@@ -80,6 +80,7 @@ Those loads were steady, so they lowered the standard too. With busy loops that 
 In a second run it fell to 78%. Neither dip lasted long enough to break the promise. So the measure is the likely fault: it takes other programs' use of the cores for the fleet's loss, and it still can. The failed run's own traces were not at hand.
 A solver's niceness of 10 may make that likelier: release 0.3, beside the first run, fell only to 90%, though as a release build beside one with assertions.
 Two more ways for a paced worker to make up a late wake, of up to a second, left the lowest pace at 133 and 141, beside 138 and 133 without. Neither was kept.
+With loops that begin after the first crash **and stay**, the same seed breaks the promise: 35 of them on the fleet's one core left 86% and 60 left 55%, where 12 or none broke nothing. So other programs are enough to cause it.
 
 A paced root is now judged too, by the tasks that its planner gets done. `scenarios/promises/tiles-lasting.toml` held in its one run, with 12 crashes and restarts judged, and a slowest recovery of 37 s. A real map's root is still not judged.
 

@@ -376,7 +376,7 @@ impl Instance {
         self.model.graph.is_feasible()
     }
 
-    fn source(&self) -> Source {
+    pub(crate) fn source(&self) -> Source {
         let start = self.start.as_ref().and_then(|start| start.solution.clone());
         let file = self.file.clone();
         Source {

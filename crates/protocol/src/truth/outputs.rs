@@ -72,3 +72,14 @@ pub(super) fn weight(output: &Output) -> usize {
 fn named((task, output, _): &(Name, Output, Option<u32>)) -> NamedOutput {
     (*task, output.to_vec().into())
 }
+
+#[test]
+fn a_checkpoint_holds_all_the_outputs_that_are_kept() {
+    let mut outputs = Outputs::default();
+    for kind in ["a", "b", "c"] {
+        outputs.add(search::tasks::Task::new(kind, Vec::new()).name(), vec![0; 3 << 20].into(), None);
+    }
+    known::fails("one-long-step-begins-again", "unsaved", || {
+        assert_eq!(outputs.to_save().len(), 3, "unsaved")
+    });
+}

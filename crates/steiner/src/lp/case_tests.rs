@@ -165,3 +165,25 @@ fn an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof() {
     }
     assert!(closed > 0);
 }
+
+#[test]
+fn a_pass_of_an_endgame_pauses_when_a_save_is_due() {
+    let work = |budget| {
+        let first_pass = |seed| {
+            let ((graph, tree), effort) =
+                (hard_places(seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+            let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+            (0..12).for_each(|_| relaxation.improve(effort));
+            let (mut endgame, effort) =
+                (Endgame::new(&relaxation), &mut Effort::new(budget, &|| false).on_threads(1));
+            endgame.aim_at(&graph, &tree);
+            endgame.pass(tree.cost - 1, effort);
+            effort.spent()
+        };
+        (0..3).map(first_pass).sum::<u64>()
+    };
+    let (least, whole) = (work(1), work(u64::MAX));
+    known::fails("one-long-step-begins-again", "is one step", || {
+        assert!(2 * least < whole, "a pass is one step")
+    });
+}

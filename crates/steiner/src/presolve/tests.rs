@@ -2,7 +2,7 @@
 
 use crate::lp::mesh;
 use crate::{Assurance, Instance, Settings, Technique};
-use search::{Context, Cost, Instance as _, Presolved, Slice, Solution};
+use search::{Context, Cost, Instance as _, Presolved, Presolver as _, Slice, Solution};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -32,13 +32,14 @@ impl Context for Fleet {
     }
 }
 
-/// The optimum and the number of drafts before it, unless those are too many.
-fn presolve(instance: &Instance, dies: bool, most_drafts: u64) -> Option<(Cost, u64)> {
-    let (mut presolver, fleet) = (instance.presolver(0), &mut Fleet::default());
+/// The optimum, and the drafts and the work before it, unless the drafts are too many.
+fn presolve(instance: &Instance, dies: impl Fn(u64) -> bool, most_drafts: u64) -> Option<(Cost, u64, u64)> {
+    let begin = |seed| super::Presolver::new(instance.source(), seed);
+    let (mut presolver, fleet, mut work) = (begin(0), &mut Fleet::default(), 0);
     (0..most_drafts).find_map(|drafts| match presolver.run(1, fleet).unwrap() {
         Slice::Draft(draft) => {
-            if dies {
-                presolver = instance.presolver(drafts);
+            if dies(drafts) {
+                work += std::mem::replace(&mut presolver, begin(drafts)).work;
             }
             presolver.follow(&draft).unwrap();
             None
@@ -46,29 +47,34 @@ fn presolve(instance: &Instance, dies: bool, most_drafts: u64) -> Option<(Cost, 
         Slice::Done(Presolved::Plan(plan)) => {
             let plan = instance.open(&plan).unwrap();
             assert!(plan.parts().is_empty(), "the root closes");
-            Some((plan.fixed_cost(), drafts))
+            Some((plan.fixed_cost(), drafts, work + presolver.work))
         }
         _ => panic!("nothing else was asked for"),
     })
 }
 
-fn assert_ends_though_it_dies(sweeps: bool) {
+/// Only its LP and its endgame can prove it.
+fn map(seed: u64, sweeps: bool, assurance: Assurance) -> Instance {
     use Technique::*;
     let is_off = |technique: &Technique| match technique {
         Presolve | CutLp | FeedRows | Leaves | ZeroHalf | Cases | LpSupport | Heuristics => false,
         Sweeps => !sweeps,
         _ => true,
     };
+    let settings = Settings::default().without(Technique::ALL.iter().copied().filter(is_off));
+    let file = mesh(52, 150, seed).0.stp();
+
+    Instance::parse(file.as_bytes(), settings.with_assurance(assurance)).unwrap()
+}
+
+fn assert_ends_though_it_dies(sweeps: bool) {
     for (seed, assurance) in
         (0..).zip([Assurance::Verify, Assurance::Certify, Assurance::Plain, Assurance::Verify])
     {
-        let settings = Settings::default().without(Technique::ALL.iter().copied().filter(is_off));
-        let file = mesh(52, 150, seed).0.stp();
-        let instance =
-            Instance::parse(file.as_bytes(), settings.with_assurance(assurance)).unwrap().with_slice(1);
-        let (optimum, drafts) = presolve(&instance, false, 1000).unwrap();
+        let instance = map(seed, sweeps, assurance).with_slice(1);
+        let (optimum, drafts, _) = presolve(&instance, |_| false, 1000).unwrap();
         // A life's first turn is its shortest, so a round takes several.
-        let mortal = presolve(&instance, true, drafts + 150);
+        let mortal = presolve(&instance, |_| true, drafts + 150);
         assert_eq!(mortal.map(|end| end.0), Some(optimum), "seed {seed}");
     }
 }
@@ -81,4 +87,18 @@ fn a_swept_root_ends_though_its_presolve_dies_after_every_turn() {
 #[test]
 fn a_stepped_root_ends_though_its_presolve_dies_after_every_turn() {
     assert_ends_though_it_dies(false);
+}
+
+/// Promise 5. Work that is only done again brings the end no nearer, so this counts all the work until the end.
+#[test]
+fn a_root_that_is_taken_over_halfway_keeps_nine_tenths_of_its_pace() {
+    let (mut undisturbed, mut taken_over) = (0, 0);
+    for seed in 0..10 {
+        let instance = map(seed, seed % 2 == 0, Assurance::Verify).with_slice(10_000_000);
+        let (_, all, work) = presolve(&instance, |_| false, 1000).unwrap();
+        let (_, drafts, with_a_death) = presolve(&instance, |drafts| drafts == all / 2, 1000).unwrap();
+        assert!(drafts > all / 2, "seed {seed} had no death");
+        (undisturbed, taken_over) = (undisturbed + work, taken_over + with_a_death);
+    }
+    assert!(9 * taken_over <= 10 * undisturbed, "{taken_over} for {undisturbed}");
 }
