@@ -270,3 +270,23 @@ fn a_peer_whose_writes_hang_still_sees_a_revocation_through() {
     eventually("the command ends", || revoke.try_wait().unwrap().is_some());
     assert!(revoke.wait().unwrap().success());
 }
+
+#[test]
+fn a_slow_disk_is_not_converted_whole_before_its_peer_serves() {
+    let mut fleet = with_a_sick_machine("abc", "a,b,c");
+    fleet.wipe(0);
+    let stored = zstd::Decoder::new(&include_bytes!("../stored/0.3.tar.zst")[..]).unwrap();
+    tar::Archive::new(stored).unpack(fleet.desk.path(".")).unwrap();
+    let answers: serde_json::Value = serde_json::from_str(&fleet.desk.read("answers.json")).unwrap();
+    let record = fleet.desk.path(format!("data-0/{}.job", answers["proved"]["job"].as_str().unwrap()));
+    for job in 0..500 {
+        fs::copy(&record, fleet.desk.path(format!("data-0/{job:032x}.job"))).unwrap();
+    }
+    fleet.desk.write("disk-is-slow", "");
+    fleet.preload = Some(fleet.desk.path("sick.so"));
+    fleet.start(0);
+    let converted =
+        || fleet.desk.read("log-0").split_once("records=")?.1.split(' ').next()?.parse::<u32>().ok();
+    eventually("it says how many", || converted().is_some());
+    assert!(converted() < Some(375), "their syncs alone take 15 s");
+}

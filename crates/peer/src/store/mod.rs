@@ -48,6 +48,8 @@ const SET_ASIDE: &str = "set-aside-";
 const DRAFT: &str = ".draft";
 /// A peer that was killed a moment ago may still hold the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// A whole fleet restarts for an upgrade, and answers nothing while it converts.
+const TIME_TO_CONVERT: Duration = Duration::from_secs(5);
 /// A boot holds all records at once. Beyond this many bytes it leaves out the trees of ended jobs, unless they are short.
 const WHOLE_AT_BOOT: usize = 4 << 20;
 const SHORT_RECORD: usize = 400;
@@ -165,10 +167,10 @@ impl Store {
     }
 
     /// Rewrites what is in an earlier format.
-    /// Both are read meanwhile, so a write that fails is left to the next start.
+    /// Both are read meanwhile, so what fails, or finds no time, is left to the next start.
     pub fn convert(&self, records: &[(Key, Bytes)]) {
-        let mut count = 0;
-        for (key, record) in records {
+        let (mut count, began) = (0, Instant::now());
+        for (key, record) in records.iter().take_while(|_| began.elapsed() < TIME_TO_CONVERT) {
             if protocol::convert(*key, record).is_none() {
                 continue;
             }
