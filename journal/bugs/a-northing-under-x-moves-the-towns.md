@@ -10,7 +10,7 @@ Class 1. Fixed. Found by the outside test of the readers' fixes.
 Towns that fit only when swapped are refused, with both places and the flags for each. So are towns that fit both ways, if EPSG puts that grid's north first, as in Poland.
 Where both fit and the grid puts east first, as in Britain, or is given with no code, `x` is the easting. Drawn routes, an `easting` or a named column leave no doubt.
 
-**Cost.** A sheet of towns with `x,y` in Poland's EPSG:2180 needs `--column x=x` even if `x` is to the east.
+**Cost.** A sheet of towns with `x,y` in Poland's EPSG:2180 needs `--column x=x` even if `x` is to the east. So do most in the grids of Austria, Romania, Latvia and Singapore, and in some of Japan, Korea and Colombia.
 
 **Test.** `a_northing_under_x_does_not_move_the_towns`, for seven grids, and `an_easting_under_x_is_not_asked_about`, in `crates/maps/tests/imports/doubts.rs`.
 

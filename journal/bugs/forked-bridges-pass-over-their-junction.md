@@ -6,7 +6,7 @@ Class 1. Cannot be fixed.
 
 **Cause.** Two levels are left apart where each has two arms, since many layers cut every line at every crossing, bridges included.
 
-**What is mended.** Bridges that all lie between the same two roads cross nothing, so they fork there, and are joined (`join/flyovers.rs`). That is the case above.
+**What is mended.** Bridges that all lie between the same two roads, within 120° of each other, cross nothing, so they fork there, and are joined (`join/flyovers.rs`). That is the case above.
 
 **Why the rest cannot be.** Two bridges that leave a road on either side are the very same four lines as one bridge that was cut where it crosses the road. To join those gives a plan that cannot be built,
 and to refuse them would refuse every layer that is cut at its crossings. So they stay apart, and the report says where.

@@ -1,13 +1,16 @@
 //! The sites that earlier plans served, and that have so paid for their connections.
 
-use crate::earth::Position;
+use crate::earth::{self, Position};
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::plan::twins::{self, Identity, SAME_METRES};
-use crate::read::gis::{Feature, Fields, Geometry, Shape, is_dropped, is_of_plan};
+use crate::read::gis::{Feature, Fields, Geometry, PREMISES_BEYOND, Shape, is_dropped, is_of_plan};
 use crate::read::place::Place;
 use crate::read::site::Site;
 use indexmap::IndexMap;
+
+/// From the middle of a large building to the end of its drop.
+const WALL_METRES: f64 = 200.0;
 
 /// A site of a plan.
 pub struct Customer {
@@ -31,8 +34,8 @@ struct End {
 /// By their ids.
 type Ends = IndexMap<String, End>;
 
-fn count(fields: &Fields, name: &str) -> Option<i64> {
-    fields.text(&[name])?.parse().ok().map(|count: f64| i64::from(count as u32))
+fn count(fields: &Fields, names: &[&str]) -> Option<i64> {
+    fields.text(names)?.parse().ok().map(|count: f64| i64::from(count as u32))
 }
 
 impl Customer {
@@ -45,7 +48,7 @@ impl Customer {
             served_at: fields
                 .flag("served")?
                 .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
-            premises: count(&fields, "premises").unwrap_or(1),
+            premises: count(&fields, &["premises"]).unwrap_or(1),
         })
     }
 }
@@ -57,23 +60,32 @@ pub fn mark(
     customers: Vec<Vec<Customer>>,
     reach: Option<f64>,
 ) -> Result<(), Crowded> {
-    // Each layer of a plan's sites goes with one layer of cables.
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
     let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
-    for (cables, _) in cables.iter().zip(&customers).filter(|(_, own)| own.is_empty()) {
-        let ends = ends(cables);
+    let mut parts =
+        Vec::from_iter(cables.iter().zip(&customers).filter(|own| own.1.is_empty()).map(|own| own.0));
+    // One plan's cables may be in several files.
+    let whole =
+        (parts.len() > 1 && alone.len() == 1).then(|| ends(parts.iter().copied().flatten())).flatten();
+    if whole.is_some_and(|ends| are_served_at(alone[0], &ends)) {
+        parts.clear();
+    }
+    // Otherwise each layer of a plan's sites goes with one layer of cables.
+    let mut parts = Vec::from_iter(parts.into_iter().map(ends));
+    parts.retain(|ends| {
         let belongs = |own: &&Vec<_>| ends.as_ref().is_none_or(|ends| are_served_at(own, ends));
-        if let Some(place) = alone.iter().position(belongs) {
-            alone.remove(place);
-            continue;
-        }
+        alone.iter().position(belongs).map(|place| alone.remove(place)).is_none()
+    });
+    for ends in parts {
         match ends {
             Some(ends) if ends.is_empty() => {}
             Some(ends) => {
                 let named = named(&ends, sites)?;
                 let pairs = connect(sites, &named, |_| true)?;
                 let known = pairs.iter().filter_map(|&[site, twin]| Some((named[twin].id.as_ref()?, site)));
-                doubt(sites, &ends, &known.collect(), reach)?;
+                if !alone.iter().any(|own| are_of_one_plan(own, &ends)) {
+                    doubt(sites, &ends, &known.collect(), reach)?;
+                }
             }
             None => sites.iter_mut().for_each(|site| site.may_be_connected = true),
         }
@@ -106,7 +118,7 @@ fn connect(
 }
 
 /// `None` for a plan from 0.3, whose cables say nothing of its sites.
-fn ends(cables: &[(Geometry, Feature)]) -> Option<Ends> {
+fn ends<'a>(cables: impl IntoIterator<Item = &'a (Geometry, Feature)>) -> Option<Ends> {
     let (mut ends, mut exchanges, mut drops) = (Ends::new(), HashSet::default(), IndexMap::new());
     for (geometry, cable) in cables {
         let fields = cable.attributes.fields();
@@ -114,7 +126,7 @@ fn ends(cables: &[(Geometry, Feature)]) -> Option<Ends> {
         if !is_of_plan(&fields) || fields.text(&["metres"]).is_none() {
             continue;
         }
-        let (premises, polyline) = (count(&fields, "premises_beyond")?, geometry.parts.first()?);
+        let (premises, polyline) = (count(&fields, PREMISES_BEYOND)?, geometry.parts.first()?);
         for (column, &at, sign) in [("from", polyline.first()?, -1), ("to", polyline.last()?, 1)] {
             let end = ends.entry(fields.text(&[column])?).or_insert(End { at, ..End::default() });
             end.premises += sign * premises;
@@ -146,6 +158,19 @@ fn are_served_at(customers: &[Customer], ends: &Ends) -> bool {
         count => !end.is_fed || count.unwrap_or(&0) == &end.premises,
     };
     premises.keys().any(|&id| ends.contains_key(id)) && ends.iter().all(agrees)
+}
+
+/// The same, where features have been taken out, such as those of later phases. The sites must include all that the cables name.
+fn are_of_one_plan(customers: &[Customer], ends: &Ends) -> bool {
+    let served = || customers.iter().filter_map(|own| Some((own.served_at.as_ref()?, own.identity.at)));
+    let is_there =
+        |&(id, at): &(&String, _)| ends.get(id).is_some_and(|end| earth::is_within(end.at, at, WALL_METRES));
+    let met: HashSet<_> = served().filter(is_there).map(|own| own.0).collect();
+    let mut named = ends.iter().filter(|(_, end)| end.is_named).peekable();
+    // An exchange is in every quarter's plan, so it shows nothing.
+    let is_shown = named.peek().is_some()
+        || (met.iter().any(|&id| ends[id].is_fed) && served().all(|own| is_there(&own)));
+    is_shown && named.all(|(id, _)| met.contains(id))
 }
 
 /// A plan's cables alone tell of one customer at an end. They have its id and its wall, but not its name or its middle.

@@ -8,8 +8,8 @@ use crate::plan::Cover;
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::{
-    Dataset, Feature, Fields, Geometry, OWN_TRENCH, Purpose, Reader, Region, is_borrowed, is_dropped,
-    is_of_plan, is_same_word, strip_plan,
+    Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, is_borrowed,
+    is_dropped, is_of_plan, is_same_word, strip_plan,
 };
 use crate::read::table::Hints;
 use crate::read::tags::status::{Status, Statuses};
@@ -97,7 +97,8 @@ pub fn require_owners(names: &[Dataset], files: &[Cables], tariffs: &Tariffs) ->
         let mut fields = cable.attributes.fields();
         // A trench has the class of its road.
         let is_open = is_borrowed(&fields)
-            && fields.text(&["premises_beyond", OWN_TRENCH]).is_none()
+            && fields.text(PREMISES_BEYOND).is_none()
+            && fields.flag(OWN_TRENCH).is_none()
             && fields.text(CLASS).is_some_and(|class| class != EXISTING);
         is_open && {
             strip_plan(&mut fields);

@@ -8,6 +8,8 @@ use std::f64::consts::TAU;
 
 /// Two arms whose bearings differ by no more, in radians, may run one above the other.
 const SAME_BEARING: f64 = 0.05;
+/// Arms that are further apart are one way that runs on.
+const WIDEST_FORK: f64 = TAU / 3.0;
 
 /// The bearing of each, by the position that it leads to.
 type Arms = BTreeMap<[u64; 2], f64>;
@@ -38,12 +40,13 @@ pub fn flyovers<'a>(lines: impl Iterator<Item = &'a Line> + Clone) -> HashSet<([
     apart
 }
 
-/// Arms that all lie between the same two of the others pass over nothing: they fork there.
+/// Arms that lie close together, and all between the same two of the others, pass over nothing: they fork there.
 fn cross(own: &Arms, others: &Arms) -> bool {
     let first = own.values().next().copied().unwrap_or_default();
     let turn = |bearing: &f64| (bearing - first).rem_euclid(TAU);
     let (least, most) =
         others.values().map(turn).fold((TAU, 0.0), |(least, most), own| (own.min(least), own.max(most)));
     let barred = least - SAME_BEARING..=most + SAME_BEARING;
-    own.values().map(turn).chain([TAU]).any(|own| barred.contains(&own))
+    let runs_on = own.values().any(|bearing| turn(bearing).cos() < WIDEST_FORK.cos());
+    runs_on || own.values().map(turn).chain([TAU]).any(|own| barred.contains(&own))
 }

@@ -196,7 +196,7 @@ fn check_fees(sites: &[Site]) -> Result<(), ImportError> {
     let is_doubtful = |site: &&Site| site.fee.is_some() && site.may_be_connected;
     sites.iter().find(is_doubtful).map_or(Ok(()), |site| {
         Err(ImportError(format!(
-            "an earlier plan's cables alone do not say whether {} has paid for its connection; import with that plan's sites as --existing too",
+            "an earlier plan's cables alone do not say whether {} has paid for its connection; import with that plan's sites as --existing too, best in one file with its cables",
             quote(&site.name)
         )))
     })

@@ -144,6 +144,12 @@ fn kinds_of_cable_in_an_unknown_language_are_asked_about() {
 }
 
 #[test]
+fn punctuation_or_an_owners_name_is_no_status() {
+    column("ward", json!(["St Mary’s", "Abbey – east"])).plan().assert_costs(0.0);
+    column("owner", json!(["Telefónica", "Orange"])).plan().assert_costs(0.0);
+}
+
+#[test]
 fn a_status_in_any_language_is_not_free() {
     known::fails("a-status-in-an-unknown-language-is-built", "planned cable is free", || {
         let town = column("tila", json!(["kesken", "valmis"]));

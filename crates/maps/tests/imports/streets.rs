@@ -309,6 +309,21 @@ fn two_bridges_that_fork_where_two_roads_meet_are_joined_to_them() {
 }
 
 #[test]
+fn a_bridge_that_runs_on_over_a_bend_is_not_joined_to_it() {
+    let (west, bend, east) = ([-300.0, 0.0], [0.0, 0.0], [300.0, 0.0]);
+    let road = [[-300.0, -400.0], bend, [300.0, -400.0], east];
+    for bridges in [&[&[west, bend, east][..]][..], &[&[west, bend], &[bend, east]]] {
+        let bridges = bridges.iter().map(|own| line(own, json!({"bridge": "yes"})));
+        let roads = layer(
+            [&road[..], &[[-400.0, 0.0], west]].map(|own| line(own, json!({}))).into_iter().chain(bridges),
+        );
+        Town { roads, sites: sites(&[[-400.0, 0.0], road[0]]), ..Town::default() }
+            .plan()
+            .assert_costs(2100.0);
+    }
+}
+
+#[test]
 fn two_bridges_that_leave_a_road_on_either_side_are_joined_to_it() {
     let (fork, north, south) = ([0.0, 0.0], [0.0, 400.0], [0.0, -400.0]);
     let bridges = [north, south].map(|end| line(&[fork, end], json!({"bridge": "yes"})));

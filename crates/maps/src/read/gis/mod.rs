@@ -38,7 +38,9 @@ pub(crate) use folders::is_asked;
 pub use format::Format;
 pub(crate) use format::{is_shapefile, is_sheet};
 pub use geometry::{Geometry, Shape};
-pub(crate) use of_plan::{OWN_TRENCH, RATE, ROAD_PREFIX, is_borrowed, is_dropped, is_of_plan, strip_plan};
+pub(crate) use of_plan::{
+    OWN_TRENCH, PREMISES_BEYOND, RATE, ROAD_PREFIX, is_borrowed, is_dropped, is_of_plan, strip_plan,
+};
 pub(crate) use osm::{RAILS, WATERS, is_barrier};
 pub(crate) use purpose::Purpose;
 pub(crate) use reader::{Reader, facts, is_one_layer, may_hold_sites_too};

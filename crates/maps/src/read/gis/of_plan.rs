@@ -4,6 +4,8 @@ use super::attributes::Fields;
 
 /// Marks existing cable that an earlier plan dug, so that no rent is due on it.
 pub const OWN_TRENCH: &str = "own_trench";
+/// Each cable has it since 0.4. A Shapefile keeps ten letters.
+pub const PREMISES_BEYOND: &[&str] = &["premises_beyond", "premises_b"];
 /// The price of a metre.
 pub const RATE: &str = "rate";
 /// Goes before the name of a road's attribute, if a plan has a column of that name itself.

@@ -11,6 +11,8 @@ use indexmap::IndexMap;
 const DIGITS_OF_A_YEAR: usize = 4;
 /// A column with no more different values may be a status in some other language.
 pub const FEW_VALUES: usize = 6;
+/// These hold no status, in whatever language their values are.
+const OTHER_KINDS: &[&str] = &["owner", "operator", "material", "street"];
 
 pub struct Column {
     pub heading: Heading,
@@ -51,12 +53,14 @@ pub fn in_an_unknown_language(
     let is_known =
         |name: &str| Heading::of(name) != Heading::Other || NAME.contains(&name) || REMARKS.contains(&name);
     let unread = || columns.iter().filter(|(name, _)| !has_use(name) && !ID.contains(&name.as_str()));
-    let is_foreign = unread().any(|(name, own)| own.values.keys().chain([name]).any(|text| !text.is_ascii()));
+    let mut letters =
+        unread().flat_map(|(name, own)| own.values.keys().chain([name])).flat_map(|text| text.chars());
+    let is_foreign = letters.any(|letter| letter.is_alphabetic() && !letter.is_ascii());
     let is_word = |text: &String| !text.contains(char::is_numeric);
     let has_kinds =
         |own: &Column| (2..=FEW_VALUES).contains(&own.values.len()) && own.values.keys().all(is_word);
     (is_foreign && !columns.keys().any(|name| is_known(name))).then_some(())?;
-    unread().find(|(_, own)| has_kinds(own)).map(|(name, _)| name)
+    unread().find(|(name, own)| has_kinds(own) && !OTHER_KINDS.contains(&name.as_str())).map(|(name, _)| name)
 }
 
 impl Column {

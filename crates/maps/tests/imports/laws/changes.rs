@@ -169,14 +169,17 @@ fn built_cable_is_forced_before_a_route_that_is_free_for_now() {
 
 #[test]
 fn to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan_or_asks_for_it() {
+    let mut asked = [0; 2];
     for (seed, _, plan) in villages(60) {
         for (polyline, cable) in cables(&plan) {
             let forced = variant(&plan.file, json!({"force": [course(&polyline)]})).unwrap();
+            asked[usize::from(forced.rests_on_the_plan)] += 1;
             if !forced.rests_on_the_plan {
                 assert_eq!(Solved::new(forced.imported.file).cost, plan.cost, "seed {seed}: {cable}");
             }
         }
     }
+    assert!(asked[0] > 150, "many cables need no plan: {asked:?}");
 }
 
 #[test]

@@ -111,6 +111,64 @@ fn a_plans_geopackage_may_be_given_layer_by_layer() {
     Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(0.0);
 }
 
+/// With each list of a plan's features as a file.
+fn cost_after(town: &Town, files: &[&[Value]]) -> Result<f64, String> {
+    let files = Vec::from_iter(files.iter().map(|own| layer(own.to_vec())));
+    let import = Import {
+        roads: Some(dataset(&town.roads)),
+        sites: Some(dataset(&town.sites)),
+        tariffs: town.tariffs.map(|own| dataset(own.as_bytes())),
+        existing: files.iter().map(|own| dataset(own)).collect(),
+        ..Import::default()
+    };
+    import.run(&Budget::unlimited()).map(|own| Solved::new(own.file).cost).map_err(|fault| fault.to_string())
+}
+
+fn features(town: &Town) -> [Vec<Value>; 2] {
+    let plan = town.plan();
+    ["cables", "sites"].map(|kind| {
+        serde_json::from_slice::<Value>(&layer_of(&plan, kind)).unwrap()["features"]
+            .as_array()
+            .unwrap()
+            .clone()
+    })
+}
+
+#[test]
+fn a_plans_layers_may_be_filtered_or_split() {
+    let town = street(
+        FEES,
+        [("a", 100.0), ("flat", 100.0), ("b", 300.0), ("c", 500.0)].map(|(id, east)| site(id, [east, 20.0])),
+    );
+    let [cables, sites] = features(&town);
+    assert_eq!(cost_after(&town, &[&cables[..2], &cables[2..], &sites]), Ok(0.0));
+    let [built, served] = [&cables, &sites]
+        .map(|all| Vec::from_iter(all.iter().filter(|own| own["properties"]["site"] != "b").cloned()));
+    for files in [[&built[..], &served], [&built, &sites]] {
+        assert_eq!(cost_after(&town, &files), Ok(cost_after(&town, &[&files.concat()]).unwrap()));
+    }
+    for ids in [["a", "b", "c"], ["d", "e", "f"]] {
+        let others = ids.into_iter().zip([700.0, 800.0, 900.0]).map(|(id, east)| site(id, [east, 20.0]));
+        let [its_cables, its_sites] = features(&street(FEES, others));
+        for files in [&[&cables[..], &its_sites][..], &[&cables, &its_cables, &its_sites]] {
+            assert!(cost_after(&town, files).unwrap_err().contains("that plan's sites"));
+        }
+    }
+}
+
+#[test]
+fn a_plan_with_a_shapefiles_short_headings_is_not_taken_for_one_from_0_3() {
+    let existing = Some(layer([line(&[[0.0, 0.0], [300.0, 0.0]], json!({"class": "duct"}))]));
+    let town = Town {
+        existing,
+        ..street("class,price\nconnection,500\nexisting,2\n*,10", [site("a", [600.0, 20.0])])
+    };
+    let cables = String::from_utf8(layer_of(&town.plan(), "cables")).unwrap();
+    Town { existing: Some(cables.replace("premises_beyond", "premises_b").into()), ..town }
+        .plan()
+        .assert_costs(600.0);
+}
+
 fn with_reach(sites: impl IntoIterator<Item = Value>) -> Town {
     Town { sites: layer(sites), rules: Rules { reach: Some(30.0), ..Rules::default() }, ..street(FEES, []) }
 }
