@@ -1,6 +1,6 @@
 # One user's batch of maps took the helpers that another user's map is due
 
-Class 5. Fixed.
+Class 5. Fixed only for sites of like size. With sites of six, one and one it still shows: a peer takes every site to be as large as its own, so each map seems due a whole machine.
 
 **Seen.** By the outside test of the core. Beside seven presolves of another user, one that could use the whole fleet had 1.5 of 8 machines, and is due half.
 
