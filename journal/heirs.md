@@ -21,4 +21,5 @@ One story is left: the disk runs on another machine, joins a seal there, and com
 **What it assumes.** A machine's memory is not rolled back. A running keeper has always assumed that.
 
 **Wrong guesses.** A start at first deleted the counts of all directories that were gone. Two fleets in separate mount namespaces then deleted each other's, so a count must also be ten minutes old.
+The count was at first written blindly, which [hid a rollback under a running peer](bugs/a-disk-rolled-back-under-its-peer-had-an-heir.md).
 We expected the strict rule for empty disks to break many tests. Of the simulator's 395 it broke two, each with three machines, a blackout and a wipe.

@@ -52,6 +52,10 @@ impl Baton {
     /// Call it after the sync, or a snapshot could have the count without the write.
     pub fn count_write(&self) {
         if let Some(copies) = &mut *lock(&self.copies) {
+            // The disk may have been rolled back under this process, and the new count would hide that.
+            if read(&copies.disk).ok() != Some(copies.words) {
+                copies.words[1..].fill(0);
+            }
             copies.words[0] += 1;
             let _ = copies.write();
         }

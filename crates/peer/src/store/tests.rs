@@ -189,6 +189,21 @@ fn a_boot_is_an_heir_only_if_the_machines_memory_bears_out_the_last_write() {
 }
 
 #[test]
+fn a_disk_that_is_rolled_back_under_its_peer_has_no_heir_whatever_is_written_next() {
+    let machine = Machine::new(Times::of);
+    let on_disk = machine.path("data").join(baton::ON_DISK);
+    for later_writes in 0..3 {
+        let (store, _) = machine.boot();
+        let snapshot = fs::read(&on_disk).unwrap();
+        store.write(Key::Job(JOB), &record("new")).unwrap();
+        fs::write(&on_disk, snapshot).unwrap();
+        (0..later_writes).for_each(|_| store.write(Key::Pulse, &[]).unwrap());
+        drop(store);
+        assert!(machine.boot().0.baton.ancestors.is_empty(), "after {later_writes} more");
+    }
+}
+
+#[test]
 fn a_deleted_job_counts_as_damaged_until_the_peer_has_taken_note_even_after_a_move() {
     let machine = Machine::new(Times::of);
     machine.write_all("old");
