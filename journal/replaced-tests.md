@@ -514,10 +514,16 @@ The assertion of a `Posted` notice has since been put back.
 
 ## An empty disk beside two rebooted ones
 
-`a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored` and `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too` each cut the power of three machines, wiped one, and demanded service with no operator.
-The peers see just that in [a scene where service takes an answer back](bugs/a-stranger-at-a-moved-keepers-address.md), so no system passes both. In that one step the other two processes are now killed and their machines stay up, which is a milder fault. All their assertions stay.
-The power cut has a test of its own, which demands a refusal, and a recovery that loses nothing. Four rows of the unit tests in `answers/seal.rs` demanded such seals too, and give way to rows that forbid them.
-`a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work` ends in that scene too. It keeps its faults and its demand for the work, but an operator now runs `recover` before the job is resumed.
+Three tests cut the power of three machines, wipe one, and demand service with no operator. They were for a time given a milder fault, or a `recover`. A second reader found that they were not wrong: what they demand gives way to a higher promise.
+So each has its own faults and assertions again, as [an expected failure](bugs/a-blackout-and-a-wipe-need-an-operator.md). The milder scenes stay beside them, and guard the bugs that they were written for.
+
+| Expected to fail | Passes |
+|---|---|
+| `a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored` | `it_has_if_the_machines_beside_the_wiped_one_stay_up` |
+| `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too` | `it_is_if_the_machines_beside_the_wiped_one_stay_up` |
+| `a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work` | `a_recovery_finds_that_work` |
+
+Four rows of the unit tests in `answers/seal.rs` demanded seals by which one old disk takes an answer back. They give way to rows that forbid those, and the second reader agrees.
 
 ## The simulator's check that useless progress is deleted
 

@@ -3,7 +3,7 @@
 Class 4. Cannot be fixed.
 
 **Seen.** It is what remains of [the restarted keeper](a-restarted-keeper-made-no-bare-majority.md). Four machines of nine die within a second or two of another's return from a reboot. The five wait for one more keeper, or for `recover`. Searches go on, and nothing is lost.
-A new pod counts as a reboot, and so does the first start after an upgrade from before 0.5. [An empty disk is no help](a-stranger-at-a-moved-keepers-address.md): three machines that lose their power and one disk wait too.
+A new pod counts as a reboot, and so does the first start after an upgrade from before 0.5. [An empty disk is no help](a-blackout-and-a-wipe-need-an-operator.md): three machines that lose their power and one disk wait too.
 
 **Cause.** A rebooted disk may be a snapshot.
 

@@ -10,6 +10,6 @@ Class 2. Fixed.
 
 We had held this to be impossible, since the three see the same bytes if a1 was wiped and b1 merely restarted. But that only makes it a choice, and an answer that goes back is worse than a need for an operator. [Heirs](../heirs.md) spare the operator where b1's machine has stayed up.
 
-**Test.** `an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for_it`, with a snapshot and with a copy. `three_machines_that_lose_their_power_and_a_disk_ask_for_a_recovery_which_loses_nothing` holds the cost. Two tests that demanded an answer in that scene were [replaced](../replaced-tests.md).
+**Test.** `an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for_it`, with a snapshot and with a copy. `three_machines_that_lose_their_power_and_a_disk_ask_for_a_recovery_which_loses_nothing` holds the cost. Three tests that demand an answer in that scene are [expected to fail](a-blackout-and-a-wipe-need-an-operator.md).
 
 **Cost.** A fleet needs `recover` if disks are wiped while the rest, with no keeper to spare, reboot or are restored. That is so for one disk of two or three machines, and for a whole site of two. Three sites of two or more still outlive a blackout and a wiped site by themselves.

@@ -104,16 +104,26 @@ fn a_backup_from_when_it_was_the_only_keeper_waits_for_its_seeds_or_an_operator(
 
 #[test]
 fn a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too() {
+    known::fails("a-blackout-and-a-wipe-need-an-operator", "not at machine", || {
+        a_lost_job_stays_named(|trial| black_out(trial, |fleet| fleet.world.crash(2, Damage::Wiped), &[]));
+    });
+}
+
+#[test]
+fn it_is_if_the_machines_beside_the_wiped_one_stay_up() {
+    a_lost_job_stays_named(|Trial { fleet, .. }| {
+        (0..2).for_each(|machine| fleet.world.kill(machine));
+        fleet.world.crash(2, Damage::Wiped);
+        (0..3).for_each(|machine| fleet.world.boot(machine));
+    });
+}
+
+fn a_lost_job_stays_named(wipe_one: fn(&mut Trial)) {
     let mut trial = Trial::begin(fleet(1));
     let torn = trial.fleet.submit(0, 1..2)[0];
     trial.fleet.wait(4.0);
     let tear = |trial: &mut Trial, disks, key| {
         black_out(trial, |fleet| (0..disks).for_each(|machine| flip_a_bit(fleet, machine, key)), &[]);
-    };
-    let wipe_one = |Trial { fleet, .. }: &mut Trial| {
-        (0..2).for_each(|machine| fleet.world.kill(machine));
-        fleet.world.crash(2, Damage::Wiped);
-        (0..3).for_each(|machine| fleet.world.boot(machine));
     };
     let blows: [&dyn Fn(&mut Trial); 3] =
         [&|trial| tear(trial, 3, Key::Job(torn)), &wipe_one, &|trial| tear(trial, 2, Key::Keepers)];

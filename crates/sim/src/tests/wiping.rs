@@ -103,6 +103,20 @@ fn but_not_of_a_job_that_came_after_its_death() {
 
 #[test]
 fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work() {
+    known::fails("a-blackout-and-a-wipe-need-an-operator", "no quorum", || {
+        lone_work_outlives_its_machine(|_| {})
+    });
+}
+
+#[test]
+fn a_recovery_finds_that_work() {
+    lone_work_outlives_its_machine(|fleet| {
+        fleet.wait(20.0);
+        assert!(matches!(fleet.ask(1, Request::Recover), Reply::Recovered { .. }));
+    });
+}
+
+fn lone_work_outlives_its_machine(after_the_blackout: fn(&mut Stage)) {
     for is_forgotten in [false, true] {
         let (mut fleet, job) = with_job(ENDLESS);
         let nodes = fleet.nodes_at(1, job);
@@ -130,9 +144,7 @@ fn a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_wor
         fleet.world.boot(0);
         fleet.blackout();
         fleet.world.machines.iter_mut().for_each(|it| it.disk.delay = Duration::ZERO);
-        // Two rebooted disks beside an empty one may hide a snapshot.
-        fleet.wait(20.0);
-        assert!(matches!(fleet.ask(1, Request::Recover), Reply::Recovered { .. }));
+        after_the_blackout(&mut fleet);
         fleet.wait(20.0);
         let next = resume(&mut fleet, last, None, None);
         let kept = fleet.nodes_at(1, next);

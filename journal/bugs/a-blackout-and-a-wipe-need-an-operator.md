@@ -1,0 +1,16 @@
+# A blackout that also costs one disk of three, or one site's disks of two, needs an operator
+
+Class 4. Cannot be fixed.
+
+**Seen.** By three fault tests of the simulator, and then by an outside test on real peers. All machines lose their power, and one of three comes back empty. The fleet refuses until an operator runs `recover`, which keeps all that the other disks hold. Release 0.4 answered by itself.
+By the same rule a fleet of any size waits if it is restored from copies but for one empty keeper.
+
+**Cause.** It is the price of [not taking an empty machine for a keeper](a-stranger-at-a-moved-keepers-address.md) where one old disk could then decide.
+
+**Why no fix exists.** c1 loses its power first, and a snapshot is made of b1. a1 and b1 acknowledge a cancel, and lose theirs. a1's disk goes into a machine that is cut off, a1 gets an empty one, and b1 is rolled back.
+The three see just what they see after a blackout and a wipe. On real peers 0.4 showed that job as running again. Now they refuse, and show it as cancelled once the cut heals, with no operator. An answer that goes back is worse than a need for an operator.
+
+**Tried.** On paper, four narrower rules. That scene gets past each: to answer if all have rebooted, if the two disks agree, if the empty disk is in the same machine as the old one, or after a wait.
+
+**Test.** These are expected to fail, with their faults as they always were: `a_stopped_job_whose_file_is_lost_everywhere_still_has_its_progress_stored`, `a_lost_job_is_still_named_after_the_records_that_have_its_floors_are_torn_too` and `a_machine_that_has_searched_on_alone_goes_only_once_another_disk_has_that_work`.
+`three_machines_that_lose_their_power_and_a_disk_ask_for_a_recovery_which_loses_nothing` passes.
