@@ -77,13 +77,23 @@ impl Solving {
     }
 }
 
-pub fn read_with_start(path: &Path, settings: Settings, answer: Option<&Opened>) -> Result<Input> {
-    Input::parse(path, text_with_start(path, answer)?, settings)
+/// `text` is the file's, if that cannot be read again.
+pub fn read_with_start(
+    path: &Path,
+    text: Option<Vec<u8>>,
+    settings: Settings,
+    answer: Option<&Opened>,
+) -> Result<Input> {
+    let text = text.map_or_else(|| Input::text(path), Ok)?;
+    Input::parse(path, with_start(path, text, answer)?, settings)
+}
+
+pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> {
+    with_start(path, Input::text(path)?, answer)
 }
 
 /// The tree of `answer` takes the place of any that the file has in front.
-pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> {
-    let mut bytes = Input::text(path)?;
+fn with_start(path: &Path, mut bytes: Vec<u8>, answer: Option<&Opened>) -> Result<Vec<u8>> {
     let Some(answer) = answer else { return Ok(bytes) };
     ensure!(!Synthetic::is_synthetic(&bytes), "{}: a synthetic tree cannot be given a start", path.display());
     bytes.drain(..start::split(&bytes).0.len());

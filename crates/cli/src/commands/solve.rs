@@ -72,9 +72,10 @@ pub fn run(args: Args) -> Result<Exit> {
     let start = args.solving.open_start()?;
     let inputs = Vec::from_iter(start.iter().map(|start| &start.path).chain([&args.file]));
     output::ensure_usable(args.outputs(), &inputs)?;
-    let (exit, spent) = prove(&args, &args.file, start, args.certificate.as_ref(), |atlas, answer, _| {
-        args.plan_files.deliver(atlas, answer, args.json)
-    })?;
+    let (exit, spent) =
+        prove(&args, &args.file, None, start, args.certificate.as_ref(), |atlas, answer, _| {
+            args.plan_files.deliver(atlas, answer, args.json)
+        })?;
     spent.into_iter().for_each(Spent::discard);
     Ok(exit)
 }
@@ -83,6 +84,7 @@ pub fn run(args: Args) -> Result<Exit> {
 pub(super) fn prove(
     args: &Args,
     file: &Path,
+    text: Option<Vec<u8>>,
     start: Option<Opened>,
     certificate: Option<&PathBuf>,
     deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
@@ -93,7 +95,7 @@ pub(super) fn prove(
     if certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let read = || read_unless_stopped(file, start, settings, &stop);
+    let read = || read_unless_stopped(file, text, start, settings, &stop);
     let Some((input, settings)) = Exit::refusing_what_does_not_fit(read)? else {
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer =
@@ -143,13 +145,14 @@ pub(super) fn prove(
 
 fn read_unless_stopped(
     file: &Path,
+    text: Option<Vec<u8>>,
     start: Option<Opened>,
     mut settings: JobSettings,
     stop: &Stop,
 ) -> Result<Option<(Input, JobSettings)>> {
     let file = file.to_owned();
     stop.wait_for(move || {
-        let input = read_with_start(&file, settings.solver()?, start.as_ref())?;
+        let input = read_with_start(&file, text, settings.solver()?, start.as_ref())?;
         let again = |finer: &JobSettings| {
             anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
         };

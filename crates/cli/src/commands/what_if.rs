@@ -129,7 +129,7 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     drop((input, variant, old));
     let (exit, saves) =
-        solve::prove(original, output, None, original.certificate.as_ref(), |atlas, answer, input| {
+        solve::prove(original, output, None, None, original.certificate.as_ref(), |atlas, answer, input| {
             let delivered = original.plan_files.deliver(atlas, answer, original.json);
             show_difference(&plan, input, answer, changes.as_deref(), original.json).and(delivered)
         })?;
@@ -153,13 +153,15 @@ fn old_answer(
         eprintln!("{path} does not name this version of {}, so it is only a start.", input.name);
         start.take_if(|given| matches!(&given.answers()[..], [Answer { edges: None, .. }]));
     }
+    // A pipe can be read only once.
+    let text = (!file.is_file()).then(|| [&input.start[..], &input.bytes].concat());
     if !solves {
-        let mend = |start| read_with_start(file, input::any_rounding(), Some(start));
+        let mend = |start| read_with_start(file, text, input::any_rounding(), Some(start));
         let edges = start.as_ref().map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
         return Ok((Answer { edges, ..Answer::default() }, None));
     }
     let mut solved = None;
-    let (_, saves) = solve::prove(original, file, start, None, |_, answer, _| {
+    let (_, saves) = solve::prove(original, file, text, start, None, |_, answer, _| {
         eprintln!("{}: {}", answer.name, show::summary(answer));
         ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
         ensure!(answer.instance == input.loaded.hash(), "{} has changed meanwhile", file.display());

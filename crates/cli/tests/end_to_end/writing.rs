@@ -225,6 +225,17 @@ fn a_plan_or_an_answer_may_come_through_a_pipe() {
 }
 
 #[test]
+fn an_original_that_must_be_solved_may_come_through_a_pipe() {
+    let desk = furnished();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, desk.read("q.stp").as_bytes()).unwrap();
+    drop(writer);
+    let mut command = desk.command("what-if /dev/stdin --ban ks:hef -o v.stp --solve");
+    let ran = Ran::from(command.stdin(reader).output().unwrap()).exits(0);
+    assert!(ran.stdout.contains("that is proved"), "{}", ran.stdout);
+}
+
+#[test]
 fn layers_overwrite_no_input() {
     let desk = furnished();
     desk.run("solve q.stp --layers l").exits(0);
