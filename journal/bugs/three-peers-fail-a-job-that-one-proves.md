@@ -1,11 +1,15 @@
 # Three peers set aside a map that one of the same size proves alone
 
-Class 5. Open.
+Class 5. Fixed.
 
 **Seen.** By the outside test of the operator's tools. Aachen with a reach of 200 m, at a `--memory` within 3% of what it needs.
 
-**Cause.** Not traced. It is likely the blocks that a planner keeps for its helpers, which count as the job's own need (`pool/blame.rs`).
+**Cause.** The blocks that a planner keeps for its helpers counted as the job's own need (`pool/blame.rs`).
 
-**Not tried.** To drop the blocks, and share no tasks, before a job is said to have outgrown a peer.
+**Fix.** A planner that is down to one thread, and has shared tasks, drops those blocks and shares no more before its job is blamed.
 
-**Test.** `a_planner_stops_sharing_before_it_blames_its_job_for_a_shortage`, in the simulator's `tiles.rs`, is an expected failure. It plays the likely cause, and not the map.
+**Test.** `a_planner_stops_sharing_before_it_blames_its_job_for_a_shortage`, in the simulator's `tiles.rs`. It plays the blocks, and not the map.
+
+**Cost.** Such a presolve goes on with one thread and no helpers.
+
+**What is left.** The blocks are not what tips Aachen. With `--memory 450M` a lone peer peaked at 337 to 339 MiB in three runs, and the fullest of three peers at 338 to 339. The job's own peak differs by as much from run to run, so at the very edge one run may fit and the next not. At 416M three peers proved it twice, once after two of them had given it up.

@@ -279,6 +279,8 @@ pub const ABROAD_BYTES_PER_SECOND: f64 = 1e6;
 pub const ABROAD_BLOCK_BYTES_PER_SECOND: f64 = 5e6;
 /// A helper takes no task unless it has so many times the memory of its blocks. A graph grows about that much as it is decoded.
 pub const MEMORY_PER_TASK_BYTE: u64 = 16;
+/// And keeps this much for each that it runs, however small its blocks: its tables may be filled before it can be stopped.
+pub const LEAST_TASK_MEMORY: u64 = 48 << 20;
 /// One more thread of a presolve takes up to a ninth of the job's needs at once, and the host's margin is a third of the memory.
 pub const PRESOLVE_THREADS_PER_FIT: usize = 3;
 /// A worker remembers this many nodes, to count those that a late solution cost. It is over a second of the fastest.

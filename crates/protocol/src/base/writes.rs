@@ -77,6 +77,10 @@ impl Writes {
         self.pending().any(|pending| pending == key)
     }
 
+    pub fn has_refused(&self, key: Key) -> bool {
+        self.refused.contains_key(&key)
+    }
+
     pub fn have_ended(&self) -> bool {
         self.pending.is_empty()
     }

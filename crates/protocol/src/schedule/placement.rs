@@ -76,7 +76,7 @@ impl Placement {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        if !pool.is_leaving() {
+        if pool.takes_presolves() {
             self.on_arrival(job, generation, pool, out);
             self.shunned.insert(from, out.now() + out.timing.first_claim());
             out.send(from, Body::Taken(Taken { job: job.id, by: Holder::me(out), generation }));
@@ -160,7 +160,8 @@ impl Placement {
         let mut machines = self.machines(jobs, epochs, overlay, out);
         for id in due {
             let Some(job) = jobs.wake(id) else { continue };
-            let (threads, is_running) = (out.threads(), pool.workers_on(id) > 0);
+            let is_running = pool.workers_on(id) > 0;
+            let threads = if is_running || pool.takes_presolves() { out.threads() } else { 0 };
             let is_better = |one: &&mut Machine| {
                 let is_idle = one.is_idle && one.presolves == 0;
                 let has_fewer = (threads == 0 || one.presolves * threads < (held - 1) * one.threads)

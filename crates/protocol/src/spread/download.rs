@@ -53,6 +53,8 @@ pub struct Purpose {
     pub need: Need,
     /// It is a plan or a draft that nothing here will work on for now.
     pub is_idle_plan: bool,
+    /// It is a file that no client here waits for.
+    pub is_spare_file: bool,
     /// Where the job's presolve is.
     pub solved_in: Option<Site>,
 }

@@ -105,7 +105,8 @@ impl Files {
             _ => Need::Work,
         };
         let solved_in = job.hints.presolver(out).map(|holder| holder.site);
-        self.downloads.rank(job.id, job.spec.file, Purpose { need, is_idle_plan: false, solved_in }, out);
+        let purpose = Purpose { need, is_idle_plan: false, is_spare_file: !is_awaited, solved_in };
+        self.downloads.rank(job.id, job.spec.file, purpose, out);
         let need = match job.plans.awaits_search() {
             true => Need::Work,
             false if is_used_here(job, out) => Need::OwnDraft,
@@ -121,7 +122,7 @@ impl Files {
             self.downloads.rank(
                 job.id,
                 plan,
-                Purpose { need, is_idle_plan: !job.is_in_work(), solved_in },
+                Purpose { need, is_idle_plan: !job.is_in_work(), is_spare_file: false, solved_in },
                 out,
             );
         }
@@ -138,9 +139,11 @@ impl Files {
     pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let [files, plans, is_behind] =
             [Held::Files, Held::Plans, Held::UnsavedPlans].map(|kind| jobs.cache.is_full(kind, out));
+        let is_disk_in_trouble = out.writes.trouble().is_some();
         // Plans that wait for their ledgers may fill their share for long, and must not keep a stopped job's from the disk.
-        let must_wait = |Purpose { need, is_idle_plan, .. }| match need {
-            Need::Copy => files,
+        let must_wait = |Purpose { need, is_idle_plan, is_spare_file, .. }| match need {
+            Need::Copy => files || jobs.cache.sheds_files(),
+            Need::Work if is_spare_file => files && is_disk_in_trouble,
             Need::Progress => is_behind,
             Need::Nobody => true,
             Need::Presolve | Need::Work | Need::OwnDraft | Need::Draft => is_idle_plan && plans,

@@ -46,6 +46,8 @@ pub struct Cache {
     reading: BTreeSet<JobId>,
     /// The job that has the whole peer now. No plan lingers beside it.
     cleared_for: Option<JobId>,
+    /// A file that the disk would not take was let go, and the disk is still in trouble.
+    sheds_files: bool,
 }
 
 /// Bytes, and when they were last of use if they can be let go.
@@ -84,6 +86,11 @@ impl Cache {
     /// Of what cannot be let go. One alone may be of any size.
     pub fn is_full(&self, kind: Held, out: &Outbox) -> bool {
         self.shares[kind as usize].each.len() > 1 && self.bytes(&[kind]) > share(out)
+    }
+
+    /// Whether one more copy of a file would only push another out.
+    pub fn sheds_files(&self) -> bool {
+        self.sheds_files
     }
 
     pub(super) fn weigh(&mut self, job: &Job, out: &Outbox) {
@@ -182,6 +189,7 @@ impl Cache {
         graves: &mut Graves,
         out: &mut Outbox,
     ) {
+        self.sheds_files &= out.writes.trouble().is_some();
         let room = if all { 0 } else { (share(out) / REUSABLE_FRACTION).min(MOST_REUSABLE_BYTES) };
         while self.outputs_share.bytes > room
             && let Some(&(_, job)) = self.outputs_share.idle.first()
@@ -198,7 +206,10 @@ impl Cache {
                 match (kind, jobs.get_mut(&id)) {
                     // It has found a use since its last turn.
                     (_, Some(job)) if weight(kind, job, out).1.is_none() => {}
-                    (Held::Files, Some(job)) => job.file.let_go(),
+                    (Held::Files, Some(job)) => {
+                        self.sheds_files |= job.file.unsaved().is_some();
+                        job.file.let_go();
+                    }
                     (Held::Plans, Some(job)) if job.is_running() => job.plans.shelve(),
                     (Held::Plans, Some(job)) => job.kept.let_go(),
                     (Held::Trees, Some(job)) => job.abridge(),
@@ -234,7 +245,10 @@ fn weight(kind: Held, job: &Job, out: &Outbox) -> Weight {
         Held::Files => {
             let packed = job.file.bytes().map_or(0, |bytes| bytes.len() as u64);
             let parsed = job.file.instance().map_or(0, |_| u64::from(job.spec.options.needs.to_read) << 20);
-            (packed.max(parsed), job.file.lingers_until().filter(|_| job.hints.ended_at.is_none()))
+            // A write that hangs would keep the bytes, and they would no longer be counted.
+            let is_refused = || out.writes.has_refused(Key::File(job.id)) && !out.writes.is_stuck();
+            let is_spare = !job.is_running() && job.was_stored_twice() && is_refused();
+            (packed.max(parsed), job.file.lingers_until(is_spare).filter(|_| job.hints.ended_at.is_none()))
         }
         Held::Plans if job.is_running() => {
             (job.plans.idle_bytes(), is_stored().then(|| job.plans.served_until()))

@@ -193,10 +193,11 @@ impl File {
         (self.instance, self.instance_needed_until) = (None, Time::ZERO);
     }
 
-    /// `None` if the disk lacks it, or something is waiting for it.
-    pub(super) fn lingers_until(&self) -> Option<Time> {
+    /// `None` if something is waiting for it, or the disk lacks it and it cannot be fetched again.
+    pub(super) fn lingers_until(&self, may_fetch_again: bool) -> Option<Time> {
         let is_awaited = self.loading || self.unverified.is_some() || !self.requests.is_empty();
-        (self.on_disk == OnDisk::Yes && !is_awaited).then_some(self.bytes_needed_until)
+        let is_replaceable = self.on_disk == OnDisk::Yes || (self.on_disk == OnDisk::No && may_fetch_again);
+        (is_replaceable && !is_awaited).then_some(self.bytes_needed_until)
     }
 
     pub(super) fn let_go(&mut self) {

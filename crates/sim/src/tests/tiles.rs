@@ -167,7 +167,7 @@ fn a_helper_starts_no_more_tasks_than_fit_its_memory() {
         fleet.step();
         most = most.max(fleet.world.machines[2].process.as_ref().unwrap().workers());
     }
-    known::fails("a-small-helper-outgrows-its-memory", "at once", || assert!(most <= 2, "{most} at once"));
+    assert!((1..=2).contains(&most), "{most} at once");
 }
 
 #[test]
@@ -179,7 +179,8 @@ fn a_planner_stops_sharing_before_it_blames_its_job_for_a_shortage() {
     fleet.world.tell(planner, protocol::Event::ShortOfMemory { requests: 0, cursors: false });
     fleet.wait(5.0);
     let blames = |seen: &Sighting| matches!(seen, Sighting::Noted(Note::Trouble { message, .. }) if message.contains("outgrew"));
-    known::fails("three-peers-fail-a-job-that-one-proves", "is blamed", || {
-        assert!(!fleet.log.iter().any(|(.., seen)| blames(seen)), "the job is blamed");
-    });
+    assert!(!fleet.log.iter().any(|(.., seen)| blames(seen)), "the job is blamed");
+    fleet.world.tell(planner, protocol::Event::ShortOfMemory { requests: 0, cursors: false });
+    fleet.wait(5.0);
+    assert!(fleet.log.iter().any(|(.., seen)| blames(seen)), "it is excused for good");
 }

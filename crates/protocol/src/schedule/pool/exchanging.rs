@@ -29,7 +29,7 @@ impl Pool {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let Exchange { dispatches, errands, blocks } = &mut self.exchange;
+        let Exchange { dispatches, errands, blocks, .. } = &mut self.exchange;
         let new = || Errands::new(out);
         match message {
             // It may overtake the job's summary.
@@ -159,7 +159,8 @@ impl Pool {
 impl Pool {
     /// Once a beat.
     pub(super) fn review_tasks(&mut self, jobs: &Jobs, out: &mut Outbox) {
-        let Exchange { dispatches, errands, blocks } = &mut self.exchange;
+        let Exchange { dispatches, errands, blocks, unshared } = &mut self.exchange;
+        unshared.retain(|&job| jobs.get(job).is_some_and(is_presolved));
         dispatches.values_mut().for_each(|dispatch| dispatch.end_lapsed_leases(out));
         // What is queued for a planner that has died is still run, since its successor may want it.
         errands.retain(|&(job, planner), errands| {
@@ -170,6 +171,18 @@ impl Pool {
                 || (errands.has_queue() && out.since(errands.invited) < out.timing.block_kept())
         });
         blocks.review(|job| jobs.get(job).is_some_and(is_presolved), out);
+    }
+
+    /// Memory is short. If no thread is left to give up, a planner does without its helpers, and without what it
+    /// holds for them, before its job is blamed. Returns whether it had any.
+    pub(super) fn stop_sharing(&mut self, out: &Outbox) -> bool {
+        let Exchange { dispatches, blocks, unshared, .. } = &mut self.exchange;
+        let before = unshared.len();
+        for (&job, _) in dispatches.iter().filter(|(_, it)| it.has_shared && out.threads() == 1) {
+            blocks.forget(job);
+            unshared.insert(job);
+        }
+        unshared.len() > before
     }
 
     /// This peer's own tasks come first, and then those of the job that it draws by weight.
@@ -188,7 +201,10 @@ impl Pool {
         }
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
             while let Exchange { errands, blocks, .. } = &mut self.exchange
-                && errands.get_mut(&key).is_some_and(|errands| errands.is_ready(id, blocks, out))
+                && let Some(errands) = errands.get_mut(&key)
+                && errands.is_ready(id, blocks, out)
+                // One that was told to stop still has its memory.
+                && self.workers.count(|slot| slot.task.errand().is_some()) < errands.most_at_once(out)
                 && self.make_room_for_task(id, is_queue_served, jobs, out)
                 && let Some((task, name, boot)) =
                     self.exchange.errands.get_mut(&key).and_then(|it| it.take(out))
@@ -202,14 +218,16 @@ impl Pool {
 
     /// Hands out what this peer's threads have left, and asks for what they could run.
     pub fn exchange_tasks(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let Self { exchange: Exchange { dispatches, blocks, .. }, workers, presolves, queue, .. } = self;
+        let Self {
+            exchange: Exchange { dispatches, blocks, unshared, .. }, workers, presolves, queue, ..
+        } = self;
         dispatches.retain(|&id, dispatch| {
             let plans = |slot: &Slot| slot.job == id && slot.task.is_planner() && !slot.is_aborted();
             let is_planned = workers.any(plans) || (presolves.is_paused(id) && queue.len_of(id) > 0);
-            if is_planned {
-                dispatch.advance(blocks, jobs, overlay, out)
-            } else {
+            if !is_planned {
                 dispatch.close_all(out)
+            } else if !unshared.contains(&id) {
+                dispatch.advance(blocks, jobs, overlay, out)
             }
             if let Some(hints) = jobs.hints_mut(id).filter(|_| dispatch.has_waiting()) {
                 hints.invited = Some(out.now());
@@ -227,7 +245,7 @@ impl Pool {
                 (left + self.threads_to_lend(job, jobs, out)).max(self.due_beside_searches(job, jobs, out))
             });
             let Some(errands) = self.exchange.errands.get_mut(&key) else { continue };
-            let threads = if errands.is_resting(out) { 0 } else { threads };
+            let threads = if errands.is_resting(out) { 0 } else { threads.min(errands.most_at_once(out)) };
             let own = self.workers.iter().filter(|slot| slot.job == id && !slot.is_dismissed());
             let running = own.filter_map(|slot| slot.task.errand()).filter(|it| it.planner == planner);
             errands.answer(key, threads, running.clone().map(|it| it.name), on_beat, out);

@@ -26,7 +26,7 @@ use crate::base::message::{Gift, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{THREADS_PER_RESTART, TURN_PER_LOSS};
 use crate::overlay::Overlay;
-use crate::truth::{Job, Jobs};
+use crate::truth::{Held, Job, Jobs};
 use crate::{JobId, Mib, Note, Order, Time};
 use blame::Blame;
 use fair_queue::FairQueue;
@@ -76,6 +76,8 @@ pub struct Pool {
     /// How long the search that ended last had run, until the thief takes note of it.
     last_task_time: Option<Duration>,
     is_leaving: bool,
+    /// Plans that a troubled disk has yet to take fill their share, so no presolve will start here for long.
+    is_held_up: bool,
 }
 
 /// What thieves and victims may ask.
@@ -101,6 +103,10 @@ impl Pool {
 
     pub fn is_leaving(&self) -> bool {
         self.is_leaving
+    }
+
+    pub fn takes_presolves(&self) -> bool {
+        !self.is_leaving && !self.is_held_up
     }
 
     pub fn take_task_time(&mut self) -> Option<Duration> {
@@ -209,7 +215,8 @@ impl Pool {
     /// Whether a free thread would be of no use to this job, for want of memory or because some job must run alone.
     /// Two such peers would steal it from each other without end, and it would be at neither when its turn came.
     pub fn cannot_start(&self, job: &Job) -> bool {
-        self.workers.any(|slot| slot.bars(job)) || (job.search().is_none() && job.file.lacks_memory())
+        self.workers.any(|slot| slot.bars(job))
+            || (job.search().is_none() && (job.file.lacks_memory() || self.is_held_up))
     }
 
     /// Whether it holds a presolve, other than one whose file may never come.
@@ -231,7 +238,7 @@ impl Pool {
     pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
-            let had_more = self.outlooks.give_up(jobs);
+            let had_more = self.outlooks.give_up(jobs) | self.stop_sharing(out);
             let loose = requests.saturating_add(jobs.free_what_is_idle(out));
             if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {
                 self.blame.consider(job, loose, cursors, jobs, out);
@@ -242,6 +249,7 @@ impl Pool {
     /// Sets the threads that the rest of the protocol may count on, and what each job has had of them and is due.
     pub fn take_stock(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         self.throttle.advance(&mut self.blame, &self.workers, jobs, out);
+        self.is_held_up = jobs.cache.is_full(Held::UnsavedPlans, out) && out.writes.trouble().is_some();
         self.charge(jobs, out);
         shares::weigh(jobs, out);
     }

@@ -45,6 +45,10 @@ impl Blocks {
         self.whole.entry((job, block.name())).or_insert_with(|| (block.clone(), out.now())).1 = out.now();
     }
 
+    pub fn forget(&mut self, job: JobId) {
+        self.whole.retain(|key, _| key.0 != job);
+    }
+
     pub fn fetch(
         &mut self,
         key: (JobId, Name),

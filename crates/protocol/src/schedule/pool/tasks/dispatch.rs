@@ -37,6 +37,8 @@ pub struct Dispatch {
     offered: Option<Time>,
     /// When to ask the other sites what earlier jobs have left. A site with threads for all tasks is quicker without.
     asks_abroad: Option<Time>,
+    /// Whether another peer has been given any task.
+    pub has_shared: bool,
 }
 
 struct Open {
@@ -276,6 +278,7 @@ impl Dispatch {
 
     fn give(&mut self, name: Name, peer: PeerId, blocks: &mut Blocks, out: &mut Outbox) {
         self.hold(name, peer, out);
+        self.has_shared = true;
         let Open { task, is_enclosed, .. } = &self.open[&name];
         let input = |(block, &is_enclosed): (&Block, &bool)| {
             if is_enclosed {

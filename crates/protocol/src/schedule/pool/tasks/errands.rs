@@ -3,7 +3,7 @@
 use super::blocks::Blocks;
 use crate::base::message::{Body, Input, Tasks};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::MEMORY_PER_TASK_BYTE;
+use crate::base::tuning::{LEAST_TASK_MEMORY, MEMORY_PER_TASK_BYTE};
 use crate::{JobId, PeerId, Time};
 use search::flaws::{Flaw, is_planted};
 use search::tasks::{Block, Name, Task};
@@ -19,6 +19,8 @@ pub struct Errands {
     told: usize,
     is_answer_due: bool,
     rests_until: Time,
+    /// The bytes that the heaviest of its tasks may take.
+    weight: u64,
 }
 
 struct Errand {
@@ -29,10 +31,14 @@ struct Errand {
     inputs: Vec<Result<Block, Name>>,
 }
 
+fn memory(out: &Outbox) -> u64 {
+    u64::from(out.config().memory) << 20
+}
+
 impl Errands {
     pub fn new(out: &Outbox) -> Self {
         let (queue, returned, rests_until) = Default::default();
-        Self { invited: out.now(), queue, returned, told: 0, is_answer_due: false, rests_until }
+        Self { invited: out.now(), queue, returned, told: 0, is_answer_due: false, rests_until, weight: 0 }
     }
 
     pub fn has_queue(&self) -> bool {
@@ -41,6 +47,11 @@ impl Errands {
 
     pub fn is_resting(&self, out: &Outbox) -> bool {
         out.now() < self.rests_until
+    }
+
+    /// How many of its tasks the peer has the memory to run at once.
+    pub fn most_at_once(&self, out: &Outbox) -> usize {
+        (memory(out) / self.weight.max(LEAST_TASK_MEMORY)).max(1) as usize
     }
 
     pub fn on_offer(&mut self, out: &Outbox) {
@@ -60,11 +71,11 @@ impl Errands {
             Input::Named { length, .. } => u64::from(*length),
         };
         self.invited = out.now();
-        if inputs.iter().map(length).sum::<u64>() * MEMORY_PER_TASK_BYTE
-            > u64::from(out.config().memory) << 20
-        {
+        let weight = inputs.iter().map(length).sum::<u64>() * MEMORY_PER_TASK_BYTE;
+        if weight > memory(out) {
             return self.give_up(name, out);
         }
+        self.weight = self.weight.max(weight);
         let open = |input| match input {
             Input::Enclosed(bytes) => Ok(Block::new(bytes.into_vec())),
             Input::Named { name, length, source } => {

@@ -11,7 +11,7 @@ use crate::{JobId, PeerId};
 use blocks::Blocks;
 use dispatch::Dispatch;
 use errands::Errands;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Exchange {
@@ -19,4 +19,6 @@ pub struct Exchange {
     /// By job and planner.
     pub(super) errands: BTreeMap<(JobId, PeerId), Errands>,
     pub(super) blocks: Blocks,
+    /// The jobs whose tasks this peer has no memory to hand out.
+    pub(super) unshared: BTreeSet<JobId>,
 }
