@@ -1,11 +1,13 @@
 # A peer whose limit on data leaves no room for one job's file aborts at every start
 
-Class 4. Open.
+Class 4. Fixed.
 
 **Seen.** By the outside test of the operator's tools, under an `RLIMIT_DATA` 30 MiB above an idle peer's, with a file that packs to 60 MiB.
 
 **Cause.** Half of such a limit is taken to be free (`available`, in `peer/src/memory.rs`), though an idle peer's stacks count for over 600 MiB. The abort comes in a download, of which the next boot knows nothing.
 
-**Not tried.** To take what is mapped off the limit, and to hold `--memory` to the rest.
+**Fix.** The threads' stacks are taken off such a limit, and `--memory` is held to the rest, or to 64 MiB (`peer/src/budget.rs`). The peer then leaves the file alone, as any small one does.
 
-**Test.** `a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for`, in the end-to-end `tight_memory.rs`, is an expected failure.
+**Test.** `a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for`, in the end-to-end `tight_memory.rs`.
+
+**Cost.** Under a `ulimit`, a peer's budget is at most the limit less 640 MiB, and 128 MiB for each thread.

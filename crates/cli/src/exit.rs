@@ -39,13 +39,21 @@ impl Exit {
 
     /// If the `work` runs out of memory, the process prints `output`, says `why`, and ends with this code.
     pub fn unless_it_fits<T>(self, output: Vec<u8>, why: &'static str, work: impl FnOnce() -> T) -> T {
+        peer::shortage::with_last_resort(self.ending(output, why), work)
+    }
+
+    /// Within such work, once there is more to print.
+    pub fn unless_the_rest_fits(self, output: Vec<u8>, why: &'static str) {
+        peer::shortage::replace_last_resort(self.ending(output, why));
+    }
+
+    fn ending(self, output: Vec<u8>, why: &'static str) -> impl Fn() + Send + 'static {
         let stdout = std::io::stdout();
-        let end = move || {
+        move || {
             _ = stdout.lock().write_all(&output);
             _ = writeln!(std::io::stderr(), "error: {why}");
             signal_hook::low_level::exit(self as i32)
-        };
-        peer::shortage::with_last_resort(end, work)
+        }
     }
 
     /// For `work` that has no answer to give until it is done.

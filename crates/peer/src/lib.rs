@@ -10,6 +10,7 @@ mod allocator;
 pub mod answer;
 mod autopsy;
 mod background;
+mod budget;
 mod callers;
 mod child;
 mod chronicle;
@@ -44,8 +45,9 @@ mod workers;
 
 pub use access::FleetFile;
 pub use allocator::Allocator;
+pub use budget::{available, budget_of_a_peer};
 pub use http::{CompanyCertificate, serve_if_child};
-pub use memory::{LEAST_BUDGET, available, resident};
+pub use memory::{LEAST_BUDGET, resident};
 pub use process::{Ending, Options, may_pass, run};
 pub use protocol::WIRE_VERSION;
 

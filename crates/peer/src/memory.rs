@@ -4,18 +4,15 @@
 //! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched, but for their
 //! [largest steps](search::with_room). So are the [`Lodgers`], which give way to both.
 
+pub use crate::budget::{LEAST_BUDGET, MIB, available};
 use crate::lodgers::Lodgers;
 use api::ErrorKind;
 use protocol::{Event, Mib};
-use rustix::process::{Resource, getrlimit};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
 use tokio::sync::mpsc;
 
-pub const MIB: u64 = 1 << 20;
-pub const LEAST_BUDGET: u64 = 64 * MIB;
 /// About the fastest that one thread can touch new memory.
 const BYTES_PER_SECOND: f64 = 2e9;
 const SHORTEST_LOOK: Duration = Duration::from_millis(2);
@@ -49,31 +46,6 @@ pub struct Room {
 struct Step {
     memory: Arc<Memory>,
     bytes: u64,
-}
-
-/// The least of what the machine, the cgroup and the process's limits allow.
-pub fn available() -> u64 {
-    // Its own limits count stacks and spare capacity that are never touched.
-    let limits = of_system().into_iter().chain(of_process().map(|bytes| bytes / 2));
-    limits.min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
-}
-
-pub(crate) fn of_process() -> Option<u64> {
-    [Resource::As, Resource::Data].into_iter().filter_map(|limit| getrlimit(limit).current).min()
-}
-
-/// The less of the machine's and the cgroup's.
-pub(crate) fn of_system() -> Option<u64> {
-    let machine = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
-    let of_system = System::new_with_specifics(machine).ok().into_iter().flat_map(|mut system| {
-        let cgroup = sysinfo::get_current_pid().ok().and_then(|me| {
-            let only_me = ProcessesToUpdate::Some(&[me]);
-            let _ = system.refresh_processes_specifics(only_me, false, ProcessRefreshKind::nothing());
-            system.process(me)?.cgroup_limits()
-        });
-        [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
-    });
-    of_system.flatten().min()
 }
 
 pub fn resident() -> u64 {
@@ -202,6 +174,12 @@ impl Memory {
             let _ = events.blocking_send(Event::ShortOfMemory { requests, cursors: false });
         }
         has_evicted
+    }
+
+    /// The largest [`Room`] that could be taken now.
+    pub fn spare(&self) -> u64 {
+        return_freed_memory();
+        self.limit.saturating_sub(self.held() + self.promised() + self.steps())
     }
 
     pub fn can_spare(&self, bytes: u64) -> bool {

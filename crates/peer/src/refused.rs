@@ -24,10 +24,24 @@ thread_local! {
 pub(crate) fn hold_other_threads(reserve: usize) {
     if !HOLDS.load(Relaxed) {
         _ = lock(&RESERVE).try_reserve_exact(reserve);
+        hold_threads_that_cannot_begin();
     }
     answers();
     rayon::broadcast(|_| answers());
     HOLDS.store(true, Relaxed);
+}
+
+/// A new thread first maps a stack for signals, and not through the allocator. If that is refused it panics, where
+/// nothing can catch that.
+fn hold_threads_that_cannot_begin() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if panic.payload_as_str().is_some_and(|words| words.contains("alternative stack")) {
+            IS_SHORT.store(true, Relaxed);
+            std::thread::sleep(LONGEST_HOLD);
+        }
+        report(panic);
+    }));
 }
 
 /// The command waits for this thread, so it is never held.
@@ -37,11 +51,16 @@ pub fn answers() {
 
 /// If even the reserve is too little for the `work`, `last_resort` is called in place of an abort. It must not allocate.
 pub fn with_last_resort<T>(last_resort: impl Fn() + Send + 'static, work: impl FnOnce() -> T) -> T {
-    let last_resort: LastResort = Box::new(last_resort);
-    *lock(&LAST_RESORT) = Some(last_resort);
+    replace_last_resort(last_resort);
     let result = work();
     *lock(&LAST_RESORT) = None;
     result
+}
+
+/// For the rest of that work.
+pub fn replace_last_resort(last_resort: impl Fn() + Send + 'static) {
+    let last_resort: LastResort = Box::new(last_resort);
+    *lock(&LAST_RESORT) = Some(last_resort);
 }
 
 #[inline]
@@ -68,4 +87,39 @@ fn try_again(allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_thread_with_room_for_its_stack_and_no_more_is_held() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    const IS_ALONE: &str = "GRIDWISE_TEST_ALONE";
+    if std::env::var_os(IS_ALONE).is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        let ran = alone
+            .arg("with_room_for_its_stack_and_no_more")
+            .env("RUST_BACKTRACE", "0")
+            .env(IS_ALONE, "1")
+            .output()
+            .unwrap();
+        return assert!(String::from_utf8_lossy(&ran.stdout).contains("1 passed"), "{ran:?}");
+    }
+    hold_other_threads(0);
+    // It leaves a heap for the next, whose first refusal would otherwise be the allocator's.
+    std::thread::spawn(|| drop(std::hint::black_box(vec![0u8; 9999]))).join().unwrap();
+    let (usual, stack) = (getrlimit(Resource::Data), search::WORKER_STACK_BYTES);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let kib: u64 =
+        status.split("VmData:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+    let starts = |bytes| {
+        setrlimit(Resource::Data, Rlimit { current: Some(bytes), ..usual }).unwrap();
+        std::thread::Builder::new().stack_size(stack).spawn(|| ()).is_ok()
+    };
+    assert!(((kib << 10) + stack as u64..).step_by(1024).take(9999).any(starts));
+    let is_noticed = (0..6000).any(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        IS_SHORT.load(Relaxed)
+    });
+    setrlimit(Resource::Data, usual).unwrap();
+    assert!(is_noticed);
 }

@@ -3,9 +3,10 @@
 //! A machine or a cgroup kills the process that holds too much, so that is watched. Under a limit of the process's own, the
 //! system refuses a block, which would abort it. That thread is [held](crate::refused) instead.
 
-use crate::memory::{LEAST_BUDGET, MIB, SMALL_STEP, of_process, of_system, resident, return_freed_memory};
+use crate::budget::{of_process, of_system};
+use crate::memory::{LEAST_BUDGET, MIB, SMALL_STEP, resident, return_freed_memory};
 use crate::refused::{self, IS_SHORT};
-pub use crate::refused::{answers, with_last_resort};
+pub use crate::refused::{answers, replace_last_resort, with_last_resort};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

@@ -121,7 +121,7 @@ fn serve(args: Args) -> Result<Exit> {
         data: args.data,
         join: args.join,
         threads: args.threads.count(),
-        memory: args.memory,
+        memory: Some(peer::budget_of_a_peer(args.memory, args.threads.count())),
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
         stale_revocations: args.stale_revocations,

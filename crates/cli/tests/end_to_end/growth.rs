@@ -98,9 +98,7 @@ fn a_curve_that_outgrows_its_memory_is_not_aborted() {
         assert!(!ran.stderr.contains("memory allocation"), "{mib}: {}", ran.stderr);
         lost += usize::from(ran.stderr.contains(", cost ") && ran.stdout.is_empty());
     }
-    known::may_fail("a-curve-short-of-memory-shows-no-points", "lost their points", || {
-        assert!(lost == 0, "{lost} runs lost their points");
-    });
+    assert!(lost == 0, "{lost} runs lost their points");
 }
 
 #[test]

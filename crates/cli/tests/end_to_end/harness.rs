@@ -2,7 +2,8 @@
 
 use oracle::Case;
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal,
+    setrlimit, waitid,
 };
 use serde_json::Value;
 use std::fs;
@@ -101,6 +102,8 @@ pub struct Fleet {
     /// For the peers that are started from now on.
     pub allow_synthetic: bool,
     pub preload: Option<PathBuf>,
+    /// The `RLIMIT_DATA` of the peers that start from now on.
+    pub most_data: Option<u64>,
     /// A bug for them to have, by its name in `search::flaws`.
     pub flaw: Option<&'static str>,
 }
@@ -143,6 +146,7 @@ impl Fleet {
             allow_synthetic: true,
             flaw: None,
             preload: None,
+            most_data: None,
         }
     }
 
@@ -176,6 +180,7 @@ impl Fleet {
         eventually("the peer listens", || TcpStream::connect(self.api(peer)).is_ok());
     }
 
+    #[expect(unsafe_code, reason = "a limit must be set before the peer reads it")]
     pub fn launch(&mut self, peer: usize, words: &str) {
         let own = Some(format!("machine-{peer}.toml")).filter(|own| self.desk.path(own).exists());
         let fleet = own.as_deref().unwrap_or("fleet.toml");
@@ -185,6 +190,11 @@ impl Fleet {
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
         command.envs(self.flaw.map(|flaw| ("GRIDWISE_TEST_FLAW", flaw)));
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
+        if let Some(bytes) = self.most_data {
+            let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+            // SAFETY: the closure makes one system call, and neither allocates nor locks.
+            unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Data, limit)?)) };
+        }
         tether(&mut command);
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());
     }

@@ -1,4 +1,4 @@
-//! Expected failures of peers whose memory, or whose disk, is all but used up.
+//! Peers whose memory, or whose disk, is all but used up.
 #![cfg(target_os = "linux")]
 
 use crate::harness::{Fleet, eventually, request};
@@ -33,8 +33,7 @@ fn a_peer_whose_disk_is_full_stays_within_its_memory() {
         solved(&fleet, &format!("SYNTHETIC nodes=101 seed={seed} pace_us=10000\n{}", padded(4, seed)));
     }
     let peak = peak_mib(&fleet, 2);
-    // A busy machine may not fetch a file before its job has ended.
-    known::may_fail("a-full-disk-fills-the-memory", "it took", || assert!(peak <= 80, "it took {peak} MiB"));
+    assert!(peak <= 80, "it took {peak} MiB");
 }
 
 #[test]
@@ -56,10 +55,7 @@ fn a_peer_whose_disk_is_full_holds_up_no_easy_job() {
     }
     let read = format!("GET /v1/jobs/{}?wait=15", submit(2, star(3), "")["job"].as_str().unwrap());
     let answer = fleet.http(0, &read, b"").1;
-    // It shows only if the two long presolves went to the sound peers.
-    known::may_fail("a-full-disk-holds-an-easy-job-up", "it waits", || {
-        assert!(answer.contains("optimal"), "it waits: {answer}");
-    });
+    assert!(answer.contains("optimal"), "it waits: {answer}");
 }
 
 #[test]
@@ -73,9 +69,7 @@ fn a_job_that_was_set_aside_is_shown_by_a_peer_that_cannot_read_its_file() {
     fleet.spawn(0, &format!("{} --memory 64M", fleet.peer_command(0)));
     eventually("it is listed", || fleet.http(0, "GET /v1/jobs", b"").1.contains(&job));
     let answer = fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").1;
-    known::fails("a-failed-job-that-barely-fits-is-never-shown", "it is refused", || {
-        assert!(answer.contains("\"failed\""), "it is refused: {answer}");
-    });
+    assert!(answer.contains("\"failed\""), "it is refused: {answer}");
 }
 
 #[test]
@@ -90,9 +84,7 @@ fn a_small_peer_with_a_few_mebibytes_to_spare_asks_a_larger_one_for_two_edges() 
         sleep(Duration::from_millis(20));
     }
     let (status, answer) = fleet.http(2, &read, b"");
-    known::may_fail("the-smallest-peers-cannot-ask-for-edges", "it is refused", || {
-        assert_eq!(status, 200, "it is refused: {answer}");
-    });
+    assert_eq!(status, 200, "it is refused: {answer}");
 }
 
 #[test]
@@ -102,11 +94,10 @@ fn a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for() {
     let idle = figure(&fleet, 2, "VmData:").unwrap();
     fleet.kill(2);
     solved(&fleet, &padded(60, 1));
+    fleet.most_data = Some(idle + (20 << 20));
     fleet.launch(2, &format!("{} --join {} --memory 340M", fleet.peer_command(2), fleet.address(0)));
     limit(&fleet, 2, Resource::Core, 0);
-    limit(&fleet, 2, Resource::Data, idle + (20 << 20));
     sleep(Duration::from_secs(10));
-    known::may_fail("a-peer-short-of-memory-aborts-at-every-start", "it aborts", || {
-        assert!(!fleet.desk.read("log-2").contains("memory allocation of"), "it aborts");
-    });
+    assert!(!fleet.desk.read("log-2").contains("memory allocation of"), "it aborts");
+    eventually("it serves", || fleet.http(2, "GET /v1/jobs", b"").0 == 200);
 }

@@ -85,6 +85,21 @@ fn parse(file: &[u8]) -> Result<Arc<Instance>, ImportError> {
     Instance::read(file).map(Arc::new).map_err(|error| ImportError(error.to_string()))
 }
 
+/// Whether some site that must be served cannot be.
+fn is_infeasible<'a>(trials: impl IntoIterator<Item = &'a Trial>) -> bool {
+    trials.into_iter().any(|trial| trial.answer.status == Status::Infeasible)
+}
+
+/// The trees that no other beats in both spend and premises, by their premises.
+fn frontier<'a>(trials: impl IntoIterator<Item = &'a Trial>) -> Vec<Corner<'a>> {
+    let mut all = Vec::from_iter(trials.into_iter().filter_map(|trial| Some((trial, trial.tree.as_ref()?))));
+    all.sort_by_key(|(trial, tree)| {
+        (&tree.spend, std::cmp::Reverse(tree.premises), trial.answer.status != Status::Optimal)
+    });
+    all.dedup_by(|next, last| next.1.premises <= last.1.premises);
+    all
+}
+
 impl Trial {
     /// Whether somebody cancelled or deleted its solve.
     pub fn was_ended(&self) -> bool {
@@ -232,22 +247,6 @@ impl<'a> Curve<'a> {
 
     pub fn has_failed(&self) -> bool {
         self.trials.iter().any(|trial| trial.answer.status == Status::Failed)
-    }
-
-    /// Whether some site that must be served cannot be.
-    fn is_infeasible(&self) -> bool {
-        self.trials.iter().any(|trial| trial.answer.status == Status::Infeasible)
-    }
-
-    /// The trees that no other beats in both spend and premises, by their premises.
-    fn frontier(&self) -> Vec<Corner<'_>> {
-        let mut all =
-            Vec::from_iter(self.trials.iter().filter_map(|trial| Some((trial, trial.tree.as_ref()?))));
-        all.sort_by_key(|(trial, tree)| {
-            (&tree.spend, std::cmp::Reverse(tree.premises), trial.answer.status != Status::Optimal)
-        });
-        all.dedup_by(|next, last| next.1.premises <= last.1.premises);
-        all
     }
 
     /// Of the file's finest decimal place, in one of money.

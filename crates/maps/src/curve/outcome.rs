@@ -6,7 +6,7 @@
 use super::table::Point;
 use super::target::Target;
 use super::trim::{self, Goal};
-use super::{Corner, Curve, Price, Trial, exact, parse};
+use super::{Corner, Curve, Price, Trial, exact, frontier, is_infeasible, parse};
 use crate::amounts::{decimal, float};
 use crate::plan::{Detail, Plan, Skeleton};
 use crate::variant::is_of_pricing;
@@ -88,15 +88,19 @@ impl Curve<'_> {
     }
 
     /// Any plan that serves so many spends at least this. `None` if there is no such plan.
-    pub(super) fn least_spend(&self, premises: u64) -> Option<BigDecimal> {
+    fn least_spend(&self, premises: u64) -> Option<BigDecimal> {
+        self.least_spend_by(self.trials.iter(), premises)
+    }
+
+    pub(super) fn least_spend_by<'a>(
+        &self,
+        trials: impl Iterator<Item = &'a Trial> + Clone,
+        premises: u64,
+    ) -> Option<BigDecimal> {
         let is_most = |trial: &&Trial| trial.price == Price::All && trial.answer.status.is_proved();
-        let most = self.trials.iter().find(is_most).and_then(|trial| Some(trial.tree.as_ref()?.premises));
-        (premises <= most.unwrap_or(self.premises) && !self.is_infeasible()).then_some(())?;
-        let bound = self
-            .trials
-            .iter()
-            .filter_map(|trial| trial.bound(premises))
-            .fold(BigDecimal::default(), Ord::max);
+        let most = trials.clone().find(is_most).and_then(|trial| Some(trial.tree.as_ref()?.premises));
+        (premises <= most.unwrap_or(self.premises) && !is_infeasible(trials.clone())).then_some(())?;
+        let bound = trials.filter_map(|trial| trial.bound(premises)).fold(BigDecimal::default(), Ord::max);
         // Every plan costs a whole number of the file's units.
         Some(match self.instance.rounded_to() {
             None => bound.with_scale_round(self.instance.scale().places.into(), RoundingMode::Ceiling),
@@ -116,7 +120,7 @@ impl Curve<'_> {
     }
 
     pub(super) fn is_settled(&self, target: &Target) -> bool {
-        let Some(choice) = self.choose(target, self.frontier()) else { return true };
+        let Some(choice) = self.choose(target, frontier(&self.trials)) else { return true };
         let ratio = match (target, self.goal(target)) {
             (Target::Budget(most), _) => {
                 self.most_premises(most).map(|most| choice.premises as f64 / most as f64)
@@ -136,8 +140,8 @@ impl Curve<'_> {
             let (atlas, _) = self.atlas_of(&file, parse(&file)?, self.name)?;
             Ok::<_, ImportError>(atlas.in_detail(detail.clone()).plan_of_part(&trial.answer, &is_kept))
         };
-        let mut plan = self.choose(target, self.frontier()).map(draw).transpose()?;
-        if plan.is_none() && !self.is_infeasible() {
+        let mut plan = self.choose(target, frontier(&self.trials)).map(draw).transpose()?;
+        if plan.is_none() && !is_infeasible(&self.trials) {
             // The solves that would have met it may have been stopped, or be yet to come.
             let quick = self.quick_trial(budget)?;
             let trees = quick.tree.iter().map(|tree| (&quick, tree)).collect();

@@ -5,7 +5,7 @@
 
 use super::target::Target;
 use super::trim::{self, Goal};
-use super::{Corner, Curve, Price, exact};
+use super::{Corner, Curve, Price, exact, frontier};
 use crate::amounts::float;
 use crate::plan::Skeleton;
 use crate::{Budget, ImportError};
@@ -115,7 +115,7 @@ impl Curve<'_> {
     /// The corners of the frontier's convex hull.
     fn hull(&self) -> Vec<Corner<'_>> {
         let mut hull: Vec<Corner> = Vec::new();
-        for corner in self.frontier() {
+        for corner in frontier(&self.trials) {
             let rise = |from: &Skeleton, to: &Skeleton| exact(&to.spend) - exact(&from.spend);
             let run = |from: &Skeleton, to: &Skeleton| exact(to.premises - from.premises);
             while let [.., (_, first), (_, middle)] = hull[..]

@@ -1,6 +1,6 @@
 //! A curve as a table and as a plot.
 
-use super::{Curve, Price, Trial};
+use super::{Curve, Price, Trial, frontier, is_infeasible};
 use crate::amounts::{decimal, float};
 use crate::plan::Skeleton;
 use crate::read::gis::write::Layer;
@@ -69,17 +69,23 @@ impl Curve<'_> {
 
     /// By their premises.
     pub fn points(&self) -> Vec<Point> {
-        if self.is_infeasible() {
+        self.points_with(&[])
+    }
+
+    /// As they would be once `more` were added.
+    pub fn points_with(&self, more: &[Trial]) -> Vec<Point> {
+        let trials = || self.trials.iter().chain(more);
+        if is_infeasible(trials()) {
             return vec![self.point(Status::Infeasible.to_string(), None)];
         }
         let point = |(trial, tree): (&Trial, &Skeleton)| Point {
             price: if let Price::Each(price) = &trial.price { decimal(price) } else { None },
             least_spend: self
-                .least_spend(tree.premises)
+                .least_spend_by(trials(), tree.premises)
                 .and_then(|least| least.normalized().to_plain_string().parse().ok()),
             ..self.point(trial.answer.status.to_string(), Some(tree))
         };
-        self.frontier().into_iter().map(point).collect()
+        frontier(trials()).into_iter().map(point).collect()
     }
 }
 

@@ -72,7 +72,8 @@ pub async fn describe_in_turn(
     // After rounding, only the tree itself says what it costs in the file's own numbers.
     let needs_tree = (shows_edges || answer.rounded.is_some()) && view.status != Status::Forgotten;
     let lacks_notes = answer.status.has_ended() && maps::may_lack_notes(&settings.notes);
-    if !needs_tree || view.best.is_none() && answer.start.is_none() && !lacks_notes {
+    let has_tree = view.best.is_some() || answer.start.is_some();
+    if !needs_tree || !(has_tree || lacks_notes) {
         fall_back_on_start(&mut answer);
         if shows_edges && view.status == Status::Infeasible {
             // The verdict is not held back for want of the file.
@@ -81,7 +82,11 @@ pub async fn describe_in_turn(
         return Ok((answer, None));
     }
     let turn = state.queues.for_the_file(&view.options).await;
-    Ok((edges::add(state, view, answer, shows_edges).await?, Some(turn)))
+    match edges::add(state, view, answer.clone(), shows_edges).await {
+        // Its notes say that they may be cut short.
+        Err(refusal) if !has_tree && refusal.0.kind == ErrorKind::Unavailable => Ok((answer, None)),
+        whole => Ok((whole?, Some(turn))),
+    }
 }
 
 async fn hash(state: &State, view: &JobView, settings: JobSettings) -> Outcome<Option<String>> {

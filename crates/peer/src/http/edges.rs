@@ -81,8 +81,9 @@ async fn ask_a_larger_peer(
     let peer = *able_peers(state, view).await.choose(&mut rand::rng())?;
     let answer = serde_json::to_string(answer).ok()?;
     let question = Question { job: view.job, answer, trees: Trees::of(view), shows_edges };
-    let (question, mut room) =
-        (postcard::to_stdvec(&question).ok()?, state.memory.take(state.memory.share()).ok()?);
+    // A longer reply could not be read.
+    let longest = state.memory.share().min(state.memory.spare() / BYTES_PER_BYTE);
+    let (question, mut room) = (postcard::to_stdvec(&question).ok()?, state.memory.take(longest).ok()?);
     let limits = Limits { time: PATIENCE, bytes: room.bytes() as usize };
     let is_lost = async {
         while able_peers(state, view).await.contains(&peer) {

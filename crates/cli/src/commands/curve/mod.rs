@@ -14,11 +14,14 @@ use maps::gis::write;
 use peer::loader::{JobSettings, Loaded, gap_ppm};
 use rayon::prelude::*;
 use solvers::Round;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 /// Of the time that is left, for a round that others may follow.
 const ROUND_SHARE: f64 = 0.85;
+const NO_ROOM: &str =
+    "the memory ran out, so these are only the points so far, and any files are missing or old";
 
 /// Show spend against premises served, and find the best plan for a coverage or a budget
 ///
@@ -113,22 +116,13 @@ pub fn run(args: Args) -> Result<Exit> {
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
-    let trace = || args.trace(&mut curve, fleet, stop, bytes.len());
-    let is_whole = Exit::refusing_what_does_not_fit(trace)?;
-
-    let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
-    let outcomes = curve.targets().par_iter().map(outcome).collect::<Result<Vec<_>, _>>()?;
-    let points =
-        Vec::from_iter(curve.points().into_iter().chain(outcomes.iter().map(|own| own.point.clone())));
-    let write = |(outcome, files): (&Outcome, &PlanFiles)| match &outcome.plan {
-        Some(plan) => files.write(plan),
-        // What the files held before must not pass for this run's.
-        None if files.are_wanted() => files.write(&curve.empty_plan(outcome)),
-        None => Ok(()),
-    };
-    let written =
-        outcomes.par_iter().zip(&files).map(write).reduce(|| Ok(()), Result::and).and(args.write(&points));
-    args.show(&points, &outcomes)?;
+    let (is_whole, (points, outcomes, written)) = Exit::refusing_what_does_not_fit(|| {
+        anyhow::Ok((
+            args.trace(&mut curve, fleet, stop, bytes.len())?,
+            args.conclude(&curve, &files, &detail)?,
+        ))
+    })?;
+    Exit::refusing_what_does_not_fit(|| args.show(&points, &outcomes))?;
     output::sync_standard_output()?;
     let exit = if curve.has_failed() {
         Exit::CheckFailed
@@ -183,7 +177,9 @@ impl Args {
             };
             let trials = match &fleet {
                 Some(fleet) => round.on_fleet(fleet, file_bytes)?,
-                None => round.here(self.threads.count(), file_bytes, &stop)?,
+                None => round.here(self.threads.count(), file_bytes, &stop, |trials| {
+                    self.keep(&curve.points_with(trials))
+                })?,
             };
             // The curve would ask for it again, against the will of whoever ended it.
             let was_ended = trials.iter().any(|trial| trial.was_ended());
@@ -196,6 +192,28 @@ impl Args {
         Ok(true)
     }
 
+    /// Draws the targets' plans, and writes all files. One that cannot be written does not cost the points.
+    fn conclude(
+        &self,
+        curve: &Curve,
+        files: &[PlanFiles],
+        detail: &maps::plan::Detail,
+    ) -> Result<(Vec<Point>, Vec<Outcome>, Result<()>)> {
+        let outcome = |target| curve.outcome(target, detail.clone(), &Budget::unlimited());
+        let outcomes = curve.targets().par_iter().map(outcome).collect::<Result<Vec<_>, _>>()?;
+        let points =
+            Vec::from_iter(curve.points().into_iter().chain(outcomes.iter().map(|own| own.point.clone())));
+        let write = |(outcome, files): (&Outcome, &PlanFiles)| match &outcome.plan {
+            Some(plan) => files.write(plan),
+            // What the files held before must not pass for this run's.
+            None if files.are_wanted() => files.write(&curve.empty_plan(outcome)),
+            None => Ok(()),
+        };
+        let written =
+            outcomes.par_iter().zip(files).map(write).reduce(|| Ok(()), Result::and).and(self.write(&points));
+        Ok((points, outcomes, written))
+    }
+
     fn write(&self, points: &[Point]) -> Result<()> {
         self.table
             .iter()
@@ -203,6 +221,18 @@ impl Args {
         self.svg
             .iter()
             .try_for_each(|path| output::write(path, |out| out.write_all(Point::plot(points)?.as_bytes())))
+    }
+
+    /// They are printed if the memory runs out before the curve is shown.
+    fn keep(&self, points: &[Point]) -> Result<()> {
+        let mut text = Vec::new();
+        if self.json {
+            points.iter().try_for_each(|point| writeln!(text, "{}", serde_json::to_string(point)?))?;
+        } else {
+            write::csv(&Point::table(points), &mut text)?;
+        }
+        Exit::Unproved.unless_the_rest_fits(text, NO_ROOM);
+        Ok(())
     }
 
     fn show(&self, points: &[Point], outcomes: &[Outcome]) -> Result<()> {

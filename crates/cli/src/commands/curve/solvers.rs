@@ -16,7 +16,9 @@ use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, Loaded, gap_ppm};
 use protocol::Found;
 use rayon::ScopeFifo;
+use search::Failure;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
@@ -39,13 +41,21 @@ pub struct Round<'a> {
 
 impl Round<'_> {
     /// One thread on each of several solves does more than all threads on each in turn.
-    pub fn here(&self, threads: usize, file_bytes: usize, stop: &Stop) -> Result<Vec<Trial>> {
+    /// `keep` is shown all the trials so far, whenever there is a new one.
+    pub fn here(
+        &self,
+        threads: usize,
+        file_bytes: usize,
+        stop: &Stop,
+        keep: impl Fn(&[Trial]) -> Result<()> + Sync,
+    ) -> Result<Vec<Trial>> {
         let fit = peer::available() / (MEMORY_FACTOR * file_bytes as u64).max(1);
         let lanes = threads.min(self.prices.len()).min(fit as usize).max(1);
         let (next, is_stopped, started) = (AtomicUsize::new(0), AtomicBool::new(false), Instant::now());
+        let trials = Mutex::new(Vec::new());
         let lane = || {
             peer::shortage::answers();
-            let mut trials = Vec::new();
+            let mut is_first = true;
             // The highest prices are first, since with more to serve they take longest.
             while let Some(left) = self.prices.len().checked_sub(next.fetch_add(1, Ordering::Relaxed) + 1) {
                 let turns = (left / lanes + 1) as u32;
@@ -57,27 +67,47 @@ impl Round<'_> {
                     false => until.is_some_and(|until| Instant::now() >= until).then_some(Status::TimeLimit),
                 };
                 // Even to make and read a variant takes time. A lane's first is tried, so that there is some plan.
-                if ending().is_none_or(|why| why == Status::TimeLimit && trials.is_empty()) {
-                    trials.push(self.solve(&self.prices[left], threads.div_ceil(lanes), ending)?);
+                if ending().is_none_or(|why| why == Status::TimeLimit && is_first) {
+                    let (trial, words) = self.solve(&self.prices[left], threads.div_ceil(lanes), ending)?;
+                    let mut trials = trials.lock().unwrap_or_else(PoisonError::into_inner);
+                    trials.push(trial);
+                    keep(&trials)?;
+                    eprintln!("{words}");
+                    is_first = false;
                 }
             }
-            anyhow::Ok(trials)
+            anyhow::Ok(())
         };
-        std::thread::scope(|scope| {
+        let outcome = std::thread::scope(|scope| {
             let thread = || std::thread::Builder::new().stack_size(search::WORKER_STACK_BYTES);
-            let lanes =
-                (0..lanes).map(|_| thread().spawn_scoped(scope, lane)).collect::<Result<Vec<_>, _>>()?;
+            let mut spawned = (0..lanes).map(|_| thread().spawn_scoped(scope, lane));
+            // One lane can do the work of all.
+            let first = spawned.next().transpose().context("cannot start a thread")?;
+            let lanes = Vec::from_iter(first.into_iter().chain(spawned.map_while(Result::ok)));
             while !lanes.iter().all(|lane| lane.is_finished()) {
                 is_stopped.store(stop.status() == Status::Cancelled, Ordering::Relaxed);
                 std::thread::sleep(LOOK_EVERY);
             }
-            let trials = lanes.into_iter().map(|lane| lane.join().ok().context("a thread panicked")?);
-            Ok(trials.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
-        })
+            let ends = Vec::from_iter(lanes.into_iter().map(|lane| lane.join().ok()));
+            ends.into_iter().try_for_each(|end| end.context("a thread panicked")?)
+        });
+        if let Err(error) = outcome {
+            let failure = Failure(format!("{error:#}"));
+            stop.look_into(&failure, threads);
+            if !stop.explains(&failure) {
+                return Err(error);
+            }
+        }
+        Ok(trials.into_inner().unwrap_or_else(PoisonError::into_inner))
     }
 
-    /// `ending` gives the status once it is to stop.
-    fn solve(&self, price: &Price, threads: usize, ending: impl Fn() -> Option<Status>) -> Result<Trial> {
+    /// `ending` gives the status once it is to stop. The trial comes with a line for the user.
+    fn solve(
+        &self,
+        price: &Price,
+        threads: usize,
+        ending: impl Fn() -> Option<Status>,
+    ) -> Result<(Trial, String)> {
         let (file, started) = (self.curve.variant(price, &Budget::unlimited())?, Instant::now());
         let loaded = Loaded::parse(&file, self.settings.solver()?)?;
         let options = Options { threads, ..Options::default() };
@@ -99,8 +129,8 @@ impl Round<'_> {
         };
         let answer = with_edges(answer, &view, &loaded).context("the solver's tree is not valid")?;
         drop((run, loaded));
-        eprintln!("{}: {}", answer.name, show::summary(&answer));
-        Ok(self.curve.trial(&file, answer)?)
+        let words = format!("{}: {}", answer.name, show::summary(&answer));
+        Ok((self.curve.trial(&file, answer)?, words))
     }
 
     /// Each variant is sent once it is made, and each answer is read while the others are still being solved.

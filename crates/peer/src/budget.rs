@@ -1,0 +1,47 @@
+//! How much memory the machine, the cgroup and the process's own limits allow.
+
+use rustix::process::{Resource, getrlimit};
+use search::WORKER_STACK_BYTES;
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
+
+pub const MIB: u64 = 1 << 20;
+pub const LEAST_BUDGET: u64 = 64 * MIB;
+/// Beside those of its `--threads`: for lingering workers, the protocol, loads, requests and certificates.
+const STACKS_OF_A_PEER: usize = 10;
+
+/// Of a peer that was `given` so much, or nothing. A limit of the process's own counts stacks that are never touched, and
+/// to pass it is to abort, so no setting goes beyond what those leave.
+pub fn budget_of_a_peer(given: Option<u64>, threads: usize) -> u64 {
+    // Each thread has a worker's stack, and one in a presolve's pool.
+    let stacks = ((2 * threads + STACKS_OF_A_PEER) * WORKER_STACK_BYTES) as u64;
+    let left = of_process().map_or(u64::MAX, |all| all.saturating_sub(stacks)).max(LEAST_BUDGET);
+    if given.is_some_and(|given| given > left) {
+        tracing::warn!("the process's limit on memory leaves only {} MiB of --memory", left / MIB);
+    }
+    given.unwrap_or_else(available).min(left)
+}
+
+/// The least of what the machine, the cgroup and the process's limits allow.
+pub fn available() -> u64 {
+    // Its own limits count stacks and spare capacity that are never touched.
+    let limits = of_system().into_iter().chain(of_process().map(|bytes| bytes / 2));
+    limits.min().unwrap_or(u64::MAX).max(LEAST_BUDGET)
+}
+
+pub(crate) fn of_process() -> Option<u64> {
+    [Resource::As, Resource::Data].into_iter().filter_map(|limit| getrlimit(limit).current).min()
+}
+
+/// The less of the machine's and the cgroup's.
+pub(crate) fn of_system() -> Option<u64> {
+    let machine = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
+    let of_system = System::new_with_specifics(machine).ok().into_iter().flat_map(|mut system| {
+        let cgroup = sysinfo::get_current_pid().ok().and_then(|me| {
+            let only_me = ProcessesToUpdate::Some(&[me]);
+            let _ = system.refresh_processes_specifics(only_me, false, ProcessRefreshKind::nothing());
+            system.process(me)?.cgroup_limits()
+        });
+        [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
+    });
+    of_system.flatten().min()
+}
