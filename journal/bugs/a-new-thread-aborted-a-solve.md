@@ -8,6 +8,6 @@ Class 4. Fixed.
 
 **Fix.** That panic holds the thread and stops the run, as a refused block does (`peer/src/refused.rs`). It is known by the standard library's words, which the test holds.
 
-**Test.** `a_thread_with_room_for_its_stack_and_no_more_is_held`. The run that first showed it did not repeat.
+**Test.** `a_thread_with_room_for_its_stack_and_no_more_is_held`, which aborts with the same words without the fix.
 
 **Cost.** None.

@@ -58,6 +58,11 @@ impl Stop {
         Ok(Self { watches_memory: true, ..self })
     }
 
+    /// As a signal does.
+    pub fn interrupt(&self) {
+        self.interrupted.store(true, Ordering::Relaxed);
+    }
+
     pub fn time_left(&self) -> Option<Duration> {
         self.limit.map(|limit| limit.saturating_sub(self.started.elapsed()))
     }
@@ -142,7 +147,7 @@ impl Stop {
 }
 
 /// Some steps can only panic at that.
-fn lacks_threads(failure: &Failure) -> bool {
+pub fn lacks_threads(failure: &Failure) -> bool {
     failure.0.contains("cannot start")
 }
 

@@ -4,7 +4,7 @@ use crate::progress::Line;
 use crate::remote::Remote;
 use crate::show;
 use crate::solving::proved_if_free;
-use crate::stop::Stop;
+use crate::stop::{Stop, lacks_threads};
 use anyhow::{Context, Result};
 use api::{Answer, Status, SubmitParameters, Upload};
 use futures_util::future::try_join_all;
@@ -91,14 +91,16 @@ impl Round<'_> {
             let ends = Vec::from_iter(lanes.into_iter().map(|lane| lane.join().ok()));
             ends.into_iter().try_for_each(|end| end.context("a thread panicked")?)
         });
+        let trials = trials.into_inner().unwrap_or_else(PoisonError::into_inner);
         if let Err(error) = outcome {
             let failure = Failure(format!("{error:#}"));
-            stop.look_into(&failure, threads);
-            if !stop.explains(&failure) {
+            if !lacks_threads(&failure) || self.curve.points_with(&trials).is_empty() {
                 return Err(error);
             }
+            eprintln!("stopped early: {failure}");
+            stop.interrupt();
         }
-        Ok(trials.into_inner().unwrap_or_else(PoisonError::into_inner))
+        Ok(trials)
     }
 
     /// `ending` gives the status once it is to stop. The trial comes with a line for the user.
