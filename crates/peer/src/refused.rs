@@ -94,15 +94,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 fn a_thread_with_room_for_its_stack_and_no_more_is_held() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     const IS_ALONE: &str = "GRIDWISE_TEST_ALONE";
+    const WAS_NOTICED: i32 = 7;
     if std::env::var_os(IS_ALONE).is_none() {
         let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
         let ran = alone
-            .arg("with_room_for_its_stack_and_no_more")
+            .args(["with_room_for_its_stack_and_no_more", "--nocapture"])
             .env("RUST_BACKTRACE", "0")
             .env(IS_ALONE, "1")
             .output()
             .unwrap();
-        return assert!(String::from_utf8_lossy(&ran.stdout).contains("1 passed"), "{ran:?}");
+        return assert_eq!(ran.status.code(), Some(WAS_NOTICED), "{ran:?}");
     }
     hold_other_threads(0);
     // It leaves a heap for the next, whose first refusal would otherwise be the allocator's.
@@ -121,5 +122,6 @@ fn a_thread_with_room_for_its_stack_and_no_more_is_held() {
         IS_SHORT.load(Relaxed)
     });
     setrlimit(Resource::Data, usual).unwrap();
-    assert!(is_noticed);
+    // The harness would end by taking the panic hook away, and so wait for the thread that is held in it.
+    std::process::exit(if is_noticed { WAS_NOTICED } else { 1 });
 }
