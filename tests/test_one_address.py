@@ -15,7 +15,7 @@ import pytest
 from conftest import gridwise as run
 from playwright.sync_api import expect
 from proxy import Proxy
-from test_lines import solved
+from test_lines import ONE_EDGE, solved
 from test_page import upload
 from test_page_forms import BETWEEN_TOWNS
 
@@ -112,3 +112,13 @@ def test_a_variant_that_is_tried_again_on_the_page_is_one_job(page, lab):
         page.click("#again [name=again]")
     expect(page.locator("#again")).to_be_hidden()
     assert "ticket=" in first.value.url and first.value.url == second.value.url and len(lab.jobs()) == 2
+
+
+def test_pythons_probes_do_not_take_every_turn_of_the_healthy_peer(lab):
+    def fail_after_one_probe(is_reply, span):
+        if not is_reply and 10_000 in span:
+            time.sleep(4)
+            hang_up(failing)
+
+    with (failing := Proxy(lab.apis, fail_after_one_probe)) as api, Proxy([lab.apis[0], api]) as address:
+        assert gridwise.Fleet(lab.client, [address]).submit(ONE_EDGE + b"\n" * 10_000, "padded", {})["job"]

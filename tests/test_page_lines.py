@@ -63,6 +63,13 @@ def test_a_peer_that_is_behind_takes_nothing_back(page, lab):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_browser_that_cannot_join_signals_gets_its_files(page, lab):
+    page.evaluate("delete AbortSignal.any")
+    lab.request("/v1/jobs", ONE_EDGE)
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    gridwise("check", download(page, "stp"), download(page, "json"))
+
+
 def test_a_request_that_reaches_a_frozen_peer_is_raced(page, lab, tmp_path):
     held = []
     page.route("**/plan?format=geojson", lambda route: route.continue_() if held else held.append(route))

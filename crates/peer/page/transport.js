@@ -43,7 +43,10 @@ function exchange(token, path, { method = "GET", body, seconds = USUAL_SECONDS, 
 /** A quiet peer may be at work, or frozen behind an address that leads to others. So it is raced, ever more seldom. */
 function race(token, path, options, responseType) {
   const over = new AbortController();
-  const signal = AbortSignal.any([over.signal, options.signal].filter(Boolean));
+  const { signal } = over;
+  // Safari 16 and Firefox 115 have no `AbortSignal.any`.
+  options.signal?.addEventListener("abort", () => over.abort(), { signal });
+  if (options.signal?.aborted) over.abort();
   let seconds = RACE_AFTER_SECONDS + (options.body?.size ?? options.body?.length ?? 0) / SLOWEST_BYTES_PER_SECOND;
   return new Promise((resolve) => {
     let quiet;

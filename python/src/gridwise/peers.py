@@ -129,7 +129,7 @@ class Peers:
     def converse(self, call: Call, patience: float, go_on: Callable[[Reply], Result]) -> Result:
         """If `go_on` finds its peer unavailable, it begins again with the next. Patience runs from the first failed round."""
         self._ask_around()
-        deadline = None
+        deadline, failures = None, 0
         while True:
             try:
                 return self._round(call, go_on)
@@ -138,6 +138,13 @@ class Peers:
                 if time.monotonic() >= deadline:
                     raise
             time.sleep(BETWEEN_ROUNDS_SECONDS)
+            if (failures := failures + 1) % 2 == 0:
+                self._skip_a_turn()
+
+    def _skip_a_turn(self) -> None:
+        """A balancer takes its peers in turn. Rounds that make as many connections each may all begin at the same one."""
+        with contextlib.suppress(OSError):
+            socket.create_connection(self._peers[self._favourite], WITNESS_SECONDS).close()
 
     def _round(self, call: Call, go_on: Callable[[Reply], Result]) -> Result:
         """A peer that is alive but quiet is raced, ever more seldom. With one address, that is a new connection to it."""
