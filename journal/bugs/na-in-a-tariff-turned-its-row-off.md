@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of clients.
 
 **Test.** `a_programs_blank_in_a_tariff_matches_anything` in `crates/maps/tests/imports/spellings.rs`.
 
-**Cost.** In a column with no blank, a row for a real `NA` also prices what no other row does.
+**Cost.** In a column with no blank, a row for a real `NA` [may also price what no other row does](na-in-a-tariff-has-two-readings.md).

@@ -112,16 +112,21 @@ impl Tariff {
         }
     }
 
-    /// Of two rows that fit: whether this one has a value of the line as it is spelt, and the other only as a number. Codes 1.1 and 1.10 differ.
-    pub fn spells_better(&self, other: &Self, line: Line) -> bool {
-        let (Line::Road(_, fields) | Line::Existing(fields)) = line else { return false };
-        let class = if let Line::Road(class, _) = line { class } else { EXISTING };
-        let is_spelt = |(name, wanted): &(String, String)| {
-            is_same_word(value(fields, name).filter(|_| name != CLASS[0]).as_deref().unwrap_or(class), wanted)
-        };
-        let pairs = || self.conditions.iter().zip(&other.conditions);
-        pairs().all(|(own, other)| own.0 == other.0 && is_spelt(own) >= is_spelt(other))
-            && pairs().any(|(own, other)| is_spelt(own) && !is_spelt(other))
+    /// Of a row that fits: each value of the line that it has only as the same number, as 1.1 is 1.10.
+    pub fn respelt(&self, line: Line) -> impl Iterator<Item = (&str, String)> {
+        self.conditions.iter().filter(|(_, wanted)| is_numeral(wanted)).filter_map(move |(name, _)| {
+            let (Line::Road(_, fields) | Line::Existing(fields)) = line else { return None };
+            let class = if let Line::Road(class, _) = line { class } else { EXISTING };
+            let own = value(fields, name).filter(|_| name != CLASS[0]);
+            let own = own.or_else(|| is_class(name).then(|| class.into()))?;
+            (is_numeral(&own) && !self.spells(name, &own)).then_some((&**name, own))
+        })
+    }
+
+    /// The `.0` that a program adds makes no other code.
+    pub fn spells(&self, name: &str, value: &str) -> bool {
+        let value = value.trim_end_matches(".0");
+        self.conditions.iter().any(|own| own.0 == name && is_same_word(own.1.trim_end_matches(".0"), value))
     }
 
     pub fn words(&self) -> String {
@@ -144,12 +149,14 @@ pub fn says((name, value): &(String, String), class: &str, kinds: Kinds) -> bool
     (is_class(name) || kinds == Some(name)) && value.eq_ignore_ascii_case(class)
 }
 
+fn is_numeral(text: &str) -> bool {
+    text.starts_with(|first: char| !first.is_alphabetic())
+}
+
 /// `2` is `2.0`, and `2,5` is `2.5`.
 fn is_same(one: &str, other: &str) -> bool {
     let number = |text: &str| text.parse::<f64>().or_else(|_| text.replace(',', ".").parse());
-    is_same_word(one, other)
-        || (one.starts_with(|first: char| !first.is_alphabetic())
-            && number(one).is_ok_and(|one| Ok(one) == number(other)))
+    is_same_word(one, other) || (is_numeral(one) && number(one).is_ok_and(|one| Ok(one) == number(other)))
 }
 
 /// `yes` is `T`, and `1`. But `F` is not `N`, since letters may be zones or grades.

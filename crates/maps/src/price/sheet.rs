@@ -1,11 +1,11 @@
 //! A sheet has a column of prices, and its other columns say which roads each is for.
 
 use super::fees::Fees;
-use super::row::{DEAREST, NEVER, Tariff};
+use super::row::{DEAREST, DROP, NEVER, Tariff};
 use super::tariffs::Tariffs;
 use crate::error::{quote, quote_all};
 use crate::read::sheet::columns::{PRICE, REMARKS};
-use crate::read::table::{Numbers, Row, Table};
+use crate::read::table::{Numbers, Row, Table, yes_or_no};
 use crate::read::tags::CLASS;
 use crate::read::word::{is_bare, is_blank};
 use crate::{Budget, ImportError};
@@ -32,14 +32,14 @@ impl Tariffs {
         table.require_values(|place| attributes.binary_search(&place).is_ok())?;
         attributes.iter().for_each(|&place| table.account.prices_by(&table.headings[place]));
         let prices = table.numbers(PRICE);
-        let attributes = with_blanks(&table, &attributes);
+        let attributes = with_readings(&table, &attributes);
         let mut rows = table.each(|row| {
             // A row has its own copy of each heading that it fills, and so have its key and its words in a finding.
             let filled = table.headings.iter().zip(&row.cells).filter(|(_, cell)| !cell.text.is_empty());
             budget.spend(3 * filled.map(|(heading, _)| heading.len()).sum::<usize>())?;
             budget.go_on().and_then(|()| tariff(&table, row, &prices, &attributes))
         })?;
-        for &(place, _) in attributes.iter().filter(|(_, has_blanks)| !has_blanks) {
+        for &(place, _) in attributes.iter().filter(|(_, is_literal)| !is_literal) {
             if let Some(word) =
                 table.rows.iter().map(|row| row.text(place)).find(|own| stands_for_a_blank(own))
             {
@@ -77,10 +77,28 @@ fn is_attribute(heading: &str) -> bool {
     !PRICE.contains(&heading) && !REMARKS.contains(&heading)
 }
 
-/// Each of these columns, and whether it has an empty cell or a `*`. A program writes all its blanks alike, so `NA` is then a value.
-fn with_blanks(table: &Table, places: &[usize]) -> Vec<(usize, bool)> {
-    let has_blanks = |place| table.rows.iter().any(|row| ANY.contains(&row.text(place)));
-    places.iter().map(|&place| (place, has_blanks(place))).collect()
+/// Each of these columns, and whether `NA` and its like are values there. They are beside an empty cell or a `*`, since a
+/// program writes all its blanks alike, and where they would hide the row for the rest.
+fn with_readings(table: &Table, places: &[usize]) -> Vec<(usize, bool)> {
+    let is_any = |text: &str| {
+        ANY.contains(&text) || (places.len() == 1 && REST.iter().any(|word| text.eq_ignore_ascii_case(word)))
+    };
+    let is_for_drops = |row: &&Row| row.cells.iter().any(|cell| cell.text.trim().eq_ignore_ascii_case(DROP));
+    let drops = table.rows.iter().find(is_for_drops);
+    let is_literal = |place| {
+        let cells = || table.rows.iter().map(|row| row.text(place));
+        // A drop has no province.
+        let has_codes = cells().any(|text| text != "NA" && is_code(text))
+            && cells().all(|text| text == "NA" || !stands_for_a_blank(text))
+            && drops.is_none_or(|row| row.text(place) != "NA");
+        has_codes || cells().any(is_any)
+    };
+    places.iter().map(|&place| (place, is_literal(place))).collect()
+}
+
+/// As of a province or a country. Among those, `NA` is Naples or Namibia.
+fn is_code(text: &str) -> bool {
+    text.len() == 2 && text.bytes().all(|letter| letter.is_ascii_uppercase()) && yes_or_no(text).is_none()
 }
 
 /// A road may well have `sidewalk=none`, or the class `NAT`.
@@ -103,7 +121,7 @@ fn tariff(
     let price = (!is_never(cell.text)).then(price).transpose()?;
     let cells = attributes.iter().take_while(|&&(place, _)| place < row.cells.len());
     let conditions = cells
-        .filter(|&&(place, has_blanks)| has_blanks || !stands_for_a_blank(row.text(place)))
+        .filter(|&&(place, is_literal)| is_literal || !stands_for_a_blank(row.text(place)))
         .map(|&(place, _)| (&table.headings[place], row.text(place)))
         .filter(|(_, value)| !ANY.contains(value));
     let conditions = conditions.map(|(name, value)| (name.clone(), value.to_owned())).collect();

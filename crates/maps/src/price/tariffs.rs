@@ -145,15 +145,19 @@ impl Tariffs {
     }
 
     pub(super) fn best_of_plain(&self, line: Line) -> Vec<usize> {
+        let fits = |row: &Tariff| row.fits(line, self.kinds.as_deref());
+        let is_for_another_code = |row: &Tariff| {
+            row.respelt(line).any(|(name, own)| {
+                let mut others = self.rows.iter().filter(|other| other.spells(name, &own));
+                others.any(|other| fits(other) && other.respelt(line).count() < row.respelt(line).count())
+            })
+        };
         let (mut best, mut highest) = (Vec::new(), None);
         for (place, row) in self.rows.iter().enumerate() {
             let rank = Some(row.rank(line));
-            if rank >= highest && row.fits(line, self.kinds.as_deref()) {
-                let first = best.first().map(|&first: &usize| &self.rows[first]);
-                if rank > highest || first.is_some_and(|first| row.spells_better(first, line)) {
+            if rank >= highest && fits(row) && !is_for_another_code(row) {
+                if rank > highest {
                     best.clear();
-                } else if first.is_some_and(|first| first.spells_better(row, line)) {
-                    continue;
                 }
                 best.push(place);
                 highest = rank;

@@ -43,6 +43,52 @@ fn quotes_after_a_space_are_no_part_of_a_cell() {
 }
 
 #[test]
+fn na_among_provinces_is_a_province() {
+    for rows in ["NA,2\nSA,9", "NA,never\nSA,9", "-,2\nother,9"] {
+        let roads = layer([line(&DIRECT, json!({"province": "CE"}))]);
+        Town { roads, ..priced(format!("province,price\n{rows}\n")) }.plan().assert_costs(900.0);
+    }
+    for rows in ["lane,SA,9\ntrack,NA,2\ndrop,NA,1", "lane,NO,9\ntrack,NA,2", "lane,SA,9\ntrack,NULL,2"] {
+        priced(format!("class,code,price\n{rows}\n")).plan().assert_costs(200.0);
+    }
+}
+
+#[test]
+fn na_beside_a_star_turns_no_row_off() {
+    known::fails("na-in-a-tariff-has-two-readings", "the row is off", || {
+        let own = priced("class,code,price\ntrack,NA,never\n*,*,9\n".into());
+        assert!(own.import(&gridwise_maps::Budget::unlimited()).is_err(), "the row is off");
+    });
+}
+
+#[test]
+fn a_longer_row_for_another_code_does_not_hold() {
+    priced("class,code,price\ntrack,1.1,9\n,1.10,2\n".into()).plan().assert_costs(200.0);
+}
+
+#[test]
+fn only_a_codes_spelling_changes_which_row_holds() {
+    for sheet in ["lit,price\nyes,2\ntrue,9\n", "class,lanes,price\ntrack,2,2\n,2.0,9\n"] {
+        let roads = layer([line(&DIRECT, json!({"class": "track", "lit": true, "lanes": "2.0"}))]);
+        Town { roads, ..priced(sheet.into()) }.plan().assert_costs(200.0);
+    }
+}
+
+#[test]
+fn a_comma_within_quotes_after_a_space_moves_no_cell() {
+    let sheet = |cells| town(format!("lat, lon, name, note, revenue, remark\n48, 9, {cells}, 7\n"));
+    assert_refused(sheet("\"Main St, Town\", "), "remove the space");
+    assert_eq!(column(&sheet("\", \""), "revenue"), json!([7]));
+}
+
+#[test]
+fn a_kml_number_is_one_under_its_shown_name_too() {
+    let schema = "<Schema id='s'><SimpleField name='f' type='double'><displayName>Revenue</displayName></SimpleField></Schema>";
+    let data = "<ExtendedData><SchemaData schemaUrl='#s'><SimpleData name='f'>7.250</SimpleData></SchemaData></ExtendedData>";
+    assert_eq!(column(&town(kml(schema, data)), "revenue"), json!([7.25]));
+}
+
+#[test]
 fn an_exchange_is_not_lost_to_its_spelling() {
     let plain = column(&marked("1", "0"), "source");
     for (yes, no) in [("1.000e+00", "0.000e+00"), ("SANT", "FALSKT"), ("PRAWDA", "FAŁSZ"), ("sim", "não")] {

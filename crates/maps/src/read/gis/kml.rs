@@ -203,15 +203,17 @@ impl Placemarks {
         for own in data() {
             let schema = own.attribute("schemaUrl").and_then(|url| self.labels.get(url.rsplit('#').next()?));
             let simple = own.all("SimpleData").filter_map(|field| {
-                Some((schema?.get(field.attribute("name")?)?.clone(), field.text.trim()))
+                let name = field.attribute("name")?;
+                Some((schema?.get(name)?.clone(), field.text.trim(), self.numbers.contains(name)))
             });
-            for (label, value) in
-                simple.chain(own.text_of("displayName").map(label).zip(own.text_of("value")))
+            let plain = own.text_of("displayName").zip(own.text_of("value"));
+            for (label, value, is_number) in
+                simple.chain(plain.map(|(name, value)| (label(name), value, false)))
             {
                 let taken =
                     names.get_or_insert_with(|| fields.iter().map(|(name, _)| name.to_lowercase()).collect());
                 if !label.is_empty() && !value.is_empty() && taken.insert(label.to_lowercase()) {
-                    fields.set(&label, value);
+                    if is_number { fields.set_number(&label, value) } else { fields.set(&label, value) }
                 }
             }
         }

@@ -13,6 +13,9 @@ use rayon::prelude::*;
 
 const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
 const SURPLUS: &str = "the row has more cells than there are headings; put quotes round a cell with a comma";
+const SPACES: [char; 2] = [' ', '\t'];
+const LATE_QUOTE: &str =
+    "a space stands before its quote, so the quotes do not hold it together; remove the space";
 const OPEN_QUOTE: &str = "a quote is not closed, so this cell holds the rows after it";
 
 pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), ImportError> {
@@ -71,8 +74,18 @@ fn cells(record: &csv::StringRecord) -> Vec<Value> {
 
 /// The reader takes quotes for text if a space stands before them.
 fn unquoted(cell: &str) -> String {
-    let inner = cell.strip_prefix(' ').and_then(|rest| rest.trim().strip_prefix('"')?.strip_suffix('"'));
+    let inner = cell.strip_prefix(SPACES).and_then(|rest| rest.trim().strip_prefix('"')?.strip_suffix('"'));
     inner.map_or_else(|| cell.into(), |inner| inner.replace("\"\"", "\""))
+}
+
+/// Whether the first of these cells was cut off at a delimiter within such quotes.
+fn is_torn(cells: &[Value]) -> bool {
+    let is_half = |cell: &&Value| cell.text.trim() != "\"" && cell.text.matches('"').count() % 2 == 1;
+    let [first, rest @ ..] = cells else { return false };
+    first.text.starts_with(SPACES)
+        && first.text.trim_start().starts_with('"')
+        && is_half(&first)
+        && rest.iter().find(is_half).is_some_and(|last| last.text.trim_end().ends_with('"'))
 }
 
 /// The first cell of a record's own text whose quote is never closed, or only by one that opens a cell of a later row.
@@ -149,6 +162,8 @@ impl Checker<'_> {
             let heading = self.sheet.headings.get(index);
             let fault = if index >= width || (heading.is_none() && !text.trim().is_empty()) {
                 SURPLUS
+            } else if is_torn(&row.cells[index..]) {
+                LATE_QUOTE
             } else if row.cells.len() <= width && self.splits_a_number(row, index) {
                 "this may be the rest of the number before it; put quotes round a number with a comma, or give each column a heading and each row all its cells"
             } else if self.holds_rows(text) {
