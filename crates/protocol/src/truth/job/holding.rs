@@ -42,8 +42,9 @@ impl Job {
 
     /// Whether some disk may hold a search of it that is still of use.
     pub fn may_have_search(&self) -> bool {
-        // The peer that ended it may have been too small to open its plan.
-        let was_searched = self.verdict.end.as_ref().is_none_or(|end| end.plan.is_some() || end.nodes > 0);
+        // The peer that ended it may have been too small to open its plan. No peer ended one that came from an export.
+        let end = self.verdict.end.as_ref();
+        let was_searched = end.is_none_or(|end| end.by.is_some() && (end.plan.is_some() || end.nodes > 0));
         was_searched && !self.verdict.mark().is_final() && !self.kept.is_released()
     }
 
