@@ -35,13 +35,8 @@ pub fn pauses() -> impl Iterator<Item = Duration> {
 }
 
 /// For a disk that has lost the changes of the sites.
-/// Returns whether any peer has answered. What they say is in the network's revocations.
-pub async fn ask_for_sites(
-    network: &Arc<Network>,
-    join: &[String],
-    roster: Vec<SocketAddr>,
-    me: SocketAddr,
-) -> bool {
+/// What the other peers say is in the network's revocations.
+pub async fn ask_for_sites(network: &Arc<Network>, join: &[String], roster: Vec<SocketAddr>, me: SocketAddr) {
     let mut addresses = Vec::new();
     for name in join {
         addresses.extend(tokio::net::lookup_host(name).await.into_iter().flatten());
@@ -49,11 +44,5 @@ pub async fn ask_for_sites(
     let others = addresses.into_iter().chain(roster).filter(|&address| address != me);
     let mut answers =
         stream::iter(others).map(|it| network.fetch_revocations(it)).buffer_unordered(ASKED_AT_ONCE);
-    let mut is_answered = false;
-    while !network.revocations.have_sites_changed()
-        && let Some(answer) = answers.next().await
-    {
-        is_answered |= answer.is_some();
-    }
-    is_answered
+    while !network.revocations.have_sites_changed() && answers.next().await.is_some() {}
 }

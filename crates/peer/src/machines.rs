@@ -1,13 +1,14 @@
 //! The operator's list of machines: every disk that has been in the fleet, until an admin removes it.
 //!
-//! The protocol's roster says how a machine is, but it forgets the dead, and knows no names. This list decides nothing.
+//! The protocol's roster says how a machine is, but it forgets the dead, and knows no names. This list decides only that
+//! copied disks need not wait for a machine that is off it.
 //! Copies merge in any order. A machine that is removed and comes back, or whose name changes, outbids its old entry.
 
 use crate::access::files;
 use crate::lock;
 use protocol::{Identity, MemberView, PeerId, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -86,6 +87,11 @@ impl Machines {
 
     pub fn all(&self) -> Entries {
         lock(&self.entries).clone()
+    }
+
+    pub fn removed(&self) -> BTreeSet<Identity> {
+        let entries = lock(&self.entries);
+        entries.iter().filter_map(|(&identity, entry)| entry.standing.removed.map(|_| identity)).collect()
     }
 
     /// Of the standings, so that it changes only when the list does.

@@ -99,9 +99,16 @@ pub fn run(mut options: Options) -> Result<Ending> {
         fleet.revocations.extend(store.changes_of_sites().lines().map(String::from));
         let open = |fleet: &FleetFile| Revocations::open(fleet, Some(store.revocations()), has_jobs);
         let mut revocations = open(&fleet);
-        if !store.revocations().is_whole && store.has_more_sites(&revocations.sites.names, &records) {
+        // The mark outlasts a start that fails, after which the revocations pass for whole.
+        let has_lost_files = records.iter().any(|(key, _)| *key == Key::Copied);
+        if has_lost_files && store.has_more_sites(&revocations.sites.names, &records) {
             fleet.revocations.extend(fetch_sites(&options, &records)?.lines().map(String::from));
             revocations = open(&fleet);
+            let why = "this disk has lost which sites were added, and no peer that knows them answers. Start one, or give this peer the fleet's newest file";
+            anyhow::ensure!(
+                !store.has_more_sites(&revocations.sites.names, &records),
+                api::ErrorKind::Unavailable.because(why)
+            );
         }
         let site = revocations.sites.find(&options.site)?;
         store.claim_for_site(&options.site, &revocations.sites.names, &records)?;
@@ -292,17 +299,14 @@ fn listen(options: &Options, site: Site) -> Result<(UdpSocket, PeerId)> {
 fn fetch_sites(options: &Options, records: &[(Key, Bytes)]) -> Result<String> {
     let ((socket, me), (events, _)) = (listen(options, 0)?, mpsc::channel(1));
     let revocations = Revocations::open(&options.fleet, None, false);
-    let is_answered = runtime()?.block_on(async {
+    runtime()?.block_on(async {
         let network =
             Network::open(&options.fleet, revocations.clone(), WIRE_VERSION, socket, me.address, events)?;
-        let is_answered =
-            contacts::ask_for_sites(&network, &options.join, protocol::addresses_named(records), me.address)
-                .await;
+        contacts::ask_for_sites(&network, &options.join, protocol::addresses_named(records), me.address)
+            .await;
         network.close(TIME_TO_TELL).await;
-        anyhow::Ok(is_answered)
+        anyhow::Ok(())
     })?;
-    let why = "this disk has lost which sites were added, and no other peer answers. Start one, or give this peer the fleet's newest file";
-    anyhow::ensure!(is_answered, api::ErrorKind::Unavailable.because(why));
     Ok(revocations.text_of_sites())
 }
 
@@ -353,6 +357,7 @@ fn config(
         ancestors: store.baton.ancestors.clone(),
         sites: sites.names.len() as u8,
         retired: sites.retired.clone(),
+        removed: Machines::open(&options.data).removed(),
         threads: options.threads,
         memory: memory.for_jobs(),
         api_port: Some(api_port),

@@ -150,3 +150,23 @@ fn a_peer_with_the_old_file_keeps_an_added_site_when_its_revocations_are_torn() 
     fleet.start(0);
     await_readiness(&fleet, 0..3);
 }
+
+#[test]
+fn a_peer_that_has_lost_the_sites_asks_at_each_start_until_one_answers_that_knows_them() {
+    let mut fleet = Fleet::stopped_with_sites("abc", "a,b");
+    (0..2).for_each(|peer| fleet.desk.write(&format!("machine-{peer}.toml"), fleet.desk.read("fleet.toml")));
+    fleet.desk.run("site add c --keys .").exits(0);
+    fleet.start_all();
+    await_readiness(&fleet, 0..3);
+    let files = ["revocations", "changes-of-sites"].map(|name| fleet.desk.path("data-0").join(name));
+    eventually("both are stored", || files.iter().all(|file| file.exists()));
+    [0, 2].into_iter().for_each(|peer| fleet.kill(peer));
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    fleet.wipe(1);
+    fleet.start(1);
+    fleet.launch(0, &format!("{} --join {}", fleet.peer_command(0), fleet.address(1)));
+    assert_eq!(fleet.await_exit(0), Some(4));
+    fleet.start(2);
+    fleet.start(0);
+    assert!(fleet.desk.read("data-0/changes-of-sites").contains("added-site.c."));
+}

@@ -83,3 +83,48 @@ fn a_file_that_has_rotted_without_a_trace_is_mended_before_its_last_sound_copy_m
     fleet.ask("may-wipe --site a --wait").exits(0);
     paths.iter().for_each(|path| assert_eq!(std::fs::read(path).unwrap(), sound));
 }
+
+#[test]
+fn a_dead_machine_holds_no_search_of_a_job_that_was_restored_as_stopped() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(ENDLESS);
+    fleet.await_job(&job, "some nodes", |answer| answer["nodes"].as_u64() > Some(10));
+    for words in ["cancel JOB", "export JOB -o saved", "forget JOB", "restore saved/JOB.tar"] {
+        fleet.ask(&words.replace("JOB", &job)).exits(0);
+    }
+    fleet.ask("may-wipe --site c --wait").exits(0);
+    fleet.kill(2);
+    fleet.ask("may-wipe --site c --wait --timeout 60").exits(0);
+}
+
+#[test]
+fn copies_of_all_disks_wait_for_no_machine_that_was_removed() {
+    let mut fleet = Fleet::of("abcc");
+    let job = fleet.submit(ENDLESS);
+    fleet.ask("may-wipe --site c --wait").exits(0);
+    fleet.kill(3);
+    let (gone, rest) = (fleet.address(3), [0, 1, 2].map(|peer| fleet.address(peer)).join(","));
+    eventually("it is removed", || fleet.ask(&format!("peers remove {gone}")).code == Some(0));
+    for peer in 0..3 {
+        eventually("it is no keeper, and its removal is stored", || {
+            let view: Value = serde_json::from_str(&fleet.http(peer, "GET /v1/fleet", b"").1).unwrap();
+            view["keepers"]["changing"] == false
+                && !view["keepers"]["addresses"].to_string().contains(&gone)
+                && fleet.desk.path(format!("data-{peer}/machines")).exists()
+                && fleet
+                    .desk
+                    .read(&format!("data-{peer}/machines"))
+                    .replace("\"removed\":null", "")
+                    .contains("removed")
+        });
+    }
+    fleet.submit(ENDLESS);
+    (0..3).for_each(|peer| fleet.kill(peer));
+    for peer in 0..3 {
+        let [data, old] = ["data", "old"].map(|name| fleet.desk.path(format!("{name}-{peer}")));
+        std::fs::rename(&data, &old).unwrap();
+        assert!(std::process::Command::new("cp").arg("-r").args([old, data]).status().unwrap().success());
+        fleet.start_joining(peer, &rest);
+    }
+    eventually("the job is read", || fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").0 == 200);
+}

@@ -43,7 +43,11 @@ impl Outsiders {
         self.heard.insert(out.me().address);
         self.disks.extend(own_disk);
         let known = overlay.roster.all().take_while(|_| may_seal);
-        let known = known.filter(|member| !out.config().retired.contains(&member.peer.site));
+        let known = known.filter(|member| {
+            let is_removed = out.config().removed.contains(&member.process().identity)
+                && member.age(out) > out.since(overlay.roster.booted);
+            !is_removed && !out.config().retired.contains(&member.peer.site)
+        });
         if self.members.len() < MOST_MEMBERS {
             self.members.extend(known.map(|member| (member.peer.address, member.process().identity)));
         }

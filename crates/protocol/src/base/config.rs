@@ -2,7 +2,8 @@
 
 use super::holder::Holder;
 use crate::base::tuning::MOST_LINGERING_WORKERS;
-use crate::{Incarnation, JobOptions, Mib, PeerId, Site, Timing};
+use crate::{Identity, Incarnation, JobOptions, Mib, PeerId, Site, Timing};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,8 @@ pub struct Config {
     pub sites: u8,
     /// Those of them that are gone for good. Nothing waits for them, and their peers are not admitted.
     pub retired: Vec<Site>,
+    /// The disks that were off the operator's list of machines at the boot.
+    pub removed: BTreeSet<Identity>,
     /// Fewer are used while the peer is short of memory.
     pub threads: usize,
     /// What jobs may take. It is never 0.
@@ -40,6 +43,7 @@ impl Config {
             ancestors: Vec::new(),
             sites: 1,
             retired: Vec::new(),
+            removed: BTreeSet::new(),
             threads: 1,
             memory: u16::MAX.into(),
             api_port: None,

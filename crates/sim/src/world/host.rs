@@ -32,6 +32,7 @@ impl World {
         let incarnation = self.dice.number();
         let config = Config {
             retired: Vec::new(),
+            removed: Default::default(),
             me: machine.id,
             incarnation,
             ancestors: machine.boots.clone(),
