@@ -37,14 +37,15 @@ fn what_has_rotted_without_a_trace_is_no_copy_until_it_is_mended() {
         assert_eq!(hazards(&mut fleet, 0, None), []);
         let (key, copy) =
             (key(job), |fleet: &Stage, at: usize| fleet.world.machines[at].disk.get(key(job)).cloned());
+        let sound = copy(&fleet, 0).unwrap();
         (1..3).for_each(|machine| flip_a_bit(&mut fleet, machine, key));
-        let rotten = [1, 2].map(|machine| (machine, copy(&fleet, machine)));
         let may_wipe = |occasion| {
             fleet.wait(0.01);
             hazards(&mut fleet, occasion, None).is_empty()
         };
         assert!((1..200).any(may_wipe), "{key}");
-        let mended = rotten.iter().filter(|(machine, rotten)| copy(&fleet, *machine) != *rotten);
+        let mended =
+            (1..3).filter_map(|at| copy(&fleet, at)).filter(|it| *it == sound || protocol::is_intact(it));
         assert!(mended.count() >= needed, "the last sound {key} may be wiped");
     }
 }
