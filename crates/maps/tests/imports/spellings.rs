@@ -2,7 +2,7 @@
 
 use crate::saved::{DIRECT, ROUND, TOWNS, between_towns, block};
 use crate::sheets::{assert_refused, column, town};
-use crate::town::{Town, layer, line};
+use crate::town::{Solved, Town, layer, line};
 use serde_json::json;
 
 /// One road of 100 m.
@@ -158,5 +158,22 @@ fn an_unknown_mark_loses_no_exchange() {
             is_refused || column(&own, "source") == column(&marked("1", ""), "source"),
             "there is no exchange"
         );
+    });
+}
+
+#[test]
+fn an_origin_called_sim_marks_no_exchange() {
+    known::fails("an-unknown-mark-loses-an-exchange", "all are exchanges", || {
+        let [own, other] = ["SIM", "OSM"].map(|origin| column(&marked(origin, origin), "source"));
+        assert!(own == other, "all are exchanges");
+    });
+}
+
+#[test]
+fn an_old_files_bill_has_the_rate_that_priced_it() {
+    let plan = Solved::new(include_str!("codes-imported-by-0.4.stp").into());
+    assert_eq!(plan.billed("road", "cost").round(), 900.0);
+    known::fails("an-old-bill-has-the-new-rate", "another rate", || {
+        assert_eq!(plan.billed("road", "rate"), 9.0, "another rate");
     });
 }
