@@ -10,4 +10,6 @@ Class 4. Fixed.
 
 **Test.** `a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for`, in the end-to-end `tight_memory.rs`.
 
-**Cost.** Under a `ulimit`, a peer's budget is at most the limit less 640 MiB, and 128 MiB for each thread.
+**Cost.** Under a `ulimit`, a peer's budget is at most the limit less 640 MiB, and 128 MiB for each thread. Threads give way until that leaves `--memory`, or half of the limit: under 4 GiB, 32 threads become 11.
+
+**What failed.** To keep every thread, and cut only the memory. A peer of 32 threads under 4 GiB then had 64 MiB, and refused ordinary files (`a_peer_of_many_threads_under_a_limit_on_data_keeps_memory_for_its_jobs`).

@@ -9,16 +9,24 @@ pub const LEAST_BUDGET: u64 = 64 * MIB;
 /// Beside those of its `--threads`: for lingering workers, the protocol, loads, requests and certificates.
 const STACKS_OF_A_PEER: usize = 10;
 
-/// Of a peer that was `given` so much, or nothing. A limit of the process's own counts stacks that are never touched, and
-/// to pass it is to abort, so no setting goes beyond what those leave.
-pub fn budget_of_a_peer(given: Option<u64>, threads: usize) -> u64 {
-    // Each thread has a worker's stack, and one in a presolve's pool.
-    let stacks = ((2 * threads + STACKS_OF_A_PEER) * WORKER_STACK_BYTES) as u64;
-    let left = of_process().map_or(u64::MAX, |all| all.saturating_sub(stacks)).max(LEAST_BUDGET);
-    if given.is_some_and(|given| given > left) {
-        tracing::warn!("the process's limit on memory leaves only {} MiB of --memory", left / MIB);
+/// The memory and the threads of a peer that was `given` so much, or nothing. A limit of the process's own counts stacks that
+/// are never touched, and to pass it is to abort, so no setting goes beyond it.
+pub fn budget_of_a_peer(given: Option<u64>, threads: usize) -> (u64, usize) {
+    let wanted = (given.unwrap_or_else(available), threads);
+    let (bytes, threads) = of_process().map_or(wanted, |limit| within(limit, wanted));
+    if (bytes, threads) != wanted {
+        let mib = bytes / MIB;
+        tracing::warn!("the process's limit on memory allows only --threads {threads} --memory {mib}M");
     }
-    given.unwrap_or_else(available).min(left)
+    (bytes, threads)
+}
+
+/// Threads give way until the memory has half of the `limit`. Too few cost time, but too little memory fails jobs.
+fn within(limit: u64, (bytes, threads): (u64, usize)) -> (u64, usize) {
+    // Each thread has a worker's stack, and one in a presolve's pool.
+    let left = |threads| limit.saturating_sub(((2 * threads + STACKS_OF_A_PEER) * WORKER_STACK_BYTES) as u64);
+    let threads = (1..=threads).rfind(|&threads| left(threads) >= bytes.min(limit / 2)).unwrap_or(1);
+    (bytes.min(left(threads).max(LEAST_BUDGET)), threads)
 }
 
 /// The least of what the machine, the cgroup and the process's limits allow.
@@ -44,4 +52,17 @@ pub(crate) fn of_system() -> Option<u64> {
         [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
     });
     of_system.flatten().min()
+}
+
+#[test]
+fn threads_give_way_to_memory_up_to_half_of_a_limit() {
+    for (limit, (mib, threads), (mib_left, threads_left)) in [
+        (4096, (2048, 4), (2048, 4)),
+        (4096, (2048, 32), (2048, 11)),
+        (4096, (256, 32), (256, 25)),
+        (4096, (4096, 4), (2944, 4)),
+        (700, (340, 8), (64, 1)),
+    ] {
+        assert_eq!(within(limit * MIB, (mib * MIB, threads)), (mib_left * MIB, threads_left));
+    }
 }

@@ -107,6 +107,7 @@ pub fn run(args: Args) -> Result<Exit> {
 fn serve(args: Args) -> Result<Exit> {
     let flush = args.logging.start();
     let secrets = [&args.fleet, &args.data].into_iter().chain(&args.tls_key).cloned().collect();
+    let (memory, threads) = peer::budget_of_a_peer(args.memory, args.threads.count());
     let ending = peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
         secrets,
@@ -120,8 +121,8 @@ fn serve(args: Args) -> Result<Exit> {
             .map(|(chain, key)| CompanyCertificate { chain, key }),
         data: args.data,
         join: args.join,
-        threads: args.threads.count(),
-        memory: Some(peer::budget_of_a_peer(args.memory, args.threads.count())),
+        threads,
+        memory: Some(memory),
         proof_limit: args.limit.proof_limit,
         allow_synthetic: args.allow_synthetic,
         stale_revocations: args.stale_revocations,

@@ -101,3 +101,11 @@ fn a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for() {
     assert!(!fleet.desk.read("log-2").contains("memory allocation of"), "it aborts");
     eventually("it serves", || fleet.http(2, "GET /v1/jobs", b"").0 == 200);
 }
+
+#[test]
+fn a_peer_of_many_threads_under_a_limit_on_data_keeps_memory_for_its_jobs() {
+    let mut fleet = Fleet::stopped("a");
+    fleet.most_data = Some(4 << 30);
+    fleet.spawn(0, &fleet.peer_command(0).replace("--threads 1", "--threads 32"));
+    solved(&fleet, &padded(30, 1));
+}
