@@ -12,4 +12,6 @@ Class 4. Fixed.
 
 **Cost.** None that shows.
 
+**What is left.** A point is made by reading a solve's answer, which takes memory too. A solve that runs out there is lost, and the error says how many were. If it is the first, or the first cannot start its threads, there is no point, and the exit code is 2.
+
 **Not chosen.** Rounds that own what their threads read. The held threads would keep their memory, and the rest might still be too little to draw a plan.

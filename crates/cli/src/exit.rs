@@ -1,6 +1,7 @@
 //! The exit codes that scripts rely on.
 
 use api::{ErrorKind, Status};
+use std::fmt::Display;
 use std::io::Write;
 
 pub const HELP: &str = "Exit codes: 0 done, 1 a check failed, 2 bad input or usage, 3 stopped unproved, 4 unavailable or refused";
@@ -38,16 +39,21 @@ impl Exit {
     }
 
     /// If the `work` runs out of memory, the process prints `output`, says `why`, and ends with this code.
-    pub fn unless_it_fits<T>(self, output: Vec<u8>, why: &'static str, work: impl FnOnce() -> T) -> T {
+    pub fn unless_it_fits<T>(
+        self,
+        output: Vec<u8>,
+        why: impl Display + Send + 'static,
+        work: impl FnOnce() -> T,
+    ) -> T {
         peer::shortage::with_last_resort(self.ending(output, why), work)
     }
 
     /// Within such work, once there is more to print.
-    pub fn unless_the_rest_fits(self, output: Vec<u8>, why: &'static str) {
+    pub fn unless_the_rest_fits(self, output: Vec<u8>, why: impl Display + Send + 'static) {
         peer::shortage::replace_last_resort(self.ending(output, why));
     }
 
-    fn ending(self, output: Vec<u8>, why: &'static str) -> impl Fn() + Send + 'static {
+    fn ending(self, output: Vec<u8>, why: impl Display + Send + 'static) -> impl Fn() + Send + 'static {
         let stdout = std::io::stdout();
         move || {
             _ = stdout.lock().write_all(&output);

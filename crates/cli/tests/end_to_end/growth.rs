@@ -96,7 +96,8 @@ fn a_curve_that_outgrows_its_memory_is_not_aborted() {
     for mib in (240..=480).step_by(15) {
         let ran = within(&desk, 60, mib, "curve map.stp --threads 1 --time-limit 2");
         assert!(!ran.stderr.contains("memory allocation"), "{mib}: {}", ran.stderr);
-        lost += usize::from(ran.stderr.contains(", cost ") && ran.stdout.is_empty());
+        let has_solved = ran.stderr.contains(", cost ") || ran.stderr.contains("Solves that ended");
+        lost += usize::from(has_solved && ran.stdout.is_empty());
     }
     assert!(lost == 0, "{lost} runs lost their points");
 }

@@ -13,7 +13,7 @@ use maps::curve::{Curve, Outcome, Point, Target, USUAL_POINTS};
 use maps::gis::write;
 use peer::loader::{JobSettings, Loaded, gap_ppm};
 use rayon::prelude::*;
-use solvers::Round;
+use solvers::{Round, with_losses};
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -116,7 +116,8 @@ pub fn run(args: Args) -> Result<Exit> {
     let detail = args.plan_files.detail()?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
-    let (is_whole, (points, outcomes, written)) = Exit::refusing_what_does_not_fit(|| {
+    let why = with_losses("the memory ran out");
+    let (is_whole, (points, outcomes, written)) = Exit::BadInput.unless_it_fits(Vec::new(), why, || {
         anyhow::Ok((
             args.trace(&mut curve, fleet, stop, bytes.len())?,
             args.conclude(&curve, &files, &detail)?,
@@ -231,7 +232,7 @@ impl Args {
         } else {
             write::csv(&Point::table(points), &mut text)?;
         }
-        Exit::Unproved.unless_the_rest_fits(text, NO_ROOM);
+        Exit::Unproved.unless_the_rest_fits(text, with_losses(NO_ROOM));
         Ok(())
     }
 

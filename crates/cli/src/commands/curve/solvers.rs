@@ -39,6 +39,17 @@ pub struct Round<'a> {
     pub gap: Option<f64>,
 }
 
+/// The solves that have ended, and whose points are not yet kept.
+static UNREAD: AtomicUsize = AtomicUsize::new(0);
+
+/// Says `why` the process ends, and what is lost by then. It does not allocate.
+pub fn with_losses(why: &'static str) -> impl std::fmt::Display + Send {
+    std::fmt::from_fn(move |out| match UNREAD.load(Ordering::Relaxed) {
+        0 => out.write_str(why),
+        lost => write!(out, "{why}. Solves that ended, but were lost while their answers were read: {lost}"),
+    })
+}
+
 impl Round<'_> {
     /// One thread on each of several solves does more than all threads on each in turn.
     /// `keep` is shown all the trials so far, whenever there is a new one.
@@ -72,6 +83,7 @@ impl Round<'_> {
                     let mut trials = trials.lock().unwrap_or_else(PoisonError::into_inner);
                     trials.push(trial);
                     keep(&trials)?;
+                    UNREAD.fetch_sub(1, Ordering::Relaxed);
                     eprintln!("{words}");
                     is_first = false;
                 }
@@ -116,6 +128,7 @@ impl Round<'_> {
         let run = Run::new(loaded.instance(), &options, self.gap.and_then(gap_ppm), None, None)?;
         loaded.solution_of_start().map(Found::tree).iter().for_each(|found| run.offer(found));
         run.finish(PATIENCE, || ending().is_none())?;
+        UNREAD.fetch_add(1, Ordering::Relaxed);
         let settings = self.settings.clone().for_file(&loaded, Vec::new());
         let (view, name) = (proved_if_free(run.view(), &settings), self.curve.name_of(price));
         let mut answer = outline(&view, &settings);
