@@ -3,6 +3,8 @@
 
 use crate::harness::{Fleet, eventually, request};
 use crate::memory::{fleet_of, padded, peak_mib, star};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 use rustix::process::{Resource, Rlimit, prlimit};
 use std::thread::sleep;
 use std::time::Duration;
@@ -108,4 +110,38 @@ fn a_peer_of_many_threads_under_a_limit_on_data_keeps_memory_for_its_jobs() {
     fleet.most_data = Some(4 << 30);
     fleet.spawn(0, &fleet.peer_command(0).replace("--threads 1", "--threads 32"));
     solved(&fleet, &padded(30, 1));
+}
+
+/// With uneven costs, and eight terminals far apart.
+fn grid(side: u32) -> String {
+    let (all, mut random) = (side * side, Pcg64Mcg::seed_from_u64(1));
+    let across = (1..=all).filter(|from| from % side != 0).map(|from| (from, from + 1));
+    let pairs = across.chain((1..=all - side).map(|from| (from, from + side)));
+    let edges =
+        Vec::from_iter(pairs.map(|(from, to)| format!("E {from} {to} {}\n", random.random_range(1..999))));
+    let terminals = String::from_iter((1..=8).map(|number| format!("T {}\n", number * all / 9)));
+    format!(
+        "SECTION Graph\nNodes {all}\nEdges {}\n{}END\nSECTION Terminals\nTerminals 8\n{terminals}END\nEOF\n",
+        edges.len(),
+        edges.concat()
+    )
+}
+
+#[test]
+fn three_peers_prove_what_one_of_their_size_proves_alone() {
+    let file = grid(200);
+    let proves = |fleet: Fleet| {
+        fleet.desk.write("job.stp", &file);
+        let ran = fleet.ask_at(&fleet.api(0), "submit job.stp --wait --time-limit 30");
+        ran.stdout.contains("optimal")
+    };
+    let fails_alone = |mib: &u64| {
+        let mut fleet = Fleet::stopped("a");
+        fleet.spawn(0, &format!("{} --memory {mib}M", fleet.peer_command(0)));
+        !proves(fleet)
+    };
+    let least = 64 + Vec::from_iter(64..256).partition_point(fails_alone) as u64;
+    known::may_fail("three-peers-fail-a-job-that-one-proves", "three do not", || {
+        assert!(proves(fleet_of([least; 3])), "one peer of {least}M proves it, and three do not");
+    });
 }
