@@ -196,3 +196,11 @@ fn beside<'a, T: Send + 'a>(
     });
     result
 }
+
+#[test]
+fn the_last_words_count_the_solves_that_are_unread_when_they_are_said() {
+    let words = with_losses("it ran out");
+    assert_eq!(words.to_string(), "it ran out");
+    UNREAD.fetch_add(2, Ordering::Relaxed);
+    assert!(words.to_string().ends_with("lost while their answers were read: 2"));
+}
