@@ -283,6 +283,27 @@ fn nor_does_it_at_a_peer_that_is_too_small_for_the_file() {
 }
 
 #[test]
+fn a_peer_that_is_cut_off_before_the_file_comes_keeps_the_jobs_search() {
+    let mut fleet = fleet(1, ENDLESS, FILE_BYTES);
+    set_room(&mut fleet, 0..3, false);
+    assert_eq!(submit(&mut fleet), None);
+    let file = BlobId::of(&fleet.world.library.subjects[0].file);
+    let job = Spec { ticket: fleet.ticket.clone().unwrap(), options: large(), file }.id();
+    let record = fleet.world.machines[2].disk.get(Key::Job(job)).cloned();
+    set_room(&mut fleet, 0..3, true);
+    fleet.wait(10.0);
+    fleet.world.crash(2, Damage::None);
+    fleet.world.machines[2].disk.set(Key::Job(job), record);
+    fleet.world.machines[2].disk.set(Key::File(job), None);
+    fleet.cut_off(&[2]);
+    fleet.world.boot(2);
+    for seconds in [1.0, 400.0] {
+        fleet.wait(seconds);
+        assert_eq!(fleet.have_stored(&[2], Key::Ledgers(job)), 1, "after {seconds} s");
+    }
+}
+
+#[test]
 fn the_last_answer_is_shown_while_a_newer_one_waits_for_its_file() {
     let (mut fleet, job) = with_last_copy(ENDLESS);
     assert!(fleet.status_at(0, job).is_some());

@@ -31,13 +31,14 @@ impl Job {
         self.abandoned_for(out) > out.timing.broken_upload()
     }
 
-    /// Its file is not here, and no vote or list of this peer's can have rested on it.
+    /// Its file is not here, no vote or list of this peer's can have rested on it, and no search of it is saved.
     pub(super) fn awaits_upload(&self) -> bool {
         let has_file = self.file.is_held() || self.file.may_be_on_disk();
         let may_be_listed =
             self.has_lost_file() || self.is_handed_over || self.has_crossed() || self.was_stored_twice();
         !(has_file
             || may_be_listed
+            || self.disk.progress.stored().is_some()
             || self.verdict.mark().is_forgotten()
             || self.spec.options.lineage.is_some())
     }
