@@ -34,8 +34,9 @@ pub struct Queue {
 struct Backlog {
     /// A key is here for as long as a thread is working through it, or it waits for one.
     keys: HashMap<Key, VecDeque<Operation>>,
-    /// The latest goes first, so that a client's job passes a disk's whole refill.
-    waiting: Vec<Key>,
+    /// The latest and the oldest go in turn. So a client's job passes a disk's whole refill, and none waits for good.
+    waiting: VecDeque<Key>,
+    is_oldest_due: bool,
     bytes: usize,
     /// Their deletion has failed, and nothing has been written there since. Each pulse repeats it.
     undeleted: HashSet<Key>,
@@ -88,7 +89,7 @@ impl Queue {
         }
         if !backlog.keys.contains_key(&key) {
             if key.job().is_some() && !backlog.has_room_for(&operation) {
-                backlog.waiting.push(key);
+                backlog.waiting.push_back(key);
             } else {
                 let queue = self.clone();
                 tokio::task::spawn_blocking(move || queue.work_from(key));
@@ -141,11 +142,13 @@ impl Queue {
         let mut backlog = lock(&self.backlog);
         if backlog.keys.get(key)?.is_empty() {
             backlog.keys.remove(key);
-            let first = backlog.keys.get(backlog.waiting.last()?)?.front()?;
+            let place = if backlog.is_oldest_due { 0 } else { backlog.waiting.len().checked_sub(1)? };
+            let first = backlog.keys.get(backlog.waiting.get(place)?)?.front()?;
             if backlog.is_stuck && !backlog.has_room_for(first) {
                 return None;
             }
-            *key = backlog.waiting.pop()?;
+            *key = backlog.waiting.remove(place)?;
+            backlog.is_oldest_due ^= true;
         }
         let operation = backlog.keys.get_mut(key)?.pop_front()?;
         backlog.bytes -= operation.bytes();
@@ -163,6 +166,24 @@ mod tests {
         let _alone = crate::memory::WHOLE_PROCESS.blocking_lock();
         let large = Operation::Write(0, std::iter::repeat_n(0, MOST_BYTES).collect());
         assert!(large.bytes() + Operation::Read.bytes() <= MOST_BYTES);
+    }
+
+    #[test]
+    fn a_stream_of_later_keys_starves_no_earlier_one_and_waits_for_no_backlog() {
+        let (folder, (events, _heard)) = (tempfile::tempdir().unwrap(), mpsc::channel(8));
+        let queue = Queue::new(Store::open(folder.path(), "ours").unwrap().0, events);
+        let job = |number: u8| protocol::Digest([number; 16]);
+        // Every thread is taken, and this one plays the first.
+        let taken = (0..MOST_THREADS as u8).map(|number| (Key::Plan(job(number)), VecDeque::new()));
+        lock(&queue.backlog).keys.extend(taken);
+        (0..100).for_each(|number| drop(queue.push(Key::File(job(number)), Operation::Read)));
+        let (mut key, mut done) = (Key::Plan(job(0)), Vec::new());
+        for number in 0..4 {
+            queue.push(Key::Ledgers(job(number)), Operation::Read);
+            queue.next(&mut key).unwrap();
+            done.push(key);
+        }
+        assert!(done.contains(&Key::File(job(0))) && done.contains(&Key::Ledgers(job(0))), "{done:?}");
     }
 
     #[tokio::test]
