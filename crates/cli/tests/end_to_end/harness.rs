@@ -104,6 +104,7 @@ pub struct Fleet {
     pub preload: Option<PathBuf>,
     /// The `RLIMIT_DATA` of the peers that start from now on.
     pub most_data: Option<u64>,
+    pub most_addresses: Option<u64>,
     /// A bug for them to have, by its name in `search::flaws`.
     pub flaw: Option<&'static str>,
 }
@@ -147,6 +148,7 @@ impl Fleet {
             flaw: None,
             preload: None,
             most_data: None,
+            most_addresses: None,
         }
     }
 
@@ -190,10 +192,11 @@ impl Fleet {
         command.envs(self.allow_synthetic.then_some(("GRIDWISE_ALLOW_SYNTHETIC", "1")));
         command.envs(self.flaw.map(|flaw| ("GRIDWISE_TEST_FLAW", flaw)));
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
-        if let Some(bytes) = self.most_data {
+        for (resource, most) in [(Resource::Data, self.most_data), (Resource::As, self.most_addresses)] {
+            let Some(bytes) = most else { continue };
             let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
             // SAFETY: the closure makes one system call, and neither allocates nor locks.
-            unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Data, limit)?)) };
+            unsafe { command.pre_exec(move || Ok(setrlimit(resource, limit)?)) };
         }
         tether(&mut command);
         self.peers[peer] = Some(command.stderr(log.unwrap()).spawn().unwrap());

@@ -145,3 +145,16 @@ fn three_peers_prove_what_one_of_their_size_proves_alone() {
         assert!(proves(fleet_of([least; 3])), "one peer of {least}M proves it, and three do not");
     });
 }
+
+#[test]
+fn a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits() {
+    let mut fleet = Fleet::stopped("a");
+    fleet.most_addresses = Some(4 << 30);
+    fleet.launch(0, &fleet.peer_command(0).replace("--threads 1", "--threads 32"));
+    limit(&fleet, 0, Resource::Core, 0);
+    fleet.desk.write("job.stp", grid(200));
+    let ran = fleet.ask_at(&fleet.api(0), "submit job.stp --wait --time-limit 20 --patience 10");
+    known::may_fail("a-limit-on-addresses-fails-jobs-that-fit", "it is not proved", || {
+        assert!(ran.stdout.contains("optimal"), "it is not proved: {}", ran.stderr);
+    });
+}
