@@ -47,6 +47,8 @@ pub struct Job {
     verdict: HeldVerdict,
     /// What that was until the job was forgotten, while an heir may lack it. It is never shown, sent or stored.
     pub(super) bequest: Option<Box<HeldVerdict>>,
+    /// What its predecessor had counted when that ended.
+    earlier_nodes: u64,
     upload: Upload,
     elsewhere: Elsewhere,
     /// When its file was last here or on offer, if it awaits its upload.
@@ -94,6 +96,7 @@ impl Job {
             alone: None,
             verdict: HeldVerdict::default(),
             bequest: None,
+            earlier_nodes: 0,
             upload: Upload::default(),
             elsewhere: Elsewhere::default(),
             last_sign: now,

@@ -104,7 +104,8 @@ impl Job {
         let end = End {
             kind,
             lower_bound,
-            nodes,
+            // Its ledgers may have yet to reach this peer.
+            nodes: if self.plans.reach().is_none() { nodes.max(self.earlier_nodes) } else { nodes },
             elapsed: self.elapsed(out),
             failure,
             by: Some(out.me()),
@@ -172,6 +173,7 @@ impl Job {
         let left = predecessor.bequest.as_deref().unwrap_or(&predecessor.verdict);
         let (mine, theirs) = (self.verdict.mark(), left.mark());
         self.tree.awaits_predecessor = false;
+        self.earlier_nodes = self.earlier_nodes.max(left.end.as_ref().map_or(0, |end| end.nodes));
         if predecessor.has_crossed() {
             self.on_crossed();
         }
