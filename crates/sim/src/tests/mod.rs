@@ -36,6 +36,7 @@ mod recoveries;
 mod refilling;
 mod replanning;
 mod resuming;
+mod returning;
 mod reuse;
 mod rolling;
 mod rooms;

@@ -76,6 +76,11 @@ impl Debts {
         if outcome.began < account.opened || (needs_searches && !outcome.has_searches) {
             return;
         }
+        // What it offers next would pass for later news. But it may have nothing to offer, so the wait has an end.
+        let has_just_come = account.paid_up_to.is_none() && out.since(account.opened) < out.timing.grace();
+        if outcome.is_premature && has_just_come && !self.was_leaf {
+            return;
+        }
         let first = account.owed.take();
         first.iter().for_each(|first| outcome.narrow_to(first));
         outcome.reach.retain(|&job, reach| !self.was_leaf && !has_reached(job, jobs, *reach));

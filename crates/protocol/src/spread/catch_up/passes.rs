@@ -10,7 +10,7 @@ use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
 use crate::overlay::Overlay;
 use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
-use crate::truth::{Jobs, Search};
+use crate::truth::{Job, Jobs, Search};
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
 use search::mix;
@@ -29,6 +29,8 @@ pub struct Outcome {
     pub reach: BTreeMap<JobId, Reach>,
     /// Otherwise that names only the plans that differ, with no nodes.
     pub has_searches: bool,
+    /// It had yet to offer its search of some job that has stopped here.
+    pub is_premature: bool,
 }
 
 impl Outcome {
@@ -129,6 +131,7 @@ impl Passes {
         }
         // Even an answer that comes too late for its pass is news.
         let (mut lacking, mut too_large, mut plans) = (Vec::new(), Vec::new(), Vec::new());
+        let mut is_premature = false;
         for summary in summaries.into_iter().take(PASS_PAGE) {
             let (job, state) = (summary.job, summary.state);
             plans.extend(state.plan.map(|plan| (job, Reach { plan, nodes: 0, exact_nodes: 0 })));
@@ -136,6 +139,7 @@ impl Passes {
             if jobs.get(job).is_none_or(|job| lacks(job, state)) {
                 self.fetching.push_back((job, state, out.now() + out.timing.silence()));
             }
+            is_premature |= jobs.get(job).is_some_and(|mine| may_yet_offer_search(mine, state));
             match jobs.get(job) {
                 Some(mine) if !lacks(mine, JobState { plan: None, ..state }) => {
                     let is_wanted = state.has_file && !mine.verdict().mark().is_forgotten();
@@ -155,8 +159,10 @@ impl Passes {
         let (began, has_searches) = (pass.began, pass.has_searches);
         let outcome = pass.so_far.get_or_insert_with(|| {
             let (lacking, too_large) = Default::default();
-            Outcome { began, source, lacking, too_large, reach: reach.into_iter().collect(), has_searches }
+            let reach = reach.into_iter().collect();
+            Outcome { began, source, lacking, too_large, reach, has_searches, is_premature: false }
         });
+        outcome.is_premature |= is_premature && source.completeness > Completeness::Empty;
         outcome.lacking.extend(lacking);
         outcome.too_large.extend(too_large);
         plans.into_iter().for_each(|(job, reach)| _ = outcome.reach.entry(job).or_insert(reach));
@@ -202,5 +208,13 @@ impl Passes {
         let is_coming =
             out.is_abroad(nearest) && out.since(self.parent_refilled.max(began)) < out.timing.silence();
         (self.fetching.len() < PASS_WINDOW && !is_coming).then_some(nearest)
+    }
+}
+
+/// A peer offers it, or hands it to a successor, only once it has heard of the end and has read its disk.
+fn may_yet_offer_search(mine: &Job, theirs: JobState) -> bool {
+    match mine.verdict().mark().is_forgotten() {
+        true => theirs.ended.is_none_or(|mark| !mark.is_forgotten() && !mark.is_proved()),
+        false => !mine.is_running() && mine.may_have_search() && theirs.kept.is_none(),
     }
 }

@@ -1,0 +1,68 @@
+//! A stopped job's progress counts even while a machine has yet to read it, or to offer it.
+
+use super::copies::{ENDLESS, with_job};
+use super::stage::Stage;
+use crate::world::Damage;
+use protocol::{JobId, Key, Reply, Request};
+use std::time::Duration;
+
+fn resume(fleet: &mut Stage, job: JobId, time_limit: Option<Duration>, pause: f64) -> JobId {
+    let reply = fleet.ask(1, Request::Resume { job, time_limit, gap_ppm: None });
+    let Reply::Job(view) = reply else { panic!("{reply:?}") };
+    fleet.wait(pause);
+    view.job
+}
+
+fn stall(fleet: &mut Stage, machine: usize, job: JobId, seconds: u64) {
+    let until = fleet.world.now() + Duration::from_secs(seconds);
+    fleet.world.machines[machine].disk.stalled = Some((Key::Ledgers(job), until));
+}
+
+fn its_work_outlives_it(is_forgotten: bool, seconds_to_read: u64) {
+    let (mut fleet, job) = with_job(ENDLESS);
+    let nodes = fleet.nodes_at(1, job);
+    fleet.cut_off(&[0]);
+    fleet.ask(1, Request::Cancel { job });
+    let last = if is_forgotten { resume(&mut fleet, job, Some(Duration::ZERO), 5.0) } else { job };
+    is_forgotten.then(|| fleet.ask(1, Request::Forget { job }));
+    fleet.wait(100.0);
+    fleet.world.crash(0, Damage::None);
+    fleet.world.network.heal();
+    stall(&mut fleet, 0, job, seconds_to_read);
+    fleet.world.boot(0);
+    let are_ready = |_| {
+        fleet.wait(0.01);
+        let mut others = (1..3).map(|machine| fleet.world.peer(machine).unwrap());
+        others.all(|it| it.neighbours().contains(&fleet.world.machines[0].id) && it.readiness().is_ok())
+    };
+    assert!((0..3000).any(are_ready));
+    fleet.world.crash(0, Damage::Wiped);
+    fleet.world.boot(0);
+    fleet.wait(20.0);
+    let next = resume(&mut fleet, last, None, 5.0);
+    let kept = fleet.nodes_at(1, next);
+    assert!(kept > nodes + 300, "its work is lost: {nodes} nodes became {kept}");
+}
+
+#[test]
+fn the_others_are_not_ready_until_they_have_its_search_of_a_stopped_job() {
+    (0..8).for_each(|seconds| its_work_outlives_it(false, seconds));
+}
+
+#[test]
+fn nor_until_the_successor_has_that_of_a_forgotten_one() {
+    known::fails("ready-peers-overlook-a-longer-search", "its work is lost", || {
+        its_work_outlives_it(true, 5)
+    });
+}
+
+#[test]
+fn a_successor_that_stops_before_its_plan_is_read_shows_the_nodes_so_far() {
+    let (mut fleet, job) = with_job(ENDLESS);
+    let Reply::Job(before) = fleet.ask(1, Request::Cancel { job }) else { panic!() };
+    fleet.wait(120.0);
+    stall(&mut fleet, 2, job, 3);
+    let job = resume(&mut fleet, job, None, 0.0);
+    let Reply::Job(after) = fleet.ask(2, Request::Cancel { job }) else { panic!() };
+    assert!(before.nodes > 0 && after.nodes >= before.nodes, "{} became {}", before.nodes, after.nodes);
+}
