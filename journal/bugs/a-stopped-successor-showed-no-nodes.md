@@ -6,7 +6,7 @@ Class 5. Fixed. Found by the outside test of the core.
 
 **Cause.** An end records the nodes of the peer that ends the job, and that one had yet to read the plan and its ledgers.
 
-**Fix.** A peer that holds no plan records what the predecessor had counted. It still records none if it has never heard of that count.
+**Fix.** An end with no proof records at least what the predecessor had counted, if the peer has heard of that. To do so only for a peer with no plan passed the simulator's test, and not the real one.
 
 **Cost.** None.
 
