@@ -47,9 +47,12 @@ pub fn entries(jobs: Vec<(JobId, JobOptions)>) -> Vec<JobEntry> {
         let earlier = namesakes.entry((entry.submitted, &entry.name, &entry.owner)).or_default();
         if !*is_linked
             && descent.place > 0
-            && let Some(&(_, job)) = earlier.iter().rfind(|(other, _)| descent.follows(other))
+            && let Some(&(forebear, job)) = earlier.iter().rfind(|(other, _)| descent.follows(other))
         {
-            entry.resumes = Some(job.clone());
+            // Ids follow only from a line's first, and what earlier releases restored has no digest.
+            let is_between = |other: &Descent| other.place < descent.place && other.follows(forebear);
+            let nearest = earlier.iter().rfind(|(other, _)| is_between(other)).map_or(job, |it| it.1);
+            entry.resumes = Some(nearest.clone());
         }
         earlier.push((descent, &entry.job));
     }
@@ -95,4 +98,20 @@ fn leads((first, from): (JobId, usize), (job, to): (JobId, usize)) -> bool {
     (from..to)
         .try_fold(JobOptions::default(), resume)
         .is_some_and(|last| last.lineage.map_or(first, Lineage::id) == job)
+}
+
+#[test]
+fn each_job_of_a_line_that_was_restored_with_no_digest_resumes_the_last() {
+    let id = |seed: usize| protocol::BlobId::of(&seed.to_le_bytes()).digest;
+    let (mut exported, mut jobs) = (JobOptions::default(), Vec::new());
+    for place in 0..4 {
+        let job = exported.lineage.map_or(id(9), Lineage::id).to_string();
+        let origin = Some(api::Origin { job, vouched_by: None });
+        let settings = JobSettings { origin, earlier: Some(place), submitted: Some(1), ..Default::default() };
+        let settings = serde_json::to_string(&settings).unwrap();
+        jobs.push((id(place), JobOptions { settings, ..JobOptions::default() }));
+        exported.lineage = exported.next_in_line(id(9));
+    }
+    let resumed = Vec::from_iter(entries(jobs).into_iter().filter_map(|entry| entry.resumes));
+    assert_eq!(resumed, [0, 1, 2].map(|place| id(place).to_string()));
 }
