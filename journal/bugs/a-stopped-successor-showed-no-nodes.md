@@ -6,7 +6,7 @@ Class 5. Fixed. Found by the outside test of the core.
 
 **Cause.** An end records the nodes of the peer that ends the job, and that one had yet to read the plan and its ledgers.
 
-**Fix.** An end with no proof records at least what the predecessor had counted, if the peer has heard of that. To do so only for a peer with no plan passed the simulator's test, and not the real one.
+**Fix.** An end with no proof records at least what the predecessor had counted, if the peer has heard of that. It was not enough to do so only for a peer with no plan.
 
 **Cost.** None.
 
