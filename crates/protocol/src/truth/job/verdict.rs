@@ -105,7 +105,7 @@ impl Job {
             kind,
             lower_bound,
             // Its ledgers may have yet to reach this peer.
-            nodes: if kind == EndKind::Optimal { nodes } else { nodes.max(self.earlier_nodes) },
+            nodes: if kind > EndKind::Cancelled { nodes } else { nodes.max(self.earlier_nodes) },
             elapsed: self.elapsed(out),
             failure,
             by: Some(out.me()),
