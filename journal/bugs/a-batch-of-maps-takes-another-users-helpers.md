@@ -1,6 +1,6 @@
 # One user's batch of maps took the helpers that another user's map is due
 
-Class 5. Fixed only for sites of like size. With sites of six, one and one it still shows: a peer takes every site to be as large as its own, so each map seems due a whole machine.
+Class 5. Open. The fix below holds only for sites of like size. With sites of six, one and one it still shows: a peer takes every site to be as large as its own, so each map seems due a whole machine.
 
 **Seen.** By the outside test of the core. Beside seven presolves of another user, one that could use the whole fleet had 1.5 of 8 machines, and is due half.
 
@@ -12,4 +12,4 @@ Class 5. Fixed only for sites of like size. With sites of six, one and one it st
 
 **Cost.** The batch takes as much longer as the other user is due.
 
-**Test.** sim: `a_shared_presolve_gets_its_users_half_beside_anothers_batch`, and `a_batch_of_presolves_keeps_its_users_half_beside_a_shared_one` for the other side.
+**Test.** sim: `a_shared_presolve_gets_its_users_half_beside_anothers_batch`, and `a_batch_of_presolves_keeps_its_users_half_beside_a_shared_one` for the other side. Uneven sites have no test yet.
