@@ -56,6 +56,7 @@ Read these five first:
 | [overload](overload.md) | The loops that a batch of 40 and a 20 MB file found at 900 peers |
 | [holding-now](holding-now.md) | One rule for what a disk holds now, and which answers wait for two copies |
 | [witnesses](witnesses.md) | Telling a restart from a restore, and what damage to each kind of file costs |
+| [heirs](heirs.md) | Telling a restart from a snapshot |
 
 | The solver | |
 |---|---|
