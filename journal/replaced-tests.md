@@ -529,3 +529,41 @@ Four rows of the unit tests in `answers/seal.rs` demanded seals by which one old
 
 Seed 9800056945 broke it at ac4cf93c: of a line of four stopped jobs the third was forgotten, and the first kept its progress. That is as it should be, since late progress must still reach the fourth.
 The check took any forgotten job of a line for its end. It now asks for the deletion where the job itself or the line's last is forgotten, or any is proved. Otherwise it asks that all disks hold the same.
+
+## A second reading after 0.4: variants and later quarters
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan` | Yes. It asked `maps`, which cannot solve, for the best plan | It was not: it passed if every cable asked for the plan. Over 150 of the 418 must now need none, and 171 do. Another test forces each with its plan, and a pytest holds the command to the cost |
+| `a_plans_cables_alone_pay_the_fee_of_a_site_in_reach` | Yes. Cables do not say which site in reach was served | Yes. It demands a refusal, and no fee once the sites are given. 150 random maps cost what the whole plan does or are refused, and over 50 must be read |
+| `a_second_phase_of_0_3_is_rented_unless_the_first_is_given_too` | Yes. That file may cost 300 or 450, and its mock kept a column that 0.3 lacked | Yes. The old passing cases stay, and both readings are priced |
+| `a_status_in_any_language_is_not_free` | No | Yes. Its old values are a plain test, and it fails as before on others |
+| `a_northing_under_x_does_not_move_the_towns` | No | Stricter: a refusal, and the distance, in seven grids |
+| `two_bridges_that_fork_where_two_roads_meet_are_joined_to_them` | No | Stricter. The finding is asserted in the case that stays open |
+| `a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it` | No | Stricter than the expected failure. Its case of rented duct passed at ac4cf93c, and is an expected failure since e0c2ff84 undid that part. Its page says so |
+| A free plan, a name like an id, a variant's rounding | No | Only the marks of failure went |
+
+## A second reading after 0.4: read-backs and broken uploads
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_file_that_has_rotted_without_a_trace_is_no_copy`, now `what_has_rotted_without_a_trace_is_no_copy_until_it_is_mended` | Yes. It asked for a plain inventory, on which no yes rests any more, and forbade a yes after mending | Nearly. It adds records and ledgers, but took a deleted copy for a mended one. It now demands a sound one |
+| `a_machine_that_is_down_may_hold_the_last_search`, moved to `wiping.rs` | No. It was an expected failure | Stricter. It keeps the scene, names the hazard, and adds a cancelled job and two controls |
+| `an_upload_that_broke_off_leaves_no_record_for_good` | No. It was an expected failure | Stricter. It keeps the assertion, and adds a disk that returns, and a retry |
+| `keepers_that_are_too_small_for_a_file_take_over_and_vote`, `a_peer_with_the_old_file_keeps_an_added_site_when_its_revocations_are_torn` | No | Yes. They only gain steps and assertions |
+| The stand-in for `srun` in `end_to_end/slurm.rs` | No | Yes. It locks only a directory that no earlier test makes |
+
+## A second reading after 0.4: limits on memory
+
+| Test | What was wrong | What replaces it |
+|---|---|---|
+| `a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for` | It set the limit after the start, and raced the peer's reading of it | The same limit, set before the start, and the peer must also serve. As strict, but for a limit that is lowered later, which a peer does not notice |
+| `a_curve_that_outgrows_its_memory_is_not_aborted` | Once solves were announced later, it no longer saw one that was lost while its answer was read | It counts those too, so it is as strict as at first |
+| `a_thread_with_room_for_its_stack_and_no_more_is_held` | The harness's end waited for the held thread | The child ends with an exit code of its own. As strict |
+
+## A second reading after 0.4: lines of jobs
+
+| The change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's check that useless progress is deleted passes over a forgotten job in a line's middle (3ca975c2) | Yes. It demanded the deletion of the progress of a job that is neither proved nor forgotten, and whose heir may yet need it | Nearly. Such progress must now be alike on all disks. But `was_done` still takes any forgotten job of the line for an excuse, so a deletion by all disks passes, as it did before |
+| `an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once` first restores with the exporting client's state (fd198344) | It cleared that state, which hid the refusal | Every assertion stays. A client with no state now only repeats the restore, and no longer makes the copy; `restore` reads none of that state |
